@@ -77,7 +77,9 @@ pairs on a quiet virtual machine at `75059ba` the median ratio was 1.01, and the
 
 No rank waited more than 3 µs a step for its core, so the guess was wrong. The computing loop itself is at times up to 1.65 times as
 slow on one virtual processor, under either launcher, most likely when the host runs something on the core's other thread. The
-original run kept no such figures, so it is explained by likeness only.
+original run kept no such figures, so it is explained by likeness only. It came again at `f05a0c0`: 1.54, with 550 µs of computing
+against 335. The ocean example under Intel MPI gave 0.90, 1.27, 1.00, 1.01, 1.17 and 0.92 at `75059ba`, and 1.00, 1.23 and 1.04 at `f05a0c0`.
+Its step under Intel's own launcher ranged from 204 to 313 µs in those runs.
 
 ## Intel MPI
 
