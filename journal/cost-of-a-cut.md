@@ -34,6 +34,10 @@ What is left is the memory bus. While four cores copy, a copy costs 0.19 core-s/
 else. They also empty the caches between two chunks, so the few lines of Python for a chunk take about 0.3 ms. With ranks that compute, the same code
 costs 0.34 to 0.43.
 
+An earlier sitting, at `f6db8ea`, lost 0.16, 0.20 and 0.19 s where one copy took 0.05 to 0.055: within the target of four copies, which the last sitting missed in two runs of three.
+To get clearly below it, the pass would have to run in the parked rank instead of the copy, as the prototype's did. That lengthens the pause, and processes
+from the first release cannot do it.
+
 ## What was tried
 
 | Change | Gain | Kept |
@@ -74,6 +78,10 @@ Four ranks of 1 MB stood still for 25 ms against the first release's 22. A timel
 A description makes about a hundred small system calls. With two threads the interpreter's lock changed hands at each, and a descriptor took 2.7 times
 the CPU. An earlier trial of one thread, on a busy machine, had shown nothing. The look at free memory was needless when no buffer grows.
 
+That gave 10.1 to 12.3 ms against the first release's 12.7 to 13.1, but a later sitting found the two level. So the proxy now goes on as soon as the last process has
+parked, not at its next retry (1.1 ms), and reuses what it worked out for libraries' unchanged mappings (describing 6.7 to 3.6 ms, partly from fewer probes and from
+parsing `smaps` earlier). Since then it has been shorter in twelve of twelve pairs of runs, on two machines.
+
 One thread would also have listed every rank's pages in turn, at 8 ms a GB: 2 s for 128 ranks of 2 GB. So large regions are listed beforehand, by many threads.
 
 ## The share that is stored
@@ -94,5 +102,10 @@ We expected better predictors to be the gain. But the low bytes of a model's dou
 
 ## Restores
 
-The ratio of 1.65 between a restore after 1,000 checkpoints and after one was the busy machine: five restores of a fifth of a second each. On a quiet one the first
-measurement gave 1.04, with no change to the code.
+The ratio of 1.65 between a restore after 1,000 checkpoints and after one came from a busy machine. A quiet one gave 1.04, 1.35, 0.97, 1.00 and 1.22, so the
+two are now restored in turn, which cancels drift: 1.14, 1.21 and 1.15. Of the 15 to 23 ms more, 2 to 7 were the files and the rest the processes. An old
+checkpoint has 14% more bytes, and its pages lie in short runs, each of which took the restorer two system calls. One `preadv` for each window does them all.
+Run side by side, that gave 1.12 and 1.16 against 1.21 and 1.25. Its first three runs gave 1.37, 1.45 and 1.11, while even the young restore took half as long again
+as before or after; we take that for the machine's neighbours.
+
+Reads were paced at 2.5 GB/s by a wrapper around `read_range`, in place of a link.
