@@ -31,7 +31,7 @@ from towline.protocol.orders import CutStored, Exited, Started, Unpark
 QUIET_S = 0.5
 AFTERMATH_S = 0.1
 RESTORES = 5
-FIRST_CUTS = 2  # which also allocate the buffers
+FIRST_CUTS = 3  # which also allocate the buffers, and turn their pages into huge ones
 CORES = sorted(os.sched_getaffinity(0))
 
 

@@ -122,7 +122,8 @@ def hash_rows(data, _):
 def pass_rows(data, _):
     """From a frozen buffer to hashed chunks, with the page table's upkeep; and from chunks to checked pages."""
     key, buffer, runs = codec.Key(), Buffer(), [SavedRun(1 << 30, len(data), False)]
-    buffer.allocate(len(data), math.inf)
+    for _ in ("small pages", "huge pages"):
+        buffer.allocate(len(data), math.inf)
     smooth = 15 + np.sin(np.arange(len(data) // 8) / 3000)
     smooth[np.arange(len(smooth)) % 1000 < 300] = 0  # land
 

@@ -110,10 +110,10 @@ async def test_buffers_that_were_allocated_ahead_hold_the_memory_of_the_cut(job,
 
 def test_allocating_a_buffer_keeps_what_a_copy_has_put_there():
     buffer, data = buffers.Buffer(), os.urandom(5 * MB)
-    os.pwrite(buffer.fd, data, MB)
-    for size_bytes in (3 * MB + 5, 40 * MB):
+    os.pwrite(buffer.fd, data, 0)
+    for size_bytes in (3 * MB + 5, 40 * MB, 40 * MB):
         buffer.allocate(size_bytes, math.inf)
-    assert buffer.used_bytes == 40 * MB and os.pread(buffer.fd, 50 * MB, 0) == bytes(MB) + data + bytes(34 * MB)
+    assert buffer.used_bytes == 40 * MB and os.pread(buffer.fd, 50 * MB, 0) == data + bytes(35 * MB)
 
 
 async def test_a_cut_may_be_given_up_at_any_moment(job):

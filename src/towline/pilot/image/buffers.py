@@ -35,7 +35,7 @@ class Buffer:
 
     def __init__(self) -> None:
         self.fd = memfd_create("towline-image")
-        self._allocated_bytes = 0  # a copy may have gone further, but gets only small pages
+        self._huge_bytes = 0  # how far huge pages have been asked for
         weakref.finalize(self, os.close, self.fd)
 
     @property
@@ -43,25 +43,26 @@ class Buffer:
         return os.fstat(self.fd).st_blocks * 512
 
     def allocate(self, size_bytes: int, until_s: float) -> None:
-        """Blocks. It changes no contents, so it may overlap with a copy. If time runs out, the next call goes on."""
+        """Blocks. It changes no contents, so it may overlap with a copy. If time runs out, the next call goes on.
+
+        A new buffer gets small pages, and a later call turns them into huge ones. A virtual machine may take seconds
+        for a gigabyte of fresh huge pages, and the ranks would have to allocate the rest in their pause.
+        """
+        used_bytes = self.used_bytes
         with contextlib.suppress(OSError):  # the copy will meet the same trouble, and report it
-            while self._allocated_bytes < size_bytes and now_s() < until_s:
-                offset = self._allocated_bytes - self._allocated_bytes % _HUGE_PAGE_BYTES
-                length = min(_ALLOCATION_BYTES, size_bytes - offset)
-                self._ask_for_huge_pages(offset, length - length % _HUGE_PAGE_BYTES)
-                os.posix_fallocate(self.fd, offset, length)
-                self._allocated_bytes = offset + length
+            for offset in range(used_bytes, size_bytes, _ALLOCATION_BYTES):
+                if now_s() < until_s:
+                    os.posix_fallocate(self.fd, offset, min(_ALLOCATION_BYTES, size_bytes - offset))
+            while self._huge_bytes + _ALLOCATION_BYTES <= used_bytes and now_s() < until_s:
+                self._ask_for_huge_pages(self._huge_bytes, _ALLOCATION_BYTES)
+                self._huge_bytes += _ALLOCATION_BYTES
 
     def _ask_for_huge_pages(self, offset: int, length: int) -> None:
         """Huge pages nearly halve the cost of writing and reading the buffer.
 
-        Linux gives them from 6.1 on, even where they are off for shared memory, to a stretch that has one page and is
-        mapped at a round address. Where it does not, nothing is lost.
+        Linux gives them from 6.1 on, even where they are off for shared memory, to a stretch that is mapped at a round
+        address. Where it does not, nothing is lost.
         """
-        if not length:
-            return
-        for at in range(offset, offset + length, _HUGE_PAGE_BYTES):
-            os.posix_fallocate(self.fd, at + _HUGE_PAGE_BYTES - 1, 1)
         with mmap.mmap(-1, length + _HUGE_PAGE_BYTES, mmap.MAP_PRIVATE) as room:
             start = ctypes.addressof(ctypes.c_char.from_buffer(room))
             skip = -start % _HUGE_PAGE_BYTES
