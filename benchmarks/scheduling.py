@@ -1,6 +1,6 @@
 """The scheduler's figures, on a simulated clock.
 
-python -m benchmarks.scheduling traces [NAME ...] [--policies towline chained no-migration] [--seeds 5] [--queued 150]
+python -m benchmarks.scheduling traces [NAME ...] [--policies towline chained no-migration] [--seeds 5] [--only SITE]
 python -m benchmarks.scheduling hardware     the ensemble with each bandwidth scaled at random
 python -m benchmarks.scheduling variants     the ensemble with other limits, rates and first guesses
 python -m benchmarks.scheduling random       seeded random traces, against the better of the other policies
@@ -37,12 +37,14 @@ def checked(outcome):
     return outcome
 
 
-def measure(trace, seed, policy="towline", **told):
-    """`told` changes what the policy is told of every batch site."""
+def measure(trace, seed, policy="towline", only=(), **told):
+    """`told` changes what the policy is told of every batch site. With `only`, the other sites run no pilots."""
     sites = {
         name: msgspec.structs.replace(config, **told) if config.kind == "batch" else config
         for name, config in site_configs(trace).items()
     }
+    for name in sites.keys() - set(only or sites):
+        sites[name] = msgspec.structs.replace(sites[name], provider=None)
     began_s = time.process_time()
     outcome = checked(simulate(trace, seed, policy, timeline=True, sites=sites))
     waits_s = defaultdict(list)
@@ -125,7 +127,7 @@ def show(label, runs):
 
 
 def start(pool, args, trace, policy="towline", **told):
-    return [pool.submit(measure, trace, seed, policy, **told) for seed in range(1, args.seeds + 1)]
+    return [pool.submit(measure, trace, seed, policy, args.only, **told) for seed in range(1, args.seeds + 1)]
 
 
 def traces(pool, args):
@@ -352,6 +354,7 @@ def main():
     parser.add_argument("--policies", nargs="+", default=["towline"])
     parser.add_argument("--seeds", type=int, default=5)
     parser.add_argument("--queued", type=int, help="the most requests that may wait at once at a batch site")
+    parser.add_argument("--only", nargs="+", default=(), metavar="SITE", help="run jobs at these sites alone")
     parser.add_argument("--waits", action="store_true", help="list the waits of each user, for the first seed")
     parser.add_argument("--first", type=int, default=10_000, help="the first seed of the random traces")
     parser.add_argument("--count", type=int, help="default: 200 random traces, or 20 draws of hardware")

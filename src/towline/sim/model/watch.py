@@ -43,6 +43,9 @@ class Watch:
         busy = {pipe for flow in world.flows.active for pipe in flow.pipes}
         live = [job for job in self._jobs.values() if job.known and job.ended_s is None and not job.exited]
         for cut in (cut for job in live for cut in job.copying):
+            if all(flow.is_done for flow in cut.flows):
+                # It is being committed. Every look would fall into that moment if a copy took just as long as a look.
+                busy.update(world.outbound[site] for site in cut.parts)
             if any(target not in cut.copy_to[:2] for target, _ in cut.flows.values()):
                 # A fault has sent this copy another way, and the policy is not told of that until it counts.
                 busy.update(world.inbound[site] for site in cut.copy_to[:2] if site not in cut.parts)
