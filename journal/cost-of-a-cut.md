@@ -15,7 +15,7 @@ That still left ±0.02 to 0.08 s, so a second mode has the ranks compute in regi
 showed the gain from binding threads, which the first mode had hidden.
 
 For a while we compared means that included the second cut. This machine gives free huge pages back to its host, so a fresh one costs up to
-6 s/GB, and allocating the buffers spilled over into that cut. The benchmark now reports the first two cuts apart.
+6 s/GB, and allocating the buffers spilled over into that cut. The benchmark now reports the first cuts apart.
 
 ## The ledger
 
@@ -49,9 +49,13 @@ from the first release cannot do it.
 | Encoding from a kept mapping, with no `pread` (`alternatives/encode-from-a-mapping.patch`) | 0.48 and 0.50 against 0.54 and 0.52; with computing ranks 0.40 against 0.34 | No |
 | A mapping for each 4 MiB | 0.055 s/GB with huge pages, against `pread`'s 0.057; without them 0.170 against 0.081 | No |
 
-**Huge pages.** Shared memory has them off on nearly every system, but `MADV_COLLAPSE` ignores that setting. It needs Linux 6.1, a mapping at a
-round address, and one page already in each 2 MiB. The mapping lasts only for the call, so the proxy's resident size stays small. Older kernels keep
+**Huge pages.** Shared memory has them off on nearly every system, but `MADV_COLLAPSE` ignores that setting. It needs Linux 6.1, and a mapping at a
+round address. The mapping lasts only for the call, so the proxy's resident size stays small. Older kernels keep
 small pages and their costs.
+
+At first a new buffer was allocated in huge pages at once. On this machine the 2 s allowed for that ran out at a third of a gigabyte, and a first cut of 1 GB a rank
+paused for 3.0 s. With small pages first and huge ones at the next cut, it paused for 2.7, 2.4 and 1.2 s, and the first release for 2.6, 1.6 and 1.4. We take that pause
+for the host's backing of fresh memory, and did not profile it. On 32 cores, before the first release, the same cut with 16 ranks counted after 1.15 to 1.21 times its floor.
 
 **Binding** was the surprise. We had assumed that lost time is the pause plus the proxy's CPU over the cores, which came to 0.18 s, not 0.26. But ranks
 wait for each other at every step, so each step loses what its unluckiest core lost. Threads are bound only where the job has most of the proxy's cores.
