@@ -10,6 +10,14 @@ from tests.promises import campaign
 from tests.promises.checker import judge
 from tests.promises.record import Record
 
+_PLAYS = {
+    "random": campaign.random_faults,
+    "disks": campaign.disk_faults,
+    "lasting": campaign.lasting_faults,
+    "steered": campaign.steered_faults,
+    "coupled": campaign.coupled_faults,
+}
+
 
 def verdict(record):
     breaches = judge(record)
@@ -45,7 +53,7 @@ def report(counts):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("what", choices=["random", "disks", "lasting", "steered", "storm", "failover", "judge"])
+    parser.add_argument("what", choices=[*_PLAYS, "storm", "failover", "judge"])
     parser.add_argument("directory", type=Path, help="for the records and logs")
     parser.add_argument("--seed", type=int, default=1, help="the first lab's")
     parser.add_argument("--labs", type=int, default=10)
@@ -64,11 +72,9 @@ def main():
         print_outages(record)
         counts = [verdict(record)]
     else:
-        plays = {"random": campaign.random_faults, "disks": campaign.disk_faults, "lasting": campaign.lasting_faults}
-        play = (plays | {"steered": campaign.steered_faults})[options.what]
         with concurrent.futures.ProcessPoolExecutor(options.at_once, max_tasks_per_child=1) as pool:
             seeds = range(options.seed, options.seed + options.labs)
-            labs = [pool.submit(one_lab, play, directory, seed, options.faults) for seed in seeds]
+            labs = [pool.submit(one_lab, _PLAYS[options.what], directory, seed, options.faults) for seed in seeds]
             counts = [lab.result() for lab in labs]
     return report(counts)
 

@@ -21,6 +21,8 @@ def summarise(record, layout):
     restarts = [each for each in record.all("silence") if each.restarted and each.machine == layout.users]
     seen = Counter({"machines restarted": len(restarts), "disks lost": len(record.all("destroyed"))})
     seen.update(f"credentials revoked, {'' if each.everywhere else 'not '}everywhere" for each in record.all("revoked"))
+    seen["packs found after a restart"] = sum(each.total for each in record.all("packs found"))
+    seen["packs found after a restart, that nodes wrote"] = sum(each.by_nodes for each in record.all("packs found"))
     seen["credentials served before that"] = len({each.person for each in record.all("served")})
     return report([verdict(record), seen])
 

@@ -8,6 +8,8 @@ import random
 import time
 from collections import Counter
 
+from tests.promises.coupled import add_coupled_user, coupled_shapes, wide_shape
+from tests.promises.coupled_rules import owed_signals
 from tests.promises.load import REST_WITHIN_S, Load, draw_shapes
 from tests.promises.nemesis import Nemesis
 from tests.promises.record import Record, now_s, wait_for
@@ -63,25 +65,41 @@ def steered_faults(directory, seed, faults, users=3, gap_s=9.0):
 
     With odd seeds one site's disks rot silently. With even ones every site has a quota.
     """
-    luck, shapes, rots = random.Random(seed), steered_shapes(seed), seed % 2
+    shapes, rots = steered_shapes(seed), seed % 2
     lab_trace = three_sites(wall_limit_s=90, storage_quota_bytes=None if rots else _QUOTA_BYTES)
     with staged(directory, shapes, lab_trace) as stage:
         if not rots:
             stage.recorder.add("quota")
         stage.load = Load(stage.users, seed, shapes, 0)
         add_steering_users(stage.load, stage.users, stage.recorder, seed, users)
-        nemesis, site = Nemesis(stage, seed), luck.choice(SITES)
-        for number in range(faults):
-            if rots and number % 4 == 2:
-                nemesis.rot(site)
-            while not (nemesis.strike_sparing_stores() if rots else nemesis.strike()):
-                pass
-            time.sleep(luck.expovariate(1 / gap_s))
-        stage.lab.heal()
-        for index in (0, 1) if rots else ():  # a server that starts trusts no earlier hash
-            stage.lab.fault("kill", daemon=f"store-{site}-{index}", duration_s=0.1)
-        stage.come_to_rest(stage.load.wind_down(), REST_WITHIN_S)
+        _strike_with_calm_spells(stage, seed, faults, gap_s, rots)
     return Record(directory)
+
+
+def coupled_faults(directory, seed, faults, users=2, gap_s=5.0, wide=True):
+    """Models with output servers, one of them over all three sites. With odd seeds one site's disks rot silently."""
+    shapes, wide_shapes = coupled_shapes(seed), [wide_shape(seed)] * wide
+    with staged(directory, shapes + wide_shapes, three_sites(120, node_limit=4, slots_per_node=4)) as stage:
+        stage.load = Load(stage.users, seed, shapes + wide_shapes, 0)
+        for number, own in enumerate([shapes] * users + [wide_shapes] * wide):
+            add_coupled_user(stage.load, stage.users, stage.recorder, f"coupler{number}-", own)
+        _strike_with_calm_spells(stage, seed, faults, gap_s, rots=seed % 2)
+    return Record(directory)
+
+
+def _strike_with_calm_spells(stage, seed, faults, gap_s, rots):
+    luck = random.Random(seed)
+    nemesis, site = Nemesis(stage, seed), luck.choice(SITES)
+    for number in range(faults):
+        if rots and number % 4 == 2:
+            nemesis.rot(site)
+        while not (nemesis.strike_sparing_stores() if rots else nemesis.strike()):
+            pass
+        time.sleep(luck.expovariate(1 / gap_s))
+    stage.lab.heal()
+    for index in (0, 1) if rots else ():  # a server that starts trusts no earlier hash
+        stage.lab.fault("kill", daemon=f"store-{site}-{index}", duration_s=0.1)
+    stage.come_to_rest(stage.load.wind_down(), REST_WITHIN_S)
 
 
 def lasting_faults(directory, seed, faults, users=3):
@@ -225,7 +243,11 @@ def tally(record):
             counts[f"requests to {answer.action} that owed work"] += bool(owed_steps(record, answer, list(processes)))
         counts["jobs on Open MPI"] += getattr(submission, "mpi", "") == "openmpi"
         counts["jobs that waited for another"] += bool(getattr(submission, "takes_from", None))
+        counts["jobs of two programs"] += bool(getattr(submission, "servers", 0))
+        counts["jobs of 24 ranks or more"] += submission.ranks >= 24
+        counts["reruns from a checkpoint"] += bool(getattr(submission, "goes_on_from", None))
         for process in processes:
+            counts["signals owed to a process"] += owed_signals(record, submission.job, process).total()
             got = [note for note in process.notes if note.kind == "r"]
             counts["messages"] += len(got)
             counts["messages from before a restore"] += sum(
@@ -234,6 +256,8 @@ def tally(record):
     counts.update(f"{audit.what} audited on disk" for audit in record.all("audited"))
     counts["directories fetched into repeatedly"] = len(record.all("drained"))
     counts["audits that followed a chunk out of its pack"] = len(record.all("chunks followed"))
+    for event in ("rerunning", "signal taken", "ls", "cat"):
+        counts[f"answers: {event}"] = len(record.all(event))
     counts["sites drained"] = len(record.all("site drained"))
     counts["fetches before the end"] = len(record.all("peeked"))
     counts.update(f"fault: {each.label}" for each in record.all("struck"))

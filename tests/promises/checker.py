@@ -5,12 +5,14 @@ import itertools
 from collections import defaultdict
 from typing import NamedTuple
 
+from tests.promises.coupled_rules import coupled_breaches
 from tests.promises.steering_rules import steering_breaches
 from tests.promises.workload import digest, own_input
 
 ENDED = ("completed", "failed", "cancelled")
 LAUNCH_S = 10.0  # a gang that is placed has all started within this time, unless a fault strikes
 CALL_OFF_S = 2.0  # or the launch is called off half-way, and then what has started is dead within this time
+_USERS_RULES = steering_breaches, coupled_breaches
 
 
 class Breach(NamedTuple):
@@ -25,7 +27,7 @@ def judge(record):
         job = _Job(record, submission)
         rules = job.never_lost, job.ends_rightly, job.epochs_are_unique, job.whole_gangs, job.never_split, job.messages
         rules += job.durable, job.resumes_from_newest, job.right_output, job.right_so_far
-        for rule in (*rules, functools.partial(steering_breaches, record, submission)):
+        for rule in (*rules, *(functools.partial(each, record, submission) for each in _USERS_RULES)):
             firsts = {}
             for promise, text in rule():
                 firsts.setdefault(promise, text)
@@ -219,10 +221,20 @@ class _Job:
         return min(self.removed_s, self.record.all("listed")[-1].asked_s)
 
     def _begun_s(self, audit):
-        """A time before the root's first byte was written. Two cuts may be on their way at once."""
+        """A time before any site was asked to confirm the root. Two cuts may be on their way at once."""
         earlier = [each for each in self.seen if each.at_s < audit.began_s and audit.what != "inputs"]
         counted = [each.at_s for each in earlier if _newest(each.status) <= _newest(earlier[-1].status) - 3]
-        return max(counted, default=self.submission.at_s)
+        return max(self.submission.at_s, *counted, *self._first_reached_s(audit))
+
+    def _first_reached_s(self, audit):
+        """For each step that the root is known to come after, when its rank first made it."""
+        completed, firsts_s = audit.what == "output" and self.last["state"] == "completed", {}
+        for process in self.processes:
+            printed = audit.printed.get(str(process.rank), 0)
+            for note in process.notes:
+                if note.kind == "p" and (completed or note.message[0] < printed):
+                    firsts_s.setdefault((process.rank, note.peer), note.at_s)
+        return [*firsts_s.values(), 0.0]
 
     def durable(self):
         for audit in self.record.all("audited", self.name):
@@ -241,7 +253,8 @@ class _Job:
                 yield 4, f"long after the last fault, its {audit.what} is whole only at {audit.sites}"
 
     def resumes_from_newest(self):
-        for audit in self.record.all("audited", self.name):
+        old_job = getattr(self.submission, "goes_on_from", None)
+        for audit in self.record.all("audited", self.name) + (self.record.all("audited", old_job) if old_job else []):
             counted_s = min((each.at_s for each in self.seen if _root(each.status) == audit.root), default=0)
             for process in self.processes:
                 behind = process.printed_bytes < audit.printed.get(str(process.rank), 0)

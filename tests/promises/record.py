@@ -8,6 +8,8 @@ from types import SimpleNamespace
 
 from tests.promises.notes import Notes
 
+AGAIN = "-again"  # ends the name that a job has in the record if `rerun` made it
+
 
 def now_s():
     """The clock of the ranks' notes. No fault moves it."""
@@ -54,7 +56,13 @@ class Record:
         return self._events[event, job]
 
     def notes(self, job):
-        return Notes(self.directory / "notes" / job).read()
+        """A job that is run again keeps its variables, so both write to one file."""
+        first = job.removesuffix(AGAIN)
+        notes = Notes(self.directory / "notes" / first).read()
+        for rerun in self.all("rerunning", first):
+            processes = notes.processes.items()
+            notes.processes = {id: each for id, each in processes if (each.born_s > rerun.at_s) == (job != first)}
+        return notes
 
 
 def lines_of(path):

@@ -10,7 +10,7 @@ import time
 import msgspec
 
 from tests.promises.disks import Missing, Unseen
-from tests.promises.record import now_s, wait_for
+from tests.promises.record import AGAIN, now_s, wait_for
 from tests.promises.workload import digest, names_in, progress, summary
 from tests.support.scenario import files_of
 from towline.client import Client, Line, Refusal
@@ -31,6 +31,7 @@ class Users:
         self._heard_s = 0.0
         self._look_at_disks, self._recorder, self._workload = look_at_disks, recorder, workload
         self._closed, self._removed = threading.Event(), set()
+        self._rerun = set()
         self._client = Client(home, patience_s=5.0)
         self._pool, self._tasks = concurrent.futures.ThreadPoolExecutor(256), []
         self.start(self._watch)
@@ -58,11 +59,21 @@ class Users:
             try:
                 return call()
             except Exception as error:
-                self.pause(0)
-                documented = isinstance(error, Refusal | ConnectionError)
-                code = getattr(error, "code", "")
-                self._recorder.add("error", job=job, what=what, code=code, text=repr(error), documented=documented)
-                self.pause(0.3)
+                self._record_error(what, job, error)
+
+    def _record_error(self, what, job, error):
+        self.pause(0)
+        documented = isinstance(error, Refusal | ConnectionError)
+        code = getattr(error, "code", "")
+        self._recorder.add("error", job=job, what=what, code=code, text=repr(error), documented=documented)
+        self.pause(0.3)
+
+    def attempt(self, what, job, call):
+        """For a call that must not be repeated. Returns what it returns for the client, or None."""
+        try:
+            return call(self._client)
+        except Exception as error:
+            return self._record_error(what, job, error)
 
     def insist(self, what, job, call):
         """Returns what `call` returns for the client, once that works."""
@@ -81,6 +92,20 @@ class Users:
         for name in names:
             shutil.rmtree(self._recorder.directory / "submitted" / name)
         return names
+
+    def rerun(self, name, shape, from_checkpoint):
+        """Returns the new job's name, or None if the request failed. Any job that it made then runs unjudged."""
+        self._recorder.add("rerunning", job=name)
+        self._rerun.add(name)
+        asked_s, again, old_ids = now_s(), name + AGAIN, [self.ids[name]]
+        ids = self.attempt("rerun", name, lambda client: client.rerun(old_ids, from_checkpoint=from_checkpoint))
+        if not ids:
+            return None
+        facts = {"shape": shape.name, "goes_on_from": name if from_checkpoint else None, **dataclasses.asdict(shape)}
+        self._recorder.add("submitting", job=again, at_s=asked_s, **facts)
+        self._recorder.add("acknowledged", job=again, ids=ids)
+        [self.ids[again]] = ids
+        return again
 
     def run(self, key, shape, members=0, **options):
         for name in self.submit(key, shape, members):
@@ -150,6 +175,9 @@ class Users:
         while True:
             asked_before_s = asked_s
             asked_s, jobs = self._insist("status", None, lambda: (now_s(), self._client.jobs()))
+            for job in jobs:
+                if job.name in self._rerun and job.id != self.ids[job.name]:
+                    job.name += AGAIN
             if listed != (listed := sorted((job.name, job.id) for job in jobs)) or asked_s % 2 < 0.2:
                 self._recorder.add("listed", asked_s=asked_s, jobs=listed)
             for job in jobs:

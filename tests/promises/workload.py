@@ -9,10 +9,14 @@ import subprocess
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from tests.promises.record import AGAIN
 from tests.support.scenario import stock_run
-from towline.client import Job
+from towline.client import Command, Job
 
 _SOURCES = list(Path(__file__).with_name("programs").glob("*.c"))
+_STATIC_READER = Path(__file__).with_name("programs") / "static" / "reader.c"
+LINKED_LOG = "log.7"
+_LINKED = {LINKED_LOG: b"", "spinup.0": random.Random(0).randbytes(300_000)}  # inputs of `coupler`
 _WRAPPER = '#!/bin/sh -e\necho in >> "trail.$PMI_RANK"\n./chatter "$@"\necho out >> "trail.$PMI_RANK"\n'
 DIGITS_A_STEP = 4  # of a rank's state, in what `progress` returns
 _STEP = "echo {0} >> steps; sleep 1; echo {0} done >> steps"
@@ -33,6 +37,7 @@ class Shape:
     markers_per_rank: int | None = None
     checkpoint_every: str | None = "2s"
     mpi: str = "mpich"  # or `openmpi`
+    servers: int = 0  # of a coupler's ranks, how many are a second program with more cores and memory
     takes_from: str | None = None  # the job whose `order.0` it waits for, and gets as `taken/order.0`
 
     @property
@@ -60,8 +65,18 @@ class Workload:
         for source in _SOURCES:
             subprocess.run(["mpicc.mpich", "-O2", source, "-o", self._inputs / source.stem], check=True)
 
+    def _inputs_of(self, shape):
+        if shape.program != "coupler":
+            return self._inputs
+        if not (inputs := self._recorder.directory / "coupler-inputs").exists():
+            shutil.copytree(self._inputs, inputs)
+            subprocess.run(["gcc", "-static", "-O2", _STATIC_READER, "-o", inputs / "reader"], check=True)
+            for name, data in _LINKED.items():
+                (inputs / name).write_bytes(data)
+        return inputs
+
     def record_stock_run(self, shape):
-        stdout, files = stock_run(self._inputs, shape.ranks, shape.hurried().command)
+        stdout, files = stock_run(self._inputs_of(shape), shape.ranks, shape.hurried().command)
         if shape.mpi != "mpich":
             files[shape.program] = self._built_with_its_mpi(shape).read_bytes()
         if shape.program == "wrapper":
@@ -79,16 +94,21 @@ class Workload:
         """Each has an input of its own, so that no earlier job's copies can stand in for it."""
         submitted, notes = self._recorder.directory / "submitted", self._recorder.notes
         for name in names_in(key, members):
-            (shutil.copytree(self._inputs, submitted / name) / "own").write_bytes(own_input(name))
+            (shutil.copytree(self._inputs_of(shape), submitted / name / "run") / "own").write_bytes(own_input(name))
             if shape.mpi != "mpich":
-                shutil.copy(self._built_with_its_mpi(shape), submitted / name / shape.program)
+                shutil.copy(self._built_with_its_mpi(shape), submitted / name / "run" / shape.program)
+            for linked in _LINKED if shape.program == "coupler" else ():
+                (submitted / name / "run" / linked).rename(submitted / name / linked)
+                (submitted / name / "run" / linked).symlink_to(f"../{linked}")
         name = key + ".{member}" * bool(members)
+        programs = [Command(shape.ranks - shape.servers, shape.command)]
+        if shape.servers:
+            programs.append(Command(shape.servers, shape.command, cores_per_rank=2, memory_per_rank="600M"))
         return Job(
-            command=shape.command,
-            ranks=shape.ranks,
+            programs=programs,
             name=name,
             key=key,
-            input=str(submitted / name),
+            input=str(submitted / name / "run"),
             array=f"1-{members}" if members else None,
             stdin=str(self._inputs / "stdin") if shape.program == "sharer" else None,
             checkpoint_every=shape.checkpoint_every,
@@ -100,7 +120,7 @@ class Workload:
             input_from=[f"{shape.takes_from}:order.0:taken"] if shape.takes_from else [],
             before=_STEP.format("before") if shape.program == "wrapper" else None,
             after=_STEP.format("after") if shape.program == "wrapper" else None,
-            env={"NOTES": str(notes / name), "TOWLINE_WRITABLE": str(notes)},
+            env={"NOTES": str(notes / name), "TOWLINE_WRITABLE": str(notes), "SERVERS": shape.servers},
         )
 
 
@@ -121,7 +141,7 @@ def names_in(key, members):
 
 
 def own_input(name):
-    return random.Random(name).randbytes(200_000)
+    return random.Random(name.removesuffix(AGAIN)).randbytes(200_000)
 
 
 def digest(data):

@@ -7,6 +7,7 @@ import random
 import tarfile
 import time
 
+from tests.promises.coupled import add_coupled_user, coupled_shapes
 from tests.promises.disks import Unseen
 from tests.promises.load import REST_WITHIN_S, Load, draw_shapes
 from tests.promises.machines.dismissals import Dismissals
@@ -33,13 +34,14 @@ def play(home, directory, seed, user_count, hasty_count, steering_count, duratio
     shapes = draw_shapes(seed, widths=(2, 3, 5, site_slots - 1, site_slots + 2))
     shapes += [Shape(3, seed, steps=300, ballast_kb=16384, checkpoint_every="10s")]
     shapes += steered_shapes(seed) if steering_count else []
-    for shape in (*shapes, _HASTY):
+    for shape in (*shapes, *coupled_shapes(seed), _HASTY):
         workload.record_stock_run(shape)
     with contextlib.closing(Users(home, recorder, workload, lambda: look_from_afar(layout, pulse))) as users:
         load = Load(users, seed, shapes, user_count)
         for number in range(hasty_count):
             load.add_user(f"hasty{number}-", [_HASTY])
         add_steering_users(load, users, recorder, seed, steering_count)
+        add_coupled_user(load, users, recorder, "coupler-", coupled_shapes(seed))
         users.start(_audit_after_restarts, layout, pulse, users)
         print("at work", flush=True)
         pulse.facts["at_work"], luck, end_s, others = True, random.Random(seed), now_s() + duration_s, []

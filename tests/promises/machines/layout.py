@@ -11,7 +11,7 @@ from towline.protocol.deployment import DEPLOYMENT_VERSION
 
 class SiteLayout(msgspec.Struct, forbid_unknown_fields=True):
     hosts: list[str]  # each has an agent, a gateway and a store server; the first also has a coordinator
-    nodes: list[str]
+    nodes: list[str]  # one that is also a host sees that host's store, and so writes packs
 
 
 class Layout(msgspec.Struct, forbid_unknown_fields=True):

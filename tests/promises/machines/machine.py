@@ -1,4 +1,4 @@
-"""What runs on each host and node: Towline's daemons or one pilot after another, a witness, and local faults."""
+"""What runs on each machine: Towline's daemons, one pilot after another, or both; a witness; and local faults."""
 
 import contextlib
 import os
@@ -28,7 +28,7 @@ class Machine:
 
     def __init__(self, home, name, directory, state, disk):
         self._layout, self._name, self._home = Layout.load(home), name, directory / "home"
-        self._child = None
+        self._supervisor = self._pilot = None
         self._recorder, site = Recorder(directory), self._layout.machines[name]
         if not self._home.exists():
             shutil.copytree(home, self._home)
@@ -37,19 +37,21 @@ class Machine:
         self._site = Site(Home(self._home), site)
         self._recorder.add("started", host=os.uname().nodename, site=site, lost=disk != "kept")
         _put_in_disk(state, directory / "older", disk)
+        packs = [path.parent.name for path in state.glob("store-*/chunks/p-*/*.pack")]
+        self._recorder.add("packs found", total=len(packs), by_nodes=sum("p-0.0.0-" not in each for each in packs))
         witness.serve((name, self._layout.witness_port), state, directory)
         self._pulse = Pulse(self._layout, name, self._recorder)
 
     def run(self, gap_s, step_clock):
         """A local fault strikes about every `gap_s`, while the users say that they are at work."""
-        for work in (self._host if self._name in self._layout.hosts else self._node, self._look_around):
+        is_host, is_node = self._name in self._layout.hosts, self._name in self._layout.sites[self._site.name].nodes
+        for work in [self._look_around] + [self._host] * is_host + [self._node] * is_node:
             threading.Thread(target=work, daemon=True).start()
         luck = random.Random()
-        kinds = [self._kill, self._freeze] * 2 + [self._step_clock] * step_clock
-        kinds += [] if self._name in self._layout.hosts else [self._warn]
+        kinds = [self._kill, self._freeze] * 2 + [self._step_clock] * step_clock + [self._warn] * is_node
         while True:
             time.sleep(luck.expovariate(1 / gap_s) if gap_s else 3600)
-            if gap_s and self._child and self._pulse.heard.get(self._layout.users, {}).get("at_work"):
+            if gap_s and self._pulse.heard.get(self._layout.users, {}).get("at_work"):
                 began_s = now_s()
                 if label := luck.choice(kinds)(luck):
                     self._recorder.add("struck", label=label, began_s=began_s)
@@ -68,17 +70,17 @@ class Machine:
 
     def _host(self):
         time.sleep(_AUDIT_S)
-        self._child = subprocess.Popen(
+        self._supervisor = subprocess.Popen(
             [sys.executable, "-m", "towline", "up", "--foreground"],
             env=os.environ | {"TOWLINE_HOME": str(self._home)},
             stdout=subprocess.PIPE,
             text=True,
         )
-        for line in self._child.stdout:
+        for line in self._supervisor.stdout:
             if "ended with status" in line:
                 daemon, *_, status = line.rpartition(": ")[2].split()
                 self._recorder.add("exited", daemon=daemon, status=int(status))
-        self._recorder.add("exited", daemon="the supervisor", status=self._child.wait())
+        self._recorder.add("exited", daemon="the supervisor", status=self._supervisor.wait())
 
     def _node(self):
         while True:
@@ -86,19 +88,22 @@ class Machine:
             self._pulse.facts["pilot"] = self._site.queue_name(pilot)
             with (self._home / "logs" / "pilots.log").open("ab") as log:
                 command = [sys.executable, *self._site.proxy_arguments(pilot), "0"]
-                self._child = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
-            status, self._child, self._pulse.facts["pilot"] = self._child.wait(), None, None
+                self._pilot = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+            status, self._pilot, self._pulse.facts["pilot"] = self._pilot.wait(), None, None
             self._recorder.add("pilot ended", status=status)
             time.sleep(1.0)
 
     def _victim(self, luck):
         """A name, and a process that this one started: one of the host's daemons, or the node's proxy."""
-        if self._name not in self._layout.hosts:
-            return "pilot", self._child and self._child.pid
+        if not self._supervisor or (self._pilot and luck.random() < 0.3):
+            return "pilot", self._pilot_pid()
         with contextlib.suppress(OSError, IndexError):
-            pid = luck.choice(children(self._child.pid))
+            pid = luck.choice(children(self._supervisor.pid))
             return Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2].rpartition(".")[2], pid
         return "", None
+
+    def _pilot_pid(self):
+        return (pilot := self._pilot) and pilot.pid
 
     def _kill(self, luck):
         name, pid = self._victim(luck)
@@ -113,7 +118,7 @@ class Machine:
 
     def _warn(self, luck):
         """As a queue does: to every process, and then the kill."""
-        config, (_, pid) = self._site.config, self._victim(luck)
+        config, pid = self._site.config, self._pilot_pid()
         number, grace_s = luck.choice([(signal.SIGTERM, config.kill_after_term_s), (signal.SIGUSR1, config.notice_s)])
         if pid and _signal(family(pid), number):
             time.sleep(grace_s)

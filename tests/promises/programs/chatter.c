@@ -71,8 +71,7 @@ int main(int argc, char **argv) {
         exchange(step, order, pause_ms);
         for (int at = step % 61; at < ballast_words; at += 61) state += ballast[at], ballast[at] = mix(state + at);
         change_some_pages(step);
-        say("state", step, state);
-        note('p', step + 1, 0, 0, 0, 0);
+        finish_step(step);
         if (step % ROUND == ROUND - 1) reduce(step / ROUND), pass_files(step / ROUND, records);
     }
     if (told_to_stop) return note('t', told_to_stop, 0, 0, 0, 0), 0; /* as a polite model would */

@@ -4,6 +4,7 @@
  * notes.py reads them. Only the lines that begin with `reduced`, and the files `order.*`, may differ by launcher.
  */
 #define _GNU_SOURCE
+#include <errno.h>
 #include <fcntl.h>
 #include <mpi.h>
 #include <signal.h>
@@ -75,6 +76,13 @@ static struct header note(char kind, long a, long b, long c, long d, long e) {
     return identity;
 }
 
+#define EXPECT(claim) ((claim) ? (void)0 : wrong(step, __LINE__, #claim))
+
+static void wrong(int step, int line, const char *claim) {
+    fprintf(stderr, "rank %d, step %d, line %d: not %s (%s)\n", rank, step, line, claim, strerror(errno));
+    note('w', line, step, 0, 0, 0), exit(8);
+}
+
 static void on_signal(int number) { told_to_stop = number; }
 
 static word mix(word x) {
@@ -99,6 +107,11 @@ static void say(const char *label, int step, word value) {
     printed_bytes += sprintf(line, "%s rank %d step %d %016lx\n", label, rank, step, value);
     fputs(line, stdout);
     fflush(stdout);
+}
+
+static void finish_step(int step) {
+    say("state", step, state);
+    note('p', step + 1, printed_bytes, 0, 0, 0);
 }
 
 static FILE *open_file(const char *name, int number, const char *mode) {

@@ -79,8 +79,7 @@ int main(int argc, char **argv) {
         move_integers(part, draw(step, 0, 0, -8));
         add_while_talking(step, part, order, pause_ms);
         move_integers(MPI_COMM_WORLD, draw(step, 0, 0, -9));
-        say("state", step, state);
-        note('p', step + 1, 0, 0, 0, 0);
+        finish_step(step);
     }
     fclose(order);
     note('e', 0, 0, 0, 0, 0);

@@ -2,21 +2,14 @@
  * threads, children and spawned processes that are alive at a cut. A rank that sees one broken notes the line. */
 #include "chatter.h"
 
-#include <errno.h>
 #include <pthread.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
-#define EXPECT(claim) ((claim) ? (void)0 : wrong(__LINE__, #claim))
 #define WORLD MPI_COMM_WORLD
 enum { RANGE_BYTES = 70001, RECORD_WORDS = 600, BULK_WORDS = 300000 };
 
 static int step, pause_ms;
-
-static void wrong(int line, const char *claim) {
-    fprintf(stderr, "rank %d, step %d, line %d: not %s (%s)\n", rank, step, line, claim, strerror(errno));
-    note('w', line, step, 0, 0, 0), exit(8);
-}
 
 static int open_shared(const char *name, int flags) {
     int fd = open(name, O_RDWR | O_CREAT | flags, 0644);
@@ -259,7 +252,7 @@ int main(int argc, char **argv) {
         state += passed;
         TASKS[step % 8]();
         if (seed % 2 && step % 13 == 5) spawn_children();
-        say("state", step, state);
+        finish_step(step);
     }
     if (told_to_stop) return note('t', told_to_stop, 0, 0, 0, 0), 0;
     MPI_Wait(&pending, MPI_STATUS_IGNORE), MPI_File_close(&parallel), MPI_Win_free(&window);
