@@ -25,6 +25,14 @@ def test_steered_jobs_keep_their_work_through_faults_under_a_quota(tmp_path):
     assert campaign.tally(record)["requests to checkpoint"] + campaign.tally(record)["requests to hold"]
 
 
+def test_coupled_jobs_keep_their_signals_links_and_timers_through_faults(tmp_path, monkeypatch):
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    monkeypatch.setenv("SCRATCH", str(elsewhere))  # which the static program is handed, and never opens
+    record = campaign.coupled_faults(tmp_path, seed=2, faults=4, wide=False)
+    assert judge(record) == []
+    assert campaign.tally(record)["answers: cat"] and campaign.tally(record)["jobs of two programs"]
+
+
 def test_every_member_outlives_a_small_storm(tmp_path):
     record = campaign.storm(
         tmp_path, seed=1, foreseen=False, pilots=8, first_limit_s=20.0, spread_s=6.0, checkpoint_every="5s"
