@@ -11,7 +11,8 @@ _DELIVERY_STEPS, _DELIVERY_S = 5, 6.0
 def coupled_breaches(record, submission):
     """Yields the number of a promise, and how it was broken."""
     job = submission.job
-    asked = Counter(each.number for each in record.all("signal asked", job))
+    jobs = job, getattr(submission, "goes_on_from", None)  # a checkpoint holds the signals that came before it
+    asked = Counter(each.number for each in record.all("signal asked") if each.job in jobs)
     for process in record.notes(job).processes.values() if submission.program == "coupler" else ():
         got = Counter(note.peer for note in process.history() if note.kind == "u")
         if got - asked:
