@@ -256,8 +256,8 @@ def tally(record):
     counts.update(f"{audit.what} audited on disk" for audit in record.all("audited"))
     counts["directories fetched into repeatedly"] = len(record.all("drained"))
     counts["audits that followed a chunk out of its pack"] = len(record.all("chunks followed"))
-    for event in ("rerunning", "signal taken", "ls", "cat"):
-        counts[f"answers: {event}"] = len(record.all(event))
+    for command, event in {"rerun": "rerunning", "signal": "signal asked", "ls": "ls", "cat": "cat"}.items():
+        counts[f"requests to {command}"] = len(record.all(event))
     counts["sites drained"] = len(record.all("site drained"))
     counts["fetches before the end"] = len(record.all("peeked"))
     counts.update(f"fault: {each.label}" for each in record.all("struck"))

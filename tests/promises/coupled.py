@@ -45,18 +45,12 @@ class _User:
                 if gives_up:
                     users.cancel(key)
                 elif numbers:
-                    self._signal(key, numbers.pop())
+                    users.signal(key, numbers.pop())
         following.result()
         again = job.state != "completed" and users.rerun(key, shape, bool(job.checkpoints) and luck.random() < 0.7)
         users.collect(key, remove=True)  # which must take nothing that the new job needs
         if again:
             users.collect(again, remove=True)
-
-    def _signal(self, name, number):
-        """Asked once: a second request would be a second signal."""
-        self._recorder.add("signal asked", job=name, number=number)
-        if self._users.attempt("signal", name, lambda client: client.signal([self._users.ids[name]], number)):
-            self._recorder.add("signal taken", job=name, number=number)
 
     def _list(self, name):
         files = self._users.insist("ls", name, lambda client: client.ls(self._users.ids[name]))

@@ -1,6 +1,7 @@
 """The checker catches a build that breaks each promise. The product has no switch for that: a copy of it is edited."""
 
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -14,6 +15,7 @@ from tests.promises.workload import Shape
 
 NARROW = Shape(ranks=3, seed=1, steps=4000, checkpoint_every="1s")
 WIDE = Shape(ranks=4, seed=2, steps=4000, checkpoint_every="1s")
+COUPLED = Shape(ranks=2, seed=3, steps=250, pause_ms=400, checkpoint_every="1s", program="coupler")
 
 
 def leave_alone(stage):
@@ -35,6 +37,18 @@ def kill_its_pilot(stage):
     stage.await_checkpoints("job", 2)
     time.sleep(0.5)  # for the auditor
     stage.lab.kill(stage.pilot_of(stage.processes("job")[-1]))
+
+
+def signal_it(stage):
+    assert stage.await_messages("job", COUPLED.ranks)
+    stage.users.signal("job", signal.SIGUSR1)
+
+
+def signal_it_and_kill_its_pilot(stage):
+    signal_it(stage)
+    assert wait_for(lambda: any(note.kind == "u" for note in stage.processes("job")[-1].notes), 60.0)
+    stage.await_checkpoints("job", len(stage.users.statuses["job"].checkpoints) + 3)
+    kill_its_pilot(stage)
 
 
 def isolate_its_pilot(stage):
@@ -70,6 +84,14 @@ BROKEN = {
     "a lease never ends": (
         *(5, "of a newer gang had started", NARROW, isolate_its_pilot),
         *("src/towline/pilot/page.py", "int(instant_s * 1e9)", "int(instant_s * 1e9) * 100"),
+    ),
+    "a user's signal is dropped": (
+        *(0, "ran on without the signals", COUPLED, signal_it),
+        *("src/towline/coordinator/state/dispatch.py", "len(job.signals) > run.signalled", "False"),
+    ),
+    "a restore repeats a user's signal": (
+        *(0, "but its user sent", COUPLED, signal_it_and_kill_its_pilot),
+        *("src/towline/pilot/node/incarnation.py", "True, snapshot.signals", "True, 0"),
     ),
 }
 

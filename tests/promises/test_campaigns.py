@@ -30,7 +30,7 @@ def test_coupled_jobs_keep_their_signals_links_and_timers_through_faults(tmp_pat
     monkeypatch.setenv("SCRATCH", str(elsewhere))  # which the static program is handed, and never opens
     record = campaign.coupled_faults(tmp_path, seed=2, faults=4, wide=False)
     assert judge(record) == []
-    assert campaign.tally(record)["answers: cat"] and campaign.tally(record)["jobs of two programs"]
+    assert campaign.tally(record)["requests to cat"] and campaign.tally(record)["jobs of two programs"]
 
 
 def test_every_member_outlives_a_small_storm(tmp_path):

@@ -68,7 +68,7 @@ class Users:
         self._recorder.add("error", job=job, what=what, code=code, text=repr(error), documented=documented)
         self.pause(0.3)
 
-    def attempt(self, what, job, call):
+    def _attempt(self, what, job, call):
         """For a call that must not be repeated. Returns what it returns for the client, or None."""
         try:
             return call(self._client)
@@ -98,7 +98,7 @@ class Users:
         self._recorder.add("rerunning", job=name)
         self._rerun.add(name)
         asked_s, again, old_ids = now_s(), name + AGAIN, [self.ids[name]]
-        ids = self.attempt("rerun", name, lambda client: client.rerun(old_ids, from_checkpoint=from_checkpoint))
+        ids = self._attempt("rerun", name, lambda client: client.rerun(old_ids, from_checkpoint=from_checkpoint))
         if not ids:
             return None
         facts = {"shape": shape.name, "goes_on_from": name if from_checkpoint else None, **dataclasses.asdict(shape)}
@@ -145,6 +145,11 @@ class Users:
         self._recorder.add("cancelling", job=name)
         [status] = self._insist("cancel", name, lambda: self._client.cancel([self.ids[name]]))
         self._recorder.add("cancel answered", job=name, state=status.state)
+
+    def signal(self, name, number):
+        self._recorder.add("signal asked", job=name, number=number)
+        if self._attempt("signal", name, lambda client: client.signal([self.ids[name]], number)):
+            self._recorder.add("signal taken", job=name, number=number)
 
     def fetch(self, name):
         self._recorder.add("fetched", job=name, **summary(*self._read(name)))
