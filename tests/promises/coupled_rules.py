@@ -13,7 +13,7 @@ def coupled_breaches(record, submission):
     job = submission.job
     jobs = job, getattr(submission, "goes_on_from", None)  # a checkpoint holds the signals that came before it
     asked = Counter(each.number for each in record.all("signal asked") if each.job in jobs)
-    for process in record.notes(job).processes.values() if submission.program == "coupler" else ():
+    for process in record.notes(job).processes.values():
         got = Counter(note.peer for note in process.history() if note.kind == "u")
         if got - asked:
             yield 0, f"{process} got the signals {dict(got)}, but its user sent {dict(asked)}"

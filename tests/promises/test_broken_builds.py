@@ -52,8 +52,11 @@ def signal_it_and_kill_its_pilot(stage):
 
 
 def isolate_its_pilot(stage):
+    """Its queue is down too. Otherwise the queue's kill may end the old ranks just before the new ones start."""
     assert stage.await_messages("job", NARROW.ranks)
-    stage.lab.fault("isolate_pilot", pilot=stage.pilot_of(stage.processes("job")[-1]))
+    process = stage.processes("job")[-1]
+    stage.lab.fault("queue_down", site=process.host.split("-")[1])
+    stage.lab.fault("isolate_pilot", pilot=stage.pilot_of(process))
 
 
 # The promise, words of the verdict, the job, what befalls it, and the edit: a file, its text, and what replaces that.
