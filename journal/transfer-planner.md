@@ -156,8 +156,7 @@ None was kept. Copying the inputs to the second site during their upload did hel
 
 ## Open
 
-- `login_node` averages 72 h over five seeds, where the two that it was tuned on gave 65 to 69, and the prototype 67.
-- The simulator's check for idle slots counts a wait only if it is seen at two looks, `patience_s` apart, on a pilot with most of its life left.
+- [scheduler-tails.md](scheduler-tails.md) takes up the misses of this entry.
 - The simulator's profiles have no computing share, so it never tests the measured slowdown, only the predicted one.
 
 ## Spanning
@@ -180,4 +179,4 @@ looked better, until that was measured too.
 
 It takes 79.3 h (76.6 to 81.5, five seeds), where `e28670a` took 70.9. The two are not alike: that scheduler was told the bandwidths, and its
 simulator charged less. The last members wait 29 h for their first slot, and goodput fell from 0.795 to 0.696. Members also wait 1.9 h
-in all for an idle link. The cause has not been found. A run takes ten minutes.
+in all for an idle link. [The cause was found later](scheduler-tails.md#mixed-one-job-three-faults).
