@@ -117,7 +117,7 @@ to suit those seeds. Seeds 1 to 5 and the first 20 draws were used throughout th
 | Miss | Bottleneck | Other ways that were measured |
 |---|---|---|
 | `modest_io` 35.04 against 35 (35.03 on ten more seeds), and far from 33.6 | Marlin's storage passes 5,560 cuts in a run. Restarts take 2,670, other sites' copies 570, and periodic cuts the 1,890 that are left. So they come 1.4 h apart, and the last members redo 2 h. Twice the storage gives 33.6, and twice the links 35.1. Without the loss of the pool's storage it is 0.3 h less. | The first five rows under "What did not help" |
-| `quota` 32.39 against 32.3 | While the pool's storage is lost, two sites of 40 TB must hold 69 TB of checkpoints, and repairs take what is left. Cuts are then refused. Without that fault it takes 32.04. | More room kept free, and copying every held cut |
+| `quota` 32.39 against 32.3 (32.56 on ten more seeds) | While the pool's storage is lost, two sites of 40 TB must hold 69 TB of checkpoints, and repairs take what is left. Cuts are then refused. Without that fault it takes 32.04. | More room kept free, and copying every held cut |
 | `login_node` 63.6 against 62 (over 20 seeds the mean is 62.8 and the median 61.7), and far from 48 | Kestrel's 14 members need three passes of its storage for each stay, which is 75% of its time. It is 90 to 95% busy, so the other sites can add only 3 to 4 members' worth. Two of the five seeds end with one member 5 to 8 h behind, after an unsaved loss. Twice the storage gives 48.2, and twice the links 62.7. | Fifteen settings of the cap, the turns and the departures: 61.1 to 63.9, with a standard error of 0.6. Asking for Kestrel's slots for the last members: no change. |
 | `full_weekend` 81.4 against 81 (81.0 over 20 seeds) | Each member can keep one run of 12 h from the outage. The mean member ends at 80.0, and the last is the one whose run was cut short. | Three rules for when to run again |
 | Half of the best rival's loss | Waiting for the first slots costs the mean member 1.2 h under any policy measured, and outages 0.2. Half of the rival's 3.36 h leaves 0.3 h for everything else. On `modest_io`, the second copy alone costs the rival 1.2 h. | |
