@@ -82,6 +82,10 @@ which its proxy and router must share, and gives the rest of the lab the others.
 |---|---|---|
 | Free cores | 51.6 | 63.1 |
 | Full nodes (two runs) | 52.1; 52.2 | 69.6; 70.7 |
-| **The router asks for turns of 0.1 ms** | 51.5 | 60.0 |
+| The router asks for turns of 0.1 ms | 51.5 | 60.0 |
 | Ranks poll in place of sleeping | 52.2 | 72.2 |
 | One plane; two | 51.3; 51.8 | 63.8; 65.6 |
+
+I kept the short turns on the strength of that one run, and was wrong. Three later runs gave 52.0 and a p99 of 69, as without them. Worse, the exchange of 4 MB halos took
+21.5 ms where it had once taken 15, and a job carried 2.3 GB/s over 40 ms where it had once carried 3.4. On a busy machine that exchange took 31.9 ms with short turns, 23.7 without, and 24.8 at `e28670a`.
+They are now only in `alternatives/short-turns-for-routers.patch`.

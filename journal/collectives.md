@@ -181,6 +181,9 @@ exchange takes 44.5 on 4 x 6 and 39.4 on 2 x 14, where 29 and 32 had been comput
 A sum of 1 KB had been held against the limit for 8 bytes. Measured in bare C on one node it is 2.9 to 3.2, not 1.1. Towline took 6.6 to 7.5 there. Fan-ins of 3, 5
 and 6 took 8.5 to 9.6, 8 without a swap 6.3, and slices of 256 bytes 13.4.
 
+On 2 x 14 a small allreduce took 1.4 times its limit of 14.3. Of the 5.8 in between, 3.8 is also in a single message (13.3 against 9.5), and the rest is two levels
+within each node. One level of 14 was no better: 20.3, against 17.3 (12.9 to 21.3) in that sitting.
+
 ## A put that does not wait
 
 A put and a flush between nodes take a round trip, and stock took half of that. Stock's faster device, OFI over TCP, does not wait: with the
