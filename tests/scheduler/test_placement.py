@@ -5,7 +5,7 @@ from towline.protocol.base import Incarnation
 from towline.protocol.orders import Profile
 from towline.protocol.site import UNMASKED
 from towline.scheduler import events
-from towline.scheduler.instructions import PlaceJob, RefuseJob, RequestPilot, StopJob
+from towline.scheduler.instructions import CutJob, PlaceJob, RefuseJob, RequestPilot, StopJob
 
 GB = 10**9
 
@@ -136,6 +136,18 @@ def test_a_job_at_a_silent_site_is_restarted_only_when_there_is_room_elsewhere()
     assert [(type(order), order.site) for order in orders] == [(RequestPilot, "b")]
     assert only(StopJob, bench.grant(orders))
     assert bench.tell(events.JobVacated(job="1"))[0].shares[0].pilot == orders[0].pilot
+
+
+def test_a_job_whose_site_falls_silent_as_it_leaves_is_restarted_in_the_slots_that_it_has_claimed():
+    bench = Bench(a=site(slots_per_node=2), b=site(slots_per_node=2))
+    bench.tell(bench.running("a", "x"))
+    bench.submit("1", 2)
+    orders = bench.tell(events.JobStarted(job="1"), bench.running("b", "y"))
+    orders += bench.tell(events.SiteChanged(site="a", reachable=True, drained=True)) + bench.wait(10)
+    assert only(CutJob, orders) and bench.scheduler.state.jobs["1"].claim
+    bench.tell(events.SiteChanged(site="a", reachable=False, drained=True))
+    assert [order.job for order in only(StopJob, bench.wait(600))] == ["1"]
+    assert only(PlaceJob, bench.tell(events.JobVacated(job="1")))[0].shares[0].pilot == "y"
 
 
 def _stranded_beside_a_full_site(**stranded):

@@ -84,9 +84,9 @@ def _leave_silent_site(state: State, job: Job, site: Site) -> None:
     if job.gang is None or not is_stranded(state, job):
         return
     spans = len(job.gang.sites) > 1
-    if spans or job.phase == "starting" or job.gang.deadline_s <= state.now_s:
+    if spans or job.claim or job.phase == "starting" or job.gang.deadline_s <= state.now_s:
         state.stop(job, f"{site.name} is out of reach")
-    elif not job.claim and not job.blocked:
+    elif not job.blocked:
         room = Room(state, job)
         if gang := room.at_one_site() or room.across_sites():
             state.stop(job, f"{site.name} is out of reach")
