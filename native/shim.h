@@ -16,7 +16,7 @@ struct node_page {
 };
 _Static_assert(offsetof(struct node_page, level) == 8, "pilot/page.py has the same layout");
 
-#define JOB_DIR_FD 800 /* every process holds the job's directory so */
+#define JOB_DIR_FD 800 /* every process has the job's directory open as this descriptor */
 
 #pragma GCC visibility push(default)
 

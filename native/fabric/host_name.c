@@ -15,7 +15,7 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
-/* In a job of level 0, older processes see the node's name. Only the MPI library saw this one. */
+/* In a job of level 0 only the MPI library sees the rank's own host name. Other callers see the node's name. */
 static bool sees_own_name(void *caller) {
     Dl_info library;
     return shim_level() >= 1 || (dladdr(caller, &library) && strstr(library.dli_fname, "/libmpi.so"));

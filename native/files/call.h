@@ -18,7 +18,7 @@
 /* The job's directory is open as this descriptor in every process, which gives it one path on every node. */
 #define ROOT_FD JOB_DIR_FD
 #define ROOT_PATH "/dev/fd/800"
-enum { DEVICE_MINOR = 0xfffff }; /* that the job's files are shown on: the last of the anonymous devices */
+enum { DEVICE_MINOR = 0xfffff }; /* `stat` gives the job's files this device, the last of the anonymous ones */
 
 enum {
     PASS = -5000, /* not about the job's files: make the call as it is */
@@ -72,7 +72,7 @@ struct call {
     long result; /* of a call that has been made; or the number of a wait for a lock */
     int may_die; /* the call only extends a file, so the proxy can mend the log if the process dies in it */
     int is_unmapped; /* the call tries its paths unmapped, which is right if they turn out to end in a mount */
-    int was_tried_unmapped; /* in vain */
+    int was_tried_unmapped; /* that was tried and was not right, so the paths are mapped this time */
     int is_in_mount; /* the paths are known to lead into a mount, so not to /proc or to an input from outside */
     int cancels; /* the call is a cancellation point of POSIX threads */
     int ring, raced, thread, waits, appended;

@@ -19,7 +19,7 @@ struct path_argument {
 
 static enum use use_by_flags(long flags) { return flags & AT_SYMLINK_NOFOLLOW ? LOOKS : FOLLOWS; }
 
-/* Returns how many the call has. It is in its *at form, if it has one. */
+/* Returns how many path arguments the call has. A call that has an *at form must already be in that form. */
 static int find_path_arguments(const struct call *call, struct path_argument found[2]) {
     const long *a = call->arg;
     switch (call->number) {

@@ -61,7 +61,7 @@ int stays_in_mount_from_here(const char *path, enum use use) {
 }
 
 static __thread __attribute__((tls_model("initial-exec"))) struct {
-    _Atomic int is_in_use; /* a signal handler that finds it so does without */
+    _Atomic int is_in_use; /* a signal handler that finds this set does without the cache */
     int fd;
     uint64_t generation;
     dev_t device;

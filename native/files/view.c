@@ -3,7 +3,7 @@
 #include "mounts.h"
 #include <unistd.h>
 
-/* These are shown as directories, so that resolving a path does not arrive at this node's own. */
+/* These links are shown as directories, so that a program that resolves a path does not get this node's own path. */
 int hides_link(const char *path) {
     static const char *const links[] = {"/dev/fd", ROOT_PATH, "/dev/fd/1023", "/dev/fd/1023/root-bundle", 0};
     if (!path || path[0] != '/' || path[1] != 'd') return 0;

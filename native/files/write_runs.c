@@ -29,7 +29,7 @@ void note_own_pid(void) {
 
 int has_own_memory(void) { return SYS(getpid) == process; }
 
-/* PASS: the write needs the whole treatment. */
+/* Returns PASS if the write does not continue the run, and so must take the general path. */
 static long continue_run(struct call *call, struct write_run *latest) {
     struct write_run known = *latest; /* a signal handler may change it until the lock is held */
     if (known.fd != (int)call->arg[0] || known.generation != generation) return PASS;

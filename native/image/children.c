@@ -16,7 +16,7 @@ EXPORT pid_t fork(void) {
     return pid;
 }
 
-/* The child shares the parent's count of no-cut sections, so neither is parked until the child has gone its way. */
+/* The child shares the parent's count of no-cut sections, so neither is parked until the child execs or exits. */
 __attribute__((used)) static pid_t finish_vfork(long result) {
     if (result == 0) return 0;
     pid_t pid = result < 0 ? (errno = -result, -1) : program_pid(result);

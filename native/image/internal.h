@@ -173,7 +173,7 @@ void publish_thread_id(int program_tid); /* of the calling thread, which has jus
 int program_pid(int pid);
 int host_pid(int pid);
 int host_task(int id); /* also of a thread */
-int has_other_pids(void); /* than this kernel's: the rank has been restored */
+int has_other_pids(void); /* the program's pids differ from this kernel's, since the rank has been restored */
 
 /* environment.c */
 enum { MAX_PINS = 24 };

@@ -189,7 +189,7 @@ EXPORT int sigwait(const sigset_t *set, int *signal) {
     return error;
 }
 
-/* Reading one would give the stand-ins' numbers, and no image can hold it. */
+/* Refused: a signalfd would report the stand-in signals' numbers, and an image cannot hold one. */
 EXPORT int signalfd(int fd, const sigset_t *set, int flags) {
     return shim_active() ? (errno = ENOSYS, -1) : NEXT(signalfd)(fd, set, flags);
 }

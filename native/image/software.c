@@ -18,7 +18,7 @@ void set_up_software(int argc, char **argv, char **env) {
     set_up_dlopen(variable(env, "LD_LIBRARY_PATH="));
 }
 
-/* Its words fit the tables of `execute_as`, and one follows the empty one. */
+/* Whether the answer's words fit the tables of `execute_as`, and at least one word follows the first empty word. */
 static int is_whole(const char *answer, long bytes) {
     long words = 0, empty_at = bytes;
     for (long at = 0; at < bytes; at += strlen(answer + at) + 1, words++)

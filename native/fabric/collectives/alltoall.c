@@ -57,7 +57,7 @@ static void plan_alltoall_by_nodes(struct planner *p) {
     }
 }
 
-/* Tiny blocks. Each node sends one message to each other node, through the rank that is its relay for that one. */
+/* Tiny blocks. Each node sends one message to each other node, through one of its ranks: the relay. */
 
 struct other_node {
     int first, ranks, relay; /* `relay` is the rank of this node that talks to that node */

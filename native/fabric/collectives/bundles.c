@@ -9,7 +9,7 @@
 #include <string.h>
 
 enum { NO_RELAY = -1 };
-/* Ordinals are fixed, since a receiver cannot know which blocks come as messages of their own. Those have 0. */
+/* Ordinals are fixed, since a receiver cannot know which blocks come as messages of their own (with ordinal 0). */
 enum { TO_RELAY_ORDINAL = 1, FROM_RELAY_ORDINAL };
 
 /* What is in a bundle */
@@ -50,7 +50,7 @@ size_t bundle_select(struct bundle_reader reader, int receiver, char *to, size_t
 
 /* One rank's part in the paths of small blocks. The tables are by rank. */
 struct relaying {
-    int *relay; /* of this rank's block for that one */
+    int *relay; /* who passes on this rank's block for that rank */
     bool *feeds; /* that rank sends this one a bundle to pass on, */
     int fed_blocks; /* which has up to so many blocks */
     bool *is_served; /* this rank passes a bundle on to that one */

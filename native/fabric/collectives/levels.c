@@ -81,7 +81,7 @@ static void slice(struct planner *p, int level, int group, int *owners) {
             (struct range){units * i / slices * SLICE_UNIT, MIN(units * (i + 1) / slices * SLICE_UNIT, count)};
 }
 
-/* A swap saves the way down, and costs each owner a message for every other. */
+/* If the owners swap data, no result has to be sent back down, but each owner sends a message to every other. */
 static bool top_swaps(const struct planner *p) {
     int subgroups = 0;
     EACH (rank) subgroups += p->levels[p->top - 1].group[rank] == rank;

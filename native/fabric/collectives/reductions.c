@@ -85,7 +85,7 @@ static void make_rows(struct planner *p, struct pieces *pieces, long elements) {
     }
 }
 
-/* `range` is of the whole vector, and the two rows begin at `from_low` and `to_low` of that. */
+/* `range` counts elements of the whole vector. The two rows begin at its elements `from_low` and `to_low`. */
 static void copy_pieces(struct planner *p, struct pieces from, long from_low, struct pieces to, long to_low,
                         struct range range) {
     for (int i = 0; p->call->extent && length_of(range) && i < from.count; i++) {

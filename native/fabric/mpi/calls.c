@@ -87,7 +87,7 @@ static void meet(void) { PMPI_Barrier(MPI_COMM_WORLD, 0, 0, 0, 0, 0, 0, 0, 0, 0,
 
 static bool world_is_open;
 
-/* A profiler's MPI_Init calls PMPI_Init, so this may come twice. The first release then meets twice. */
+/* A profiler's MPI_Init calls PMPI_Init, so this may run twice. At level 0 the ranks then meet twice. */
 static void open_world(void) {
     enum { MPI_THREAD_MULTIPLE = 3 };
     if (world_is_open && shim_level() >= 1) return;

@@ -7,7 +7,7 @@
 #include <unistd.h>
 
 enum { MPI_UNDEFINED = -32766 };
-enum { CONTEXT_BITS = 20 }; /* that a parcel's tag has room for */
+enum { CONTEXT_BITS = 20 }; /* a parcel's tag has room for this many bits of a communicator's context */
 enum { KNOWN_COMMUNICATORS = 64, POLLS_PER_TURN_OF_LIBRARY = 64, POLLS_PER_SYSTEM_CALL = 8 };
 
 static bool is_started;
@@ -50,7 +50,7 @@ static int *world_ranks_of(handle comm, int ranks) {
     return all_have_one ? numbers : NULL;
 }
 
-/* Null for one that is left to the library. */
+/* Returns null for a communicator whose collectives are left to the MPI library. */
 static struct communicator *describe(handle comm) {
     int is_inter, ranks, me;
     LIBRARY(MPI_Comm_test_inter, comm, &is_inter);
@@ -127,7 +127,7 @@ void collectives_start(void) {
     const struct placement *placement = placement_of(newest_generation());
     fabric_leave();
     if (!placement) return;
-    /* All ranks have the placement of the newest epoch in which one has come here. */
+    /* Agree on the newest epoch in which any rank has come here. All ranks have that epoch's placement. */
     struct {
         uint64_t epoch, keeps_librarys;
     } ours = {placement->epoch, chooses_librarys_algorithms()}, highest;

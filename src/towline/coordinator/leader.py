@@ -156,7 +156,7 @@ class Leader:
 
     @contextlib.contextmanager
     def _future(self) -> Iterator[asyncio.Future[Any]]:
-        """One that fails with `not_leader` if the term ends."""
+        """Yields a future that fails with `not_leader` if the term ends."""
         if self._over.done():
             raise not_leader()
         future = self._loop.create_future()

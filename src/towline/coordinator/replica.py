@@ -61,7 +61,8 @@ class Replica:
                 raise
             except Exception:
                 log.exception("the term ended in an error; the state will be loaded again")
-                # If planning is what fails, leases and requests are still served between the tries.
+                # After repeated errors, the next term delays its planning. If planning is what fails, leases and
+                # requests are then still served between the failures.
                 recurs = now_s() - began_s < self._plan_after_s + MAX_PLAN_PAUSE_S
                 self._plan_after_s = min(2 * self._plan_after_s + 1, MAX_PLAN_PAUSE_S) if recurs else 0.0
             await asyncio.sleep(REST_S)
@@ -183,7 +184,7 @@ async def _ask(leader: Leader, who: Identity, request: api.Request) -> Any:
 
 
 def _tells_of_a_promise(leader: Leader, who: Identity, request: api.Request, answer: Any) -> bool:
-    """Of one that is not replicated yet."""
+    """Whether the answer would tell the user of a promise that is not replicated yet."""
     committed_statuses = leader.read(lambda state: state.committed_statuses)
     match request:
         case api.Submit() | api.Rerun():

@@ -162,7 +162,7 @@ class Daemon:
         return come_back
 
     async def damage_disk(self, luck: random.Random) -> Callable[[], None]:
-        """While it is down, or it would go on from what it has in memory."""
+        """Damages the disk while the daemon is down, or the daemon would go on from what it has in memory."""
         async with self._meddling:
             come_back = await self.kill()
             files = [str(path.relative_to(self._disk)) for path in flip_bits(self._disk, luck)]

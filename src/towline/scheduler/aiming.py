@@ -13,8 +13,8 @@ from towline.scheduler.sites import SHORT_S, Site
 from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
 
-PATIENT_MOVES = 4  # times the cost of a move, for which a job waits for slots at its own site
-READY_PATIENCES = 2  # and no longer than this, once it needs nothing but slots
+PATIENT_MOVES = 4  # a job waits for slots at its own site for this many times the cost of a move
+READY_PATIENCES = 2  # once it needs nothing but slots, it waits for at most this many times `patience_s`
 GANGS_ON_ORDER = 4  # a site that is so many gangs short will surely have slots for a job that made way
 
 
@@ -40,7 +40,7 @@ def holders(job: Job) -> list[Site]:
 
 
 def is_fresh(state: State, job: Job) -> bool:
-    """Whether it stopped so lately that slots at its last site may yet come."""
+    """Whether the job stopped so recently that slots at its last site may still come."""
     return bool(job.stay.site) and state.now_s - job.wait.since_s < PATIENT_MOVES * costs.usual_move_s(job)
 
 
@@ -61,12 +61,12 @@ def _has_room_for(job: Job, home: Site) -> bool:
 
 
 def worse_than_waiting(state: State, job: Job, wanted_back: Counter[Site]) -> list[Site]:
-    """Sites where it would cause a second pass over a link: to restore there, or for a move back."""
+    """Sites to avoid, because the job's state would cross a link a second time: to restore there, or to move back."""
     home = job.stay.site
     if home is None or not job.can_use(home) or job.wait.displaced_why or must_span(job):
         return []
     if not (job.gang or job.cuts.stored) and state.now_s > job.wait.ready_s + READY_PATIENCES * state.timing.patience_s:
-        return []  # whatever is believed of its own site
+        return []  # it has waited long enough, whatever is expected of its own site
     is_quick = home.waits.typical_s < costs.usual_move_s(job) and state.now_s >= home.retry_at_s
     is_coming = (home.on_demand or is_quick) and _has_room_for(job, home)
     is_waiting_anyway = home.on_demand and bool(job.cuts.stored)

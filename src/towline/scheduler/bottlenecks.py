@@ -7,9 +7,9 @@ from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 from towline.scheduler.wording import duration, rate
 
-MEMORY_PATIENCES = 40  # an hour by default
-TELLING_SHARE = 0.02  # of the jobs' time
-LATE = 2  # times the interval that their risk warrants
+MEMORY_PATIENCES = 40  # the span of the moving averages, in `patience_s`: an hour by default
+TELLING_SHARE = 0.02  # an uplink is reported once jobs wait for it for this share of their time
+LATE = 2  # storage is reported once unsaved work is this many times the jobs' interval between cuts
 NEARLY_FULL = 0.1
 
 

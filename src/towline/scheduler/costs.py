@@ -12,13 +12,13 @@ GUESSED_PAUSE_S = 0.2
 GUESSED_LAUNCH_S = 1.0
 GUESSED_EXCHANGES_PER_S = 10.0
 GUESSED_CROSSING_SHARE = 0.3
-MOST_CROSSINGS = 16  # of one exchange, at the round trip that is believed
+MOST_CROSSINGS = 16  # the most times that one exchange is taken to cross between sites
 SLOWEST_LINK_BYTES_S = 1e7
 STORING_SLOWS_BY = 0.1  # hashing and sending an image takes cores from the ranks
-LATENCY_S = 0.25  # of a store or a copy, however small
-SPARE_LIFE = 0.02  # of a pilot's, at most, is kept in hand for a change of leader
+LATENCY_S = 0.25  # the fixed time of a store or a copy, however small
+SPARE_LIFE = 0.02  # at most this share of a pilot's life is set aside for a change of leader
 LONGEST_INTERVAL_S = 3600.0
-STORES_PER_INTERVAL = 2  # a job is not being stored for more of its time than one part in this
+STORES_PER_INTERVAL = 2  # the interval between cuts is at least this many times as long as storing one takes
 SLACK_SHARE = 0.1  # the share of its time that a job with time in hand may lose to save slots or money
 BUDGETED_SLACK_SHARE = 0.01  # the same for a job with no time in hand, where paid slots will run out
 HURRIED_SLACK_SHARE = 0.001  # the same where paid slots have no budget
@@ -109,7 +109,7 @@ def margin_s(job: Job, sites: dict[Site, int], timing: Timing) -> float:
 
 
 def least_life_s(job: Job, site: Site, timing: Timing) -> float:
-    """A pilot with less time than this is not worth starting the job on. A fresh one always is."""
+    """The least time that a pilot must have left to be worth starting the job on. A fresh pilot always has enough."""
     sites = {site: job.spec.ranks}
     if not job.cuts.are_possible:
         return min(1.1 * (job.spec.time_s or math.inf), 0.9 * site.life_s, 86400.0)
@@ -181,9 +181,10 @@ def _interval_s(job: Job, sites: dict[Site, int], surprises_per_s: float) -> flo
 
 
 def careful_interval_s(job: Job, gang: Gang, now_s: float) -> float:
-    """An ensemble ends with its unluckiest member, and lost time is never made up.
+    """The interval between cuts, shortened for a member whose loss of work would delay its whole ensemble.
 
-    So a member is cut as if the next loss among all its siblings were its own, unless it has the slack to bear one.
+    An ensemble ends with its unluckiest member, and lost time is never made up. So a member is cut as if the next loss
+    among all its siblings were its own, unless it has the slack to bear one.
     """
     left_s, usual_s = job.left_s(now_s), best_interval_s(job, gang)
     if left_s == math.inf:
@@ -200,7 +201,10 @@ def risk(job: Job, gang: Gang) -> float:
 
 
 def _risk(job: Job, sites: dict[Site, int], losses_per_s: float, surprises_per_s: float) -> float:
-    """After a loss the job moves, but first waits for new slots. After a surprise it also redoes work."""
+    """The share of time lost.
+
+    Each lost pilot costs a wait for slots and a move; one without warning also redoes work.
+    """
     refill_s = min(LONGEST_REFILL_S, *(site.waits.typical_s for site in job.per_node))
     redone_s = _interval_s(job, sites, surprises_per_s) / 2
     return losses_per_s * (move_s(job, sites) + refill_s) + surprises_per_s * redone_s

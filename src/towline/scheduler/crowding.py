@@ -7,16 +7,16 @@ from towline.scheduler.jobs import Job
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
-LEAST_GAIN = 0.35  # in jobs' worth of progress, from running one more at a site
-OVERLOAD = 1.25  # times what a site is believed to take: a margin for the estimates
+LEAST_GAIN = 0.35  # one more job at a site must add this fraction of a job's progress
+OVERLOAD = 1.25  # a site is overloaded at this many times its estimated bandwidth, to allow for error
 PASSES_PER_STAY = 4  # over storage: the write, both ends of the copy, and the restore
-FULLEST = 0.95  # that storage or a link can be kept busy
+FULLEST = 0.95  # the largest share of the time that storage or a link can be kept busy
 CROWDED = 0.75  # a site that can keep less than this share of its slots saved is left to members that are ahead
 LAGGARDS = 0.7  # the members furthest behind wait for the other sites, until they would fill this share of them
 
 
 def set_limits(state: State) -> None:
-    """Only a bandwidth that has been measured, and that more load has failed to raise, may keep jobs off a site."""
+    """Sets each site's `most_slots`. Only a measured bandwidth, which more load has failed to raise, can limit it."""
     for site in state.sites.values():
         site.most_slots = math.inf
         job = next((job for job in site.jobs or state.placed if job.state_bytes and site in job.per_node), None)
@@ -31,7 +31,7 @@ def set_limits(state: State) -> None:
 
 
 def _is_overloaded(job: Job, site: Site, count: int) -> bool:
-    """Whether the restarts of so many jobs are too much for it, even at the least likely rate of losses."""
+    """Whether the restarts of `count` jobs overload the site's storage or uplink, even at a low estimate of losses."""
     losses_per_s = max(site.losses.least_per_s, (site.config.preemptions_per_pilot_hour or 0.0) / 3600)
     bytes_s = count * job.state_bytes * (costs.pilots_per_gang(job, site) * losses_per_s + 1 / site.life_s)
     storage_bytes_s = max(site.storage.bytes_s, site.storage.bandwidth.least_bytes_s)
@@ -55,7 +55,10 @@ def _progress(job: Job, site: Site, count: int) -> float:
 
 
 def too_slow_for(job: Job, now_s: float) -> list[Site]:
-    """The sites whose storage cannot keep up are left to the members that are ahead."""
+    """The sites with overloaded storage, if the job is far behind its ensemble.
+
+    They are left to members that are ahead.
+    """
     crowded = [site for site in job.per_node if site.most_slots < CROWDED * site.slot_limit]
     if not crowded or not job.user.is_ensemble:
         return []

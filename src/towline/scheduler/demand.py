@@ -14,14 +14,14 @@ from towline.scheduler.sites import Site
 from towline.scheduler.spanning import is_acceptable, is_worth_spanning, limits, must_span, splits
 from towline.scheduler.state import State
 
-ASK_PAYBACK = 2 * PAYBACK  # a pilot that the job then did not move to would stand idle
+ASK_PAYBACK = 2 * PAYBACK  # stricter than for the move itself, since a pilot that no job moves to stands idle
 
 
 @dataclass(slots=True)
 class Need:
     slots: float = 0.0
-    missing_slots: float = 0.0  # at least so many more are needed, whatever is free: the rest is of no use
-    least_life_s: float = math.inf  # of a pilot that some waiting job could use
+    missing_slots: float = 0.0  # slots that a waiting job lacks, since some that are free are of no use to it
+    least_life_s: float = math.inf  # the least time that a pilot must have left for some waiting job to use it
     backlog: bool = False  # more jobs wait than there is room for
     gang_nodes: Counter[int] = field(default_factory=Counter)  # gang size in nodes -> slots in such gangs
 
@@ -35,7 +35,10 @@ def expected_wait_s(state: State, site: Site) -> float:
 
 
 class Demand:
-    """Gives each job a home site. A job that waits gets the quickest, and then a safer or cheaper one as well."""
+    """Chooses the site at which each job's slots are requested, its home.
+
+    A job that waits gets the quickest site, and then a safer or cheaper one as a second home.
+    """
 
     def __init__(self, state: State) -> None:
         self._state = state
@@ -129,7 +132,7 @@ class Demand:
             self._second_homes.append((job, next(iter(home))))
 
     def _slowest_parts_first(self, job: Job, home: dict[Site, int]) -> dict[Site, int]:
-        """Paid workers would stand idle while a slow queue has yet to grant the rest of the gang."""
+        """Leaves paid sites out of a split until a slow queue has granted the rest, or their workers would idle."""
         waits_s = {
             site: self._gathering_s(site, self.needs[site].slots + job.footprint(site, ranks))
             for site, ranks in home.items()

@@ -25,15 +25,15 @@ def blend(old: float | None, new: float) -> float:
 
 
 class Bandwidth:
-    """The rate that finished transfers prove: the most bytes a second of those that lay wholly within one span.
+    """A bandwidth, estimated from finished transfers: the best rate over a period that wholly contains some of them.
 
     Each sample is a lower bound, so the best of the recent ones is taken. Only one taken under full load displaces a
     better one.
     """
 
     def __init__(self, samples_kept: int) -> None:
-        self.bytes_s = 0.0  # until a transfer has been long enough to tell
-        self.least_bytes_s = 0.0  # by any transfer
+        self.bytes_s = 0.0  # zero until a transfer has been long enough to show a bandwidth
+        self.least_bytes_s = 0.0  # the best rate of any transfer, however short
         self._transfers: deque[tuple[float, float]] = deque(maxlen=TRANSFERS_KEPT)
         self._samples: deque[float] = deque(maxlen=samples_kept)
         self._told = self._since_gain = 0
@@ -48,7 +48,7 @@ class Bandwidth:
 
     @property
     def is_probing(self) -> bool:
-        """Whether to try for more: for as long as that works, and now and then after."""
+        """Whether to try a higher load: for as long as that raises the estimate, and now and then afterwards."""
         return self._since_gain % PROBE_EVERY < PROBE_FOR
 
     def note(self, began_s: float, now_s: float, size_bytes: float, is_full: bool = True) -> bool:

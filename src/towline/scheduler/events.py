@@ -31,13 +31,14 @@ class JobSubmitted(Record):
     ranks: int
     cores_per_rank: int = 1
     memory_per_rank_bytes: int | None = None
-    sizes: list[ProgramSize] = []  # of its programs, if they differ. packing.py says what the three above then are
+    # The sizes of its programs, if they differ. packing.py says what the three fields above then mean.
+    sizes: list[ProgramSize] = []
     sites: list[str] = []  # where it may run; empty: anywhere
     time_s: float | None = None
     checkpoint_every_s: float | None = None
     priority: int = 0
     any_vendor: bool = False  # it computes the same on processors of all vendors
-    max_slowdown: float | None = None  # the most that it accepts of spanning sites
+    max_slowdown: float | None = None  # the highest slowdown that it accepts in order to span sites
     max_uncopied_s: float | None = None  # the most work that may be saved at one site only
     # The rest is for a job that is told again after a failover.
     age_s: float = 0.0
@@ -118,7 +119,7 @@ class CutStored(Record):
     job: JobId
     cut: int
     sites: list[str]
-    size_bytes: int = 0  # all that it reaches, which is what a new site needs
+    size_bytes: int = 0  # the size of all the data in the cut, which is what a new site needs
     pause_s: float = 0.0
     store_s: float = 0.0
     written_bytes: int | None = None  # what this cut added; None: all of it

@@ -93,7 +93,7 @@ class Room:
         return next((gang for gang in gangs if is_worth_spanning(job, gang.sites, now_s)), None)
 
     def best(self) -> Gang | None:
-        """Across sites only if no one site could ever hold the job."""
+        """The best gang. It spans sites only if no one site could ever hold the job."""
         return self.across_sites() if must_span(self._job) else self.at_one_site()
 
     def _gang(self, split: dict[Site, int], sites: list[Site]) -> Gang | None:
@@ -166,8 +166,9 @@ class Room:
             if covered >= wanted:
                 best_life_s = pilot.deadline_s - now_s
                 break
-        # Life beyond the job's end is no use to it, and a little less than the best is worth a tighter gang.
-        share = 0.7 if self._state.uncounted_since_s == math.inf else 0.99  # else only its longest run is of use
+        # A pilot need not outlive the job. Pilots with somewhat less time than the best are accepted too, so that the
+        # gang can use fewer of them.
+        share = 0.7 if self._state.uncounted_since_s == math.inf else 0.99
         enough_s = min(share * best_life_s, 1.1 * self._job.left_s(now_s) + self._state.timing.patience_s)
         offers = [offer for offer in offers if offer[0].deadline_s - now_s >= enough_s]
         parts: Parts = []

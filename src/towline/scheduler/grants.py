@@ -7,7 +7,7 @@ span or go elsewhere, and what they cannot use is given back. One request stays 
 
 import math
 
-WAITS_UNTIL_FULL = 4  # times the longest that the site has taken to grow
+WAITS_UNTIL_FULL = 4  # a site is full after this many times its longest wait to grow
 LONGEST_BELIEF_S = 86400.0
 
 

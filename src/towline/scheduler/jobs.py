@@ -44,7 +44,7 @@ class Gang:
         return min((pilot.deadline_s for pilot in self.pilots), default=math.inf)
 
     def memory_bytes(self, job: Job, node: Node, ranks: int) -> int:
-        """What one of its parts takes."""
+        """The memory that the job's ranks take on one of the gang's nodes."""
         return self.packed[node].memory_bytes if self.packed else ranks * (job.spec.memory_per_rank_bytes or 0)
 
 
@@ -55,7 +55,7 @@ class Claim:
     gang: Gang
     displaced: list[Job]
     why: str
-    earned: bool = False  # by right, and not just because the slots were free
+    earned: bool = False  # the job displaced others for it, and did not just find the slots free
     shares: list[Share] | None = None  # once the coordinator has been told of them
 
 
@@ -74,19 +74,19 @@ class Cut:
     sites: list[Site]  # where it is written
     asked_s: float
     parked: bool = False
-    is_guessed: bool = False  # its progress, since an earlier leader asked for it
+    is_guessed: bool = False  # `progress_s` is a guess, since an earlier leader asked for the cut
     request: int = 0
     number: int = 0  # once it is stored
     urgency: Urgency = Urgency.PERIODIC
-    was_alone: bool = False  # at the storage, when it began
+    was_alone: bool = False  # no other transfer was using the storage when the cut began
     copy_to: list[Site] = field(default_factory=list)
     partly_at: list[Site] = field(default_factory=list)  # the targets of a copy that was paused
     link_bytes: dict[Link, float] = field(default_factory=dict)
     booked_bytes: dict[Link, float] = field(default_factory=dict)  # its part of each link's `urgent_bytes`
     copy_began_s: float = 0.0
     counts_at_s: float = 0.0  # expected
-    is_worth_waiting: bool = True  # for its turn on a link, once its job has slots again
-    was_interrupted: bool = False  # its copy, so that an unknown part of it has been sent
+    is_worth_waiting: bool = True  # its job waits for the cut's turn on a link, even if it has slots again
+    was_interrupted: bool = False  # its copy was interrupted, so an unknown part of it has been sent
 
     @property
     def is_periodic(self) -> bool:
@@ -117,7 +117,7 @@ class Wait:
     ready_s: float = -math.inf  # since when it has needed nothing but slots
     reserved_s: float | None = None  # from then on, smaller jobs only borrow the slots that it needs
     overdue_at_s: float = math.inf  # when its wait will have outlasted all the work that was ahead of it
-    safe_until_s: float = -math.inf  # it was to end by then, in time for a reservation
+    safe_until_s: float = -math.inf  # when a backfilled job is due to end, if that is in time for the reservation
     asked_at: dict[Site, None] = field(default_factory=dict)  # where pilots were requested during this wait
     home: Site | None = None  # the site that should serve it soonest
     slots_due_s: float = 0.0  # the wait that is expected for the pilots requested on its behalf
@@ -187,7 +187,7 @@ class Cuts:
 
 @dataclass(eq=False, slots=True)
 class Measured:
-    """What a job has shown of itself, and two costs that follow, which are kept until its next event."""
+    """What has been measured of a job. `move_s` and `margin_s` are derived, and cached until the job's next event."""
 
     profile: Profile | None = None
     size_bytes: float = 0.0  # of a whole cut
@@ -203,7 +203,7 @@ class Measured:
 
 @dataclass(eq=False, slots=True)
 class Job:
-    """`State` keeps the phase and the slots. Each of the other parts says who keeps it."""
+    """`State` maintains the phase and the slots. Each other part's docstring says who maintains that part."""
 
     spec: JobSubmitted
     user: User
@@ -253,7 +253,11 @@ class Job:
 
     @property
     def can_store_here(self) -> bool:
-        """A site that seems to have no room is still tried, unless others have: room may be made, or the size wrong."""
+        """Whether the job's next cut can be written at its own sites.
+
+        A site that seems to have no room is still tried unless two others have room: room may be made, or the size may
+        be wrong.
+        """
         if self.gang is None or not all(site.takes_cuts for site in self.gang.sites):
             return False
         fits = all(site.has_room(self.write_bytes) for site in self.gang.sites)

@@ -7,7 +7,7 @@ from towline.scheduler.jobs import Claim, Job
 from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
 
-WIDE = 4  # times the mean size of the running jobs
+WIDE = 4  # a job is wide if it has this many times the mean slots of the running jobs
 
 
 def launch(state: State) -> list[Job]:

@@ -11,9 +11,9 @@ from towline.scheduler.spanning import is_regretted, limits, must_span
 from towline.scheduler.state import State
 
 SPARSE = 0.5  # a pilot with no more than this share in use is worth emptying
-FRESH = 0.8  # of its life, that a pilot has left
+FRESH = 0.8  # a pilot is fresh while it has this share of its life left
 PAYBACK = 3  # a move by choice must win back this many times its cost
-LEAST_GAIN = 0.05  # in a gang's worth, for a move by choice
+LEAST_GAIN = 0.05  # the least relative gain in `costs.worth` for a move by choice
 
 
 def leave_closed_sites(state: State) -> None:
@@ -188,7 +188,7 @@ def _storage_may_be_restarting(state: State, site: Site) -> bool:
 
 
 def likely_stay_s(job: Job, now_s: float) -> float:
-    """The time in which a move has to pay for itself. A job past its estimate is given as long again as it is over."""
+    """The time in which a move must pay for itself. A job past its estimate is expected to overrun by as much again."""
     left_s, done_s = job.left_s(now_s), job.done_s(now_s)
     if job.spec.time_s and left_s == math.inf:
         left_s = done_s - job.spec.time_s

@@ -28,7 +28,7 @@ class Packed(NamedTuple):
 
 
 def pack(programs: Sequence[ProgramSize], spaces: Sequence[Space]) -> list[Packed]:
-    """One for each of the first spaces, which may be empty. If not all ranks fit, it packs as many cores as it can.
+    """Packs ranks into spaces in order, with a result for each. If not all fit, it packs the most cores.
 
     The largest ranks go first. Those that need much memory may leave their node's cores unused, unless they are spread.
     """

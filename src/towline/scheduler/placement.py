@@ -21,7 +21,7 @@ MOVES_FOR_A_FETCH = 8  # a member that is behind by so many moves may trade into
 # The further behind a member is, the more jobs may be leaving its partner's site when the two trade places.
 MOVES_PER_TRADE = 2  # one more job for each so many times the cost of a move
 MOST_TRADES = 4.0
-MOVES_AT_ONCE = 1  # by choice, from one site: a second would only queue for the same link
+MOVES_AT_ONCE = 1  # moves by choice from one site at a time: a second would only queue for the same link
 MOVES_AT_ONCE_BY_RIGHT = 3  # for fair share and priority
 
 
@@ -42,7 +42,7 @@ def spans_from_s(state: State, job: Job) -> float:
 
 
 def _moves_behind(job: Job, now_s: float) -> float:
-    """How far it is behind most of its ensemble, in the cost of a move."""
+    """How far the job is behind most of its ensemble, as a multiple of the cost of a move."""
     behind_s = job.left_s(now_s) - job.user.behind_s
     return behind_s / costs.usual_move_s(job) if 0 < behind_s < math.inf else 0.0
 
@@ -51,10 +51,10 @@ class Placement:
     def __init__(self, state: State) -> None:
         self._state = state
         self._reserved: dict[Job, None] = {}  # the waiting jobs that hold a reservation
-        self._times: dict[Job, reservations.Reservation] = {}  # as far as this pass has needed them
+        self._times: dict[Job, reservations.Reservation] = {}  # computed on demand, and cached for one pass
         self._least_priority = 0  # of the running jobs
         self._no_room: set[tuple[object, ...]] = set()
-        self._wanted_back = Counter[Site]()  # by the jobs that have just left each site
+        self._wanted_back = Counter[Site]()  # the slots wanted by the jobs that have just left each site
 
     def place(self) -> bool:
         """Returns whether it has finished. If not, call it again at once."""
@@ -124,7 +124,10 @@ class Placement:
         return False
 
     def _is_ready(self, job: Job) -> bool:
-        """A job whose cut still queues for a link would keep slots from jobs that could start."""
+        """Whether the job may claim slots.
+
+        While its cut queues for a link, it would keep them from jobs that could start.
+        """
         now_s, held = self._state.now_s, job.cuts.held
         if held and job.phase != "running" and not self._state.can_count(job):
             return job in job.user.seekers and uncounted.is_worth_rerunning(self._state, job, None)

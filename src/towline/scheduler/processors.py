@@ -18,8 +18,8 @@ Flags = frozenset[str]
 class Processors:
     """What is known of a site's nodes."""
 
-    flags: Flags = frozenset()  # that they all have
-    vendors: Flags = frozenset()  # that any has
+    flags: Flags = frozenset()  # the features that all its nodes have
+    vendors: Flags = frozenset()  # the vendors of any of its nodes
 
     @classmethod
     def of(cls, flags: Iterable[str]) -> "Processors":
@@ -40,7 +40,7 @@ def suits(baseline: Flags, flags: Flags) -> bool:
 
 @functools.lru_cache(maxsize=1024)
 def may_suit(baseline: Flags, site: Processors) -> bool:
-    """As far as is known of the site."""
+    """Whether the site's nodes suit the baseline, as far as they are known."""
     wanted = Processors.of(baseline)
     has_vendor = not site.vendors or wanted.vendors <= site.vendors
     return has_vendor and (not (wanted.flags and site.flags) or suits(wanted.flags, site.flags))
@@ -55,7 +55,7 @@ def _vendors(flags: Flags) -> Flags:
 
 
 def baseline_for(sites: Iterable[tuple[Processors, int]], compiled_for: Collection[str], any_vendor: bool) -> Flags:
-    """What the most slots can show, given each site's processors and slots. It is empty while none are known."""
+    """The baseline that suits the most slots, given each site's processors and slots. Empty while none are known."""
     known = tuple((site, slots) for site, slots in sites if site.flags)
     return _widest_offer(tuple(each for each in known if each[0].flags.issuperset(compiled_for)) or known, any_vendor)
 

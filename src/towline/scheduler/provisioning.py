@@ -17,8 +17,8 @@ from towline.scheduler.spanning import limits
 from towline.scheduler.state import State
 
 REQUESTS_PER_GANG = 4  # at a slow site, for each gang that is missing
-CROWDED_SPARES = 1.25  # times the slots that a site can keep saved, which it holds
-STANDING_QUEUE = 0.25  # of the node limit, at a slow site that is in full use
+CROWDED_SPARES = 1.25  # a site that is limited by its storage holds this many times the slots that it can keep saved
+STANDING_QUEUE = 0.25  # the share of the node limit that is kept queued at a slow site in full use
 
 
 def _may_request(site: Site) -> bool:
@@ -111,7 +111,7 @@ class Provisioning:
         state = self._state
         idle = sorted((p for p in site.with_room.values() if not p.gangs), key=lambda p: (p.deadline_s, -p.slots))
         surplus = sum(p.slots for p in site.running.values() if not p.retiring) - site.wanted_slots
-        if idle and not site.on_demand:  # a job that is dear to move does not take its successor early
+        if idle and not site.on_demand:  # a job that is costly to move does not take its successor early
             dear = [job for job in site.jobs if costs.usual_move_s(job) > state.timing.idle_pilot_s]
             for job in dear:
                 if job.stay.leave_at_s - state.now_s < min(site.waits.long_s, job.left_s(state.now_s)):
@@ -161,7 +161,8 @@ class Provisioning:
         ahead = self._nodes_ahead(site, need, staying, wanted) if site.open else 0
         hedge = REQUESTS_PER_GANG if sizing.is_slow(self._state, site) else 1
         unasked = math.inf
-        has_overshot = self._state.now_s - site.overshot_at_s < DAY_S  # not for ever: late news of an end looks alike
+        # It expires, since late news of a pilot's end looks like an overshoot too.
+        has_overshot = self._state.now_s - site.overshot_at_s < DAY_S
         if has_overshot or config.overlap_nodes == 0:
             hedge, ahead, unasked = 1, min(ahead, room - short), self._cancel_beyond(site, room)
         gang_nodes = min(sizing.usual_gang_nodes(need), config.max_nodes_per_pilot)

@@ -15,7 +15,7 @@ from towline.scheduler.state import State
 BEHIND_QUANTILE = 0.6
 BUSY_QUANTILE = 0.4
 LATE_SHARE = 0.75  # of the time that all its user's work will take: a job that is likely to need as much goes first
-LUCK_TO_COME = 0.03  # of the run time that is left
+LUCK_TO_COME = 0.03  # the share of its remaining run time that a member may still lose by bad luck
 OVERDUE_PATIENCES = 160  # the least wait, in `patience_s`, after which a job is overdue: four hours by default
 TURNS_PER_JOB = 300  # a turn lasts at least the job's run time over this
 MOVES_PER_TURN = 15  # a job runs for this many times the cost of a move before it is moved for another's sake

@@ -24,7 +24,7 @@ class Reservation:
     job: Job
     sites: list[Site]
     at_s: float  # infinite if it depends on jobs without an estimate
-    spare_slots: float  # that the job will then leave
+    spare_slots: float  # the slots that will be left over once the job has started
 
 
 def reserve(state: State, job: Job) -> Reservation:
@@ -41,7 +41,7 @@ def reserve(state: State, job: Job) -> Reservation:
 
 
 def supply(state: State, site: Site, borrowed: set[Job]) -> list[tuple[float, int]]:
-    """In how long how many slots are expected to fall free there."""
+    """The slots that are expected to fall free at the site, as (seconds from now, slots)."""
     now_s, typical_s = state.now_s, site.waits.typical_s
     coming = [(0.0, site.free_slots)]
     nodes_left = max(site.node_limit - site.running_nodes, 0)
@@ -58,7 +58,7 @@ def supply(state: State, site: Site, borrowed: set[Job]) -> list[tuple[float, in
 
 
 def time_to_gather(slots: float, coming: Iterable[tuple[float, int]]) -> tuple[float, float]:
-    """How long until there are so many, and how many more there are then."""
+    """How long until `slots` have fallen free, and how many more are free by then."""
     gathered_s = math.inf
     for after_s, more in sorted(coming):
         if after_s > gathered_s or after_s == math.inf:
@@ -92,7 +92,8 @@ def borrowers(state: State, job: Job) -> list[Job]:
     if job.wait.reserved_s is None:
         return []
     is_widest = must_span(job)
-    # A job that spans sites needs so much of each that it reaches further back the longer it has held on.
+    # A job that must span sites needs much of each. So the longer it has held its reservation, the older the jobs that
+    # it may displace.
     since_s = job.wait.reserved_s - (state.now_s - job.wait.reserved_s) * is_widest
     found = [
         other

@@ -35,13 +35,13 @@ def is_within_share(state: State, user: User) -> bool:
 
 
 def share_rank(state: State, job: Job) -> tuple[bool, int, float]:
-    """The least goes first."""
+    """The key by which users' next jobs are ordered. The lowest goes first."""
     is_within = is_within_share(state, job.user)
     return (not is_within, -job.spec.priority * is_within, job.user.slots / job.user.weight)
 
 
 def goes_before(state: State, job: Job, other: Job) -> bool:
-    """By share or by priority, and not just by the slots held at the moment. An overdue job yields to none."""
+    """Whether `job` goes first by share or priority, not merely by slots held now. An overdue job yields to none."""
     return state.now_s < other.wait.overdue_at_s and share_rank(state, job)[:2] < share_rank(state, other)[:2]
 
 

@@ -53,7 +53,7 @@ class Pilot:
     is_probe: bool = False  # it asks a site that seems full for one node more
     deadline_s: float = math.inf
     warned: bool = False
-    silent_since_s: float = math.inf  # one of its proxies, while its agent waits to hear from it
+    silent_since_s: float = math.inf  # since when one of its proxies has been silent
     retiring: bool = False  # it takes no more jobs
     is_excess: bool = False  # it started although the node limit had no room for it
     idle_since_s: float = 0.0
@@ -87,13 +87,13 @@ class Site:
         self.node_rate_is_measured = False
         self.periodic_node_bytes_s = 0.0  # the best recent rate while ranks ran on, which leave the writing few cores
         self.storage = Storage(bool(config.stores), config.storage_bytes_s or GUESSED_BYTES_S)
-        self.most_slots = math.inf  # that its storage and its uplink can keep saved
+        self.most_slots = math.inf  # the most slots whose jobs its storage and uplink can keep saved
 
         self.links: dict[Site, Link] = {}  # outgoing
         self.links_in: list[Link] = []
         self.uplink_bytes_s = config.uplink_bytes_s or math.inf  # as believed, each way
         self.outflow, self.inflow = Bandwidth(4 * LINK_SAMPLES), Bandwidth(4 * LINK_SAMPLES)
-        self.copies_until_trial = 0  # of whether the uplink can carry one more at once
+        self.copies_until_trial = 0  # until the next try of whether the uplink can carry one more copy at once
         self.unplanned_bytes_s = 0.0  # of cuts that must be copied because pilots are lost
         self.link_queue_s = 0.0  # how long the copies would take that stopped jobs queue for
         self.jobs_awaiting_uplink = self.jobs_seen = 0.0  # sums over recent ticks
@@ -123,7 +123,7 @@ class Site:
         self.refusal = ""
         self.retry_at_s = self.probe_at_s = -math.inf
         self.last_start_s = -math.inf
-        self.dry_s = 0.0  # how long no pilot has started, although a request had room to
+        self.dry_s = 0.0  # how long no pilot has started, although the node limit had room for one
         self.blocked_at_s = -math.inf  # when a request that had waited long enough was last held by our own limit
         self.due_nodes = 0  # the smallest such request
         self.overshot_at_s = -math.inf  # when its queue last started a request beyond that limit
@@ -131,9 +131,10 @@ class Site:
         preemptions_s = (config.preemptions_per_pilot_hour or 0.0) / 3600
         crashes_s = 1 / min(GUESSED_LIVES_PER_CRASH * self.life_s, DAY_S)
         self.waits = Waits(config.queue_wait_s)
-        self.losses = Rate(preemptions_s + crashes_s)  # of a pilot, before its deadline
+        self.losses = Rate(preemptions_s + crashes_s)  # the rate at which a pilot ends before its deadline
         unwarned = GUESSED_SHARE_UNWARNED if config.notice_s else 1.0
-        self.surprises = Rate(preemptions_s * unwarned + crashes_s)  # of a job's pilot, with its work unsaved
+        # The rate at which a job loses a pilot with its work unsaved.
+        self.surprises = Rate(preemptions_s * unwarned + crashes_s)
         self.job_pilots = 0  # over running jobs, how many pilots each has here
 
     @property

@@ -9,10 +9,10 @@ from towline.scheduler.demand import Need
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
-LOSSES_PER_SPARE = 0.5  # of a gang's pilots within one queue wait, from which a spare pilot pays
+LOSSES_PER_SPARE = 0.5  # a spare pilot pays once a gang loses this many pilots within one queue wait
 OFTEN_LOST = 0.2  # the chance that a pilot does not live to its wall limit
 NOTICE_USE = 0.8
-WALL_MARGIN = 2  # times the estimates
+WALL_MARGIN = 2  # the wall time requested is this many times what the jobs' estimates add up to
 SHORTEST_WALL_S = 3600
 GOLDEN = (math.sqrt(5) - 1) / 2
 
@@ -63,7 +63,7 @@ def savable_nodes(state: State, site: Site, gang_nodes: int, wanted: int) -> int
 
 
 def tiles(state: State, site: Site, size: int, counts_at_most: int, missing: int, wanted: int) -> Iterator[int]:
-    """At a slow site any of the requests may be the ones to start, so their sizes tile the whole of `wanted`."""
+    """The sizes of the requests to make. At a slow site any of them may start first, so they are parts of `wanted`."""
     sizes = [size] * (wanted // size) + [wanted % size] * bool(wanted % size) or [size]
     while missing > 0:
         nodes = sizes[site.requests_made % len(sizes)] if is_slow(state, site) else min(size, missing)
@@ -88,7 +88,7 @@ def wall_time_s(state: State, site: Site) -> float | None:
 
 
 def staggered(site: Site, wall_s: float | None) -> float | None:
-    """Pilots that start together then end over as long as their copies take."""
+    """Shortens the wall time by a varying amount, so that pilots that start together do not all need a link at once."""
     if wall_s is None:
         return None
     copy_all_s = sum(job.state_bytes for job in itertools.islice(site.jobs, 1)) * len(site.jobs)
@@ -97,7 +97,7 @@ def staggered(site: Site, wall_s: float | None) -> float | None:
 
 
 def usual_gang_nodes(need: Need) -> int:
-    """The gang size that the middle slot belongs to."""
+    """The median gang size in nodes, weighted by slots."""
     half = need.gang_nodes.total() / 2
     for nodes, slots in sorted(need.gang_nodes.items()):
         half -= slots

@@ -7,8 +7,8 @@ from towline.scheduler.jobs import Job
 from towline.scheduler.sites import Site
 
 WORST_CHOSEN_SLOWDOWN = 1.6  # a job that one site could hold does not span at a higher cost than this
-WORST_FORCED_SLOWDOWN = 1.6  # times that of the best sites, for a job that has to span
-LINK_BUDGET = 0.6  # of a link, for the messages of jobs that could do without it
+WORST_FORCED_SLOWDOWN = 1.6  # a job that has to span accepts this many times the cost of the best sites
+LINK_BUDGET = 0.6  # the share of a link that jobs which need not span may fill with messages
 REGRET = 1.25  # a job that is this much slower than it would have agreed to be gives its slots up
 
 
@@ -22,7 +22,7 @@ def limits(job: Job) -> dict[Site, int]:
 
 
 def worst_slowdown(job: Job, waited_s: float, now_s: float) -> float:
-    """A job that has to span holds out for good sites, but not for longer than they would save it."""
+    """The highest cost of spanning that the job accepts. For a job that has to span, it grows as the job waits."""
     if not must_span(job):
         return WORST_CHOSEN_SLOWDOWN
     best = min((costs.span_cost(job, split) for split in splits(job.spec.ranks, limits(job))), default=math.inf)

@@ -50,7 +50,7 @@ class State:
         self.horizon_s = 0.0  # how long all work would take on all slots
         self.has_backlog = False  # jobs are waiting that could start at once
         self.has_slots_to_refill = False  # a job has ended since the last placement pass
-        self.changed = False  # supply or demand, since the last placement pass
+        self.changed = False  # supply or demand has changed since the last placement pass
 
     def advance(self, now_s: float) -> None:
         elapsed_s = now_s - self.now_s

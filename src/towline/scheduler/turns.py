@@ -9,8 +9,8 @@ from towline.scheduler.queue import can_move, is_last, turn_s
 from towline.scheduler.spanning import limits
 from towline.scheduler.state import State
 
-TAIL = 0.3  # of the time that all the work would take
-ROUNDS_IN_HAND = 2.0  # times what a site's storage needs to write all its jobs: the most work that is unsaved there
+TAIL = 0.3  # a job may end last if it has this share of the time of all the work left to run
+ROUNDS_IN_HAND = 2.0  # the most unsaved work at a site, as a multiple of the time to write all its jobs
 WIDER = 8  # a job gives no turn to one that is smaller by more than this factor
 LIFE_BEFORE_TRADE = 0.1
 LEAD_SHARE = 0.03  # a member trades places only with one that is behind it by this share of their run time,

@@ -1,7 +1,7 @@
 """What to run while too few sites can store, so that no cut can count.
 
 Every restart then begins at the same checkpoint, and gives up the cut that the job holds. So a job can gain no more
-than its longest single run, and should spend slots only on a longer one. The outage is taken to last as long again.
+than its longest single run, and should spend slots only on a longer one. The outage is expected to double.
 """
 
 import math
@@ -12,7 +12,7 @@ from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
 LONGER = 1.15  # a new run must promise this many times the work that it gives up
-FRESH = 0.9  # of a pilot's life
+FRESH = 0.9  # a pilot is fresh while it has this share of its life left
 
 
 def is_worth_rerunning(state: State, job: Job, gang: Gang | None) -> bool:
@@ -26,7 +26,10 @@ def is_worth_rerunning(state: State, job: Job, gang: Gang | None) -> bool:
 
 
 def least_life_s(job: Job, site: Site) -> float:
-    """Giving up a cut is a bet that the outage will outlast the new run. On an aged pilot it would be made twice."""
+    """The least time that a pilot must have left for the job to give up its held cut and run there.
+
+    On an aged pilot the new run would soon end, and its cut would have to be given up too.
+    """
     return FRESH * site.life_s if job.cuts.held and site.life_s < math.inf else 0.0
 
 

@@ -20,7 +20,7 @@ from towline.scheduler.provisioning import Provisioning
 from towline.scheduler.sites import Pilot, Site
 from towline.scheduler.state import State
 
-FILLS = 0.8  # of a site
+FILLS = 0.8  # an ensemble fills a site, or all sites, once it needs this share of the slots
 WAITS_AHEAD = 1.5  # a chain queues its successor so many typical waits before a deadline; 1 and 2 are slower
 FREE_BYTES_S = 1e15  # a link that takes no time
 
@@ -118,7 +118,7 @@ class NoMigration(_OneSite):
 
 
 class DurableNoMigration(NoMigration):
-    """The same with Towline's promise, a checkpoint at two sites. It tells the price of that from the scheduler's."""
+    """The same, but a checkpoint counts only at two sites. It separates the cost of that from the scheduler's."""
 
     most_copies = 2
     fills_quick_sites_first = False  # they lose pilots often, and their links would not keep up

@@ -24,7 +24,7 @@ from towline.sim.model.costs import Costs
 from towline.sim.supply import STEPS_PER_RUN, gangs_granted
 from towline.sim.trace import Site, Trace
 
-FULLEST = 0.9  # that a link or a store can really be kept
+FULLEST = 0.9  # the largest share of the time that a link or a store can really be kept busy
 CUTS_PER_LIFE = sorted({round(1.25**power) for power in range(42)})  # the choices
 
 

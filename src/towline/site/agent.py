@@ -90,7 +90,8 @@ class Agent:
         paused_s, self._awake_at_s = now_s() - self._awake_at_s - self._watch_every_s, now_s()
         if self._agents[1:] and paused_s > self._answer_within_s:
             log.warning("this agent was paused for %.1f s; standing by", paused_s)
-            self._may_act_at_s = now_s() + self._answer_within_s  # a look that spans the pause finds nobody
+            # A check for other agents that spans the pause would wrongly find none.
+            self._may_act_at_s = now_s() + self._answer_within_s
             self._stand_by()
 
     def _take_over(self, views: dict[int, AgentView]) -> None:
@@ -111,7 +112,7 @@ class Agent:
             self._acting = None
 
     async def _still_acts(self) -> bool:
-        """An agent that was out of touch must not greet the coordinator with a state that has been overtaken."""
+        """Checks that no other agent has taken over, so that this one does not send the coordinator stale state."""
         if not self._just_took_over:
             await self._look()
         self._just_took_over = False

@@ -76,7 +76,7 @@ class Pilots:
             self._on_change(pilot)
 
     def _bring_forward(self, pilot: Pilot, deadline_s: float) -> None:
-        """Every estimate errs on the late side, so the earliest is the best."""
+        """Moves the pilot's deadline earlier. Every estimate errs on the late side, so the earliest is the best."""
         if pilot.deadline_s is None or deadline_s < pilot.deadline_s - self._timing.lease_s / 20:
             pilot.deadline_s = deadline_s
             if pilot.state == "running":
@@ -190,7 +190,7 @@ class Pilots:
         self._to_cancel[pilot.id] = pilot
 
     def excuse_silence(self, now_s: float) -> None:
-        """The agent itself was not listening."""
+        """Restarts every node's silence, because it was the agent that was not listening."""
         for pilot in self.live.values():
             for node in pilot.nodes.values():
                 node.heard_at_s = now_s

@@ -284,7 +284,7 @@ class AgentState:
             self._out.append(ev.Save(self.memory()))
 
     def _saved(self, error: str | None, now_s: float) -> None:
-        """An unsaved state is only an older disk, which an agent survives anyway, so a full one holds up no launch."""
+        """Launches go ahead even if the save failed: an agent can recover from an older saved state anyway."""
         launches, self._saving = self._saving or [], None
         self._disk_problem = error and f"the agent cannot write its state: {error}"
         self._unsaved |= error is not None

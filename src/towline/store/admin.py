@@ -31,7 +31,10 @@ _SHOWN_LAG_S = 2.0  # a server is then called slow even if its site has no bette
 
 
 async def _ask_all(servers: Iterable[Server], request: Callable[[Server], Message], reply: Any) -> dict[Server, Any]:
-    """Returns the answers of the servers in reach. One refusal is raised, since the rest may have forgotten a term."""
+    """Returns the answers of the servers in reach.
+
+    A refusal from any server is raised, since those that accepted may have forgotten a newer term.
+    """
     answers: dict[Server, Any] = {}
     errors: list[StoreError] = []
 

@@ -140,7 +140,7 @@ class Fleet:
         return sorted(servers, key=rank) if len(servers := self.servers(site)) > 1 else servers[:]
 
     def is_slow(self, server: Server) -> bool:
-        """Only beside another server of its site: when all are busy, none is avoided."""
+        """Whether the server is much slower than another of its site. When all are slow, none is avoided."""
         others = (each for each in self.servers(server.site) if not each.is_suspect())
         return server.lag_s > _SLOW_LAG_S and any(server.lag_s > _SLOW_FACTOR * each.lag_s for each in others)
 
@@ -210,7 +210,10 @@ class Fleet:
         await for_each(shares, place_share, len(shares))
 
     async def get(self, digest: Digest, sites: Sequence[str], urgency: Urgency | None = None) -> Data:
-        """A chunk in a pack is wherever its node's directory was, and probably with the last one of its kind."""
+        """Reads a chunk from the first of `sites` that has it.
+
+        A chunk in a pack may be on any server, so the server that last served one from a pack is asked first.
+        """
         errors: list[StoreError] = []
         rounds: list[tuple[list[Server], bool]] = []  # the servers that are asked together, and whether patiently
         ranked = {site: self.ranked(site, digest) for site in sites}

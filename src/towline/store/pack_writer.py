@@ -180,7 +180,7 @@ class PackWriter:
     ) -> tuple[list[tuple[Digest, int]], Data | None]:
         """One thread makes chunks and writes each at once, without the event loop, for as long as nothing changes.
 
-        Returns the digests and sizes of those that it has dealt with, and one more if it has not, such as a small one.
+        Returns the digests and sizes of the chunks written, and any chunk that it took but left, such as a small one.
         """
         done: list[tuple[Digest, int]] = []
         failed: Chunks = {}
@@ -324,7 +324,7 @@ class PackWriter:
             self._failure = self._failure or (error if isinstance(error, StoreError) else StoreError(str(error)))
 
     async def _send_again(self, pack: _Pack) -> None:
-        """Their memory has long been reused, so the chunks are read back from the pack, and hashed."""
+        """Sends a pack's chunks through the servers. Their memory has been reused, so they are read back and hashed."""
         places = {place.digest: place for place in pack.places}
 
         def read(sizes: dict[str, int]) -> Chunks:

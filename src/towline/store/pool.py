@@ -80,6 +80,6 @@ def finish(view: memoryview, digest: Digest | None = None) -> memoryview:
 
 
 def finished_digest(view: memoryview) -> Digest | None:
-    """That of a view from `finish`, which can be kept without a copy."""
+    """The digest of a view that `finish` returned, which can be kept without a copy. None for any other view."""
     size_bytes, digest = getattr(view.obj, "finished", (-1, None))
     return digest if size_bytes == len(view) else None

@@ -27,7 +27,7 @@ from towline.store.spanning import Spanning
 from towline.store.wire import MAX_LEADER_HEADER_BYTES, Chunks, Header, Take, Wire, decode
 
 DOUBT_S = 0.5  # without any answer, after which a server is probed
-_ANSWER_S, _DIAL_ROUND_TRIPS = 1.0, 16  # what the second probe gets
+_ANSWER_S, _DIAL_ROUND_TRIPS = 1.0, 16  # the second probe's time limit: seconds, plus round trips
 _STEP_S = 0.05
 _PROBE_EVERY_S = 1.0
 _UNHINDERED = Bulk(Urgency.RESCUE, is_paced=False)  # such connections are kept open, for small requests too
@@ -94,7 +94,7 @@ class Server:
             await self.call(request)
 
     async def promptly(self, call: Awaitable[T], is_too_slow: Callable[["Server"], bool] | None = None) -> T:
-        """However long `call` takes, so long as the server shows that it lives, and does not prove too slow."""
+        """Awaits `call` for any length of time, but raises Quiet once the server stops answering or proves too slow."""
         task = asyncio.ensure_future(call)
         try:
             await asyncio.wait([task], timeout=0 if self._quiet or self.is_silent() else DOUBT_S)

@@ -78,7 +78,10 @@ class Wire:
             self._sock.setsockopt(socket.SOL_SOCKET, option, timeout)
 
     def keep_senders_back(self) -> None:
-        """For a near caller. A buffer that took its whole request would let it past the server's windows."""
+        """Shrinks the receive buffer for a nearby caller.
+
+        Its whole request would otherwise fit in the buffer, and bypass the server's windows.
+        """
         self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _NEAR_BUFFER_BYTES)
 
     def close(self) -> None:

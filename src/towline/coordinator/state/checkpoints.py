@@ -64,7 +64,7 @@ class Checkpoints:
             self._asked[job.id] = _Request(job.epoch, run.asked_cut, order.request)
 
     def ask_for_user(self, job: Job) -> None:
-        """The scheduler hears of the cut once it is stored."""
+        """Orders a cut that a user has asked for. The scheduler hears of it only once it is stored."""
         if (run := job.run) and run.is_live:
             self._order_cut(job, run, [], Urgency.MOVE, stay_parked=False)
 
@@ -230,7 +230,7 @@ class Checkpoints:
                 return
 
     def _is_overdue(self, job: Job, candidate: Candidate, copying: Copying) -> bool:
-        """Asking again gives a copy its time anew, unless a restart waits for it."""
+        """Whether the copy has been stuck for too long. While the job runs, each new request restarts that time."""
         now_s = self._context.now_s
         stuck_s = copying.stuck_for_s(now_s)
         if job.run and job.run.is_live:
@@ -240,7 +240,7 @@ class Checkpoints:
                 and copying.inexplicable_since_s is not None
                 and not self._replication.is_stranded(copying)
             ):
-                stuck_s /= 2  # an overdue copy is called off, and this one must first show whether it is stranded
+                stuck_s /= 2  # wait twice as long: calling the copy off would hide whether it is stranded
         return stuck_s > self._context.timing.patience_s
 
     def _judge_loss(self, job: Job, lost: Candidate) -> None:
@@ -254,7 +254,7 @@ class Checkpoints:
             self._runs.stop(job, "even a cut that wrote everything again was destroyed")
 
     def _give_up_on_later(self, job: Job, stranded: Candidate) -> None:
-        """Later cuts may name the stranded cut's chunks.
+        """Stops the job and drops the cuts after the stranded one, since they may name its chunks.
 
         The stranded cut stays, in case its server comes back in time.
         """

@@ -185,7 +185,10 @@ class Dependencies:
 
 
 def _hold_of(job: Job) -> str:
-    """Also the name under which the hold is counted, which no user can have."""
+    """The hold for the job's gathered inputs.
+
+    It is also the owner that the hold counts under: no user has that name.
+    """
     return f"inputs of {job.id}"
 
 

@@ -31,7 +31,7 @@ def assignments(tables: Tables, shares: Sequence[Share]) -> list[Assignment]:
 def launch_of(
     tables: Tables, replication: Replication, job: Job, incarnation: Incarnation, nodes: list[Assignment]
 ) -> Launch:
-    """From the start. The caller adds the checkpoint."""
+    """A launch that runs the job from its start. To resume, the caller adds the checkpoint."""
     spec = tables.specs[job.id]
     return Launch(
         incarnation=incarnation,

@@ -7,7 +7,7 @@ its pilots can give, and a run that was cut short by chance counts for a tenth o
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Job, Run
 
-MOST_RUNS = 3.5  # as long as the longest
+MOST_RUNS = 3.5  # the job fails once its lost time is this many times its longest run
 BY_CHANCE = 0.1
 
 

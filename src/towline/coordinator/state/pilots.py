@@ -151,7 +151,7 @@ class Pilots:
         self._ordered_s[name] = self._context.now_s
 
     def _as_of_now(self, pilot: Pilot) -> PilotNews:
-        """A guess, which the agent's hello will replace."""
+        """The pilot's stored news with its durations updated: a guess until the agent's hello replaces it."""
         unix_s = self._context.tables.meta.committed_at
         age_s = self._context.inherited_age_s(pilot.started_at or pilot.requested_at)
         ends_in_s = None if pilot.deadline_at is None else max(0.0, pilot.deadline_at - unix_s)

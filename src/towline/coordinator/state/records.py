@@ -47,13 +47,14 @@ class Run(Record, omit_defaults=True):
     closed: bool = False  # no further cut or exit of it is taken
     asked_cut: int = 0
     answered_cut: int = 0
-    copy_to: list[str] = []  # these five go with `asked_cut`
+    copy_to: list[str] = []  # this and the next four fields describe `asked_cut`
     head_start_s: float = 0.0
     urgency: Urgency = Urgency.PERIODIC
     stay_parked: bool = False
     whole: bool = False
-    troubled_cut: int = 0  # the newest that was stuck or lost; until one as new counts, cuts write everything again
-    first_cut_after_loss: int = 0  # the first that was asked for once one was known to be lost
+    # The newest cut that was stuck or lost. Until it or a later cut counts, cuts write everything again.
+    troubled_cut: int = 0
+    first_cut_after_loss: int = 0  # the first cut that was asked for after a cut was known to be lost
     unpark_cut: int = 0  # an Unpark to repeat until a later cut is answered
     stored_cut: int = 0
     counted_cut: int = 0
@@ -74,7 +75,7 @@ class Run(Record, omit_defaults=True):
 
     @property
     def sites(self) -> dict[str, int]:
-        """Ranks at each."""
+        """The number of ranks at each site."""
         ranks: dict[str, int] = {}
         for node in self.nodes:
             ranks[node.endpoint.site] = ranks.get(node.endpoint.site, 0) + len(node.ranks)
@@ -82,7 +83,7 @@ class Run(Record, omit_defaults=True):
 
     @property
     def pilots(self) -> dict[str, int]:
-        """Ranks on each."""
+        """The number of ranks on each pilot."""
         ranks: dict[str, int] = {}
         for node in self.nodes:
             ranks[node.pilot] = ranks.get(node.pilot, 0) + len(node.ranks)
@@ -146,10 +147,10 @@ class Job(Record, omit_defaults=True):
     output: Digest | None = None
     incarnations: list[IncarnationStatus] = []
     checkpoints: list[CheckpointStatus] = []
-    cpu_flags: list[str] = []  # these two are fixed at its first launch
+    cpu_flags: list[str] = []  # this and `level` are fixed at the job's first launch
     level: int = FIRST_LEVEL
     retries_used: int = 0
-    strikes: int = 0  # these three count since the last checkpoint
+    strikes: int = 0  # this, `excuses` and `setbacks` count since the last checkpoint
     excuses: int = 0
     setbacks: int = 0  # incarnations that have ended, for whatever reason
     setback: str = ""  # the last such reason

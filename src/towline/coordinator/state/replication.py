@@ -57,7 +57,7 @@ class Copying:
     flying: dict[str, int] = field(default_factory=dict)  # tickets, by site
     failures: dict[str, tuple[float, str]] = field(default_factory=dict)  # when and why, by site
     durable: bool = False
-    lost: str | None = None  # why it never will be
+    lost: str | None = None  # why it can never become durable
     stuck_since_s: float | None = None
     inexplicable_since_s: float | None = None  # stuck and whole nowhere, although the stores are well
     trouble: str | None = None
@@ -111,7 +111,7 @@ class Replication:
         return "; ".join(filter(None, unfit.values())) or None
 
     def is_whole_in_reach(self, copying: Copying) -> bool:
-        """A site that has confirmed it may since have lost touch with the server that holds a part."""
+        """Whether a site that has confirmed the root still has all its servers in reach."""
         sites = self._context.deployment.sites
         return any(
             self.storage[site].reachable and self.storage[site].usage.servers_up >= len(sites[site].stores)
@@ -119,7 +119,7 @@ class Replication:
         )
 
     def is_steady(self) -> bool:
-        """Whether enough stores have answered for so long that any which came back with them would have too."""
+        """Whether enough stores have been up for a lease, by when any that restarted with them would be up too."""
         since_s = self._context.now_s - self._context.timing.lease_s
         return sum(each.reachable and each.up_since_s < since_s for each in self.storage.values()) >= self._needed
 

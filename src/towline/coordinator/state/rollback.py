@@ -101,7 +101,10 @@ class RollbackRecovery:
             meta.behind, meta.is_harmless = None, False
 
     def _halt(self, evidence: str, *, is_harmless: bool = True) -> None:
-        """A leader that has merely been deposed cannot commit this, so it never comes to light."""
+        """Records the evidence and halts.
+
+        A leader that has merely been deposed cannot commit this, so nobody sees it.
+        """
         if not self.is_halted or (self._meta.is_harmless and not is_harmless):
             self._meta.behind, self._meta.is_harmless = evidence, is_harmless and self._context.is_mirrored
             self._context.instruct(Log("behind", f"the records are out of date: {evidence}"))

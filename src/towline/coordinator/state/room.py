@@ -117,7 +117,7 @@ class Room:
         return bool(active and active.run.is_live and active.run.stay_parked and active.run.answered_cut < cut[2])
 
     def _size_bytes(self, job: Job) -> int:
-        """Of its next cut, at a site that has none of it."""
+        """The size of the job's next cut at a site that has none of its chunks."""
         active = self._lifecycle.runs.active.get(job.id)
         measured = job.candidates[-1].size_bytes if job.candidates else job.state_bytes
         return measured or (active.profile.state_bytes if active and active.profile else 0)
@@ -268,7 +268,10 @@ class Room:
         return hopeful
 
     def _reason(self, job: Job, needs: dict[str, int]) -> str | None:
-        """A job whose last cut was stored against the guess is not short of room."""
+        """Why the job is short of room, if it is.
+
+        It is not if its last cut seemed too large and was stored all the same.
+        """
         assert job.run
         (_, epoch, number), _ = self._tried.get(job.id, (("", 0, 0), 0.0))
         if epoch == job.epoch and job.run.stored_cut >= number and job.id not in self._refused:

@@ -42,7 +42,7 @@ class Active:
     fences: Fences = field(default_factory=dict)
     stalled: str | None = None
     stalled_s: float = 0.0
-    awaits_room: bool = False  # for its output, so that running it again would gain nothing
+    awaits_room: bool = False  # the stores are too full for its output, so running it again would gain nothing
     silent_site: str | None = None
     missing_pilot: PilotId | None = None
     profile: Profile | None = None
@@ -75,7 +75,7 @@ class Runs:
             self._fence(active)
         elif job.epoch <= context.tables.meta.skipped_epochs:
             self.stop(job, "the coordinator lost its newest records")
-        elif run.stay_parked:  # the move that it was parked for is not this scheduler's
+        elif run.stay_parked:  # it was parked for a move that an earlier leader's scheduler planned
             self.unpark(job)
 
     def place(self, job: Job, order: PlaceJob) -> bool:
@@ -106,7 +106,7 @@ class Runs:
         return True
 
     def leased_at(self, site: str) -> dict[Incarnation, list[tuple[PilotId, int]]]:
-        """Each with its nodes there."""
+        """The live incarnations at the site, each with its nodes there."""
         runs = [active.run for active in self._at_site.get(site, {}).values() if active.run.is_live]
         return {
             run.incarnation: [(node.pilot, node.node) for node in run.nodes if node.endpoint.site == site]
@@ -213,7 +213,7 @@ class Runs:
         return True
 
     def credit(self, job: Job, until_at: float) -> None:
-        """The work done until then has come to count."""
+        """Books the work up to `until_at` as useful, because a checkpoint or an output that holds it has counted."""
         if job.run and (span := self._context.tables.spans.get(key := f"{job.id}/{job.epoch}")):
             self._context.tables.spans.put(key, span_of(job.run, span.end_s))  # a move's checkpoint counts last
         if (run := job.run) and run.started_at is not None and until_at > run.useful_until_at:

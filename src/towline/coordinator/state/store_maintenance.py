@@ -30,7 +30,7 @@ class _Chores:
     collecting_since_s: float | None = None
     auditing: bool = False
     collected_since_s: float = -math.inf  # when the last collection that has ended began
-    probing_after_s: float = -math.inf  # that time, as it was when the probe under way began
+    probing_after_s: float = -math.inf  # the value of `collected_since_s` when the probe under way began
     spanned: set[str] = field(default_factory=set)  # the sites that jobs spanned at the last probe
     took_s: float = 0.0  # the last collection
     rested_at_s: float = 0.0
@@ -151,7 +151,7 @@ class StoreMaintenance:
             self._wake_jobs()
 
     def _note_doubts(self, site: str, result: Collected) -> None:
-        """What is only out of reach is still held here. If that lasts, it is copied to where it can be read."""
+        """Notes roots with an unreadable part. The site still counts as their holder, unless the trouble lasts."""
         context, chores, storage = self._context, self._chores[site], self._replication.storage[site]
         storage.doubtful = set(result.doubtful)
         if not storage.doubtful:

@@ -64,7 +64,10 @@ def saved_path(run_dir: Path, rank: int) -> Path:
 
 
 async def read(saved: Sequence[Digest], reader: Reader, ranks: Sequence[int]) -> list[Receiver]:
-    """Of `ranks`, and of their spawned processes that were alive. Each gets the highest calls of all ranks."""
+    """The saved messages for `ranks` and their live spawned processes.
+
+    Each gets the highest call counts of any rank.
+    """
     receivers: dict[int, Receiver] = {}
     for payload in await asyncio.gather(*map(reader.get_manifest, saved)):
         manifest = decode_versioned(

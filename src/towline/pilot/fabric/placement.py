@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 NAME = "fabric.placement"
-EARLY_RECORDS = 3  # after so many through the routers, a pair gets a socket if its ranks have few
+EARLY_RECORDS = 3  # a pair of ranks with few sockets gets one after this many records through the routers
 
 
 class Tuning(NamedTuple):

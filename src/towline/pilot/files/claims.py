@@ -30,7 +30,7 @@ class Claims:
             replica.on_written = self._on_written
 
     def _on_written(self, file_id: int, appended: bool) -> None:
-        """Comes in the drain that found the write, so the claim travels with it, and messages wait for both."""
+        """Called in the drain that found the write, so the claim goes with the write and messages wait for both."""
         if file_id in self._contended or _ALL in self._contended or self._releasing.locked():
             return
         if file_id not in self._own:

@@ -205,7 +205,7 @@ class FrozenFiles:
         return packer.stored
 
     async def _remember(self, stored: list[tuple[int, Extent]], repacked: set[Digest]) -> None:
-        """What has not been written again since need not be read for the next cut."""
+        """Notes where the cut stored each range, so that the next cut need not read those that are unchanged."""
         model = self._replica.model
         for count, (file_id, extent) in enumerate(stored):
             if file_id in model.inodes:

@@ -44,7 +44,10 @@ class EarlierVersions:
         self._model, model.on_discarding = model, self._on_discarding
 
     def _on_discarding(self, inode: Inode) -> None:
-        """What a program does as it starts is no routine, however often it creates its history file then."""
+        """Notes that a file is emptied or removed.
+
+        While the program starts, that never counts as a routine replacement.
+        """
         is_starting = self._last_cut < 0 and not self._has_seen_marker()
         if not stat.S_ISREG(inode.mode) or not inode.size:
             return
@@ -76,7 +79,7 @@ class EarlierVersions:
         for path in [path for path, (file_id, _) in self._found.items() if file_id in self._discarded_at_start]:
             earlier.files.append(self._found.pop(path)[1])  # also if nothing has taken its name
         self._last_cut, self._own_bytes = cut, own_bytes
-        # A version that was much larger held more than what is replaced time and again, such as a header.
+        # A file that is replaced routinely is left out, unless its earlier version was over twice the usual size.
         routine = earlier.replaced_routinely
         earlier.replaced_routinely = {path: size for path, size in routine.items() if path in own_bytes}
         overwritten = [file for file_id, file in self._found.values() if _is_being_overwritten(file_id, file, view)]

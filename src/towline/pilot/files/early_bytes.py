@@ -16,13 +16,16 @@ class EarlyBytes:
         self._awaited: deque[tuple[int, int, int]] = deque()  # a stamp, a node, and a count of that node's changes
 
     def expect(self, node: int, changes: int = 0) -> None:
-        """Before bytes are put on the disk that the node wrote within so many changes, or in the present batch."""
+        """Call this before another node's bytes are put on the disk.
+
+        The node wrote them within its first `changes` changes, or in the batch that is being applied.
+        """
         self._table.trailer.early_bytes = stamp = self._table.stamp()
         self._awaited.append((stamp, node, changes))
         self.release()
 
     def release(self) -> None:
-        """After each batch."""
+        """Call this after each batch. It ends the waits whose changes have all been applied."""
         header = self._table.header
         while self._awaited and not header.applying_from:
             stamp, node, changes = self._awaited[0]

@@ -242,5 +242,5 @@ class FileTable:
 
 
 def first_stamp(epoch: int) -> int:
-    """It must fit the file table's 63 bits, and an epoch may be as large as the Unix time."""
+    """The first stamp of an epoch. It must fit in 63 bits, although an epoch may be as large as the Unix time."""
     return (epoch + 1) << 31

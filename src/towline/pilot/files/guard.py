@@ -75,7 +75,8 @@ class Guard:
     def _receive(self) -> None:
         for listener, events in self._poll.poll(0):
             if events & select.EPOLLIN:  # or the ioctl would block, whatever the flags
-                with contextlib.suppress(FileNotFoundError, InterruptedError):  # by a signal there, or here
+                # A signal reached the caller or the proxy.
+                with contextlib.suppress(FileNotFoundError, InterruptedError):
                     received = fcntl.ioctl(listener, _RECEIVE, bytes(_NOTICE.size))
                     notice, thread, _, number, _, address, *arguments = _NOTICE.unpack(received)
                     self._tasks.start(self._answer(listener, notice, thread, address, number, arguments))

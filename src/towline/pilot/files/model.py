@@ -20,7 +20,7 @@ class AtNode(msgspec.Struct, frozen=True, gc=False):
     """Another node wrote these bytes."""
 
     node: int
-    cuts: int  # before it did, if that matters; else 0
+    cuts: int  # how many cuts came before the write, or 0 if that is not tracked
 
 
 class Fresh(msgspec.Struct, frozen=True, gc=False):

@@ -38,7 +38,7 @@ class OutsideInputs:
         self._under_way: dict[bytes, asyncio.Future[bytes]] = {}
 
     async def on_opened(self, real_path: bytes, given_path: bytes) -> None:
-        """By the path that the program gave, since sites may have it lead to different places."""
+        """Checks a file under the path that the program gave, which may lead to different places at other sites."""
         path = os.path.normpath(given_path) if given_path.startswith(b"/") else real_path
         if not _is_data(real_path) or real_path.startswith(self._own) or path.startswith(self._home_settings):
             return

@@ -36,7 +36,7 @@ class OutsideRequests:
         path = _join(request.real_path, request.given_path) if is_name else request.real_path
         file_table, root = self._replica.file_table, bytes(self._replica.root) + b"/"
         if path.startswith(root) and not is_name:
-            async with file_table.names:  # it may have been in the making
+            async with file_table.names:  # a process may have been creating the file just now
                 status = os.stat(path) if os.path.exists(path) else None
                 if status and self._replica.id_of(status) is None:
                     raise Unseen(path.removeprefix(root), "created")
@@ -58,7 +58,7 @@ class OutsideRequests:
         return int(self._header.epoch)
 
     async def _remember(self, path: bytes, flags: int) -> None:
-        """So that the next use need not ask."""
+        """Notes the verdict on the file table, so that the next use of the file need not ask."""
         file_table = self._replica.file_table
         async with file_table.names:
             with contextlib.suppress(OSError):
@@ -73,5 +73,5 @@ def _join(real_parent: bytes, given_path: bytes) -> bytes:
 
 
 def _rank_of(request: Request) -> int | None:
-    """The first release's library does not say."""
+    """The rank that asks, or None for the first release's library, which does not send it."""
     return request.start if request.end else None

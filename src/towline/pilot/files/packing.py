@@ -114,7 +114,10 @@ class Repacking:
         return seams > _FREE_SEAMS + sum(extent.length for extent in own) // _BYTES_A_SEAM
 
     async def _pack_from_disk(self, file_id: int, extents: list[Extent], packer: Packer) -> set[Extent]:
-        """Returns those that it could: the program may have overwritten some since the cut."""
+        """Packs extents from this node's disk, and returns those that it packed.
+
+        It skips any that the program has overwritten since the cut.
+        """
         replica, moved = self._replica, set()
         fd = await replica.open(file_id, os.O_RDONLY)
         try:
@@ -136,7 +139,11 @@ class Repacking:
         return moved
 
     async def _pack_from_store(self, chunks: set[Digest], extents: Extents, packer: Packer) -> None:
-        """This only saves room, so it gives up if the store does not answer. Inputs' chunks are shared, and stay."""
+        """Packs extents by reading their chunks from the store.
+
+        The inputs' chunks are shared, and are left as they are. This only saves room, so it gives up if the store does
+        not answer.
+        """
         if not chunks:
             return
         holds: dict[Digest, list[tuple[int, Extent]]] = defaultdict(list)

@@ -182,7 +182,7 @@ class Replica:
     # What other nodes did. The caller holds the lock on names, and has drained under it.
 
     async def apply_names(self, change: NameChange) -> None:
-        """Any but the removal of a file, which is for `remove_files`."""
+        """Applies a change of names, other than the removal of a file, which `remove_files` applies."""
         model = self.model
         if isinstance(change, Created) and change.id in model.inodes:
             async with self.entry(change.id).lock:

@@ -161,7 +161,7 @@ async def get_saved(saved: Sequence[Digest], reader: Reader) -> SavedFiles:
 
 
 def _with_earlier_versions(saved: SavedFiles) -> Listing:
-    """Each goes beside the file that took its place, or if that is not in the working directory, at its top."""
+    """Adds each earlier version beside the file that replaced it, or else at the top of the working directory."""
     if not saved.earlier.files:
         return saved.listing
     inside = [each for each in saved.listing if each[1].path.startswith(_WORK)]

@@ -61,7 +61,10 @@ class Staged:
             _checked(await asyncio.shield(running))
 
     def holds(self, change: Change) -> bool:
-        """Whether it makes a staged file. Two nodes may have created one file at once; the staged copy then goes."""
+        """Whether the change creates a staged file.
+
+        If two nodes created that file at once, the staged copy is removed.
+        """
         if not isinstance(change, Created) or change.id not in self.writes:
             return False
         if change.id in self._replica.model.inodes:
@@ -71,7 +74,7 @@ class Staged:
         return change.id in self.writes
 
     def place(self, files: list[Created], origin: int) -> None:
-        """Into one directory. Needs the lock on names."""
+        """Gives staged files their names, all in one directory. Needs the lock on names."""
         replica, parent, place_staged = self._replica, files[0].parent, _library(ctypes.PyDLL).place_staged
         model, table, source = replica.model, replica.file_table, replica.written_at(origin)
         version = table.stamp()

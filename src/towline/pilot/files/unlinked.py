@@ -81,7 +81,7 @@ class Unlinked:
             return False
         try:
             return is_open_elsewhere(self._replica.unlinked_fd, unlinked_name(file_id))
-        except (PermissionError, FileNotFoundError):  # the long way opens it all the same, or says what has happened
+        except (PermissionError, FileNotFoundError):  # `replica.open` gets past the mode, or raises the real cause
             fd = await self._replica.open(file_id, os.O_RDONLY)
         try:
             return is_in_use(fd, fcntl.F_WRLCK)

@@ -24,7 +24,7 @@ _OPTIONS = {
 
 
 def lowered(soft_limits: Mapping[int, int]) -> dict[int, str]:
-    """Those that this node cannot give, each with the command that would set what it can."""
+    """The limits that this node cannot grant, each with the `ulimit` command for the most that it can."""
     commands = {}
     for limit, option in _OPTIONS.items():
         if limit in soft_limits and (most := allowed(limit, soft_limits[limit])) != soft_limits[limit]:

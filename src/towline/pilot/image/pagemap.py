@@ -35,7 +35,7 @@ _NEGLIGIBLE_GAP_BYTES = 4 << 20  # reading its entries takes no longer than one 
 
 
 def is_nearly_full(pagemap: int, region: Region) -> bool:
-    """Then copying its few untouched pages, which read as zeros, is quicker than finding them.
+    """Whether so few of the region's pages are untouched that copying them, as zeros, is quicker than finding them.
 
     Before Linux 6.18 no flag shows guard pages, so the place where a stack has one is looked at.
     """
@@ -107,7 +107,11 @@ def _stretches_in_use(remote: RemoteProcess, pagemap: int, region: Region) -> li
 
 
 def _split(remote: RemoteProcess, region: Region) -> list[Stretch]:
-    """smaps counts each mapping's pages and steps over what is empty. So a flag splits the mapping for a moment."""
+    """Finds the stretches of a large mapping that are in use, on a kernel that cannot scan for them.
+
+    smaps counts each mapping's pages, and is quick over empty ones. So a flag is set on alternate slices for a moment,
+    which splits the mapping into many.
+    """
     as_it_is, other = mmap.MADV_DODUMP, mmap.MADV_DONTDUMP
     if b"dd" in region.flags:
         as_it_is, other = other, as_it_is

@@ -26,7 +26,7 @@ _LIMIT_WITHOUT_SHIM_S = 2.0
 @dataclass
 class Parked:
     remotes: dict[int, RemoteProcess] = field(default_factory=dict)
-    # Of the rank parent and of each parked process. Some have ended.
+    # The children of the rank parent and of each parked process, including children that have ended.
     children: dict[int, list[int]] = field(default_factory=dict)
 
     def family(self, tops: Iterable[int]) -> list[int]:

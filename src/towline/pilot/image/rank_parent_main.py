@@ -81,7 +81,7 @@ def _serve(channel: socket.socket, wakeup: int) -> None:
 
 
 def _kill_all() -> None:
-    """The children of each that dies become ours. None can be reaped by another, so no pid is stale."""
+    """Kills all descendants. Orphans become our children, and only we can reap them, so no listed pid is stale."""
     with contextlib.suppress(ChildProcessError):
         while True:
             with open(f"/proc/self/task/{os.getpid()}/children") as file:

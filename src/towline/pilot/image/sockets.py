@@ -98,7 +98,7 @@ def _is_anonymous(*names: str | bytes) -> bool:
 
 
 def _has_lost_peer(copy: socket.socket) -> bool:
-    """A datagram socket gets no hang-up. But this cut names every socket that a rank holds, so its peer is probed."""
+    """Whether the socket's other end has closed. A datagram socket gets no hang-up, so its peer's name is probed."""
     if copy.type != socket.SOCK_DGRAM:
         return bool(_events(copy, select.POLLHUP))
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as probe:

@@ -73,7 +73,7 @@ class Cutter:
             await self._gang.ask_all(gang.Begin(phase=phase))
 
     async def signal_next(self, number: int) -> None:
-        """A cut finds that either all ranks have had it or none, so a restore knows whether to send it again."""
+        """Signals all ranks. No cut falls in between, so a restore knows whether the signal must be sent again."""
         async with self._turn:
             await self._gang.ask_all(gang.SignalRanks(index=self._gang.own.signals, number=number))
 

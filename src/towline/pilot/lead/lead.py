@@ -37,7 +37,7 @@ MAX_FOLLOW_WAIT_S = 30.0
 MAX_FOLLOW_REPLY_BYTES = 32 << 20
 _FOLLOW_GATHER_S = 2.0
 _FINAL_RETRY_S = 1.0
-_CONNECTING_S, _CONNECTING_BEATS = 15.0, 4  # so soon after the start, a stall must last this long to be one
+_CONNECTING_S, _CONNECTING_BEATS = 15.0, 4  # in the first 15 s, a stall counts only after this many heartbeats
 
 
 class Lead:
@@ -101,7 +101,7 @@ class Lead:
         await self._while_running.close()
         stored = await self._store_output()
         root, sites = (stored.root, stored.sites) if stored else (None, [])
-        if halted:  # whatever has failed since may have failed of the kill
+        if halted:  # a failure since the halt may have been caused by the kill
             return self._report(Halted(incarnation=self._incarnation, root=root, sites=sites))
         self._report(
             Exited(

@@ -307,7 +307,10 @@ class NodeIncarnation:
                 self.files.pass_over()
 
     def _pass_marker_over(self) -> None:
-        """The attempt that the marker called for may have failed before it reached this node."""
+        """Releases the ranks that a marker parked.
+
+        The cut for that marker may have failed before it reached this node.
+        """
         self.files.pass_over()
         self._rank_processes.release()
         self._update(marked=False)

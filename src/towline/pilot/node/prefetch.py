@@ -114,7 +114,7 @@ class RestorePrefetch:
 
 
 class PrimedReader:
-    """Gives up each chunk that was read ahead as it is used. Others it reads once `arrivals` lets it."""
+    """Serves each prefetched chunk once, and frees it. It reads any other chunk after waiting on `arrivals`."""
 
     def __init__(self, reader: Reader, arrivals: Arrivals) -> None:
         self._reader, self._arrivals = reader, arrivals

@@ -216,7 +216,7 @@ class RankProcesses:
         self.processes.release()
 
     async def ending(self, rank: int) -> Ending:
-        """The first bad one of the rank and its spawned processes, or else the rank's, once all have ended."""
+        """The first bad ending among the rank and its spawned processes, or else the rank's own once all have ended."""
 
         def found() -> list[Ending]:
             family = self._family(rank)

@@ -59,7 +59,7 @@ def judge(ending: Ending, *, warned: bool, oom_killed: bool, stderr: str) -> Fai
     if oom_killed and ending.shell_status == 128 + signal.SIGKILL:
         text = f"{ending.who} ran out of memory and was killed by the kernel"
     elif warned:
-        # A true failure comes again on the next pilot, so the doubt costs only time.
+        # If the program itself failed, it will fail again on the next pilot, so blaming this one costs only time.
         return Loss(f"{text} while its pilot was ending", "pilot")
     elif killed:
         return Loss(text, "restore")

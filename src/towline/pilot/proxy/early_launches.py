@@ -20,7 +20,7 @@ from towline.protocol.orders import Broken, EarlyLaunch, Launch, Report
 
 log = logging.getLogger(__name__)
 
-KEPT_FOR_LEASES = 3  # without the order being repeated
+KEPT_FOR_LEASES = 3  # an early launch is given up after this many leases without its order being repeated
 _MOST_NAMES_REMEMBERED = 10_000
 
 

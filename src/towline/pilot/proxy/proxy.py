@@ -120,7 +120,7 @@ class Proxy:
         if launch.coordinator_level < LEVEL:
             reason = f"pilot {self._pilot} runs a newer release of Towline than the coordinator; upgrade that too"
             return self._report(Broken(incarnation=incarnation, reason=reason, cause="pilot"))
-        if (node := self._place_in(launch)) is None:  # a new agent took this proxy for the one before
+        if (node := self._place_in(launch)) is None:  # a new agent mistook this proxy for the pilot's earlier one
             reason = f"the queue has started pilot {self._pilot} afresh"
             return self._report(Broken(incarnation=incarnation, reason=reason, cause="pilot"))
         try:

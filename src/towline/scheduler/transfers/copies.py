@@ -18,12 +18,13 @@ UNCOPIED_SHARE = 0.125  # of a job's run time, at most, that may be saved at one
 LOSSES_PER_COPY = 0.35  # a job is copied again after so many losses of its pilots are to be expected
 USUAL_UNCOPIED_S = 3600.0  # for a job that gave no estimate
 LONGEST_UNCOPIED_S = 6 * 3600.0
-COPY_TIMES_PER_INTERVAL = 20  # at least, so that no job's periodic copies take much of a link
-ROUNDS_PER_INTERVAL = 1  # at least, of the time in which the site's storage could write all its jobs once
-GRACE = 1.3  # times that interval, for a job whose wall limit will soon have it copied anyway
+# Periodic copies are at least this many copy times apart, so that no job takes much of a link.
+COPY_TIMES_PER_INTERVAL = 20
+ROUNDS_PER_INTERVAL = 1  # and at least this many times as far apart as the site's storage needs to write all its jobs
+GRACE = 1.3  # the interval may stretch by this factor if a wall limit will soon force a copy anyway
 COPIES_PER_TRIAL = 20
 TRIAL_BACKLOG = 3  # with so many copies waiting, it costs little to try whether the uplink can carry one more
-OVERDUE = 4  # times its expected length, after which a copy no longer holds others up
+OVERDUE = 4  # a copy that takes this many times its expected time no longer holds others up
 RELAYS_QUEUED = 2
 TIGHT_QUOTA = 0.075  # with less than this share left, every cut is copied
 
@@ -95,7 +96,7 @@ class Copies:
             site.link_queue_s = queued_s.get(site, 0.0)
 
     def _hurry(self, job: Job, cut: Cut) -> None:
-        """A periodic copy, whose job has stopped since."""
+        """Makes a periodic copy urgent, or cancels it, because its job has stopped since it began."""
         if job.cuts.held or cut is not job.cuts.copying[-1] or job.ended:
             self.cancel(job, cut)
         elif all(routes.is_clear(link, periodic=False) for link in cut.link_bytes):
@@ -104,7 +105,7 @@ class Copies:
             self.cancel(job, cut)  # it queues with the other restarts
 
     def _salvage(self) -> None:
-        """Storage that is full can still be read. So the cuts that it holds can count, though no later ones will."""
+        """Copies cuts out of storage that takes no more writes. It can still be read, so those cuts can still count."""
         state = self._state
         self._salvaged_s = state.uncounted_since_s
         for job in state.jobs.values():
@@ -114,7 +115,7 @@ class Copies:
                     self._copy_held(job, cut, targets, Urgency.MOVE)
 
     def avoid(self, site: Site) -> None:
-        """Copies that need a site which has failed would only hold their other end up."""
+        """Cancels the copies that need a failed site, since they would only hold up the site at their other end."""
         for cut, job in list(self._under_way.items()):
             needs_it = any(
                 site is link.target or (site is link.source and not site.reachable) for link in cut.link_bytes
@@ -177,7 +178,7 @@ class Copies:
         return uncopied_s >= most_s and not is_copied_soon
 
     def _most_uncopied_s(self, job: Job, site: Site) -> float:
-        """The interval between its cuts is taken off, since the next chance comes that much later."""
+        """The uncopied work at which a copy is due. It allows for the wait until the job's next cut."""
         if job.spec.max_uncopied_s is not None:
             return job.spec.max_uncopied_s / 2 - job.cuts.interval_s
         is_unknown = not any(link.bandwidth.least_bytes_s or link.stated_bytes_s for link in site.links.values())

@@ -19,8 +19,8 @@ LINK_USE = 0.9  # of an uplink, for planned departures, less the share that all 
 LEAST_LINK_USE = 0.4
 BACKLOG_USE = 0.5  # the least use while jobs wait for slots, since a queue of copies then leaves no slot idle
 RESTORES_AT_ONCE = 2  # while so many jobs restore at a site, no job leaves that site early
-STORAGE_USE = 0.6  # for the writes of planned departures
-EARLIEST = 0.6  # of a pilot's life before its end, for a job to leave it
+STORAGE_USE = 0.6  # the share of the storage's bandwidth for the writes of planned departures
+EARLIEST = 0.6  # a job leaves a pilot at most this share of the pilot's life before its end
 
 
 class Departures:

@@ -31,7 +31,7 @@ class Transfers:
         return min(self.writes.wake_at_s, self.copies.wake_at_s)
 
     def review(self) -> None:
-        """What changes slowly."""
+        """Updates what changes slowly. It is called once a tick."""
         rates.review(self._state)
         self.copies.review()
         self.writes.review()
@@ -110,7 +110,7 @@ class Transfers:
         if sites := [state.sites[name] for name in event.sites if name in state.sites]:
             progress_s = self._guessed_progress_s(job) if event.progress_s is None else event.progress_s
             job.cuts.held = Cut(progress_s, sites, state.now_s, is_guessed=event.progress_s is None, number=event.cut)
-            job.cuts.held.was_interrupted = True  # for all that is known
+            job.cuts.held.was_interrupted = True  # the earlier leader may have begun to copy it
             job.measured.size_bytes = event.size_bytes or job.measured.size_bytes
             if job.phase != "running":
                 job.progress.base_s = job.cuts.stored_s

@@ -12,11 +12,11 @@ from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
 DELAY_WEIGHT = 10  # a second by which a whole ensemble ends later counts as so many that one member loses
-AMPLE_WRITES = 20  # times its own write: with less time than this before a deadline, a cut is a rescue
-AMPLE_ROUNDS = 2  # and times the writes of all the site's jobs, which may have the same deadline
-FOLLOWING_MARGIN = 2  # times the time that a rescue is believed to need behind copies
-LEAST_SHARE = 0.25  # of the storage, that it gets on average while copies come and go
-HOPELESS = 2  # times the time that is left, which a cut is believed to need
+AMPLE_WRITES = 20  # a cut is a rescue if its deadline is nearer than this many times its own write,
+AMPLE_ROUNDS = 2  # plus this many times the writes of all the site's jobs, which may share that deadline
+FOLLOWING_MARGIN = 2  # a rescue waits behind copies only if it has this many times the time that it needs
+LEAST_SHARE = 0.25  # the least share of the storage that such a rescue is expected to get
+HOPELESS = 2  # a cut is hopeless if it needs this many times the time that is left
 
 
 def is_warned(job: Job) -> bool:

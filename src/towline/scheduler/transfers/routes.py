@@ -6,8 +6,8 @@ from towline.scheduler.sites import Link, Site
 from towline.scheduler.state import State
 
 OVERWORKED = 0.75  # copies avoid storage that spends more than this share of its time on restarts and copies
-QUOTA_KEPT_FREE = 0.15  # from other sites' periodic copies, for the cuts of a site's own jobs
-URGENT_FREE = 0.06  # and from the copies that stopped jobs wait for
+QUOTA_KEPT_FREE = 0.15  # other sites' periodic copies leave this share of a quota free for the site's own jobs
+URGENT_FREE = 0.06  # the copies that stopped jobs wait for leave this share free
 
 
 def route(job: Job, sources: list[Site], targets: list[Site]) -> dict[Link, float]:

@@ -17,13 +17,13 @@ from towline.scheduler.state import State
 from towline.scheduler.transfers import rescue, routes
 from towline.scheduler.transfers.copies import Copies
 
-LOAD_WHILE_LEARNING = 2.0  # times the storage's believed bandwidth, up to which more cuts are started
+LOAD_WHILE_LEARNING = 2.0  # while learning, cuts are started up to this many times the storage's estimated bandwidth
 SMALL_CUTS_AT_ONCE = 16
-STUCK_AFTER = 5  # times the length of a move, after which a cut no longer holds others up
+STUCK_AFTER = 5  # a cut that takes this many times as long as a move no longer holds others up
 QUOTA_FOR_MOVES = 0.05  # periodic cuts leave this much of a quota
-SLOW_START_ROUND_TRIPS = 8  # until a connection that has been idle carries a whole chunk in one
+SLOW_START_ROUND_TRIPS = 8  # round trips until an idle connection can carry a whole chunk in one
 LAG_ROUNDS = 4  # a member that is behind by this many rounds of its site's storage is cut e times as often
-EXPOSED_COPIES = 20  # times the length of a copy: so much unsaved work at a failed storage is saved urgently
+EXPOSED_COPIES = 20  # at a failed storage, unsaved work of this many copy times is saved urgently
 AIMING_S = 5.0  # a planned move waits at most so long for the placement pass that tells where its copy should go
 
 
@@ -172,7 +172,7 @@ class Writes:
         return unsaved_s * math.exp(min(max((left_s - job.user.behind_s) / round_s, -1.0), 2.0))
 
     def can_cut(self, job: Job) -> bool:
-        """A parked cut may replace a periodic one."""
+        """Whether the job can be cut now. A cut for a departure may replace a periodic one that is being written."""
         assert job.gang
         cut = job.cuts.writing
         if (cut and (cut.parked or not job.departure)) or job.progress.stalled:

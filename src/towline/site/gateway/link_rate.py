@@ -44,7 +44,7 @@ class LinkRate:
         self._least_s, self._least_since_s = [math.inf, math.inf], -math.inf
         self._capacity_bytes_s = 0.0
         self._others_delay_s = 0.0  # tolerated, since slowing down has not ended it
-        self._calm_rounds = math.inf  # in which the rate was all used, since the last drop
+        self._calm_rounds = math.inf  # rounds since the last drop in which the whole rate was used
         self._dropped_at_s = -math.inf
 
     def observe(self, now_s: float, delivered_bytes: int, round_trip_s: float, *, was_used: bool) -> None:

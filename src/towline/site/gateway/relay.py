@@ -88,7 +88,8 @@ class Gateway:
                 onward = await self._reach(request.target, request, detours=peer.role != "gateway")
         except OSError as error:
             reason = str(error) or f"no answer from {request.target.site}"
-            # A sibling gateway would try the same routes, so only a caller that has other sites to try is told to.
+            # Another gateway of this site would try the same routes. So the refusal is final, unless the caller can try
+            # another site's gateway.
             has_others = peer.role == "gateway" or peer.site != self._site
             return await caller.refuse(reason, final=isinstance(error, Unreachable) or not has_others)
         with sockets.closed_on_error(onward.sock):

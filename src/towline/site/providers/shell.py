@@ -140,7 +140,7 @@ class PilotFiles:
         return self.log(pilot).exists()
 
     def last_words(self, pilot: PilotId) -> str:
-        """The end of the pilot's output, which says why a pilot died at birth."""
+        """The end of the pilot's output, which says why a pilot ended as soon as it started."""
         try:
             with self.log(pilot).open("rb") as file:
                 file.seek(max(0, os.fstat(file.fileno()).st_size - 400))

@@ -67,7 +67,7 @@ class Collector:
             self._current.holds.add(hold)
 
     def begin(self) -> Collection:
-        """Ends any earlier one."""
+        """Begins a collection, which ends any earlier collection."""
         builds_on = f"/{self._last_swept}" if self._last_swept and not self._has_lost_chunks else ""
         self._current = Collection(secrets.token_hex(8) + builds_on)
         self._last_swept, self._has_lost_chunks = "", False

@@ -80,12 +80,15 @@ class Puller:
             return data
 
     async def _keep(self, chunks: Chunks, bringing: contextlib.ExitStack) -> None:
-        """The reader does not wait for the disk, and a full store still serves reads."""
+        """Stores chunks that were fetched for a reader. The reader does not wait for this, and a failure is ignored."""
         with bringing, contextlib.suppress(StoreError):
             await self._fetcher.write(chunks, None)
 
     def warm_up(self, site: str, urgency: Urgency) -> None:
-        """A connection through two gateways takes eight round trips. All of a node's packs come from one server."""
+        """Opens connections to the site's servers ahead of a copy, since each dial takes eight round trips.
+
+        Every server gets the full number, because all of a node's packs come from one server.
+        """
         if now_s() > self._warm_until_s.get((site, urgency), -math.inf):
             self._warm_until_s[site, urgency] = now_s() + IDLE_S / 2
             for source in self._fleet.responsive(site):
@@ -146,7 +149,7 @@ class Puller:
             missing = await self._missing(missing, None)
 
     async def _missing_at_site(self, digests: Sequence[Digest], hold: Hold | None) -> list[Digest]:
-        """A share that another server here took in part, before it filled up, must not be stored twice."""
+        """The chunks that no server of this site has. Another server may have taken some before it filled up."""
         missing = await self._missing(digests, hold)
         name = self._fleet.network.identity.name
         others = [server for server in self._fleet.responsive(self._site) if str(server.index) != name]

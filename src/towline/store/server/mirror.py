@@ -95,7 +95,10 @@ class MirrorFile:
             )
 
     def _take_over_from_index(self, db: sqlite3.Connection) -> None:
-        """The old tables stay as they were. Should they be taken again, they are only an older disk."""
+        """Copies a mirror of version 1 out of the index.
+
+        The old tables stay: copying them again only gives an older state.
+        """
         if self._index.query("SELECT 1 FROM sqlite_master WHERE name = 'mirror_marks'"):
             db.executemany("INSERT INTO records VALUES (?, ?)", self._index.query("SELECT key, value FROM mirror"))
             whole = self._index.query("SELECT name, term, revision, pages FROM mirror_marks WHERE name = 'whole'")

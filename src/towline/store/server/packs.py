@@ -2,7 +2,8 @@
 
 Nothing in a directory is touched while its hold lasts. After that, a pack goes when no chunk in it is needed. A file
 that was never handed over goes too if this process made its directory, and so knows that. Any other is indexed by its
-table, as unverified chunks, since an index may have been lost. A zombie's later files are found by the next audit.
+table, as unverified chunks, since an index may have been lost. Files that a node writes later are found by the next
+audit.
 """
 
 import asyncio
@@ -26,7 +27,8 @@ if TYPE_CHECKING:
     from towline.store.server.chunk_store import ChunkStore
 
 _LOOK_AGAIN_S = (0.05, 0.5, 2.0)  # NFS may go on saying for a while that a new file does not exist
-# A pack is compacted when less of it is in use: always, and if its chunks will last or room is short.
+# A pack is always compacted when less than the first share of it is in use. The second share applies if its chunks will
+# last, or room is short.
 _NEARLY_EMPTY, _WASTEFUL = 0.125, 0.7
 _COMPACTED_BYTES_PER_SWEEP = 4 << 30
 _OWN_PACKS_PER_DIRECTORY = 4096

@@ -55,7 +55,10 @@ class Window:
         return round(self._places)
 
     def _has_room(self, urgency: Urgency) -> bool:
-        """Less urgent work that is under way takes little room from it, since a gateway may be holding that back."""
+        """Whether work of this urgency may start.
+
+        Less urgent work hardly counts, as a gateway may be holding it back.
+        """
         rivals = sum(count for other, count in self._taken.items() if other <= urgency)
         return rivals < self.places and (self._taken.total() < self.most or rivals < 2 * self.most // 3)
 

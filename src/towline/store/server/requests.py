@@ -247,7 +247,7 @@ class Requests:
                 assert_never(request)
 
     def _hashed_within_s(self, peer: Identity, claim: Claim) -> float:
-        if claim.hold:  # the answer stands in for a write
+        if claim.hold:  # the caller will not write the chunks that it is told are here
             return self._fleet.network.deployment.timing.lease_s
         if claim.hashed_within_s is not None:
             return claim.hashed_within_s

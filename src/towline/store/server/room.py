@@ -25,7 +25,7 @@ class Room:
         return max(0, min((limit for limit in limits if limit is not None), default=1 << 60))
 
     def require(self, size_bytes: int) -> int:
-        """Returns how much there is."""
+        """Raises StoreError unless there is room for `size_bytes`. Returns how many bytes are free."""
         free_bytes = self.free_bytes()
         if size_bytes + self.arriving_bytes > free_bytes:
             over_quota = self._quota_bytes is not None and self._quota_bytes - self.stored_bytes <= free_bytes

@@ -202,7 +202,7 @@ class Roots:
         return marked
 
     def _is_only_cached(self, holders: set[str]) -> bool:
-        """Such a root is kept as far as its manifests are here.
+        """Whether this site has the root only as a cache. It then keeps only what the manifests that are here reach.
 
         Until a root has all its copies, any site may hold the only copy of a part of it.
         """

@@ -23,7 +23,10 @@ def _rest_leases(store: ChunkStore) -> float:
 
 
 async def _rest(store: ChunkStore, lease_s: float, metered: bool) -> None:
-    """A restart does not begin it again. Damage ends it early, since where there is some there is often more."""
+    """Waits between two passes. The time waited is stored, so a restart does not begin the wait again.
+
+    Damage ends the wait early, since where there is some there is often more.
+    """
     index = store.index
     while index.facts.get("rested_leases", 0) < (_MOST_REST_LEASES if metered else _rest_leases(store)):
         await asyncio.sleep(_LEAST_REST_LEASES * lease_s)

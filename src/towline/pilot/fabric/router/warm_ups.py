@@ -7,8 +7,9 @@ rhythm costs two small packets for each real burst, and an uneven one four. See 
 
 from collections import defaultdict, deque
 
-# A wait ends up to 1 ms late. TCP acknowledges each second small segment before the read returns, so after a single
-# warm-up the real packet would pay for that at each hop.
+# How long before the expected burst the two warm-ups are sent, allowing for a timer that is up to 1 ms late. There are
+# two because TCP acknowledges every second small segment before the read returns: after a single warm-up, the real
+# packet would pay for that at each hop.
 _LEADS_S = 0.0028, 0.0018
 _SHORTEST_GAP_S = 0.003  # a path that is used more often stays warm
 # Ranks that pause for over a round trip are computing. They gain little, and on a full node warm-ups take their cores.
