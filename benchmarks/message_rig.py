@@ -52,11 +52,11 @@ class Bench:
         return process
 
     def lab_processes(self, word=None):
-        """All of them, or those that have `word` in their commands."""
+        """All of them, or those with a word in their commands that ends in `word`."""
 
         def is_wanted(process):
             is_in_lab = any(str(self.lab.home) in each.cmdline() for each in (process, *process.parents()))
-            return is_in_lab and word in (None, *process.cmdline())
+            return is_in_lab and (word is None or any(each.endswith(word) for each in process.cmdline()))
 
         return [each for each in psutil.process_iter() if _unless_gone(is_wanted, each)]
 

@@ -76,7 +76,7 @@ def throughput(args):
 
 
 def _stream(bench):
-    modules, watch_s = {"router": "towline.pilot.fabric.router", "gateway": "towline.site.gateway"}, 2
+    modules, watch_s = {"router": ".router", "gateway": ".gateway"}, 2
     process = _once_warm(bench.start_towline("stream", watch_s + 2))
     watched = {name: bench.lab_processes(module) for name, module in modules.items()}
     before = {name: _cpu_s(processes) for name, processes in watched.items()}
@@ -168,7 +168,8 @@ def copy(args):
         bench.fills_nodes = args.full_nodes
         for _ in range(args.repeats):
             quiet = bench.towline("halo", 150, 40, 130_000, 256)
-            process = bench.start_towline("halo", 400, 40, 130_000, 256, options=("--checkpoint-every", "6s"))
+            steps = max(400, 50 * bench.ranks)  # a wider job's checkpoint needs the link for longer
+            process = bench.start_towline("halo", steps, 40, 130_000, 256, options=("--checkpoint-every", "6s"))
             result, during = result_of(process), []
             durable = [line.at for line in client.story("last") if line.kind == "checkpointed"]
             for at in durable:  # each direction's 1 GB needs the link for the last 2 s at least
@@ -181,6 +182,24 @@ def copy(args):
                 "mean_without_ms": quiet["step_ms"],
             }
             yield "halo during a copy", "towline", figures
+
+
+def one_copy(args):
+    """The same for one checkpoint on full nodes, with the steps during its cut and during its copy apart."""
+    with in_the_lab(2, 1, (args.ranks or 24) // 2, link_bytes_s=500e6) as bench, Client(bench.lab.home) as client:
+        bench.fills_nodes = True
+        for _ in range(args.repeats):
+            process = _once_warm(bench.start_towline("halo", 600, 40, 130_000, 256))
+            time.sleep(7)
+            asked_at = time.time()
+            client.checkpoint(["last"])
+            durable_at, result = time.time(), result_of(process)
+            windows = {"before": (0, asked_at), "cut": (asked_at, asked_at + 5), "copy": (asked_at + 5, durable_at)}
+            figures = {"durable_s": durable_at - asked_at}
+            for name, window in windows.items():
+                steps_ms = _steps_between(result, *window)
+                figures |= {f"{name}_mean_ms": statistics.mean(steps_ms), f"{name}_p99_ms": _p99(steps_ms)}
+            yield "halo during one checkpoint", "towline", figures
 
 
 def start(args):
@@ -197,7 +216,7 @@ def start(args):
 
 def main():
     inside, across = (node, site, reductions, halo_site, start), (halo_wan, halo_4mb, throughput)
-    rows = {row.__name__.replace("_", "-"): row for row in (*inside, *across, gateway, vanish, detour, copy)}
+    rows = {row.__name__.replace("_", "-"): row for row in (*inside, *across, gateway, vanish, detour, copy, one_copy)}
     listing = "\n".join(f"  {name:12}{row.__doc__}" for name, row in rows.items())
     parser = argparse.ArgumentParser(
         description=__doc__, epilog=f"rows:\n{listing}", formatter_class=argparse.RawDescriptionHelpFormatter

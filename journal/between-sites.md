@@ -89,3 +89,26 @@ which its proxy and router must share, and gives the rest of the lab the others.
 I kept the short turns on the strength of that one run, and was wrong. Three later runs gave 52.0 and a p99 of 69, as without them. Worse, the exchange of 4 MB halos took
 21.5 ms where it had once taken 15, and a job carried 2.3 GB/s over 40 ms where it had once carried 3.4. On a busy machine that exchange took 31.9 ms with short turns, 23.7 without, and 24.8 at `e28670a`.
 They are now only in `alternatives/short-turns-for-routers.patch`.
+
+## A copy beside 24 ranks on full nodes
+
+`messages.py copy --ranks 24 --full-nodes` raised, because no step fell in a copy's window. The first guess, that the job was simply too short, was only half right:
+twice as many steps did not help. The job's story showed the first cut stored after 7 s and counting after 36, with three more cuts written meanwhile.
+
+With one cut alone (`one-copy`) it counted after 31 s, so the later cuts and the shared disk were not the cause. Each way, 3.3 GB needs 6.5 s of the link. The host was
+busy (about 40 s of stolen time in that minute, and steps of 59 ms before any cut), and the gateways' pacing backs off at 1 ms of extra delay. So it probably took the emulated link's
+jitter for a queue. That was not isolated, and is the next thing to try: a paced copy beside a noisy link can be five times slower than the link allows.
+
+Taking the windows apart also explained the missed mean "during a copy". The copy itself adds 4% to a step. Writing the cut adds 23% while it lasts, since it runs on the ranks'
+cores, and with a checkpoint every 6 s a cut is nearly always being written.
+
+## Figures before and after
+
+| | Before `e28670a`, idle host | `e28670a`, busy host | `35bfa3e`, in turn with it |
+|---|---|---|---|
+| 4 MB exchange, ms | 15.0 | 20.6 | 20.8 |
+| GB/s at 10 ms; at 40 ms | 4.61; 3.39 | 2.80; 2.19 | 2.86; 2.39 |
+| Start of 512 ranks, s | 1.88 | 2.58 | 2.90 |
+
+So the first two fell with the host, and not with the code. The start is 12% slower, which was not profiled. In the oldest runs one, two and four gateways a site gave the same
+3.4 GB/s at 40 ms, and `fb34c54` gave 0.63 and 0.71.

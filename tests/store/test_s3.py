@@ -50,7 +50,9 @@ async def test_the_bucket_alone_holds_a_sites_data(endpoint, tmp_path):
             stores.kill("b", index)
             shutil.rmtree(stores.path("b", index))
             await stores.start("b", index)
-        assert (await admin.usage("b")).stored_bytes == sum(item.size for item in bucket.objects.all())
+        stored_bytes = (await admin.usage("b")).stored_bytes
+        assert stored_bytes == sum(item.size for item in bucket.objects.all())
+        assert stored_bytes < sum(map(len, chunks.values())) + (64 << 10), "nothing but tables is stored twice"
         assert await admin.is_whole(root, "b")
         await assert_readable(stores.client("b"), chunks)
         await admin.collect("b", keeping())
