@@ -3,8 +3,9 @@
 #include "software.h"
 #include <limits.h>
 #include <link.h>
+#include <sys/stat.h>
 
-enum { REMEMBERED = 8 };
+enum { REMEMBERED = 8, LINK_MAP_WORDS = 140 };
 
 /* Kept for life, since the loader may use the answer at any time until it returns. */
 struct opening {
@@ -22,8 +23,40 @@ static void ask_again(void) {
         if (latest[i]) ask_about_software(latest[i]->words, NEVER_KEPT, (char[1]){0}, 1);
 }
 
+/* The loader takes a file for a library that it has already loaded if their device and inode numbers are equal. It
+ * keeps those in the private part of each link map, at this index. 0: they were not found. */
+static int file_id_at;
+
+static int is_id_of(const uint64_t *id, const struct stat *file) {
+    return id[0] == file->st_dev && id[1] == file->st_ino;
+}
+
+static int stat_library(const struct link_map *map, struct stat *file) {
+    return *map->l_name == '/' && !SYS(stat, map->l_name, file);
+}
+
+static void find_file_ids(void) {
+    struct stat file;
+    for (struct link_map *map = _r_debug.r_map; map && !file_id_at; map = map->l_next) {
+        if (!stat_library(map, &file)) continue;
+        for (int at = 0; at < LINK_MAP_WORDS && !file_id_at; at++)
+            if (is_id_of((uint64_t *)map + at, &file)) file_id_at = at;
+    }
+}
+
+/* On this node those numbers may belong to another file, which would then be taken for that library. */
+static void forget_stale_file_ids(void) {
+    struct stat file;
+    for (struct link_map *map = _r_debug.r_map; map && file_id_at; map = map->l_next) {
+        uint64_t *id = (uint64_t *)map + file_id_at;
+        if (!stat_library(map, &file) || !is_id_of(id, &file)) id[0] = id[1] = 0;
+    }
+}
+
 void set_up_dlopen(const char *given) {
     if (given) library_path = given;
+    find_file_ids();
+    shim_on_restore(forget_stale_file_ids);
     shim_on_restore(ask_again);
 }
 

@@ -535,6 +535,21 @@ async def test_outside_inputs_and_libraries_travel_with_the_image(job, tmp_path)
     assert await job.output() == "ready\nas it was 1\n"
 
 
+async def test_a_library_that_has_the_inode_number_of_one_from_before_a_move_is_not_taken_for_it(job, tmp_path):
+    first, second = tmp_path / "first.so", tmp_path / "second.so"
+    build("answer.c", tmp_path, "-shared", "-fPIC", "-DANSWER=1").rename(first)
+    await start_python(
+        job, f"first = ctypes.CDLL('{first}')", f"print(first.answer(), ctypes.CDLL('{second}').answer())"
+    )
+    checkpoint = await job.cut()
+    await job.close()
+    first.rename(second)
+    second.write_bytes(build("answer.c", tmp_path, "-shared", "-fPIC", "-DANSWER=2").read_bytes())
+    await job.restore(checkpoint)
+    job.go_on()
+    assert await job.output() == "ready\n1 2\n"
+
+
 async def test_a_changed_input_that_is_too_large_to_travel_refuses_the_restore(job, tmp_path):
     subprocess.run(["truncate", "-s", "1025M", tmp_path / "large"], check=True)
     await start_python(job, f"f = open('{tmp_path}/large')")
