@@ -67,3 +67,8 @@ against 11 on tmpfs, but 40 against 30 on ext4 (busy), and `inotify` would repor
 
 The proxy kept one waiting socket for each distinct request, which includes the thread's id. A signal handler that asked the same as its
 interrupted thread took that place, and the thread waited for ever. The test of handlers that write hung once, on a busy machine.
+
+## Large writes beside the first release
+
+At `c62c6b7` on 32 cores, in turn with `e28670a`, 1 GiB in writes of 4 KiB took 1.17 and 1.18 times stock on one and two nodes, against 1.15 and 1.15. Reading 1 GiB
+from another node took 1.8 to 2.1 s, against 2.4 to 2.7.

@@ -101,3 +101,8 @@ disturbs both, and the launchers' ranks most.
 | 1,000 members, first release | 23.0 to 28.7 s | 27 to 50 s | |
 
 Afterwards all idle stores together use 0.015 to 0.030 cores, and 0.017 with no jobs.
+
+## The control plane on half the cores
+
+Before `e28670a`, on 16 idle cores, 300 gangs ran after 6.3 to 6.6 s, status had a p99 of 20 to 34 ms during launches, and the leader used 0.2 cores. At `9c2ae3c`, on 8 cores
+of a busy host, those are 9.4 to 13.9 s, 110 to 249 ms and 0.32. The two commits were not run in turn, so how much of that is the machine is not known.
