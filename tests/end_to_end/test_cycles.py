@@ -1,5 +1,6 @@
 """The example of cycles gives the bytes of a plain script over mpiexec, through preemptions and a failover."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -9,6 +10,7 @@ from pathlib import Path
 
 from tests.support.lab import running_lab, wait_until
 from towline.client import Client
+from towline.protocol.base import Refusal
 from towline.protocol.jobs import ENDED
 
 EXAMPLE = Path(__file__).parents[2] / "examples/cycles"
@@ -27,7 +29,12 @@ def test_three_cycles_under_preemptions_and_a_failover(tmp_path):
     with running_lab(tmp_path / "lab", coordinators=3, stores=1) as lab, Client(lab.home, patience_s=120) as client:
         env = lab.env | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
         options = ["--env", "STEP_MS=50", "--checkpoint-every", "1s", "--project", "tides"]
-        subprocess.run(["./cycle.sh", *options], cwd=example, env=env, check=True)
+        # The first forecast starts while the rest is being submitted, and may be over before that is.
+        submitting = subprocess.Popen(["./cycle.sh", *options], cwd=example, env=env)
+
+        def is_submitted(name):
+            with contextlib.suppress(Refusal):
+                return client.status(name)
 
         def pilot_of(name):
             job = client.status(name)
@@ -35,8 +42,10 @@ def test_three_cycles_under_preemptions_and_a_failover(tmp_path):
             alive = {pilot.id for pilot in lab.running()}
             return job.checkpoints and next((p.id for p in client.pilots() if job.id in p.jobs and p.id in alive), None)
 
-        assert "cannot be removed" in lab.towline("remove", "forecast1:1", check=False).stderr
+        wait_until(lambda: is_submitted("forecast1:1"), 120)
         lab.preempt(wait_until(lambda: pilot_of("forecast1:1"), 120))
+        assert "cannot be removed" in lab.towline("remove", "forecast1:1", check=False).stderr
+        assert submitting.wait(120) == 0
         wait_until(lambda: client.status("analysis1").state == "completed", 200)
         lab.fault("coordinator_crash")
         lab.kill(wait_until(lambda: pilot_of("forecast3:2"), 300))
