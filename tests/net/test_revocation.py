@@ -117,3 +117,13 @@ def test_the_command_reaches_every_daemon_and_pilot_and_one_that_was_away(tmp_pa
         admin("add-user", "ann", tmp_path / "ann")
         (job,) = json.loads(admin("status", "--json", TOWLINE_USER="ann").stdout)
         assert (job["state"], len(job["incarnations"])) == ("running", 1)
+
+        for daemon in (daemons := lab.state().daemons):
+            lab.fault("kill", daemon=daemon.name)
+        told = admin("revoke", "ann", status=1).stderr
+        assert told.count("has not been told") == len(daemons) and "again: towline revoke" in told
+        lab.heal()
+        wait_until(lambda: all(daemon.listens for daemon in lab.state().daemons))
+        assert not any(knows().values())
+        admin("revoke")
+        wait_until(lambda: all(knows().values()))

@@ -81,14 +81,15 @@ def add_user(name: str, directory: Path, admin: bool) -> None:
 
 
 @click.command()
-@click.argument("name")
-def revoke(name: str) -> None:
+@click.argument("name", required=False)
+def revoke(name: str | None) -> None:
     """Shut out a person's credential, or a daemon's such as store-kestrel-0, at every daemon.
 
-    Run it where `towline init` ran. Exits with 1 if a daemon could not be told yet.
+    Run it where `towline init` ran. Exits with 1 if a daemon could not be told yet. With no NAME, it takes the list of
+    revoked credentials to every daemon again.
     """
     home = Home(default_home())
-    holders = deploy.holders_named(home, name)
+    holders = [] if name is None else deploy.holders_named(home, name)
     missed = asyncio.run(deploy.revoke(home, holders))
     for holder in holders:
         if not holder.is_person:
@@ -100,7 +101,7 @@ def revoke(name: str) -> None:
     for daemon, reason in missed.items():
         note(f"{daemon.name} has not been told: {reason}")
     if missed:
-        sys.exit("towline: those learn of it from any daemon that knows, or from a home that you export again")
+        sys.exit("towline: those learn of it from any daemon that knows. To try them again: towline revoke")
 
 
 @click.command()

@@ -60,7 +60,8 @@ async def revoke(home: Home, holders: Sequence[Identity]) -> dict[Service, str]:
     if admins:  # first learn the coordinators' list, since this home's may be from a backup
         coordinators = [each for each in daemons if each.kind == "coordinator"]
         await revocation_push.tell(Network(home, admins[0]), coordinators, _TELL_LIMIT_S)
-    credentials.revoke(home, [home.credential(each) for each in holders])
+    if holders:
+        credentials.revoke(home, [home.credential(each) for each in holders])
     admin = min(admins, key=lambda each: each in holders, default=Identity("admin", getpass.getuser()))
     issue_all(home, admin.name)
     others = [each for each in daemons if each.identity not in holders]
