@@ -189,17 +189,19 @@ close that were weighed: the lab's recorder of `fsync` calls around each pilot, 
 loses real page caches. It is a weak test of a missing `fsync`, because direct writes outlast these machines' power loss, and it was not tried with a broken build.
 
 The excuse for damage used to begin a lease before the third checkpoint back. Ranks now note how much they have printed, so it begins a lease before the
-last step that the root holds. That narrows the excuse for a destroyed disk too.
+last step that the root holds. That narrows the excuse for a destroyed disk too. A build whose stores trust hashes of any age up to 6 hours was
+run once under `steered` (seed 9025), and was caught. Two builds that drop or repeat a user's signal are tests.
 
 The first pass was of `c976df6`: 4 labs of `random`, 4 of `disks`, the storm, the failovers, 2,500 seeds of the simulation, and a few commits
-later 2 labs of `steered` and a campaign on 13 machines with four power losses of all hosts. None reported a breach. Four more labs of `steered` do not count: Open MPI lacked a
+later 2 labs of `steered` and a campaign on 13 machines with four power losses of all hosts. None reported a breach. Nor did 6 labs of `lasting`, 5 of
+`coupled`, one each of `random` and `steered`, and a second campaign on the machines, all from `f29f55e` on. Four more labs of `steered` do not count: Open MPI lacked a
 library on those machines, and its 39 jobs failed in `MPI_Init`.
 
 | Finding | How | Outcome |
 |---|---|---|
 | A rank that started a static program failed the job if any variable held a path that had not travelled, though nothing opened it. Replacing the paths in the program's environment asked the proxy as if the program had looked. | `coupled`: every job of its first four labs, with no fault needed | Fixed in `37bfc93`. The short campaign sets such a variable. |
 | `run` rescued no files of a job that filled the disk before it was seen to run. | A `sleep 2` that had been put into the test | Fixed in `f29f55e`, and the test has no sleep. |
-| A job that had slots claimed for a move when its site was cut off was never restarted, and kept those slots. The scheduler left a job with a claim to its move, and the move's cut could not come. | `lasting`, seed 8078, in 1 of 4 runs on today's code; then four events on a scheduler alone | HANG |
+| A job that had slots claimed for a move when its site was cut off was never restarted, and kept those slots. The scheduler left a job with a claim to its move, and the move's cut could not come. | `lasting`, seed 8078, in 1 of 4 runs on today's code; then four events on a scheduler alone | Fixed in `851156e`. It is a test. |
 | The broken build whose lease never ends went uncaught once. The queue killed the old ranks 0.06 s before the new ones started, so no job ran split. | The test, on a quiet machine | The scene was a race. The queue is now down as well, and the verdict that is required is the same. |
 | The new rule held a rerun to have had no signal, though its checkpoint came after two. | `coupled`, seed 9044 | The checker's mistake. A rerun may now hold each of the old job's signals once. |
 
@@ -232,7 +234,9 @@ report a root, though at `81ba66a` that was the old one. One run found the hang 
 | The story's sizes of checkpoints | Weaker: a build that reported 0 for all but the first passed. Strict again in `8505fb3`. |
 | A full temporary disk: the job first slept for 2 s | Weaker, and it hid a loss. Strict again in `f29f55e`. |
 | Stores: 40 MiB may be stored as under 41 | Looser by the packs' tables. A second copy of a chunk of 1 MiB or more still fails it. |
-| Stores: a copy that is called off is measured in bytes sent, not in files; a bucket's size is the bucket's own; `packs` means those of nodes | As strict. |
+| Stores: a copy that is called off is measured in bytes sent, not in files; `packs` means those of nodes | As strict. |
+| Stores: after its index is lost, a bucket's stored bytes equal the bucket's own size, not the root's | Slightly weaker. Packs hold tables and unused chunks, but now nothing bounds what a repair leaves in the bucket until the job is removed. |
+| Images: the copy in a buffer that is then allocated starts at 0, not after a hole | Narrower. Allocation now starts at the bytes in use, so it would leave such a hole unallocated. That costs time, and no contents. |
 | etcd within 2 GiB instead of 4; the tutorial under Slurm's defaults; one more call in the test of windows; the ocean under every MPI | Stricter. |
 | Scheduler: a job is submitted 6 s earlier, and cuts cost no pause, around a reservation; a rival puts 11 of 18 members at the slow site, not 12 | As strict: still exact, and fitted to the simulator's new costs. |
 | Scheduler: an eighth of a job's time may stay uncopied, not a tenth | Follows a looser default, which `docs/scheduling.md` states. |
