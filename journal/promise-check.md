@@ -205,6 +205,30 @@ library on those machines, and its 39 jobs failed in `MPI_Init`.
 | The broken build whose lease never ends went uncaught once. The queue killed the old ranks 0.06 s before the new ones started, so no job ran split. | The test, on a quiet machine | The scene was a race. The queue is now down as well, and the verdict that is required is the same. |
 | The new rule held a rerun to have had no signal, though its checkpoint came after two. | `coupled`, seed 9044 | The checker's mistake. A rerun may now hold each of the old job's signals once. |
 
+### The final pass, at `9c2ae3c`
+
+The counts are in `docs/performance/`. The 25 labs, the storm, the failovers and 7,000 seeds reported nothing. The two campaigns on separate machines
+found the worst fault of the day, once each: an Open MPI job failed in `MPI_Init`, because a component was "not found".
+
+The wrong guess was that a file which could not be fetched had passed as absent. The record showed a first checkpoint inside `MPI_Init`: in one case a frozen store
+had probably held the ranks there. So jobs were held at a random moment of their first second, and released onto fresh nodes. Their stderr named the cause:
+`libz.so.1: undefined symbol: mca_mtl_ofi_component`. The loader takes a file for one that it has loaded if their device and inode numbers are equal,
+and after a move it still had the old node's. Any `dlopen` after any move could return another library, and a directed test got a wrong answer with no error.
+
+| Open MPI, cut in its first second and moved | Jobs | Failed |
+|---|---|---|
+| `9c2ae3c` | 130 | 29 |
+| `6871acb`, which clears the stale numbers at a restore | 208 | 0 |
+
+Thousands of restores had not shown it, since the campaigns' programs load nothing after `MPI_Init`, and their first cut usually comes later. No campaign yet
+loads libraries late. The checker's author wrote that fix, so it had no independent check. It finds the numbers by searching glibc's private link map, and does nothing if it cannot.
+It leaves out `dlmopen`'s other namespaces, a cut between the loader's `fstat` and its storing of the result, and processes that still run the first release's library.
+
+| Other report | Verdict |
+|---|---|
+| A person was served after a `revoke` that had reached no daemon. The hosts' lists were one entry short. | Within the manual, but weak: nothing tries again, and a second `revoke` of the name is refused. By the code, the next command from that home passes the list on. The rule was left as it is. |
+| In the repeat at `6871acb`, `checkpoint` "kept 32 of 45 steps" (`steered`, seed 9311). | The scheduler had given up a slow span without a cut, 0.12 s before the request. The rule's allowance of 0.3 s is too wide for that. It was left as it is. |
+
 ### The five roots that were whole at one site
 
 They were the auditor's mistake, as far as that can be shown without the disks of the time. The old auditor, with one line added to note a listing that
@@ -235,7 +259,7 @@ report a root, though at `81ba66a` that was the old one. One run found the hang 
 | A full temporary disk: the job first slept for 2 s | Weaker, and it hid a loss. Strict again in `f29f55e`. |
 | Stores: 40 MiB may be stored as under 41 | Looser by the packs' tables. A second copy of a chunk of 1 MiB or more still fails it. |
 | Stores: a copy that is called off is measured in bytes sent, not in files; `packs` means those of nodes | As strict. |
-| Stores: after its index is lost, a bucket's stored bytes equal the bucket's own size, not the root's | Slightly weaker. Packs hold tables and unused chunks, but now nothing bounds what a repair leaves in the bucket until the job is removed. |
+| Stores: after its index is lost, a bucket's stored bytes equal the bucket's own size, not the root's | Slightly weaker. Packs hold tables and unused chunks, but now nothing bounds what a repair leaves in the bucket until the job is removed. Bounded again in `9090e53`. |
 | Images: the copy in a buffer that is then allocated starts at 0, not after a hole | Narrower. Allocation now starts at the bytes in use, so it would leave such a hole unallocated. That costs time, and no contents. |
 | etcd within 2 GiB instead of 4; the tutorial under Slurm's defaults; one more call in the test of windows; the ocean under every MPI | Stricter. |
 | Scheduler: a job is submitted 6 s earlier, and cuts cost no pause, around a reservation; a rival puts 11 of 18 members at the slow site, not 12 | As strict: still exact, and fitted to the simulator's new costs. |
@@ -243,6 +267,7 @@ report a root, though at `81ba66a` that was the old one. One run found the hang 
 | Scheduler: periodic copies are booked one by one; the wait for a site's own slots also for a pool, at a higher risk elsewhere | Stricter; as strict. |
 | The model of collectives matches messages by their number, and lets a `v` block be shorter than its room | Follows the product. Results are still compared word by word. |
 | Timers tied to a thread or to processor time, two sanitizers, and static programs' own paths are no longer refused | Each now has a test that it works, and what is still refused has one too. |
+| Cycles: the first forecast is preempted while the rest is still being submitted | As strict: the same faults and bytes, and the script must still exit 0. |
 | A hidden cache is `pip`'s, not any tool's; Perl travels | Follow stricter behaviour. |
 
 ## Changes to other fault tests
