@@ -224,9 +224,11 @@ Thousands of restores had not shown it, since the campaigns' programs load nothi
 loads libraries late. The checker's author wrote that fix, so it had no independent check. It finds the numbers by searching glibc's private link map, and does nothing if it cannot.
 It leaves out `dlmopen`'s other namespaces, a cut between the loader's `fstat` and its storing of the result, and processes that still run the first release's library.
 
+The repeat at `6871acb` had 12 labs, the storm and one campaign on separate machines. The failovers, the lone coordinator's machines and the simulation were not run again.
+
 | Other report | Verdict |
 |---|---|
-| A person was served after a `revoke` that had reached no daemon. The hosts' lists were one entry short. | Within the manual, but weak: nothing tries again, and a second `revoke` of the name is refused. By the code, the next command from that home passes the list on. The rule was left as it is. |
+| A person was served after a `revoke` that had reached no daemon. The hosts' lists were one entry short. | Within the manual, but weak: nothing tried again, and a second `revoke` of the name is refused. Since `a1efd9e`, `revoke` with no name tells the daemons again. The campaign's admin does not do that, so it can report this again. |
 | In the repeat at `6871acb`, `checkpoint` "kept 32 of 45 steps" (`steered`, seed 9311). | The scheduler had given up a slow span without a cut, 0.12 s before the request. The rule's allowance of 0.3 s is too wide for that. It was left as it is. |
 
 ### The five roots that were whole at one site
