@@ -16,12 +16,13 @@ from typing import Any, Literal, TypeVar, cast, overload
 import msgspec
 
 from towline.net.frames import LENGTH_BYTES, SealedFrames
-from towline.net.link import Link
+from towline.net.link import TAG_BYTES, Link
 from towline.protocol.base import Message, Refusal
 
 log = logging.getLogger(__name__)
 
 MAX_FRAME_BYTES = 64 << 20
+_MAX_PLAIN_BYTES = MAX_FRAME_BYTES - TAG_BYTES
 _MAX_UNSENT_BYTES = 256 << 20  # a peer that lets this much pile up is cut off
 _MAX_HANDLED_BYTES = 128 << 20  # reading pauses while unfinished handlers hold this much
 _HANDLER_WEIGHT_BYTES = 8 << 10
@@ -165,8 +166,8 @@ class Channel(asyncio.BufferedProtocol):
         if not self.is_open:
             return
         plain = _encode((kind, number, body))
-        if len(plain) > MAX_FRAME_BYTES:
-            raise Refusal(f"a message of {len(plain)} bytes is over the limit of {MAX_FRAME_BYTES}", "too_large")
+        if len(plain) > _MAX_PLAIN_BYTES:
+            raise Refusal(f"a message of {len(plain)} bytes is over the limit of {_MAX_PLAIN_BYTES}", "too_large")
         frame = self._frames.seal(plain)
         self._spoke = True
         if self._transport is None:
@@ -260,7 +261,7 @@ class Channel(asyncio.BufferedProtocol):
         view, start, needed = memoryview(self._buffer), 0, 0
         try:
             while self.is_open and self._filled - start >= LENGTH_BYTES:
-                needed = self._frames.size_at(view, start, MAX_FRAME_BYTES)
+                needed = self._frames.size_at(view, start, _MAX_PLAIN_BYTES)
                 if start + needed > self._filled:
                     break
                 self._receive(self._frames.open(view[start : start + needed]))
