@@ -24,6 +24,7 @@ from blake3 import blake3
 
 from towline.protocol.base import Digest, Versioned
 from towline.protocol.store import Hold
+from towline.protocol.versions import check_version
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 from towline.store.pool import LEAST_POOLED_BYTES, borrow, whole_pages
 
@@ -109,8 +110,8 @@ def read_table(pack: str, size_bytes: int, read: Callable[[int, int], Data]) -> 
     if blake3(data := read(start, table_bytes)).digest() != checksum:
         raise StoreError(f"the table of {pack} is damaged", "invalid")
     try:
-        if (version := msgspec.msgpack.decode(data, type=Versioned).version) != PACK_VERSION:
-            raise StoreError(f"{pack} has version {version}; this Towline reads {PACK_VERSION}", "newer")
+        version = msgspec.msgpack.decode(data, type=Versioned).version
+        check_version(pack, version, PACK_VERSION, error=lambda text: StoreError(text, "newer"))
         entries = msgspec.msgpack.decode(data, type=_Table).chunks
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise StoreError(f"the table of {pack} is invalid: {error}", "invalid") from None

@@ -26,7 +26,7 @@ from blake3 import blake3
 from towline.host.clock import now_s
 from towline.host.disk import sync_directory
 from towline.host.sqlite import is_damaged, move_aside
-from towline.protocol.base import Refusal
+from towline.protocol.versions import check_version
 from towline.store.api import StoreError
 
 INDEX_VERSION = 2
@@ -119,8 +119,7 @@ def _prepare(db: sqlite3.Connection, path: Path) -> None:
     db.executescript("PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")
     db.execute(f"PRAGMA journal_size_limit = {16 << 20}")
     version = db.execute("PRAGMA user_version").fetchone()[0]
-    if not 0 <= version <= INDEX_VERSION:
-        raise Refusal(f"{path} has version {version}; this Towline reads {INDEX_VERSION}")
+    check_version(path, version, INDEX_VERSION, oldest=0)
     if version < INDEX_VERSION:
         db.create_function("checksum", 2, checksum)
         db.executescript(f"BEGIN; {''.join(_MIGRATIONS[version:])} PRAGMA user_version = {INDEX_VERSION}; COMMIT")

@@ -17,7 +17,8 @@ from towline.protocol.mirror import (
     RefillMirror,
     UpdateMirror,
 )
-from towline.store.api import StoreError
+from towline.protocol.versions import check_version
+from towline.store.api import StoreError, invalid
 from towline.store.server.index import Index, open_prepared, set_aside_if_damaged
 
 MIRROR_TABLES_VERSION = 2  # version 1 was in the index
@@ -89,10 +90,8 @@ class MirrorFile:
         if (version := db.execute("SELECT version FROM format").fetchone()) is None:
             self._take_over_from_index(db)
             db.execute("INSERT INTO format VALUES (?)", (MIRROR_TABLES_VERSION,))
-        elif version[0] != MIRROR_TABLES_VERSION:
-            raise StoreError(
-                f"its mirror has version {version[0]}; this Towline reads {MIRROR_TABLES_VERSION}", "invalid"
-            )
+        else:
+            check_version("its mirror", version[0], MIRROR_TABLES_VERSION, error=invalid)
 
     def _take_over_from_index(self, db: sqlite3.Connection) -> None:
         """Copies a mirror of version 1 out of the index.
