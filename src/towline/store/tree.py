@@ -14,7 +14,7 @@ Rules, checked whenever a tree is stored or loaded:
 import asyncio
 import itertools
 from collections.abc import Callable, Iterable, Iterator
-from typing import Annotated
+from typing import Annotated, AnyStr
 
 import msgspec
 
@@ -100,8 +100,9 @@ class Tree(msgspec.Struct):
         return [entry for entry in self.entries if not entry.path.startswith(b"/")]
 
 
-def is_within(path: bytes, directory: bytes) -> bool:
-    return path == directory or path.startswith(directory + b"/")
+def is_within(path: AnyStr, directory: AnyStr) -> bool:
+    """The root is the empty path."""
+    return path == directory or path.startswith(directory + (b"/" if isinstance(directory, bytes) else "/"))
 
 
 def parents_of(path: bytes) -> Iterator[bytes]:

@@ -16,7 +16,7 @@ from typing import Literal, Protocol
 from towline.pilot.software.bundles import BundleFiles
 from towline.pilot.software.left_behind import LeftBehind, NotBrought, Was, is_of_the_machine
 from towline.protocol.software import BUNDLE_PATH, COPIES, JOB_PATH, LIBC_DATA, LISTINGS, SYSTEM_PATH, Software, kind_of
-from towline.store.tree import MAX_LINKS, Directory, Symlink
+from towline.store.tree import MAX_LINKS, Directory, Symlink, is_within
 
 # A site's program runs on the site's C library, and meets the submitter's system files only where the site lacks them.
 _FOR_ALL_PROGRAMS = re.compile(r"/(usr/(local/)?)?s?bin(/|$)|/etc/|/usr/share/zoneinfo/")
@@ -59,10 +59,6 @@ class Found:
     real: str  # on this node
 
 
-def _is_within(path: str, directory: str) -> bool:
-    return path.startswith(directory) and path[len(directory) : len(directory) + 1] in ("", "/")
-
-
 class View:
     def __init__(
         self,
@@ -94,10 +90,10 @@ class View:
     def shown(self, path: str) -> str:
         """The submitter's name for a path that may be this node's."""
         for name in (*self._copies_names, LISTINGS):
-            if _is_within(path, name):
+            if is_within(path, name):
                 return self.shown(path[len(name) :] or "/")
         for name in self._job_names:
-            if _is_within(path, name):
+            if is_within(path, name):
                 return os.fsdecode(self._job.shown_path(os.fsencode(self._job_names[1] + path[len(name) :])))
         return path
 
@@ -151,7 +147,7 @@ class View:
         return own or not SYSTEM_PATH.match(path) or bool(_FOR_ALL_PROGRAMS.match(path))
 
     def _is_left_to_site(self, path: str) -> bool:
-        return any(_is_within(path, directory) for directory in self._sites_own)
+        return any(is_within(path, directory) for directory in self._sites_own)
 
     def _is_brought(self, path: str, own: bool) -> bool:
         if not self._is_visible(path, own):
