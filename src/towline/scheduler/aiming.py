@@ -65,7 +65,7 @@ def worse_than_waiting(state: State, job: Job, wanted_back: Counter[Site]) -> li
     home = job.stay.site
     if home is None or not job.can_use(home) or job.wait.displaced_why or must_span(job):
         return []
-    if not (job.gang or job.cuts.stored) and state.now_s > job.wait.ready_s + READY_PATIENCES * state.timing.patience_s:
+    if job.needs_only_slots and state.now_s > job.wait.ready_s + READY_PATIENCES * state.timing.patience_s:
         return []  # it has waited long enough, whatever is expected of its own site
     is_quick = home.waits.typical_s < costs.usual_move_s(job) and state.now_s >= home.retry_at_s
     is_coming = (home.on_demand or is_quick) and _has_room_for(job, home)

@@ -232,6 +232,11 @@ class Job:
         return self.spec.job
 
     @property
+    def needs_only_slots(self) -> bool:
+        """It holds no slots, and has no cut that must count before it restarts."""
+        return not (self.gang or self.cuts.stored)
+
+    @property
     def shape(self) -> tuple[object, ...]:
         """Jobs of one shape fit in the same places."""
         spec = self.spec

@@ -100,7 +100,7 @@ class Placement:
     def _free_idle_claims(self, seekers: list[Job]) -> None:
         """Calls off moves by choice that still wait for a link, if their claims keep slots from a job that is ready."""
         state, patience_s = self._state, self._state.timing.patience_s
-        ready = (job for job in (*seekers, *state.claiming) if not (job.gang or job.cuts.stored))
+        ready = (job for job in (*seekers, *state.claiming) if job.needs_only_slots)
         if any(state.now_s > job.wait.ready_s + patience_s for job in ready):
             for job in [job for job in state.claiming if job.departure and job.departure.optional]:
                 if not job.cuts.writing and state.now_s > job.wait.since_s + patience_s:

@@ -235,7 +235,7 @@ def _head_start_s(state: State, job: Job, cut: Cut) -> float:
 
 def _is_awaited(state: State, job: Job) -> bool:
     """Whether a job that needs nothing else waits for its slots."""
-    ready = (other for other in state.claiming if not (other.gang or other.cuts.stored))
+    ready = (other for other in state.claiming if other.needs_only_slots)
     return any(other.claim and job in other.claim.displaced for other in ready)
 
 
