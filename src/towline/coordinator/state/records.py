@@ -9,7 +9,7 @@ from towline.protocol.orders import Assignment
 from towline.protocol.site import PilotNews
 from towline.protocol.transfers import Urgency
 
-RECORDS_VERSION = 1
+RECORDS_VERSION = 2
 
 Outcome = Literal["completed", "failed", "cancelled"]
 

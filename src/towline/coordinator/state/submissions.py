@@ -22,7 +22,7 @@ from towline.coordinator.state.story import page_keys
 from towline.protocol.api import roots_of
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
-from towline.protocol.levels import LEVEL
+from towline.protocol.levels import FIRST_LEVEL, LEVEL
 from towline.protocol.orders import NO_SIGNAL
 from towline.store.manifest import digest_of_list
 
@@ -78,7 +78,7 @@ class Submissions:
         elif submission := tables.submissions.get(name):
             jobs = submission.jobs
             owner = f"job {jobs[0]}" if len(jobs) == 1 else f"jobs {jobs[0]}-{jobs[-1]}"
-            comparable = submission.level == LEVEL  # another release describes the same job in another way
+            comparable = submission.level > FIRST_LEVEL  # the first release describes the same job in another way
             require_repeat(specs, [tables.specs.get(job) for job in jobs], owner, fully=uploaded and comparable)
 
     def submit(

@@ -51,6 +51,7 @@ class Table(dict[str, T], Generic[T]):
 class Tables:
     def __init__(self, records: Mapping[str, bytes]) -> None:
         self.meta = read_meta(records)
+        self.meta.version = RECORDS_VERSION  # from the first commit on, so no older release drops the fields it lacks
         self.jobs = Table("job", Job)
         self.specs = Table("spec", JobSpec)
         self.stories = Table("story", bytes)  # pages stay encoded: there are many, and few are ever read
@@ -95,7 +96,7 @@ def read_meta(records: Mapping[str, bytes | None]) -> Meta:
     if (stored := records.get(META_KEY)) is None:
         return Meta()
     version = decode_record(META_KEY, stored, msgspec.msgpack.Decoder(Versioned)).version
-    check_version("the control store's set of records", version, RECORDS_VERSION)
+    check_version("the control store's set of records", version, RECORDS_VERSION, oldest=1)
     return decode_record(META_KEY, stored, msgspec.msgpack.Decoder(Meta))
 
 
