@@ -103,3 +103,33 @@ class Context:
         batch.must_replicate = self.awaited_revision > self.replicated_revision
         self._instructions, self._orders, self._changed_jobs, self._promised_jobs = [], {}, {}, set()
         return batch
+
+
+class Stopwatch:
+    """Measures the time spent in a state, on the steady clock. Its owner looks at the state at every tick.
+
+    One look adds at most a lease. A leader that stood still for longer granted no lease meanwhile and heard no news,
+    so it cannot say that the state held. A limit on waiting calls `reset` at progress, or when the cause changes.
+    """
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._looked_s: float | None = None  # None: the state did not hold at the last look
+        self.elapsed_s = 0.0
+
+    def look(self, *, holds: bool) -> float:
+        """Adds the time since the last look if the state held then, and returns the total."""
+        now_s = self._context.now_s
+        if self._looked_s is not None:
+            self.elapsed_s += min(now_s - self._looked_s, self._context.timing.lease_s)
+        self._looked_s = now_s if holds else None
+        return self.elapsed_s
+
+    def unbroken(self, *, holds: bool) -> float:
+        """Looks, and returns for how long the state has held without a break."""
+        if not holds:
+            self.reset()
+        return self.look(holds=holds)
+
+    def reset(self) -> None:
+        self._looked_s, self.elapsed_s = None, 0.0
