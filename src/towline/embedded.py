@@ -30,11 +30,15 @@ EMBEDDED = "embedded"  # the name of a deployment that was made because there wa
 
 
 @contextlib.contextmanager
-def temporary_deployment(slots: int) -> Iterator[Home]:
-    """One site with at least `slots` slots. It ends with the block or with this process, and leaves nothing."""
+def temporary_deployment(slots: int) -> Iterator[tuple[Home, int]]:
+    """One site with at least `slots` slots, and its lifeline: a descriptor that keeps its daemons running.
+
+    It ends with the block or with this process, and leaves nothing unless it has a `keep_marker`.
+    """
     home = describe_local(Path(tempfile.mkdtemp(prefix="towline-")), slots_per_node=_slots(slots), name=EMBEDDED)
-    with supervisor.start(home, services(home.deployment), temporary=True, pilot=_first_pilot(home)):
-        yield home
+    with supervisor.start(home, services(home.deployment), temporary=True, pilot=_first_pilot(home)) as process:
+        assert process.stdin
+        yield home, process.stdin.fileno()
 
 
 def create_embedded(path: Path, slots: int) -> None:

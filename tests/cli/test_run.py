@@ -10,6 +10,7 @@ import pytest
 
 from tests.support.command import TOWLINE
 from tests.support.lab import wait_until
+from towline.cli import launch
 
 
 def test_run_changes_the_directory_as_mpiexec_would(towline, tmp_path):
@@ -47,8 +48,8 @@ def test_a_failed_run_exits_1_and_still_brings_its_files(towline):
 
 
 @pytest.mark.parametrize("signum", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
-def test_however_run_ends_it_leaves_nothing(towline, tmp_path, signum):
-    towline.script("job.sh", "echo started; exec sleep 600")
+def test_however_run_ends_it_leaves_its_work_and_nothing_else(towline, tmp_path, signum):
+    towline.script("job.sh", "echo precious > result; echo started; exec sleep 600")
     (tmp_path / "tmp").mkdir()
     with subprocess.Popen(
         [TOWLINE, "run", "-n", "2", "./job.sh"],
@@ -56,11 +57,13 @@ def test_however_run_ends_it_leaves_nothing(towline, tmp_path, signum):
         env={**towline.env, "TMPDIR": str(tmp_path / "tmp")},
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
         preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
     ) as run:
         assert run.stdout.readline() == b"started\n"
         family = psutil.Process(run.pid).children(recursive=True)
         run.send_signal(signum)
+        said = run.communicate()[1].decode()
     assert run.returncode != 0
 
     def alive(process):
@@ -70,7 +73,55 @@ def test_however_run_ends_it_leaves_nothing(towline, tmp_path, signum):
             return False
 
     wait_until(lambda: not any(map(alive, family)), what="its processes to end")
-    assert list(Path(tmp_path / "tmp").iterdir()) == []
+    if signum == signal.SIGKILL:
+        from_kept_home(towline, said, "fetch", 1, towline.cwd)
+    else:
+        assert list(Path(tmp_path / "tmp").iterdir()) == []
+    assert (towline.cwd / "result").read_text() == "precious\n"
+
+
+def from_kept_home(towline, said, *words):
+    """Runs the command that `run` has advised."""
+    home = re.search(rf"TOWLINE_HOME=(\S+) towline {words[0]} 1", said)[1]
+    try:
+        return towline(*words, TOWLINE_HOME=home).stdout
+    finally:
+        towline("down", TOWLINE_HOME=home)
+
+
+@pytest.mark.parametrize("reader", ["a full disk", "a closed pipe"])
+def test_output_that_cannot_be_written_fails_the_run_and_is_kept(towline, tmp_path, reader):
+    gone, pipe = os.pipe()
+    os.close(gone)
+    with open("/dev/full" if reader == "a full disk" else pipe, "w") as stdout:
+        done = subprocess.run(
+            [TOWLINE, "run", "-n", "1", "--", "sh", "-c", "touch out; printf 'result 42'"],
+            cwd=towline.cwd,
+            env={**towline.env, "TMPDIR": str(tmp_path)},
+            stdin=subprocess.DEVNULL,
+            stdout=stdout,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+    assert done.returncode == 1 and (towline.cwd / "out").exists()
+    assert from_kept_home(towline, done.stderr, "logs", 1) == "result 42"
+
+
+def test_run_needs_no_coordinator_once_the_files_are_back(towline, monkeypatch):
+    def write_back_and_lose_the_coordinator(client, *args, **options):
+        bring_back(client, *args, **options)
+        client.close()
+
+    bring_back = launch._bring_back
+    monkeypatch.setattr(launch, "_bring_back", write_back_and_lose_the_coordinator)
+    monkeypatch.setattr(launch, "interrupt_on_signals", lambda: None)
+    monkeypatch.chdir(towline.cwd)
+    for name in ("TOWLINE_HOME", "XDG_STATE_HOME"):
+        monkeypatch.setenv(name, towline.env[name])
+    (towline.cwd / "in").touch()
+    with pytest.raises(SystemExit) as ended:
+        launch.run(["-n", "1", "--stdin", "in", "--", "touch", "out"])
+    assert ended.value.code == 0 and (towline.cwd / "out").exists()
 
 
 @pytest.mark.parametrize(
@@ -106,7 +157,7 @@ def test_an_inherited_pipe_is_not_waited_for_but_may_not_speak_late(towline, lat
         assert run.stdout.readline() == b"started\n"
         run.stdin.write(late)
         assert run.wait() == status
-    assert (towline.cwd / "out").exists() == (status == 0)
+    assert (towline.cwd / "out").exists()
 
 
 def test_a_variable_that_an_imported_module_reads_is_passed(towline):
@@ -118,11 +169,7 @@ def test_a_variable_that_an_imported_module_reads_is_passed(towline):
 def test_results_that_cannot_be_written_are_kept(towline, tmp_path):
     (tmp_path / "out/result/in-the-way").mkdir(parents=True)
     words = "run", "-n", 1, "--output", tmp_path / "out", "--", "sh", "-c", "echo precious > result"
-    home = re.search(r"TOWLINE_HOME=(\S+) towline fetch 1", towline(*words, status=1, TMPDIR=str(tmp_path)).stderr)[1]
-    try:
-        towline("fetch", 1, tmp_path / "again", TOWLINE_HOME=home)
-    finally:
-        towline("down", TOWLINE_HOME=home)
+    from_kept_home(towline, towline(*words, status=1, TMPDIR=str(tmp_path)).stderr, "fetch", 1, tmp_path / "again")
     assert (tmp_path / "again/result").read_text() == "precious\n"
 
 

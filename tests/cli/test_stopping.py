@@ -28,7 +28,8 @@ def running(towline, ranks=1):
 
     pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     command = [TOWLINE, "run", "-n", str(ranks), "./job.sh"]
-    with subprocess.Popen(command, cwd=towline.cwd, env=towline.env, preexec_fn=heed_signals, **pipes) as run:
+    env = {**towline.env, "TMPDIR": str(towline.cwd.parent)}  # where a deployment that is kept may stay
+    with subprocess.Popen(command, cwd=towline.cwd, env=env, preexec_fn=heed_signals, **pipes) as run:
         try:
             assert [run.stdout.readline() for _ in range(ranks)] == [b"started\n"] * ranks
             yield run

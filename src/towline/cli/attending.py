@@ -37,12 +37,23 @@ _FULL_LIMIT_S = 20.0
 _LAST_LINES_S = 5.0  # once the jobs are cancelled, a reader that has stalled is not waited for
 
 
+def _heeded(numbers: tuple[signal.Signals, ...]) -> list[signal.Signals]:
+    """A signal that is already ignored, as under nohup, stays ignored."""
+    return [number for number in numbers if signal.getsignal(number) != signal.SIG_IGN]
+
+
+def interrupt_on_signals() -> None:
+    """Until there are jobs to attend, every signal that stops `run` acts as Ctrl-C, which withdraws the submission."""
+    for number in _heeded(_STOPPING):
+        signal.signal(number, signal.default_int_handler)
+
+
 class Attendant:
     def __init__(self, client: Client, inputs: Mapping[JobId, Path]) -> None:
         """`inputs` has each job's input directory."""
         self._client, self._ids, self._inputs = client, list(inputs), inputs
         self._events: queue.SimpleQueue[int | Callable[[], None]] = queue.SimpleQueue()  # safe inside a handler
-        self._interrupted = self._cancelled = self._ended = False
+        self._interrupted = self._cancelled = self._ended = self._shown = False
         self._jobs: list[JobStatus] = []
         # For each job that reports why it waits: its state, and since when.
         self._waits: dict[JobId, tuple[str, float]] = {}
@@ -52,9 +63,7 @@ class Attendant:
 
     @contextlib.contextmanager
     def taking_signals(self) -> Iterator[None]:
-        """A signal that is already ignored, as under nohup, stays ignored."""
-        numbers = [number for number in _STOPPING + _PASSED_ON if signal.getsignal(number) != signal.SIG_IGN]
-        earlier = {number: signal.signal(number, self._on_signal) for number in numbers}
+        earlier = {number: signal.signal(number, self._on_signal) for number in _heeded(_STOPPING + _PASSED_ON)}
         try:
             yield
         finally:
@@ -68,11 +77,11 @@ class Attendant:
             self._interrupted = True
         self._events.put(number)
 
-    def wait(self) -> None:
-        """Returns once the jobs have ended."""
+    def wait(self) -> tuple[list[JobStatus], bool]:
+        """Returns the jobs once they have ended, and whether all their output has been shown."""
         self._showing.start()
         self._in_background(self._watch_jobs)
-        while not self._ended:
+        while not (self._ended and (self._shown or self._cancelled)):
             try:
                 event = self._events.get(timeout=_WATCH_S)
             except queue.Empty:
@@ -88,8 +97,9 @@ class Attendant:
             else:
                 self._cancel(signal.Signals(event).name)
         self._showing.join(_LAST_LINES_S)
+        return self._jobs, self._shown
 
-    def _in_background(self, work: Callable[[], None]) -> None:
+    def _in_background(self, work: Callable[[], object]) -> None:
         def run() -> None:
             try:
                 work()
@@ -117,17 +127,14 @@ class Attendant:
             else:
                 self._raise_in_wait(error)
         else:
-            self._events.put(self._end)
+            self._shown = True
+            self._events.put(lambda: None)  # wakes `wait`
 
     def _cancel(self, why: str) -> None:
-        def cancel() -> None:
-            self._client.cancel(self._ids)
-            self._events.put(self._end)
-
         if not self._cancelled:
             self._cancelled = True
             note(f"{why}: stopping, and bringing the files back as they stand")
-            self._in_background(cancel)
+            self._in_background(lambda: self._client.cancel(self._ids))
 
     def _pass_on(self, number: int) -> None:
         name = signal.Signals(number).name
@@ -141,6 +148,7 @@ class Attendant:
     def _watch_jobs(self) -> None:
         for jobs in self._client.watch(self._ids):
             self._jobs = jobs
+        self._events.put(self._end)
 
     def _explain_waits(self) -> None:
         """Explains each wait once. Members of an array that begin to wait within a minute get one line together."""

@@ -116,10 +116,10 @@ def _write_all(fd: int, data: bytes) -> None:
             select.select([], [fd], [])
 
 
-def exit_by_outcome(jobs: Sequence[JobStatus]) -> None:
+def exit_by_outcome(jobs: Sequence[JobStatus], *, delivered: bool = True) -> None:
     unfinished = [job for job in jobs if job.state != "completed"]
     for job in unfinished[:10]:
         note(f"job {job.id} {job.state}" + (f": {job.reason}" if job.reason else ""))
     if len(unfinished) > 10:
         note(f"nor did these complete: {as_ranges(job.id for job in unfinished[10:])}")
-    sys.exit(1 if unfinished else 0)
+    sys.exit(0 if delivered and not unfinished else 1)

@@ -3,14 +3,13 @@
 import contextlib
 import os
 import shlex
-import signal
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 import click
 
-from towline.cli.attending import Attendant
+from towline.cli.attending import Attendant, interrupt_on_signals
 from towline.cli.common import (
     as_ranges,
     connect,
@@ -22,6 +21,7 @@ from towline.cli.common import (
     print_json,
     progress_bar,
 )
+from towline.cli.custody import Custody
 from towline.cli.files import note_set_aside
 from towline.cli.job_options import build_job, job_options
 from towline.cli.stdin import refuse_late_stdin, saved_stdin
@@ -31,7 +31,6 @@ from towline.client.placeholders import fill
 from towline.client.session import default_home
 from towline.embedded import create_embedded, temporary_deployment
 from towline.host.home import Home
-from towline.host.supervisor import keep_marker
 from towline.programs.environment import Shell
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobSpec
@@ -46,31 +45,33 @@ def run(output: str | None, **options: Any) -> None:
     With no deployment, it runs on this machine. Interrupting it cancels the job, and brings its files back.
     """
     job = build_job(**options)
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    interrupt_on_signals()
     with contextlib.ExitStack() as stack:
         if takes_stdin := job.stdin is None:
             job.stdin = stack.enter_context(saved_stdin())
-        has_deployment = Home(default_home()).file.exists()
-        home = None if has_deployment else stack.enter_context(temporary_deployment(_slots(job)))
+        home, lifeline = Home(default_home()), None
+        if not home.file.exists():
+            home, lifeline = stack.enter_context(temporary_deployment(_slots(job)))
         members = _expand(job)  # while that deployment's daemons start
         destinations = _destinations(members, output)
-        if home is None:
+        if lifeline is None:
             client = stack.enter_context(connect())
         else:
             if "TOWLINE_HOME" in os.environ:
                 note(f"there is no deployment in {default_home()}, so this runs on this machine")
             client = stack.enter_context(Client(home.path, on_delay=note_delay))
-        with progress_bar("Sending") as progress:
+        custody = Custody(home, lifeline)
+        with custody.submitting(), progress_bar("Sending") as progress:
             ids = client.submit_members(members, job.key, progress)
         attendant = Attendant(client, {id: member.directory for id, member in zip(ids, members, strict=True)})
         stack.enter_context(attendant.taking_signals())
-        with _keeping_the_work(client, ids, ended=False):
-            attendant.wait()
+        with custody.running(ids):
+            jobs, output_was_shown = attendant.wait()
+        with custody.delivering(ids, output_was_shown=output_was_shown):
+            _bring_back(client, dict(zip(ids, destinations, strict=True)), whole=bool(output))
         if takes_stdin:
             refuse_late_stdin()
-        with _keeping_the_work(client, ids, ended=True):
-            _bring_back(client, dict(zip(ids, destinations, strict=True)), whole=bool(output))
-        exit_by_outcome(client.jobs(ids))
+        exit_by_outcome(jobs, delivered=output_was_shown)
 
 
 @click.command()
@@ -151,18 +152,3 @@ def _bring_back(client: Client, destinations: dict[JobId, Path], *, whole: bool)
         else:
             set_aside = [path for job, to in destinations.items() for path in client.update_inputs(job, to, progress)]
     note_set_aside(set_aside)
-
-
-@contextlib.contextmanager
-def _keeping_the_work(client: Client, ids: Sequence[JobId], *, ended: bool) -> Iterator[None]:
-    """If the block fails, says how to get at the jobs."""
-    try:
-        yield
-    except BaseException:
-        if client.home.path != Home(default_home()).path:  # a temporary deployment holds the only copy
-            keep_marker(client.home).touch()
-        command, these = f"TOWLINE_HOME={shlex.quote(str(client.home.path))} towline", as_ranges(ids)
-        if not ended:
-            note(f"the job is kept, and may not have ended. To end it: {command} cancel {these}")
-        note(f"the results were not all written, but they are kept: {command} fetch {these} DIR")
-        raise

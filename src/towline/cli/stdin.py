@@ -34,7 +34,7 @@ def saved_stdin() -> Iterator[str | None]:
 def refuse_late_stdin() -> None:
     if _is_stream() and _is_ready(0) and os.read(0, 1):
         raise Refusal(
-            "standard input arrived after the job had started without it, so its files are not brought back. "
+            "standard input arrived after the job had started without it, so its results may be wrong. "
             "Write the input to a file and pass --stdin, or add </dev/null if it is not for this program"
         )
 

@@ -53,7 +53,7 @@ def run_scenario(
         inputs = _compile(scratch)
         say("Running each member uninterrupted on this machine, to have something to compare with.")
         slots = max(member.ranks for member in trace.members)
-        with temporary_deployment(slots) as home, Client(home.path) as client:
+        with temporary_deployment(slots) as (home, _), Client(home.path) as client:
             ids = [client.submit(job)[0] for job in _jobs(trace, inputs, settings, paced=False)]
             if failed := [job for job in client.wait(ids) if job.state != "completed"]:
                 raise Refusal(f"an uninterrupted run failed: {failed[0].reason}")
