@@ -1,8 +1,10 @@
 """Deleting needs proof: an error is not damage, and damage takes no more than it has hit."""
 
 import asyncio
+import errno
 import os
 import random
+import shutil
 import sqlite3
 from contextlib import closing
 
@@ -228,3 +230,56 @@ async def test_a_persons_read_outlasts_dials_that_time_out(tmp_path):
 
         network.dial = starved_dial
         await assert_readable(stores.closing(StoreClient(network)), chunks)
+
+
+async def test_a_purge_that_takes_the_folder_of_chunks_is_repaired(tmp_path):
+    async with Stores(tmp_path, servers=1) as stores:
+        admin, (root, _) = stores.admin(), await write(stores.client("a"), "a", sizes=[4 << 20] * 3)
+        await admin.make_durable(root, "b", ["a"])
+        shutil.rmtree(stores.path("b", 0) / "chunks")
+        assert (await admin.collect("b", keeping([Stored(root=root, sites=["a", "b"])]))).incomplete == [root]
+        shutil.rmtree(stores.path("b", 0) / "chunks")
+        await admin.make_durable(root, "b", ["a"])
+        assert await admin.is_whole(root, "b")
+
+
+def test_an_unmounted_file_system_is_not_taken_for_a_purge(tmp_path):
+    (top := tmp_path / "store").mkdir()
+    blobs = DiskBlobs(top / "chunks")
+    (top / "chunks").rmdir()  # and there is no index
+    for call in (blobs.listing, lambda: blobs.write(digest_of(b""), b"")):
+        with pytest.raises(FileNotFoundError):
+            call()
+    assert not list(top.iterdir())
+
+
+@pytest.mark.parametrize("index_is_new", [False, True])
+async def test_a_folder_that_cannot_be_listed_puts_only_its_own_chunks_in_doubt(tmp_path, monkeypatch, index_is_new):
+    store, data = await opened(tmp_path), os.urandom(200_000)
+    await store.write({digest_of(data): data}, None)
+    await store.close()
+    if index_is_new:
+        (tmp_path / "index.sqlite").unlink()
+    store = ChunkStore(tmp_path, DiskBlobs(tmp_path / "chunks"), None)
+    store.index.load()
+
+    def fail(*_, **__):
+        raise OSError(errno.EIO, "Input/output error")
+
+    for call in ("list_directory", "stamp", "read"):
+        monkeypatch.setattr(store.blobs, call, fail)
+    if index_is_new:
+        assert "cannot be listed" in str(await failure(reconcile(store)))
+    else:
+        await reconcile(store)
+    assert store.doubt(digest_of(data)) and store.is_sure != index_is_new
+    await store.close()
+
+
+async def test_no_statement_has_more_variables_than_an_old_sqlite_takes(tmp_path):
+    store, chunks = await opened(tmp_path), {digest_of(data): data for data in map(os.urandom, [10] * 1100)}
+    store.index._reader.setlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER, 999)
+    await store.write(chunks, None)
+    assert sorted(await store.table.indexed(list(chunks))) == sorted(chunks)
+    assert await store.collector.sweep(store.collector.begin(), [], only_recent=True) == 11_000
+    await store.close()

@@ -1,16 +1,21 @@
+import io
 import os
 import shutil
 
 import boto3
 import pytest
+from botocore.awsrequest import AWSResponse
 from moto.server import ThreadedMotoServer
+from urllib3 import HTTPResponse
 
 from tests.store.steps import assert_readable, keeping, write
 from tests.support.stores import Stores
+from towline.host.tasks import Tasks
 from towline.protocol.jobs import Stored
 from towline.protocol.transfers import Urgency
-from towline.store.api import digest_of
+from towline.store.api import StoreError, digest_of
 from towline.store.server.chunk_store import ChunkStore
+from towline.store.server.own_packs import OwnPacks
 from towline.store.server.reconcile import reconcile
 from towline.store.server.s3 import S3Blobs
 
@@ -94,4 +99,52 @@ async def test_a_collection_asks_nothing_of_a_bucket_for_each_chunk(endpoint, tm
     requests.clear()
     await reconcile(store)
     assert len(await store.table.indexed(list(chunks))) == len(chunks) and len(requests) == 1
+    await store.close()
+
+
+def page(status, body, **headers):
+    def answer(request):
+        raw = HTTPResponse(io.BytesIO(body), preload_content=False)
+        return AWSResponse(request.url, status, {"content-length": str(len(body)), **headers}, raw)
+
+    return answer
+
+
+def ignore_range(request):
+    request.headers.pop("Range", None)
+
+
+def expired(request):
+    raise RuntimeError("Credentials were refreshed, but the refreshed credentials are still expired.")
+
+
+FRONTS = {
+    "a bare 404": page(404, b"404 page not found"),
+    "a page": page(200, b"<html>Down<br>for maintenance</html>"),
+    "a well-formed page with an ETag": page(200, b"<html><p>Down for maintenance</p></html>", etag='"5f-1a"'),
+    "no ranges": ignore_range,
+    "expired credentials": expired,
+}
+
+
+@pytest.mark.parametrize("fault", FRONTS)
+async def test_what_answers_in_the_place_of_s3_is_never_believed(endpoint, tmp_path, fault):
+    boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="front")
+    blobs, faults = S3Blobs(f"s3://front/{tmp_path.name}", endpoint, "store-a-0"), []
+    blobs._s3.meta.events.register("before-send", lambda request, **_: faults[0](request) if faults else None)
+    store = ChunkStore(tmp_path, blobs, None)
+    packed, alone = ({digest_of(data): data for data in map(os.urandom, [size] * 2)} for size in (200_000, 100))
+    await OwnPacks(store, Tasks()).write(packed, None)
+    await store.write(alone, None)
+    await reconcile(store)
+    chunks = packed | alone
+    faults.append(FRONTS[fault])
+    found = await store.read(list(chunks))
+    assert all(digest in found or store.doubt(digest) for digest in chunks) and found.keys().isdisjoint(packed)
+    if fault != "no ranges":
+        for call in (reconcile(store), store.write({digest_of(b"new"): b"new"}, None)):
+            with pytest.raises(StoreError, match="S3: "):
+                await call
+    faults.clear()
+    assert await store.read(list(chunks)) == chunks
     await store.close()

@@ -1,7 +1,13 @@
-"""Telling a damaged SQLite file from one that cannot be read at present. SQLite reports a failed read as corruption."""
+"""Keeping SQLite's files private, and telling a damaged one from one that cannot be read at present.
 
+SQLite reports a failed read as corruption.
+"""
+
+import contextlib
+import logging
 import os
 import sqlite3
+import stat
 from collections.abc import Callable
 from pathlib import Path
 
@@ -10,6 +16,31 @@ from towline.host.disk import sync_directory
 # SQLITE_ERROR is what a garbled schema gives. Text that is not UTF-8 gives no code.
 _CODES_OF_DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 _READ_BYTES = 1 << 20
+MAX_VARIABLES = 900  # in one statement: SQLite before 3.32, as on RHEL 8, takes no more than 999
+
+log = logging.getLogger(__name__)
+
+
+def create_private(path: Path) -> None:
+    """Makes the file, if it is missing, for this account alone. SQLite gives its logs the same mode.
+
+    An existing file is never opened, since closing it would release the locks that this process has on it.
+    """
+    with contextlib.suppress(FileExistsError):
+        os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
+
+
+def close_to_others(path: Path) -> None:
+    """Mends the modes of a database that an earlier release made, of its logs, and of any damaged one beside it."""
+    for name in (path.name, path.with_suffix(".damaged").name):
+        for each in (path.with_name(name + ending) for ending in ("", "-wal", "-shm", "-journal")):
+            try:
+                if (mode := stat.S_IMODE(each.stat().st_mode)) & 0o077:
+                    each.chmod(mode & 0o700)
+            except FileNotFoundError:
+                pass
+            except OSError as error:
+                log.warning("other accounts may be able to read %s: %s", each, error)
 
 
 def is_damaged(path: Path, is_sound: Callable[[Path], bool]) -> bool:

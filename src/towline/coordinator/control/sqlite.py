@@ -16,7 +16,7 @@ from typing import TypeVar
 
 from towline.coordinator.control.api import Changes, Deposed
 from towline.host.disk import sync_directory
-from towline.host.sqlite import is_damaged, move_aside
+from towline.host.sqlite import close_to_others, create_private, is_damaged, move_aside
 from towline.protocol.versions import check_version
 
 SQLITE_VERSION = 1
@@ -36,6 +36,7 @@ class SqliteStore:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         sync_directory(directory.parent)
         self._path = directory / "control.sqlite"
+        close_to_others(self._path)
         self._lock = os.open(directory / "lock", os.O_RDWR | os.O_CREAT, 0o600)
         self._thread = ThreadPoolExecutor(1, "sqlite")
         self._database: sqlite3.Connection | None = None
@@ -121,6 +122,7 @@ class SqliteTerm:
 
 
 def _open(path: Path) -> sqlite3.Connection:
+    create_private(path)
     database = sqlite3.connect(path, isolation_level=None)
     try:
         _prepare(database, path)

@@ -18,6 +18,7 @@ from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 from towline.store.pack import MAX_PACK_BYTES, PackFile, hold_of, place_in_name, read_range
 from towline.store.pool import borrow
+from towline.store.server.index import INDEX_FILE
 
 _FILES_PER_DIRECTORY = 4096
 _LEAST_DIRECT_BYTES = 1 << 20
@@ -115,7 +116,7 @@ class Blobs(Protocol):
     def listing(self) -> dict[str, tuple[int, str]]:
         """The size and the stamp of every blob and pack. The stamp is empty if they cannot be read.
 
-        It also lists the empty directories of packs.
+        It also lists the empty directories of packs, and as `DIRECTORY/` each directory that cannot be listed.
         """
 
     def adopt(self, names: Iterable[str]) -> None:
@@ -191,7 +192,15 @@ class DiskBlobs:
         return PackFile(self._path / name)
 
     def make_directory(self, name: str) -> None:
+        self._restore_top()
         (self._path / name).mkdir(mode=0o700, exist_ok=True)
+
+    def _restore_top(self) -> None:
+        """Makes `chunks` again after a purge. If the index has gone too, the file system may only be unmounted."""
+        if not self._path.exists() and self._path.with_name(INDEX_FILE).exists():
+            self._settled.clear()
+            self._path.mkdir(mode=0o700, exist_ok=True)
+            sync_directory(self._path.parent)
 
     def list_directory(self, name: str) -> list[str]:
         with contextlib.suppress(FileNotFoundError):
@@ -215,7 +224,7 @@ class DiskBlobs:
         path = self._path / name
         if not path.parent.is_dir():
             self._settled.clear()
-            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self.make_directory(path.parent.name)
         try:
             with path.open("xb") as file:
                 if (done := _move_directly(file.fileno(), os.pwritev, view := memoryview(data))) < len(view):
@@ -260,8 +269,16 @@ class DiskBlobs:
 
     def listing(self) -> dict[str, tuple[int, str]]:
         found = {}
-        for directory in filter(Path.is_dir, self._path.iterdir()):
-            if not (names := self.list_directory(directory.name)) and hold_of(directory.name):
+        self._restore_top()
+        for directory in self._path.iterdir():
+            try:
+                names = self.list_directory(directory.name)
+            except NotADirectoryError:
+                continue
+            except OSError:
+                found[f"{directory.name}/"] = 0, ""
+                continue
+            if not names and hold_of(directory.name):
                 found[directory.name] = 0, ""
             for name in (each.partition("/")[2] for each in names):
                 try:

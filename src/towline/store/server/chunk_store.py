@@ -53,6 +53,7 @@ class ChunkStore:
         self._verifier = Verifier()
         self._unreadable = self.table.unreadable
         self.is_sure = False
+        self.why_unsure = "it is still checking its disk"
         self.has_seen_damage = suspect
 
     async def close(self) -> None:
@@ -62,7 +63,7 @@ class ChunkStore:
         """For a chunk that was not found: why it may be here all the same."""
         if finding := self._unreadable.get(digest):
             return f"it cannot read {digest[:16]}: {finding.error}"
-        return None if self.is_sure else "it is still checking its disk"
+        return None if self.is_sure else self.why_unsure
 
     # Reading and checking
 

@@ -21,7 +21,7 @@ from towline.protocol.base import Digest
 from towline.protocol.store import Hold
 from towline.store.api import StoreError
 from towline.store.server.blobs import Blobs, Row, as_store_error
-from towline.store.server.index import Change, Index
+from towline.store.server.index import INDEX_FILE, Change, Index
 from towline.store.server.inspection import Finding
 
 _DISK_THREADS = 24
@@ -37,7 +37,7 @@ class ChunkTable:
         """Blocks."""
         self._blobs = blobs
         self._unsettled: list[str] = []  # used only by the index's thread
-        self.index = Index(path / "index.sqlite", self._settle, suspect=suspect)
+        self.index = Index(path / INDEX_FILE, self._settle, suspect=suspect)
         self._threads = ThreadPoolExecutor(_DISK_THREADS, "disk")
         self.unreadable: dict[Digest, Finding] = {}
         self.dying: Counter[Digest] = Counter()
@@ -79,9 +79,7 @@ class ChunkTable:
 
     def _select(self, columns: str, digests: Sequence[Digest]) -> list[Any]:
         self.index.check_present()
-        return self.index.query(
-            f"SELECT {columns} FROM chunks WHERE digest IN ({','.join('?' * len(digests))})", digests
-        )
+        return self.index.query_each(f"SELECT {columns} FROM chunks WHERE digest IN ({{}})", digests)
 
     def rows(self, digests: Sequence[Digest]) -> list[Row]:
         """Blocks."""

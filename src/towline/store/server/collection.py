@@ -134,5 +134,4 @@ class Collector:
 
     async def _recent_pages(self) -> AsyncIterator[list[Any]]:
         for batch in batches(sorted(self._recent, key=str), _PAGE_ROWS):
-            sql = f"{_ROWS} WHERE digest IN ({','.join('?' * len(batch))})"
-            yield await asyncio.to_thread(self._index.query, sql, batch)
+            yield await asyncio.to_thread(self._index.query_each, _ROWS + " WHERE digest IN ({})", batch)

@@ -7,6 +7,7 @@ import logging
 
 from towline.host.disk import sync_directory
 from towline.host.home import Home
+from towline.host.sqlite import close_to_others
 from towline.net.network import Network
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import StoreConfig
@@ -15,6 +16,7 @@ from towline.store.api import StoreError
 from towline.store.fleet import Fleet
 from towline.store.server.blobs import Blobs, DiskBlobs
 from towline.store.server.chunk_store import ChunkStore
+from towline.store.server.index import INDEX_FILE, MIRROR_FILE
 from towline.store.server.reconcile import reconcile
 from towline.store.server.requests import Requests
 from towline.store.server.salvage import salvage
@@ -33,6 +35,8 @@ def open_store(home: Home, config: StoreConfig, name: str, suspect: bool) -> Chu
     path.mkdir(mode=0o700, parents=True, exist_ok=True)
     for directory in created:
         sync_directory(directory.parent)
+    for database in (INDEX_FILE, MIRROR_FILE):
+        close_to_others(path / database)
     blobs: Blobs
     if config.s3_url:
         from towline.store.server.s3 import S3Blobs  # boto3 is slow to import
@@ -52,6 +56,7 @@ async def make_sure(store: ChunkStore) -> None:
             await reconcile(store, verify=False)
         except StoreError as error:
             log.warning("the disk cannot be checked yet: %s", error)
+            store.why_unsure = f"its disk cannot be checked: {error}"
             await asyncio.sleep(5 * _WATCH_EVERY_S)
 
 

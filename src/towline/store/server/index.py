@@ -25,11 +25,13 @@ from blake3 import blake3
 
 from towline.host.clock import now_s
 from towline.host.disk import sync_directory
-from towline.host.sqlite import is_damaged, move_aside
+from towline.host.sqlite import MAX_VARIABLES, create_private, is_damaged, move_aside
+from towline.host.tasks import batches
 from towline.protocol.versions import check_version
 from towline.store.api import StoreError
 
 INDEX_VERSION = 2
+INDEX_FILE, MIRROR_FILE = "index.sqlite", "mirror.sqlite"  # in the server's `path`
 
 
 def _own_size(row: str) -> str:
@@ -74,6 +76,7 @@ log = logging.getLogger(__name__)
 
 
 def connect(path: Path) -> sqlite3.Connection:
+    create_private(path)
     # unix-excl locks out other processes and needs no shared memory, which network file systems may lack.
     uri = f"{path.as_uri()}?vfs=unix-excl"
     db = sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False, timeout=5)
@@ -214,6 +217,11 @@ class Index:
                 return db.execute(sql, values).fetchall()
         except (sqlite3.Error, UnicodeError) as error:
             raise self._failure(error) from None
+
+    def query_each(self, sql: str, values: Sequence[object]) -> list[Any]:
+        """Blocks. `sql` has `IN ({})` where the values go, of which there may be any number."""
+        groups = batches(list(dict.fromkeys(values)), MAX_VARIABLES)
+        return [row for group in groups for row in self.query(sql.format(",".join("?" * len(group))), group)]
 
     async def check(self) -> None:
         """Reads the whole file, while it goes on serving."""

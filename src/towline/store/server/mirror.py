@@ -19,7 +19,7 @@ from towline.protocol.mirror import (
 )
 from towline.protocol.versions import check_version
 from towline.store.api import StoreError, invalid
-from towline.store.server.index import Index, open_prepared, set_aside_if_damaged
+from towline.store.server.index import MIRROR_FILE, Index, open_prepared, set_aside_if_damaged
 
 MIRROR_TABLES_VERSION = 2  # version 1 was in the index
 _SCHEMA = """
@@ -42,7 +42,7 @@ class MirrorFile:
     """The file is opened at the first request, since most servers never get one."""
 
     def __init__(self, index: Index) -> None:
-        self._index, self._path = index, index.path.parent / "mirror.sqlite"
+        self._index, self._path = index, index.path.parent / MIRROR_FILE
         self._thread = ThreadPoolExecutor(1, "mirror")
         self._db: sqlite3.Connection | None = None
         self._inode = 0

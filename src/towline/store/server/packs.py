@@ -26,6 +26,7 @@ from towline.store.wire import fit_messages
 if TYPE_CHECKING:
     from towline.store.server.chunk_store import ChunkStore
 
+COVERS_DISK = "covers_packs"  # a fact: the index has taken in a whole listing of the disk
 _LOOK_AGAIN_S = (0.05, 0.5, 2.0)  # NFS may go on saying for a while that a new file does not exist
 # A pack is always compacted when less than the first share of it is in use. The second share applies if its chunks will
 # last, or room is short.
@@ -154,14 +155,14 @@ class Packs:
         unknown = [name for name in names if name not in known and hold_of(name)]
         self._unknown.update(name.partition("/")[0] for name in unknown)
         self._thinned.update(known)
-        if "covers_packs" not in index.facts:
+        if COVERS_DISK not in index.facts:
             for pack in [name for name in unknown if "/" in name and name.partition("/")[0] not in self._opened]:
                 try:
                     await self._adopt(pack)
                 except StoreError as error:
                     if error.code != "newer":
                         raise
-            await index.note("covers_packs", 1)
+            await index.note(COVERS_DISK, 1)
 
     async def forget(self, packs: Iterable[str]) -> None:
         """For files that seem to be absent. They are not deleted, and are indexed again if they come back."""

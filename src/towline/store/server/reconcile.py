@@ -4,8 +4,10 @@ import itertools
 
 from towline.host.tasks import batches
 from towline.protocol.base import Digest
+from towline.store.api import StoreError
 from towline.store.server.blobs import Row, digest_in_name
 from towline.store.server.chunk_store import ChunkStore
+from towline.store.server.packs import COVERS_DISK
 
 _ADOPTED_AT_ONCE = 4096
 _RETRIED_AT_ONCE = 16
@@ -18,21 +20,27 @@ async def reconcile(store: ChunkStore, *, verify: bool = True) -> None:
     """
     table = store.table
     with table.watching_files() as busy:
-        strays, changed, pack_names = await table.off_loop(_compare, store)
+        strays, changed, pack_names, unlisted = await table.off_loop(_compare, store)
         strays = [row for row in strays if row.digest not in busy]
     with table.changing_files([row.digest for row in strays]):
         for batch in batches(strays, _ADOPTED_AT_ONCE):
             await table.off_loop(store.blobs.adopt, [row.blob for row in batch])
             await store.insert(list(batch), None, proven=False)
+    if unlisted and COVERS_DISK not in store.index.facts:  # a new index knows nothing of what lies there
+        raise StoreError(f"the folder chunks/{unlisted[0]} cannot be listed")
     await store.packs.note_listing(pack_names)
     store.is_sure = True
     if verify:
         await store.sizes([*changed, *(row.digest for row in strays)])
 
 
-def _compare(store: ChunkStore) -> tuple[list[Row], list[Digest], list[str]]:
-    """Blocks. Returns the files that have no row, the chunks whose files differ from their rows, and the packs."""
+def _compare(store: ChunkStore) -> tuple[list[Row], list[Digest], list[str], list[str]]:
+    """Blocks. Returns the files that have no row, the chunks whose files differ from their rows, and the packs.
+
+    Last come the folders that cannot be listed. Their chunks count as differing, so each of those is looked at.
+    """
     listed = store.blobs.listing()
+    unlisted = [name for name in listed if name.endswith("/")]
     pack_names = [name for name in listed if name.startswith("p-")]
     sql = "SELECT digest, size, blob, stamp FROM chunks WHERE blob NOT NULL"
     changed = []
@@ -44,7 +52,7 @@ def _compare(store: ChunkStore) -> tuple[list[Row], list[Digest], list[str]]:
             changed.append(row.digest)
     # With no stamp, each is hashed before it is relied on.
     readable = ((digest_in_name(name), size, name) for name, (size, stamp) in listed.items() if stamp)
-    return [Row(digest, size, name) for digest, size, name in readable if digest], changed, pack_names
+    return [Row(digest, size, name) for digest, size, name in readable if digest], changed, pack_names, unlisted
 
 
 async def retry_unreadable(store: ChunkStore) -> None:

@@ -222,7 +222,7 @@ class Requests:
                 return await self._roots.is_whole(request.root)
             case BeginCollection():
                 if not self._store.is_sure:
-                    raise StoreError("it is still checking its disk")
+                    raise StoreError(self._store.why_unsure)
                 if request.audit:
                     await reconcile(self._store)
                 return self._store.collector.begin().ticket

@@ -1,4 +1,9 @@
-"""Blobs in an S3 bucket. Credentials and region come from boto3's usual places."""
+"""Blobs in an S3 bucket. Credentials and region come from boto3's usual places.
+
+Whatever stands in front of the service may answer in its place, with any status and any page. So an object is absent
+only if S3 says `NoSuchKey`, and wrong bytes are the object's own only if a listing of the bucket has their ETag.
+Any other surprise is an error, which deletes nothing.
+"""
 
 import base64
 import contextlib
@@ -10,18 +15,17 @@ from urllib.parse import urlsplit
 
 import boto3
 from botocore.config import Config
-from botocore.exceptions import BotoCoreError, ClientError
+from botocore.exceptions import ClientError
 
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.store import BULK_BYTES
-from towline.store.api import MAX_CHUNK_BYTES, Data
+from towline.store.api import MAX_CHUNK_BYTES, Data, digest_of
 from towline.store.pack import place_in_name, to_pages
 from towline.store.pool import LEAST_POOLED_BYTES
-from towline.store.server.blobs import OpenPack, PackFiles, blob_name
+from towline.store.server.blobs import OpenPack, PackFiles, blob_name, digest_in_name
 
 _ERRNO_BY_CODE = {
     "NoSuchKey": errno.ENOENT,
-    "404": errno.ENOENT,
     "InvalidRange": errno.ERANGE,
     "QuotaExceeded": errno.EDQUOT,
     "XMinioStorageFull": errno.ENOSPC,
@@ -33,9 +37,14 @@ def _as_os_error() -> Iterator[None]:
     try:
         yield
     except ClientError as error:
-        raise OSError(_ERRNO_BY_CODE.get(error.response["Error"]["Code"], errno.ECOMM), f"S3: {error}") from None
-    except BotoCoreError as error:
-        raise OSError(errno.ECOMM, f"S3: {error}") from None
+        code = error.response.get("Error", {}).get("Code")
+        raise OSError(_ERRNO_BY_CODE.get(code, errno.ECOMM), f"S3: {error}") from None
+    except Exception as error:  # botocore also raises RuntimeError for credentials, and others for an odd answer
+        raise OSError(errno.ECOMM, f"S3: {type(error).__name__}: {error}") from None
+
+
+def _not_from_s3(what: str) -> OSError:
+    return OSError(errno.ECOMM, f"S3: the answer is not the service's own: {what}")
 
 
 class _PackObject:
@@ -93,11 +102,18 @@ class S3Blobs:
         return (name := blob_name(digest)), self._put(name, bytes(data))
 
     def _put(self, name: str, data: bytes) -> str:
-        md5 = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()  # which the service checks
+        md5 = hashlib.md5(data, usedforsecurity=False)
+        checked = base64.b64encode(md5.digest()).decode()  # by the service
         with _as_os_error():
-            return str(
-                self._s3.put_object(Bucket=self._bucket, Key=self._prefix + name, Body=data, ContentMD5=md5)["ETag"]
-            )
+            answer = self._s3.put_object(Bucket=self._bucket, Key=self._prefix + name, Body=data, ContentMD5=checked)
+        stamp = str(answer.get("ETag", ""))
+        if stamp.strip('"') != md5.hexdigest() and not (stamp and "ServerSideEncryption" in answer):
+            self._require_listed(name, stamp)
+        return stamp
+
+    def _require_listed(self, name: str, stamp: str) -> None:
+        if self.open_pack(name)[1].strip('"') != stamp.strip('"'):
+            raise _not_from_s3(f"the bucket lists {name} with another ETag")
 
     def create_pack(self, name: str) -> OpenPack:
         return _PackObject(lambda data: self._put(name, data))
@@ -112,44 +128,65 @@ class S3Blobs:
         return list(self.listing(f"{name}/"))
 
     def open_pack(self, name: str) -> tuple[int, str]:
-        with _as_os_error():
-            answer = self._s3.head_object(Bucket=self._bucket, Key=self._prefix + name)
-        return answer["ContentLength"], answer["ETag"]
+        """By a listing, since nothing shows who has answered a HEAD."""
+        if (found := self.listing(name).get(name)) is None:
+            raise OSError(errno.ECOMM, f"S3: the bucket does not list {name}")
+        return found
 
     def read_part(self, name: str, offset: int, size_bytes: int) -> bytes:
         """Returns fewer bytes if the object is shorter."""
+        return self._get_range(name, offset, size_bytes)[0]
+
+    def _get_range(self, name: str, offset: int, size_bytes: int) -> tuple[bytes, str | None]:
+        """With the ETag, or None if S3 says that the object ends before the range."""
         try:  # no range is empty, and even an empty chunk is gone with its pack
-            return self._get(name, Range=f"bytes={offset}-{offset + max(size_bytes - 1, 0)}")[:size_bytes]
+            data, stamp = self._get(name, (offset, offset + max(size_bytes - 1, 0)))
         except OSError as error:
             if error.errno != errno.ERANGE:
                 raise
-            return b""
+            return b"", None
+        return data[:size_bytes], stamp
 
     def settle(self, names: Iterable[str]) -> None:
         """An object is durable once its PUT has returned."""
 
     def read(self, name: str, *, cached: bool = True) -> bytes:
-        return self.read_part(at.pack, at.offset, at.size) if (at := place_in_name(name)) else self._get(name)
+        data, stamp = self._get_range(at.pack, at.offset, at.size) if (at := place_in_name(name)) else self._get(name)
+        if stamp is not None and digest_of(data) != digest_in_name(name):
+            self._require_listed(name.partition("@")[0], stamp)
+        return data
 
-    def _get(self, name: str, **options: str) -> bytes:
+    def _get(self, name: str, span: tuple[int, int] | None = None) -> tuple[bytes, str]:
+        """The bytes and the ETag. `span` has the first and the last offset."""
+        options = {"Range": f"bytes={span[0]}-{span[1]}"} if span else {}
         with _as_os_error():
             answer = self._s3.get_object(Bucket=self._bucket, Key=self._prefix + name, **options)
             with contextlib.closing(answer["Body"]) as body:
                 # Reading to the end is what makes botocore tell a broken connection from a short object.
-                return bytes(body.read()) if answer["ContentLength"] <= MAX_CHUNK_BYTES else b"too large"
+                data = bytes(body.read()) if answer["ContentLength"] <= MAX_CHUNK_BYTES else b"too large"
+        if span and not answer.get("ContentRange", "").startswith(f"bytes {span[0]}-"):
+            raise _not_from_s3(f"it is not the range of {name} that was asked for")
+        return data, answer.get("ETag", "")
 
     def stamp(self, name: str) -> str:
-        return self.open_pack(name.partition("@")[0])[1]
+        """An error, or a wrong stamp, only makes the caller read the object."""
+        with _as_os_error():
+            return str(self._s3.head_object(Bucket=self._bucket, Key=self._prefix + name.partition("@")[0])["ETag"])
 
     def delete(self, name: str) -> None:
         with _as_os_error():
             self._s3.delete_object(Bucket=self._bucket, Key=self._prefix + name)
 
     def listing(self, under: str = "") -> dict[str, tuple[int, str]]:
+        found: dict[str, tuple[int, str]] = {}
         with _as_os_error():
             pages = self._s3.get_paginator("list_objects_v2").paginate(Bucket=self._bucket, Prefix=self._prefix + under)
-            items = (item for page in pages for item in page.get("Contents", ()))
-            return {item["Key"].removeprefix(self._prefix): (item["Size"], item["ETag"]) for item in items}
+            for page in pages:
+                if "IsTruncated" not in page:  # any well-formed page would pass for an empty bucket
+                    raise ValueError("the answer is not a listing")
+                for item in page.get("Contents", ()):
+                    found[item["Key"].removeprefix(self._prefix)] = item["Size"], item["ETag"]
+        return found
 
     def adopt(self, names: Iterable[str]) -> None:
         """An object that is listed is durable."""
