@@ -2,6 +2,8 @@
 
 import json
 
+from towline.client import Client, Job
+
 
 def test_members_are_named_by_name_and_number(towline, tmp_path):
     command = "--", "sh", "-c", "echo member {member} of $0 | tee out"
@@ -18,3 +20,35 @@ def test_members_are_named_by_name_and_number(towline, tmp_path):
     assert towline("logs", "gyre:137").stdout == "member 137 of the first\n"
     assert "no job gyre:9" in towline("cancel", "gyre:9", status=1).stderr
     assert "as in gyre:136" in towline("status", "gyre", status=1).stderr
+
+
+def test_a_name_that_reads_as_ids_is_never_taken_for_them(towline):
+    towline("submit", "-n", 1, "--array", "1-3", "--", "true")
+    names = ["01-03", "2", "2027-01-03T06:00", "2027-01-03", "20270106", "50-60"]
+    for name in names:
+        towline("submit", "-n", 1, "--name", name, "--", "echo", name)
+    towline("wait", "1-9")
+    for words in (("remove", "01-03"), ("status", "01-03"), ("submit", "-n", 1, "--needs", "01-03", "true")):
+        assert "is the name of job 4, and also stands for 1-3" in towline(*words, status=1).stderr
+    assert "is the name of job 5, and also stands for 2" in towline("remove", "2", status=1).stderr
+    assert json.loads(towline("status", "2", "--json").stdout)["id"] == "2"
+    for id, name in enumerate(names[2:], 6):
+        assert json.loads(towline("status", name, "--json").stdout)["id"] == str(id)
+        assert towline("logs", name).stdout == f"{name}\n"
+    towline("submit", "-n", 1, *(f"--needs={name}" for name in names[2:]), "--", "true")
+    towline("wait", "last")
+    towline("remove", "2-2", *names[2:])
+    assert [job["id"] for job in json.loads(towline("status", "--json").stdout)] == ["1", "3", "4", "5", "10"]
+    assert "is not a job's id or name" in towline("wait", "9-3", status=2).stderr
+
+
+def test_a_lone_id_or_pattern_is_a_list_of_one(towline, tmp_path):
+    towline("submit", "-n", 1, "--array", "1-12", "--", "touch", "a.tmp", "b.nc")
+    towline("wait", "1-12")
+    with Client(towline.home) as client:
+        assert [job.id for job in client.wait("12")] == [job.id for job in client.jobs("12")] == ["12"]
+        client.fetch("12", tmp_path / "out", exclude="*.tmp")
+        assert [path.name for path in (tmp_path / "out").iterdir()] == ["b.nc"]
+        assert client.check(Job(command="true", ranks=1, input=str(towline.cwd), needs="12"))[0].needs == ["12"]
+        client.remove("12")
+        assert [job.id for job in client.jobs()] == [str(number) for number in range(1, 12)]

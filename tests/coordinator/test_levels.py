@@ -1,11 +1,16 @@
 """Jobs and pilots of different releases."""
 
+import pytest
+from msgspec.structs import replace
+
 from tests.simulation import nodes
 from tests.support.scene import Scene
-from towline.coordinator.state import launches, runs
+from towline.coordinator.state import launches, runs, submissions
 from towline.pilot.node.incarnation import NodeIncarnation
 from towline.pilot.page import NodePage
 from towline.protocol import api
+from towline.protocol.base import Refusal
+from towline.protocol.identity import Identity
 from towline.protocol.levels import FIRST_LEVEL, LEVEL
 
 
@@ -56,3 +61,20 @@ def test_pilots_take_no_job_from_an_older_coordinator(monkeypatch):
         assert "started" not in scene.story(job)
     scene.settle()
     assert scene.status(job).state == "completed"
+
+
+@pytest.mark.parametrize(("level", "message"), [(FIRST_LEVEL, "cannot be compared"), (1, "the input files")])
+def test_a_key_from_an_earlier_release_takes_no_changed_inputs(monkeypatch, level, message):
+    scene, sent, submit = Scene(), [], submissions.Submissions.submit
+
+    def record(self, user, key, specs, *rest, **options):
+        sent.append((user, key, specs))
+        return submit(self, user, key, specs, *rest, **options)
+
+    with monkeypatch.context() as older:
+        older.setattr(submissions, "LEVEL", level)
+        older.setattr(submissions.Submissions, "submit", record)
+        scene.submit()
+    user, key, [spec] = sent[0]
+    with pytest.raises(Refusal, match=f"used for job 1.*{message}"):
+        scene.ask(api.Submit(key=key, specs=[replace(spec, inputs="1" * 64)], uploaded_to="a"), Identity("user", user))

@@ -11,7 +11,7 @@ import click
 import msgspec
 
 from towline.client import Client, JobStatus, Line, Restart
-from towline.client.names import expand_names
+from towline.client.names import expand_names, may_be_a_name
 from towline.client.session import default_home
 from towline.client.units import parse_duration, parse_size
 from towline.embedded import wake_embedded
@@ -69,12 +69,19 @@ def size(_: click.Context, __: click.Parameter, text: str | None) -> int | None:
         raise click.BadParameter(str(error)) from None
 
 
-def job_ids(_: click.Context, __: click.Parameter, words: Sequence[str]) -> list[JobId]:
+def job_ids(
+    context: click.Context, _: click.Parameter, words: Sequence[str], *, destructive: bool = False
+) -> list[JobId]:
     """Each word is an id, a range such as 7-306, `last`, or a name such as gyre:137 or gyre:1-300."""
-    try:
+    if context.resilient_parsing or not any(may_be_a_name(word, destructive=destructive) for word in words):
         return list(dict.fromkeys(name for word in words for name in expand_names(word)))
-    except Refusal as refusal:
-        raise click.BadParameter(str(refusal)) from None
+    with connect() as client:
+        try:
+            return client.ids(words, destructive=destructive)
+        except Refusal as refusal:
+            if refusal.code == "invalid":
+                raise click.BadParameter(str(refusal)) from None
+            raise
 
 
 def placement(sites: dict[str, int]) -> str:

@@ -1,5 +1,6 @@
 """Commands that act on jobs that were submitted earlier."""
 
+import functools
 import sys
 import time
 
@@ -20,6 +21,7 @@ from towline.cli.launch import show_submitted
 from towline.protocol.base import JobId, Refusal
 
 _TIMED_OUT = 124
+_ids_to_destroy = functools.partial(job_ids, destructive=True)
 _ids = click.argument("ids", nargs=-1, required=True, callback=job_ids, metavar="ID...")
 
 
@@ -51,7 +53,7 @@ def logs(job: JobId, stderr: bool, follow: bool) -> None:
 
 
 @click.command()
-@_ids
+@click.argument("ids", nargs=-1, required=True, callback=_ids_to_destroy, metavar="ID...")
 def cancel(ids: list[JobId]) -> None:
     """End jobs, whether they wait or run. Their files and output are kept as they stand."""
     with connect() as client:
@@ -88,7 +90,7 @@ def rerun(
 
 
 @click.command()
-@click.argument("ids", nargs=-1, callback=job_ids, metavar="[ID...]")
+@click.argument("ids", nargs=-1, callback=_ids_to_destroy, metavar="[ID...]")
 @click.option("--older-than", "age_s", metavar="D", callback=duration, help="Your jobs that ended this long ago.")
 def remove(ids: list[JobId], age_s: float | None) -> None:
     """Forget ended jobs, and delete their data at every site."""

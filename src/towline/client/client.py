@@ -16,8 +16,9 @@ import uvloop
 from towline.client import download, looking, output, upload
 from towline.client.job import Job
 from towline.client.members import Member, expand
-from towline.client.names import find_jobs
+from towline.client.names import find_ids, find_jobs, listed, read_words
 from towline.client.output import Line, Restart
+from towline.client.releases import require_level
 from towline.client.session import Session, default_home, find_person
 from towline.host.home import Home
 from towline.host.tasks import batches, cancel_all
@@ -37,8 +38,8 @@ T = TypeVar("T")
 OnTrouble = Callable[[JobStatus], object]
 
 
-def _batches(ids: Sequence[JobId]) -> list[list[JobId]]:
-    return [list(batch) for batch in batches(ids, api.MAX_JOBS_PER_REQUEST)]
+def _once() -> str:
+    return secrets.token_hex(16)
 
 
 class Client:
@@ -48,7 +49,7 @@ class Client:
     no coordinator answers for `patience_s`. `on_delay` is called if the first answer takes more than a few seconds,
     and when a call that waits for jobs begins to wait out an outage.
     Wherever a job's id is taken, `last` means the caller's newest job, and `gyre:137` the newest with that name and
-    member.
+    member. Wherever a list of ids or patterns is taken, a lone one will do.
     """
 
     def __init__(
@@ -85,24 +86,35 @@ class Client:
     def submit_members(
         self, members: Sequence[Member], key: str | None = None, progress: Progress | None = None
     ) -> list[JobId]:
-        return self._run(upload.submit(self._session, members, key or secrets.token_hex(16), progress))
+        """KeyboardInterrupt withdraws the submission, and cancels any jobs that it has made."""
+        submission = upload.Submission(self._session, members, key)
+        try:
+            return self._run(submission.send(progress))
+        except KeyboardInterrupt:
+            self._run(submission.withdraw())
+            raise
 
     def check(self, job: Job) -> list[JobSpec]:
         """A dry run: raises the Refusal that `submit` would, sends no files, and returns what each member would run."""
         members = expand(job, self.home.deployment)
-        self._run(upload.check(self._session, members, job.key or secrets.token_hex(16)))
+        self._run(upload.Submission(self._session, members, job.key).check())
         return [member.spec for member in members]
+
+    def ids(self, words: Sequence[str], *, destructive: bool = False) -> list[JobId]:
+        """Reads words as the command line does, ranges included. Each item of the result stands for one job."""
+        meanings = self._run(read_words(self._session, listed(words), destructive=destructive))
+        return list(dict.fromkeys(name for names in meanings.values() for name in names))
 
     def status(self, job: JobId) -> JobStatus:
         return self._run(self._session.job(job))
 
     def jobs(self, ids: Sequence[JobId] = ()) -> list[JobStatus]:
         """Returns the jobs' statuses. With no ids, it returns every job that the caller may see."""
-        return self._call(api.GetJobs(ids=list(ids)), list[JobStatus])
+        return self._call(api.GetJobs(ids=listed(ids)), list[JobStatus])
 
     def watch(self, ids: Sequence[JobId]) -> Iterator[list[JobStatus]]:
         """Yields the jobs now and after each change, until all have ended."""
-        return self._iterate(output.changes(self._session, ids))
+        return self._iterate(output.changes(self._session, listed(ids)))
 
     def wait(self, ids: Sequence[JobId], timeout_s: float | None = None) -> list[JobStatus]:
         """Returns once all the jobs have ended, successfully or not, or raises TimeoutError."""
@@ -111,7 +123,7 @@ class Client:
             # The time counts from the first answer, so that a time-out of zero asks "have they ended yet?".
             async with asyncio.timeout(None if timeout_s is None else timeout_s + 2) as limit:
                 deadline_s = None if timeout_s is None else self._loop.time() + timeout_s
-                async for jobs in output.changes(self._session, ids):
+                async for jobs in output.changes(self._session, listed(ids)):
                     latest = jobs
                     limit.reschedule(deadline_s)
             return latest
@@ -125,7 +137,7 @@ class Client:
 
     def follow(self, ids: Sequence[JobId]) -> Iterator[Line | Restart]:
         """All output from the start, then as it comes, until the jobs have ended. A restart repeats no line."""
-        return self._iterate(output.follow(self._session, ids))
+        return self._iterate(output.follow(self._session, listed(ids)))
 
     def fetch(
         self,
@@ -151,7 +163,7 @@ class Client:
         exclude: Sequence[str] = (),
     ) -> download.Fetched:
         """Fetches each job to its directory. A file that they share is sent once."""
-        patterns = Patterns(include, exclude)
+        patterns = Patterns(listed(include), listed(exclude))
         jobs = self._run(find_jobs(self._session, list(directories)))
         places = [(jobs[name], Path(directory)) for name, directory in directories.items()]
         return self._run(download.fetch(self._session, places, patterns, progress))
@@ -184,13 +196,13 @@ class Client:
 
     def cancel(self, ids: Sequence[JobId]) -> list[JobStatus]:
         """Returns once the jobs have ended. A running job's files and output are first saved as they stand."""
-        jobs = [job for batch in _batches(ids) for job in self._call(api.Cancel(ids=batch), list[JobStatus])]
+        jobs = [job for batch in self._batches(ids) for job in self._call(api.Cancel(ids=batch), list[JobStatus])]
         ended = {job.id: job for job in self.wait([job.id for job in jobs if job.state not in ENDED])}
         return [ended.get(job.id, job) for job in jobs]
 
     def signal(self, ids: Sequence[JobId], number: int) -> list[JobId]:
         """Sends SIGUSR1 or SIGUSR2 to the jobs' ranks. Returns the jobs that get it: those that have started."""
-        requests = (api.SendSignal(key=secrets.token_hex(8), ids=batch, number=number) for batch in _batches(ids))
+        requests = (api.SendSignal(key=_once(), ids=batch, number=number) for batch in self._batches(ids))
         return [job for request in requests for job in self._call(request, list[JobId])]
 
     def checkpoint(self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None) -> list[JobStatus]:
@@ -213,11 +225,11 @@ class Client:
         return self._steer("release", ids)
 
     def set_priority(self, ids: Sequence[JobId], priority: int) -> list[JobStatus]:
-        requests = (api.SetPriority(ids=batch, priority=priority) for batch in _batches(ids))
+        requests = (api.SetPriority(ids=batch, priority=priority, once=_once()) for batch in self._batches(ids))
         return [job for request in requests for job in self._call(request, list[JobStatus])]
 
     def _steer(self, action: Literal["checkpoint", "hold", "release"], ids: Sequence[JobId]) -> list[JobStatus]:
-        requests = (api.Steer(action=action, ids=batch) for batch in _batches(ids))
+        requests = (api.Steer(action=action, ids=batch, once=_once()) for batch in self._batches(ids))
         return [job for request in requests for job in self._call(request, list[JobStatus])]
 
     def _until(
@@ -250,16 +262,17 @@ class Client:
         memory_per_rank_bytes: int | None = None,
     ) -> list[JobId]:
         """Submits ended jobs again, with the inputs that they had, and with any limits that are given here."""
-        request = api.Rerun(key=secrets.token_hex(16), ids=list(ids), from_checkpoint=from_checkpoint)
+        named = self._run(find_ids(self._session, listed(ids)))
+        request = api.Rerun(key=_once(), ids=named, from_checkpoint=from_checkpoint)
         request.max_time_s, request.memory_per_rank_bytes = max_time_s, memory_per_rank_bytes
+        if from_checkpoint or max_time_s or memory_per_rank_bytes:
+            plan = self._call(api.BeginUpload(key=request.key), api.UploadPlan)
+            require_level(plan, ["the options of `rerun`"])
         return self._call(request, list[JobId])
 
     def remove(self, ids: Sequence[JobId]) -> None:
         """Forgets ended jobs, and deletes their data."""
-        found = self._run(find_jobs(self._session, [job for job in ids if not job.isdecimal()]))
-        # Names are resolved to ids first, or a retry of `last` would remove a second job.
-        named = [found[job].id if job in found else job for job in ids]
-        for batch in _batches(named):
+        for batch in self._batches(ids):
             self._call(api.Remove(ids=batch), type(None))
 
     def accept_loss(self) -> None:
@@ -302,7 +315,7 @@ class Client:
 
     def drain(self, site: str, *, draining: bool = True) -> None:
         """Moves all jobs off a site and stops requesting pilots there. `draining=False` puts it back in use."""
-        self._call(api.Drain(site=site, draining=draining), type(None))
+        self._call(api.Drain(site=site, draining=draining, once=_once()), type(None))
 
     def close(self) -> None:
         async def finish() -> None:
@@ -323,6 +336,10 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _batches(self, names: Sequence[str]) -> list[list[JobId]]:
+        ids = self._run(find_ids(self._session, listed(names)))
+        return [list(batch) for batch in batches(ids, api.MAX_JOBS_PER_REQUEST)]
 
     def _call(self, request: Message, reply: type[T]) -> T:
         return self._run(self._session.leader.call(request, reply))

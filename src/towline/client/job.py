@@ -109,6 +109,9 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     project: str = ""
 
     def __post_init__(self) -> None:
+        for field in ("bring", "sites", "templates", "needs", "input_from"):
+            if isinstance(value := getattr(self, field), str | int):  # from Python, where nothing checks the types
+                setattr(self, field, [value])
         if self.programs and (self.command or self.ranks):
             raise ValueError("`programs` takes the place of `command` and `ranks`: give one or the other")
         if not self.commands:

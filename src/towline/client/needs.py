@@ -6,7 +6,10 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from towline.client.names import NUMBERS, expand_names
+import msgspec
+from blake3 import blake3
+
+from towline.client.names import NUMBERS
 from towline.client.placeholders import Values, fill
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import InputFrom, JobSpec, JobStatus
@@ -18,7 +21,7 @@ _FROM = re.compile(r"\{from(:[^{}]*)?\}")
 
 @dataclass
 class _Taken:
-    names: list[str]
+    word: str
     pattern: str
     directory: str  # with its placeholders
 
@@ -29,8 +32,12 @@ class Needs:
     def __init__(self, needs: Sequence[str | int], input_from: Sequence[str], values: Values) -> None:
         self._values = values
         self._taken = [self._read(text) for text in input_from]
-        self.names = [name for word in needs for name in expand_names(fill(str(word), values))]
-        self.names += [name for taken in self._taken for name in taken.names]
+        self.words = [*(fill(str(word), values) for word in needs), *(taken.word for taken in self._taken)]
+
+    @property
+    def id(self) -> str:
+        """A hash of what the user wrote, which stays the same when a needed job is removed."""
+        return blake3(msgspec.msgpack.encode([self.words, self._taken])).hexdigest(16)
 
     def _read(self, text: str) -> _Taken:
         hidden = _FROM.sub(lambda found: f"\0{(found[1] or '').replace(':', '')}\0", text)  # it is filled in later
@@ -41,14 +48,15 @@ class Needs:
         if "\0" in found["jobs"] + found["pattern"]:
             raise Refusal(f"in {text!r}, {{from}} may stand only in the directory, after the second colon")
         Patterns([found["pattern"]])
-        return _Taken(expand_names(found["jobs"]), found["pattern"], found["to"] or ".")
+        return _Taken(found["jobs"], found["pattern"], found["to"] or ".")
 
-    def put_into(self, spec: JobSpec, jobs: dict[str, JobStatus]) -> None:
-        spec.needs = list(dict.fromkeys(jobs[name].id for name in self.names))
+    def put_into(self, spec: JobSpec, jobs: dict[str, list[JobStatus]]) -> None:
+        """`jobs` has those of each of `words`."""
+        spec.needs = list(dict.fromkeys(job.id for word in self.words for job in jobs[word]))
         spec.input_from = []
         for taken in self._taken:
             by_directory: dict[str, list[JobId]] = defaultdict(list)
-            for job in (jobs[name] for name in taken.names):
+            for job in jobs[taken.word]:
                 by_directory[_directory_for(taken.directory, job)].append(job.id)
             spec.input_from += [
                 InputFrom(jobs=ids, pattern=taken.pattern, directory=to) for to, ids in by_directory.items()

@@ -1,58 +1,139 @@
 """Stores the members' files, and submits them."""
 
 import asyncio
+import contextlib
 import itertools
 import os
+import secrets
 import stat
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from concurrent.futures import Executor
 from pathlib import Path
 
 import msgspec
 
 from towline.client.members import Member
-from towline.client.names import find_jobs
+from towline.client.names import find_jobs, read_words
+from towline.client.releases import newer_options, require_level
 from towline.client.session import Session
-from towline.protocol.api import BeginUpload, Submit, UploadPlan, roots_of
+from towline.protocol.api import BeginUpload, Submit, UploadPlan, Withdraw, roots_of
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
-from towline.protocol.software import KEYS_PATH
+from towline.protocol.levels import FIRST_LEVEL
+from towline.protocol.software import KEYS_PATH, SURVEY_FILE
 from towline.protocol.store import Hold
-from towline.store.api import StoreError, Writer
+from towline.store.api import Data, StoreError, Writer, digest_of
+from towline.store.manifest import save_manifest
 from towline.store.tree import Progress
-from towline.store.tree_in import TreeUploader
+from towline.store.tree_in import TreeUploader, hash_files
 from towline.store.tree_scan import Scanned, Scanner, mark_shared
 
 
-async def check(session: Session, members: Sequence[Member], key: str) -> dict[Path, Scanned]:
-    """Raises the Refusal that submitting would, before any byte is sent. Returns what the directories hold."""
-    needed = await find_jobs(session, [name for member in members if member.needs for name in member.needs.names])
-    for member in members:
-        if member.needs:
-            member.needs.put_into(member.spec, needed)
-    specs = [member.spec for member in members]
-    await session.leader.call(Submit(key=key, specs=specs, uploaded_to="", dry_run=True), list[JobId])
-    scans = await asyncio.to_thread(_scan, members, _private_paths(session))
-    if not session.network.home.deployment.is_one_machine:
-        await asyncio.to_thread(_refuse_keys, scans.values(), {path for member in members for path in member.asked_for})
-    return scans
+class Submission:
+    """One try to submit the members. `key` is the user's, if they chose one."""
 
+    def __init__(self, session: Session, members: Sequence[Member], key: str | None) -> None:
+        self._session, self._members = session, members
+        self._once = secrets.token_hex(16)
+        self._key, self._may_repeat = key or self._once, bool(key)
+        self._plan: UploadPlan | None = None
 
-async def submit(session: Session, members: Sequence[Member], key: str, progress: Progress | None) -> list[JobId]:
-    scans = await check(session, members, key)
-    plan = await session.leader.call(BeginUpload(key=key, sites=members[0].spec.sites), UploadPlan)
-    problems = []
-    for site in await session.store.answering_first(plan.sites):
-        copy_to = list(dict.fromkeys([site, *plan.sites]))  # so that the second copy is made during the upload
-        writer = session.store.writer(site, Hold.of_upload(plan.hold), copy_to)
+    async def check(self) -> tuple[dict[Path, Scanned], bool]:
+        """Raises the Refusal that submitting would, before any byte is sent.
+
+        Returns what the directories hold, and whether the key has jobs already.
+        """
+        session, members = self._session, self._members
+        missing = await self._find_needed()
+        specs = [member.spec for member in members]
+        known = await session.leader.call(Submit(key=self._key, specs=specs, uploaded_to="", dry_run=True), list[JobId])
+        if missing and not known:
+            raise missing
+        scans = await asyncio.to_thread(_scan, members, _private_paths(session))
+        if not session.network.home.deployment.is_one_machine:
+            asked_for = {path for member in members for path in member.asked_for}
+            await asyncio.to_thread(_refuse_keys, scans.values(), asked_for)
+        return scans, bool(known)
+
+    async def send(self, progress: Progress | None) -> list[JobId]:
+        session, members, key = self._session, self._members, self._key
+        scans, is_known = await self.check()
+        if self._may_repeat:
+            await asyncio.to_thread(_identify, members)
+        if is_known:  # the answer must not depend on the stores having room
+            specs = await _store(_Discarding(), members, scans, progress, with_bundles=False)
+            return await session.leader.call(Submit(key=key, specs=specs, uploaded_to="", repeat=True), list[JobId])
+        self._plan = plan = await session.leader.call(BeginUpload(key=key, sites=members[0].spec.sites), UploadPlan)
+        require_level(plan, [option for member in members for option in newer_options(member.spec)])
+        problems = []
+        for site in await session.store.answering_first(plan.sites):
+            copy_to = list(dict.fromkeys([site, *plan.sites]))  # so that the second copy is made during the upload
+            writer = session.store.writer(site, Hold.of_upload(plan.hold), copy_to)
+            try:
+                specs = await _store(writer, members, scans, progress)
+            except StoreError as error:
+                problems.append(f"{site}: {error}")
+            else:
+                request = Submit(key=key, specs=specs, uploaded_to=site, listed=_is_listed(specs), once=self._once)
+                return await session.leader.call(request, list[JobId])
+        with contextlib.suppress(OSError, Refusal):
+            await self.withdraw()  # which frees the room
+        raise Refusal(f"no site's store took the inputs, so nothing was submitted ({'; '.join(problems)})")
+
+    async def withdraw(self) -> None:
+        """Makes sure that no job comes of this try, or raises."""
+        if self._plan is None:
+            return
+        advice = "the job may start all the same: look in `towline status`, and cancel it"
+        if self._plan.level == FIRST_LEVEL:
+            raise Refusal(f"the coordinator is of an older release, so {advice}", "older_release")
         try:
-            specs = await _store(writer, members, scans, progress)
-        except StoreError as error:
-            problems.append(f"{site}: {error}")
-        else:
-            return await session.leader.call(
-                Submit(key=key, specs=specs, uploaded_to=site, listed=_is_listed(specs)), list[JobId]
-            )
-    raise Refusal(f"no site's store took the inputs, so nothing was submitted ({'; '.join(problems)})")
+            await self._session.leader.call(Withdraw(key=self._key, once=self._once), list[JobId])
+        except ConnectionError as error:
+            raise ConnectionError(f"{error}, so {advice}") from None
+
+    async def _find_needed(self) -> Refusal | None:
+        """Puts the needed jobs into the specs. If some are gone, as they may be for a repeat, returns the refusal."""
+        needing = [(member.spec, member.needs) for member in self._members if member.needs]
+        meanings = await read_words(self._session, (word for _, needs in needing for word in needs.words))
+        names, missing = [name for names in meanings.values() for name in names], None
+        try:
+            found = await find_jobs(self._session, names)
+        except Refusal as refusal:
+            if refusal.code != "unknown_job" or not self._may_repeat:
+                raise
+            found, missing = await find_jobs(self._session, names, missing_ok=True), refusal
+        jobs = {word: [found[name] for name in names if name in found] for word, names in meanings.items()}
+        for spec, needs in needing:
+            needs.put_into(spec, jobs)
+        return missing
+
+
+class _Discarding:
+    """A Writer that only works out the digests."""
+
+    async def put(self, data: Data) -> Digest:
+        return digest_of(data)
+
+    async def put_some(self, chunks: Iterator[Data], threads: Executor) -> list[tuple[Digest, int]]:
+        return [(digest_of(chunk), len(chunk)) for chunk in itertools.islice(chunks, 1)]
+
+    async def put_manifest(
+        self, payload: bytes, chunks: Iterable[Digest] = (), manifests: Iterable[Digest] = ()
+    ) -> Digest:
+        return await save_manifest(self.put, payload, chunks, manifests)
+
+    async def sync(self) -> None:
+        pass
+
+
+def _identify(members: Sequence[Member]) -> None:
+    """Sets the ids by which a later submission under the key is known for a repeat."""
+    ids: dict[frozenset[tuple[str, Path | bytes]], str] = {}
+    for member in members:
+        if (bundle := frozenset(member.bundle.items())) not in ids:
+            ids[bundle] = hash_files({name: source for name, source in bundle if name != SURVEY_FILE})
+        member.spec.content_id, member.spec.needs_id = ids[bundle], member.needs.id if member.needs else ""
 
 
 def _scan(members: Sequence[Member], exclude: list[Path]) -> dict[Path, Scanned]:
@@ -81,7 +162,12 @@ def _refuse_keys(scans: Iterable[Scanned], asked_for: Collection[str]) -> None:
 
 
 async def _store(
-    writer: Writer, members: Sequence[Member], scans: dict[Path, Scanned], progress: Progress | None
+    writer: Writer,
+    members: Sequence[Member],
+    scans: dict[Path, Scanned],
+    progress: Progress | None,
+    *,
+    with_bundles: bool = True,
 ) -> list[JobSpec]:
     uploader = TreeUploader(writer)
     inputs: dict[Path, Digest] = {}
@@ -98,7 +184,7 @@ async def _store(
     for member in members:
         if (bundle := frozenset(member.bundle.items())) not in bundles:
             earlier_bytes, current_bytes = earlier_bytes + current_bytes, 0
-            bundles[bundle] = await uploader.put_files(member.bundle, advance)
+            bundles[bundle] = await uploader.put_files(member.bundle, advance) if with_bundles else None
         if member.directory not in inputs or member.filled:
             earlier_bytes, current_bytes = earlier_bytes + current_bytes, 0
             inputs[member.directory] = await uploader.put_inputs(scans[member.directory], advance, member.filled)

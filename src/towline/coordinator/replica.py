@@ -30,9 +30,9 @@ MAX_PLAN_PAUSE_S = 60.0
 
 _AgentMessage = SiteHello | RenewLease | SiteNews
 _NOT_ABOUT_JOBS = (api.GetSites, api.GetPilots, api.Drain, api.AcceptLoss)
-_SUBMIT_AGAIN = "the jobs may run, but are not acknowledged, so submit them again with the same --key"
 _ADVICE: dict[type, str] = {
-    **dict.fromkeys((api.Submit, api.Rerun), _SUBMIT_AGAIN),
+    api.Submit: "the jobs may run, but are not acknowledged, so submit them again with the same --key",
+    api.Rerun: "the new jobs may run, but are not acknowledged, so look in `towline status` before another try",
     api.Cancel: "the jobs are being stopped, but the cancel is not confirmed",
     api.Remove: "the removal is not confirmed",
 }

@@ -1,13 +1,15 @@
 """What a client asks the coordinator. Each docstring names the reply.
 
 A replica that does not lead refuses with the code `not_leader`, and the client tries the others. Every request
-may be sent again safely. A user reads and changes only their own jobs; an admin, all.
+may be sent again safely. A copy may also arrive after the client's later requests, so one that could undo those has a
+random `once`, and is carried out only once. A user reads and changes only their own jobs; an admin, all.
 """
 
 from typing import Literal
 
 from towline.protocol.base import Digest, JobId, Message, PilotId, Record
 from towline.protocol.jobs import JobSpec, JobStatus
+from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.site import LimitsCheck, NodeInfo
 
 MAX_JOBS_PER_REQUEST = 5_000  # jobs that one request may create or change, so that one commit can hold them
@@ -23,6 +25,7 @@ class BeginUpload(Message):
 class UploadPlan(Record):
     hold: str  # write under this hold, so that nothing is collected before Submit
     sites: list[str]  # stores, best first; write to any one
+    level: int = FIRST_LEVEL  # of the coordinator's release, stated from 2 on
 
 
 class Submit(Message):
@@ -36,13 +39,24 @@ class Submit(Message):
     uploaded_to: str
     # Whether a manifest that lists `roots_of(specs)` was uploaded too, so that they can be made durable together.
     listed: bool = False
-    dry_run: bool = False  # only check that the jobs could be accepted; the reply is empty
+    dry_run: bool = False  # only check that the jobs could be accepted; the reply has the key's jobs, if it has any
+    repeat: bool = False  # nothing was uploaded, since the key has jobs: only compare
+    once: str = ""
+
+
+class Withdraw(Message):
+    """-> list[JobId]. The Submit with this `once` makes no job from now on. Those that it has made are cancelled."""
+
+    key: str
+    once: str
 
 
 class GetJobs(Message):
     """-> list[JobStatus]. No ids: all of the caller's. The id `last` means the caller's newest."""
 
     ids: list[JobId] = []
+    missing_ok: bool = False  # leave out what matches no job, and do not refuse it
+    as_names: bool = False  # every word is a name, even a number or `last`; implies `missing_ok`
 
 
 class AwaitChange(Message):
@@ -81,6 +95,7 @@ class Steer(Message):
 
     action: Literal["checkpoint", "hold", "release"]
     ids: list[JobId]
+    once: str = ""
 
 
 class SetPriority(Message):
@@ -88,6 +103,7 @@ class SetPriority(Message):
 
     ids: list[JobId]
     priority: int
+    once: str = ""
 
 
 class SendSignal(Message):
@@ -127,6 +143,7 @@ class Drain(Message):
 
     site: str
     draining: bool
+    once: str = ""
 
 
 class AcceptLoss(Message):
@@ -158,6 +175,7 @@ class GetAccounts(Message):
 Request = (
     BeginUpload
     | Submit
+    | Withdraw
     | GetJobs
     | AwaitChange
     | GetStory

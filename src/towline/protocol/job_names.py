@@ -1,5 +1,6 @@
 """The ways to name a job: its id, `last`, NAME:MEMBER for a member of an array, and NAME for any other job."""
 
+import re
 from collections.abc import Iterable
 
 from towline.protocol.base import JobId
@@ -7,6 +8,11 @@ from towline.protocol.base import JobId
 
 def name_of(name: str, member: int | None) -> str:
     return name if member is None else f"{name}:{member}"
+
+
+def is_given_id(word: str, next_id: int) -> bool:
+    """Whether some job has this id, or had it."""
+    return bool(re.fullmatch(r"[1-9][0-9]{0,18}", word)) and int(word) < next_id
 
 
 def as_ranges(ids: Iterable[JobId]) -> str:

@@ -93,6 +93,9 @@ class JobSpec(Record):
     needs: list[JobId] = []  # the jobs that it waits for, including those in `input_from`
     input_from: list[InputFrom] = []
     submitted_inputs: Digest | None = None  # set once `needs` are met, when `inputs` gains the files that it takes
+    # These tell a repeat from other work, and are set only under a key that the user chose.
+    content_id: str = ""  # a hash of all the bundle's bytes, in the place of `software_id`
+    needs_id: str = ""  # a hash of `needs` and `input_from` as the user wrote them
 
     @property
     def waits(self) -> bool:

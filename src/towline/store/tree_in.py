@@ -7,6 +7,8 @@ from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from blake3 import blake3
+
 from towline.host.tasks import for_each
 from towline.protocol.base import Digest, Refusal
 from towline.store.api import MAX_CHUNK_BYTES, Writer
@@ -167,6 +169,34 @@ def _read_pieces(pieces: list[_Piece]) -> bytes:
     return b"".join([source.read(offset, length) for source, offset, length in pieces])
 
 
+def _scan_files(files: Mapping[str, Path | bytes]) -> _Scan:
+    scan, directories, seen = _Scan(given={os.fsencode(name) for name in files}), set[bytes](), 0
+    try:
+        for name in sorted(files, key=Path):
+            directories.update(entry.path for entry in scan.entries[seen:] if isinstance(entry, Directory))
+            seen = len(scan.entries)
+            parents = map(os.fsencode, reversed(Path(name).parents[:-1]))
+            scan.entries += [Directory(parent) for parent in parents if parent not in directories]
+            scan.add_given(os.fsencode(name), files[name])
+    except OSError as error:
+        raise Refusal(f"cannot read {os.fsdecode(error.filename or '')}: {error.strerror}") from None
+    return scan
+
+
+def hash_files(files: Mapping[str, Path | bytes]) -> str:
+    """A hash of the names, modes and bytes that `put_files` would store. Times and Python's caches do not count."""
+    scan, digest = _scan_files(files), blake3()
+    sources = {source.file.path: source for source in scan.sources}
+    for entry in (entry for entry in scan.entries if b"__pycache__" not in entry.path.split(b"/")):
+        if isinstance(entry, File):
+            digest.update(b"%b\0%o %d\0" % (entry.path, entry.mode, entry.size_bytes))
+            for offset in range(0, entry.size_bytes, MAX_CHUNK_BYTES):
+                digest.update(sources[entry.path].read(offset, min(MAX_CHUNK_BYTES, entry.size_bytes - offset)))
+        else:
+            digest.update(b"%b\0->%b\0" % (entry.path, b"" if isinstance(entry, Directory) else entry.target))
+    return digest.hexdigest(16)
+
+
 class TreeUploader:
     """Stores directories through one writer, which the caller syncs. A file that they share is read once."""
 
@@ -189,21 +219,7 @@ class TreeUploader:
 
     async def put_files(self, files: Mapping[str, Path | bytes], progress: Progress | None = None) -> Digest:
         """A tree with each of these files, directories or contents at the given path, in the place of any there."""
-        scan = _Scan(given={os.fsencode(name) for name in files})
-
-        def add_all() -> None:
-            directories, seen = set[bytes](), 0
-            for name in sorted(files, key=Path):
-                directories.update(entry.path for entry in scan.entries[seen:] if isinstance(entry, Directory))
-                seen = len(scan.entries)
-                parents = map(os.fsencode, reversed(Path(name).parents[:-1]))
-                scan.entries += [Directory(parent) for parent in parents if parent not in directories]
-                scan.add_given(os.fsencode(name), files[name])
-
-        try:
-            await asyncio.to_thread(add_all)
-        except OSError as error:
-            raise Refusal(f"cannot read {os.fsdecode(error.filename or '')}: {error.strerror}") from None
+        scan = await asyncio.to_thread(_scan_files, files)
         await self._put_content(scan, progress)
         return await put_tree(self._writer, Tree(scan.entries))
 

@@ -19,7 +19,7 @@ from towline.coordinator.state.views import Views
 from towline.protocol import api
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.job_names import name_of
+from towline.protocol.job_names import is_given_id, name_of
 from towline.protocol.jobs import JobStatus
 
 READ_LEASE_S = 0.5  # about as long as a large state takes to load, which it overlaps
@@ -79,20 +79,35 @@ class CommittedStatuses:
         if "last" in ids and not own:
             raise Refusal("you have no jobs", "unknown_job")
         names = [next(reversed(own)) if name == "last" else name for name in ids]
-        if not all(map(str.isdecimal, names)):
+        if not all(map(self._is_id, names)):
             names = self._by_name(own, names)
         for name in names:
             if name not in visible:
                 raise Refusal(f"you have no job {name[:80]}", "unknown_job")
         return list(dict.fromkeys(names) or visible)
 
-    def _by_name(self, own: Iterable[JobId], names: list[str]) -> list[JobId]:
+    def find_any(self, who: Identity, words: list[str], *, as_names: bool) -> list[JobId]:
+        """Leaves out the words that match no job."""
+        own = self._of_user.get(who.name, {})
+        visible, meanings = self._statuses if who.role == "admin" else own, self._newest_by_name(own)
+        if not as_names:
+            meanings |= {word: word for word in words if self._is_id(word)} | {"last": next(reversed(own), "")}
+        return list(dict.fromkeys(meanings[word] for word in words if meanings.get(word) in visible))
+
+    def _is_id(self, word: str) -> bool:
+        """A number that no job has been given, such as 20270106, may be a name."""
+        return is_given_id(word, self._context.tables.meta.next_job)
+
+    def _newest_by_name(self, own: Iterable[JobId]) -> dict[str, JobId]:
         """A name means the caller's newest job that has it, so a member that was run again is found."""
-        newest = {name_of((status := self._statuses[job]).name, status.member): job for job in own}
+        return {name_of((status := self._statuses[job]).name, status.member): job for job in own}
+
+    def _by_name(self, own: Iterable[JobId], names: list[str]) -> list[JobId]:
+        newest = self._newest_by_name(own)
         for name in names:
             if name not in newest and (member := next((each for each in newest if each.startswith(f"{name}:")), None)):
                 raise Refusal(f"{name} is an array: name its members, as in {member} or {name}:1-300", "unknown_job")
-        return [name if name.isdecimal() else newest.get(name, name) for name in names]
+        return [name if self._is_id(name) else newest.get(name, name) for name in names]
 
     def statuses(self, names: list[JobId]) -> list[JobStatus]:
         """A job with nothing uncommitted is described afresh, since its reason may change with no commit."""

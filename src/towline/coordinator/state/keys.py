@@ -1,23 +1,57 @@
 """A submission's key stands for one thing only. This tells a repeat from something else under the same key."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
-from msgspec.structs import fields, replace
+import msgspec
+from blake3 import blake3
+from msgspec.structs import replace
 
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec
 
 _MOST_NAMED = 5
-_WORDS = {"inputs": "input files", "software_id": "program, libraries or environment", "input_path": "input directory"}
+_SOFTWARE = "program, libraries or environment"
+_WORDS = {
+    "inputs": "input files",
+    "software_id": _SOFTWARE,
+    "content_id": _SOFTWARE,
+    "input_path": "input directory",
+    "needs_id": "jobs that it needs",
+}
 
 
-def require_repeat(specs: Sequence[JobSpec], earlier: Sequence[JobSpec | None], owner: str, *, fully: bool) -> None:
-    """`earlier` has None for a job that has been removed. Unless `fully`, only commands and members are compared."""
+def require_repeat(specs: Sequence[JobSpec], earlier: Sequence[JobSpec | str], owner: str, *, fully: bool) -> None:
+    """`earlier` has the `fingerprint` of a job that has been removed, or "" if there is none.
+
+    Unless `fully`, only commands and members are compared.
+    """
     if len(specs) != len(earlier):
-        raise _refusal(owner, f"{len(earlier)} job{'s' * (len(earlier) > 1)}, not {len(specs)}")
+        raise _refusal(owner, f"with {len(earlier)} job{'s' * (len(earlier) > 1)}, not {len(specs)}")
     for spec, old in zip(specs, earlier, strict=True):
-        if old and (differences := _in_outline(spec, old) or (fully and _in_detail(spec, old))):
-            raise _refusal(owner, f"a difference in {', '.join(differences[:_MOST_NAMED])}")
+        if isinstance(old, str):
+            if fully and old not in map(fingerprint, _readings(spec)):
+                what = "differs" if old else "can no longer be compared"
+                raise _refusal(owner, f"and member {spec.member}, which has been removed, {what}")
+        elif differences := _in_outline(spec, old) or (fully and _in_detail(spec, old)):
+            raise _refusal(owner, f"with a difference in {', '.join(differences[:_MOST_NAMED])}")
+
+
+def refuse_incomparable(owner: str) -> Refusal:
+    return _refusal(owner, "under a release whose submissions cannot be compared with this one")
+
+
+def fingerprint(spec: JobSpec) -> str:
+    """Fields at their defaults are left out, so that it stays the same when a release adds one."""
+    plain = JobSpec(programs=[], inputs="")
+    spec = _comparable(spec)
+    given = {name: getattr(spec, name) for name in _differing(spec, plain)}
+    return blake3(msgspec.msgpack.encode(given, order="deterministic")).hexdigest(16)
+
+
+def _readings(spec: JobSpec) -> Iterator[JobSpec]:
+    """The spec, and the spec as a client that sends neither of these ids would have made it."""
+    yield spec
+    yield replace(spec, content_id="", needs_id="")
 
 
 def _in_outline(spec: JobSpec, old: JobSpec) -> list[str]:
@@ -30,23 +64,33 @@ def _in_outline(spec: JobSpec, old: JobSpec) -> list[str]:
 
 
 def _in_detail(spec: JobSpec, old: JobSpec) -> list[str]:
-    spec, old = _as_submitted(spec), _as_submitted(old)
-    if spec == old:
-        return []
-    names = [field.name for field in fields(JobSpec) if getattr(spec, field.name) != getattr(old, field.name)]
-    # A bundle lists the submitter's directories, which keep changing.
-    names = [name for name in names if name != "bundle"]
+    if not (spec.content_id and old.content_id):
+        spec, old = (replace(each, content_id="", needs_id="") for each in (spec, old))
+    # A needed job that has been removed since is missing from `spec`. But a name may have come to mean another job.
+    other_needs = ["the jobs that it needs"] if spec.needs_id and not set(spec.needs) <= set(old.needs) else []
+    spec, old = _comparable(spec), _comparable(old)
+    names = _differing(spec, old) if spec != old else []
     variables = sorted({name for name, _ in spec.env.items() ^ old.env.items()})
     return [
         *(f"the {_WORDS[name]}" if name in _WORDS else f"`{name}`" for name in names if name != "env"),
         *(f"the variable {name[:80]}" for name in variables),
-    ]
+    ] or other_needs
 
 
-def _as_submitted(spec: JobSpec) -> JobSpec:
-    return replace(spec, inputs=spec.submitted_inputs, submitted_inputs=None) if spec.submitted_inputs else spec
+def _differing(spec: JobSpec, other: JobSpec) -> list[str]:
+    return [name for name in JobSpec.__struct_fields__ if getattr(spec, name) != getattr(other, name)]
 
 
-def _refusal(owner: str, difference: str) -> Refusal:
-    text = f"this key was used for {owner}, with {difference}. Nothing was submitted; give new work a new key"
+def _comparable(spec: JobSpec) -> JobSpec:
+    """As it was submitted, less what an id stands for. A bundle lists the submitter's directories, which change."""
+    spec = replace(spec, inputs=spec.submitted_inputs or spec.inputs, submitted_inputs=None, bundle=None)
+    if spec.content_id:
+        spec.software_id = ""
+    if spec.needs_id:
+        spec.needs, spec.input_from = [], []
+    return spec
+
+
+def _refusal(owner: str, how: str) -> Refusal:
+    text = f"this key was used for {owner}, {how}. Nothing was submitted; give new work a new key"
     return Refusal(text, "key_in_use")

@@ -187,6 +187,8 @@ class Job(Record, omit_defaults=True):
 class Submission(Record):
     jobs: list[JobId]
     level: int = FIRST_LEVEL  # of the release that accepted it
+    once: str = ""  # of the request that made the jobs
+    removed: dict[JobId, str] = {}  # a hash of each removed job's spec, against which a repeat is still compared
 
 
 class Account(Record):

@@ -13,9 +13,10 @@ from dataclasses import dataclass, field
 from towline.coordinator.state.admission import check_key, check_specs
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import AnswerSubmission
-from towline.coordinator.state.keys import require_repeat
+from towline.coordinator.state.keys import fingerprint, refuse_incomparable, require_repeat
 from towline.coordinator.state.lifecycle import describe, introduce
 from towline.coordinator.state.records import Job, Submission
+from towline.coordinator.state.repeats import Repeats
 from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.retention import Retention, submission_name
 from towline.coordinator.state.story import page_keys
@@ -41,6 +42,7 @@ class _Pending:
     waiting: deque[Digest]
     forerunners: Sequence[Job]
     listed: bool  # one root lists all the specs' roots. Its digest is worked out here, so the list is complete
+    once: str
     copying: list[Copying] = field(default_factory=list)
     durable: list[Copying] = field(default_factory=list)
 
@@ -50,6 +52,7 @@ class Submissions:
         self._context = context
         self._replication = replication
         self._retention = retention
+        self.repeats = Repeats(context)
         self._pending: dict[str, _Pending] = {}
         self._changed: dict[str, None] = {}
         tables = context.tables
@@ -78,8 +81,10 @@ class Submissions:
         elif submission := tables.submissions.get(name):
             jobs = submission.jobs
             owner = f"job {jobs[0]}" if len(jobs) == 1 else f"jobs {jobs[0]}-{jobs[-1]}"
-            comparable = submission.level > FIRST_LEVEL  # the first release describes the same job in another way
-            require_repeat(specs, [tables.specs.get(job) for job in jobs], owner, fully=uploaded and comparable)
+            if submission.level == FIRST_LEVEL:  # that release describes the same job in another way
+                raise refuse_incomparable(owner)
+            earlier = [tables.specs.get(job) or submission.removed.get(job, "") for job in jobs]
+            require_repeat(specs, earlier, owner, fully=uploaded)
 
     def submit(
         self,
@@ -90,6 +95,7 @@ class Submissions:
         forerunners: Sequence[Job] = (),
         *,
         listed: bool = False,
+        once: str = "",
     ) -> list[JobId] | int:
         """Returns the jobs if the key is known, and else the ticket of an AnswerSubmission to come.
 
@@ -104,6 +110,8 @@ class Submissions:
         self.check_key_is_free_for(user, key, specs, uploaded=True)
         if jobs is not None:
             return jobs
+        if self.repeats.knows(user, once):
+            raise Refusal("this submission has been withdrawn, or its jobs removed", "withdrawn")
         if name not in self._pending:
             self.check(user, specs)
             if sum(pending.user == user for pending in self._pending.values()) >= MAX_PENDING_PER_USER:
@@ -111,10 +119,22 @@ class Submissions:
             roots = deque([digest_of_list(roots_of(specs))] if listed else roots_of(specs))
             roots.extend(job.kept[-1].root for job in forerunners)
             self._pending[name] = _Pending(
-                self._context.new_ticket(), user, specs, uploaded_to, roots, forerunners, listed
+                self._context.new_ticket(), user, specs, uploaded_to, roots, forerunners, listed, once
             )
             self._changed[name] = None
         return self._pending[name].ticket
+
+    def withdraw(self, user: str, key: str, once: str) -> list[JobId]:
+        """Returns the jobs that this very request has made already."""
+        name = submission_name(user, key)
+        self.repeats.add(user, once)
+        if (pending := self._pending.get(name)) and pending.once == once:
+            self._answer(name, Refusal("this submission has been withdrawn", "withdrawn"))
+        if name not in self._pending:
+            self._retention.close_upload(name)
+            self._context.garbage_marks += 1
+        submission = self._context.tables.submissions.get(name)
+        return submission.jobs if submission and once and submission.once == once else []
 
     def refuse_all(self, refusal: Refusal) -> None:
         for name in list(self._pending):
@@ -122,6 +142,9 @@ class Submissions:
 
     def remove(self, job: Job) -> None:
         tables = self._context.tables
+        submission = tables.submissions[job.submission]
+        submission.removed[job.id] = fingerprint(tables.specs[job.id])
+        tables.submissions.put(job.submission, submission)
         tables.jobs.drop(job.id)
         tables.specs.drop(job.id)
         self._orphan_pages += page_keys(job)
@@ -195,7 +218,8 @@ class Submissions:
             introduce(context, self._replication, job)
             context.promise(job.id)
             jobs.append(job.id)
-        tables.submissions.put(name, Submission(jobs=jobs, level=LEVEL))
+        tables.submissions.put(name, Submission(jobs=jobs, level=LEVEL, once=pending.once))
+        self.repeats.add(pending.user, pending.once)
         self._retention.close_upload(name)
         return jobs
 

@@ -57,6 +57,7 @@ class Tables:
         self.stories = Table("story", bytes)  # pages stay encoded: there are many, and few are ever read
         self.spans = Table("span", RunSpan)
         self.submissions = Table("submission", Submission)
+        self.requests = Table("request", int)  # the revision at which each was carried out
         self.uploads = Table("upload", Upload)
         self.copies = Table("copies", Copies)
         self.pins = Table("pin", Pin)

@@ -20,7 +20,9 @@ from towline.coordinator.state.views import Views
 from towline.protocol import api
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
+from towline.protocol.job_names import is_given_id
 from towline.protocol.jobs import JobStatus, Program
+from towline.protocol.levels import LEVEL
 
 
 @dataclass
@@ -50,21 +52,31 @@ class UserRequests:
                 return self._begin_upload(who, request)
             case api.Submit() if request.dry_run:
                 self._check_needs(who, request)
-                self.submissions.check(who.name, request.specs)
+                if (known := self.submissions.known(who.name, request.key)) is None:
+                    self.submissions.check(who.name, request.specs)
                 self.submissions.check_key_is_free_for(who.name, request.key, request.specs, uploaded=False)
-                return []
+                return known or []
+            case api.Submit() if request.repeat:
+                self.submissions.check_key_is_free_for(who.name, request.key, request.specs, uploaded=True)
+                if (known := self.submissions.known(who.name, request.key)) is None:
+                    raise Refusal("the jobs of this key have just been removed; submit again", "gone")
+                return known
             case api.Submit():
                 self._check_needs(who, request)
                 check_sites([request.uploaded_to], self.context.deployment)
-                return _jobs_or_later(
-                    self.submissions.submit(
-                        who.name, request.key, request.specs, request.uploaded_to, listed=request.listed
-                    )
+                answer = self.submissions.submit(
+                    who.name, request.key, request.specs, request.uploaded_to, listed=request.listed, once=request.once
                 )
+                return _jobs_or_later(answer)
+            case api.Withdraw():
+                return self._withdraw(who, request)
             case api.Rerun():
                 return _jobs_or_later(self._rerun(who, request))
             case api.Steer():
                 return self._steer(who, request)
+            case api.GetJobs() if request.missing_ok or request.as_names:
+                found = self.committed_statuses.find_any(who, request.ids, as_names=request.as_names)
+                return self.committed_statuses.statuses(found)
             case api.GetJobs():
                 return self.committed_statuses.statuses(self.committed_statuses.find(who, request.ids))
             case api.AwaitChange():
@@ -81,11 +93,11 @@ class UserRequests:
             case api.SetPriority():
                 check_priority(request.priority)
                 jobs = self._named(who, request.ids)
-                for job in jobs:
+                for job in jobs if self._is_new(who, request.once) else ():
                     self.lifecycle.controls.set_priority(job, request.priority, who.name)
                 return [self.views.status(job) for job in jobs]
             case api.SendSignal():
-                return self.lifecycle.signals.send(self._named(who, request.ids), request)
+                return self._signal(who, request)
             case api.Remove():
                 self._remove(who, request.ids)
             case api.Pin():
@@ -106,6 +118,27 @@ class UserRequests:
                 statuses = self.committed_statuses.statuses(self.committed_statuses.find(who, []))
                 return self.views.timeline(statuses, request.last_s, self.committed_statuses.withholds)
         return None
+
+    def _is_new(self, who: Identity, once: str) -> bool:
+        """Notes the request as carried out, so ask only when nothing can refuse it any more."""
+        is_new = not self.submissions.repeats.knows(who.name, once)
+        self.submissions.repeats.add(who.name, once)
+        return is_new
+
+    def _signal(self, who: Identity, request: api.SendSignal) -> list[JobId]:
+        jobs = self._named(who, request.ids)
+        if self.submissions.repeats.knows(who.name, request.key):
+            return [job.id for job in jobs if job.signals]
+        reached = self.lifecycle.signals.send(jobs, request)
+        self.submissions.repeats.add(who.name, request.key)
+        return reached
+
+    def _withdraw(self, who: Identity, request: api.Withdraw) -> list[JobId]:
+        jobs = self.context.tables.jobs
+        made = [name for name in self.submissions.withdraw(who.name, request.key, request.once) if name in jobs]
+        for name in made:
+            self.lifecycle.halts.begin(jobs[name], "cancelled", f"cancelled by {who.name}")
+        return made
 
     def _check_needs(self, who: Identity, request: api.Submit) -> None:
         """A repeat is answered even if what it needed has been removed since."""
@@ -144,11 +177,12 @@ class UserRequests:
             if not job.kept:
                 why = "has completed" if job.outcome == "completed" else "has no checkpoint"
                 raise Refusal(f"job {job.id} {why}, so it can only be run again from the start", "no_checkpoint")
-        return self.submissions.submit(who.name, request.key, specs, None, jobs if request.from_checkpoint else ())
+        forerunners = jobs if request.from_checkpoint else ()
+        return self.submissions.submit(who.name, request.key, specs, None, forerunners, once=request.key)
 
     def _steer(self, who: Identity, request: api.Steer) -> list[JobStatus]:
         jobs, controls = self._named(who, request.ids), self.lifecycle.controls
-        for job in jobs:
+        for job in jobs if self._is_new(who, request.once) else ():
             match request.action:
                 case "checkpoint":
                     controls.checkpoint(job)
@@ -162,7 +196,7 @@ class UserRequests:
         tables = self.context.tables
 
         def is_removed(name: JobId) -> bool:
-            return name not in tables.jobs and name.isdecimal() and len(name) < 20 and int(name) < tables.meta.next_job
+            return name not in tables.jobs and is_given_id(name, tables.meta.next_job)
 
         jobs = self._ended(who, [name for name in ids if not is_removed(name)], "removed")
         for job in jobs:
@@ -184,12 +218,14 @@ class UserRequests:
         def rank(site: str) -> tuple[bool, bool, bool]:
             return not storage[site].reachable, storage[site].usage.full, site not in request.sites
 
-        return api.UploadPlan(hold=name, sites=sorted(storage, key=rank))
+        return api.UploadPlan(hold=name, sites=sorted(storage, key=rank), level=LEVEL)
 
     def _drain(self, who: Identity, request: api.Drain) -> None:
         if who.role != "admin":
             raise Refusal("only an admin may drain a site", "denied")
         check_sites([request.site], self.context.deployment)
+        if not self._is_new(who, request.once):
+            return
         self.context.edit_site(request.site).drained = request.draining
         if request.site in self.agents.sites:
             self.agents.announce(request.site)

@@ -1,0 +1,26 @@
+"""Remembers which requests have been carried out, so that a copy that was held up on its way changes nothing."""
+
+from collections import deque
+
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.retention import submission_name
+
+MOST_REMEMBERED = 10_000  # a copy lives only until its silent connection is dropped, some seconds later
+
+
+class Repeats:
+    """A request with an empty `once`, from an older client, is always new."""
+
+    def __init__(self, context: Context) -> None:
+        self._tables = tables = context.tables
+        self._oldest_first = deque(sorted(tables.requests, key=tables.requests.__getitem__))
+
+    def knows(self, user: str, once: str) -> bool:
+        return submission_name(user, once) in self._tables.requests
+
+    def add(self, user: str, once: str) -> None:
+        if once and not self.knows(user, once):
+            self._oldest_first.append(name := submission_name(user, once))
+            self._tables.requests.put(name, self._tables.meta.revision)
+            if len(self._oldest_first) > MOST_REMEMBERED:
+                self._tables.requests.drop(self._oldest_first.popleft())

@@ -1,0 +1,158 @@
+"""A key gives the same jobs for the same submission, and for nothing else. A request is carried out once."""
+
+import json
+import os
+import signal
+import threading
+
+import pytest
+
+from towline.client import Client, Job, Refusal
+from towline.net.leader import LeaderConnection
+from towline.protocol import api
+from towline.protocol.levels import FIRST_LEVEL
+from towline.store.client import StoreClient
+
+
+@pytest.fixture
+def client(towline):
+    towline("submit", "-n", 1, "true")
+    with Client(towline.home) as client:
+        client.wait(["1"])
+        yield client
+
+
+def job_of(towline, command="true", **fields):
+    return Job(command=command, ranks=1, input=str(towline.cwd), **fields)
+
+
+def test_what_a_job_brings_is_compared_by_content(towline, client, tmp_path):
+    (wind := tmp_path / "forcing/day/wind").parent.mkdir(parents=True)
+    wind.write_text("monday")
+    job = job_of(towline, key="k", bring=[str(tmp_path / "forcing")])
+    first, before = client.submit(job), wind.stat()
+    os.utime(wind, (0, 0))
+    assert client.submit(job) == first
+    wind.write_text("friday")
+    os.utime(wind, ns=(before.st_atime_ns, before.st_mtime_ns))
+    with pytest.raises(Refusal, match="used for job 2, with a difference in the program, libraries or environment"):
+        client.submit(job)
+
+
+def test_the_same_standard_input_is_a_repeat_and_another_is_not(towline, client):
+    words = "run", "--key", "k", "-n", 1, "--output", towline.cwd.parent / "out", "cat"
+    assert [towline(*words, input="dt=300").stdout for _ in range(2)] == ["dt=300"] * 2
+    assert "this key was used for job 2" in towline(*words, input="dt=600", status=1).stderr
+
+
+def test_a_removed_member_is_still_compared(towline, client, tmp_path):
+    (table := tmp_path / "table.csv").write_text("x\n1\n2\n")
+    job = job_of(towline, key="k", parameters=str(table))
+    client.wait(ids := client.submit(job))
+    client.remove([ids[1]])
+    assert client.submit(job) == ids
+    table.write_text("x\n1\n7\n")
+    with pytest.raises(Refusal, match="member 2, which has been removed, differs"):
+        client.submit(job)
+
+
+def test_a_repeat_needs_neither_its_sources_nor_a_store(towline, client, monkeypatch):
+    source = job_of(towline, "touch f", name="source")
+    [first] = client.submit(source)
+    job = job_of(towline, key="k", input_from=["source:f"])
+    client.wait(ids := client.submit(job))
+    client.remove([first])
+    with monkeypatch.context() as patches:
+        patches.delattr(StoreClient, "writer")
+        assert client.submit(job) == ids
+        with pytest.raises(Refusal, match="a difference in the jobs that it needs"):
+            client.submit(job_of(towline, key="k", input_from=["source:g"]))
+        with pytest.raises(Refusal, match="you have no job source"):
+            client.submit(job_of(towline, key="other", input_from=["source:f"]))
+    client.submit(source)
+    with pytest.raises(Refusal, match="a difference in the jobs that it needs"):
+        client.submit(job)
+
+
+@pytest.mark.parametrize("arrives", ["before", "after"])
+def test_an_interrupted_submission_leaves_no_job_running(towline, client, monkeypatch, arrives):
+    call, held_up = LeaderConnection.call, []
+
+    async def interrupt(connection, request, reply=None):
+        if not isinstance(request, api.Submit) or request.dry_run or held_up:
+            return await call(connection, request, reply)
+        held_up.append(request)
+        if arrives == "before":
+            await call(connection, request, reply)
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        await client._loop.create_future()
+
+    monkeypatch.setattr(LeaderConnection, "call", interrupt)
+    earlier = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            client.submit(job_of(towline, "sleep 600"))
+    finally:
+        signal.signal(signal.SIGUSR1, earlier)
+    if arrives == "before":
+        assert client.wait(["2"])[0].state == "cancelled"
+    else:
+        with pytest.raises(Refusal, match="withdrawn"):
+            client._call(held_up[0], list)
+        assert [job["id"] for job in json.loads(towline("status", "--json").stdout)] == ["1"]
+
+
+def test_what_an_older_coordinator_might_ignore_is_refused(towline, client, monkeypatch):
+    call = LeaderConnection.call
+
+    async def state_no_level(connection, request, reply=None):
+        answer = await call(connection, request, reply)
+        if isinstance(answer, api.UploadPlan):
+            answer.level = FIRST_LEVEL
+        return answer
+
+    monkeypatch.setattr(LeaderConnection, "call", state_no_level)
+    for fields, option in [({"needs": ["1"]}, "--needs"), ({"max_time": "2s"}, "--max-time")]:
+        with pytest.raises(Refusal, match=f"older release .* might ignore {option}"):
+            client.submit(job_of(towline, **fields))
+    with pytest.raises(Refusal, match=r"older release .* options of `rerun`"):
+        client.rerun(["1"], max_time_s=5)
+    assert client.submit(job_of(towline)) == ["2"]
+
+
+def test_requests_that_come_again_after_later_ones_change_nothing(towline, client, monkeypatch):
+    call, sent = LeaderConnection.call, []
+
+    async def record(connection, request, reply=None):
+        sent.append(request)
+        return await call(connection, request, reply)
+
+    with monkeypatch.context() as patches:
+        patches.setattr(LeaderConnection, "call", record)
+        [removed] = client.submit(job_of(towline))
+        client.wait([removed])
+        client.remove(["last"])
+        client.drain("local")
+        client.submit(job_of(towline, "sleep 600", name="model"))
+        client.cancel(["model"])
+        [job] = client.rerun(["model"])
+        client.hold(["model"])
+        client.release(["model"])
+        client.set_priority([job], 5)
+        client.set_priority([job], 9)
+        client.drain("local", draining=False)
+        next(jobs for jobs in client.watch([job]) if jobs[0].state == "running")
+
+    def state():
+        priorities = [line.text for line in client.story(job) if "priority" in line.text]
+        return [(each.id, each.state, each.held) for each in client.jobs()], priorities, client.sites()[0].draining
+
+    before = state()
+    for request in reversed(sent):
+        if isinstance(request, api.Submit) and request.specs[0].name == "true" and not request.dry_run:
+            with pytest.raises(Refusal, match="its jobs removed"):
+                client._call(request, object)
+        elif not isinstance(request, api.GetJobs | api.AwaitChange):
+            client._call(request, object)
+        assert state() == before, request
+    client.cancel([job])
