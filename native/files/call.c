@@ -173,6 +173,7 @@ void record(struct call *call, struct entry *entry, struct record what, const ch
     what.first_bytes = *first ? strcspn(first, "/") : 0;
     if (what.kind < WROTE) what.second_bytes = strcspn(second, what.kind == RENAMED ? "/" : "");
     int awaited = !file_table->alone && !(what.kind >= WROTE && what.kind <= RESIZED && entry->flags & QUIET);
+    awaited &= what.kind != NOT_FOUND; /* no other node hears of it */
     what.kind |= TIMED;
     what.id = entry->id;
     what.slot = entry - file_table->entries;

@@ -108,7 +108,8 @@ enum {
     ROOT_ID = 15 /* of the one that holds it, and the working and scratch directories; its entry is OUTSIDE */
 };
 
-enum { CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED };
+enum { CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED, NOT_FOUND /* to be removed or renamed */ };
+enum { AFRESH = 1 << 16 }; /* beside the mode in CREATED: the call would have emptied or refused an existing file */
 enum { TIMED = 0x100 }; /* in `kind`. Without it, as from the first release, `time_ns` is the file's mtime afterwards */
 struct record { /* followed by a name, and then by another, a link's target, the bytes that were written, or new_times
                  */

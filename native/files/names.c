@@ -81,6 +81,7 @@ static long create(struct call *call, struct place *place, uint64_t id, const ch
     struct entry *entry = file_table_add(file_table, status->st_dev, status->st_ino, id, 0);
     note_status(entry, status);
     struct record what = {CREATED, .a = place->parent->id, .b = status->st_mode, .time_ns = time_of_change()};
+    if (call->number == SYS_openat && call->arg[2] & (O_TRUNC | O_EXCL) && shim_level() >= 2) what.b |= AFRESH;
     note_created(entry, what.time_ns);
     note_modified(place->parent, what.time_ns);
     attributes_of(entry)->nameless = place->parent->id == UNLINKED_ID;
@@ -223,10 +224,27 @@ static long rmdir_error(struct place *place) {
     return count > 2 ? -ENOTEMPTY : place->entry ? -EBUSY : 0;
 }
 
+/* Logs that a path was to be removed or renamed, from the last directory of it that exists. Returns -ENOENT. */
+__attribute__((noinline)) static long not_found(struct call *call, int at, const char *path) {
+    char parent[PATH_MAX + 1];
+    struct stat status;
+    const char *rest = path + strnlen(path, PATH_MAX - 1);
+    if (shim_level() < 2 || !*path || !SYS(newfstatat, at, path, &status, AT_SYMLINK_NOFOLLOW)) return -ENOENT;
+    for (long error = -ENOENT; error; error = SYS(newfstatat, at, parent, &status, 0)) {
+        if (rest == path) return -ENOENT;
+        for (rest--; rest > path && rest[-1] != '/';) rest--;
+        strcpy(mempcpy(parent, path, rest - path), ".");
+    }
+    struct entry *directory = entry_of(&status);
+    if (directory) record(call, directory, (struct record){NOT_FOUND, .second_bytes = strlen(rest)}, "", rest);
+    return -ENOENT;
+}
+
 long on_unlink(struct call *call) {
     struct place place;
     long result = locate(call, call->arg[0], (char *)call->arg[1], &place);
-    if (result || !place.status.st_mode) return result ?: -ENOENT;
+    if (result && result != -ENOENT) return result;
+    if (result || !place.status.st_mode) return not_found(call, call->arg[0], (char *)call->arg[1]);
     if (!place.parent) {
         result = call->arg[2] & AT_REMOVEDIR ? rmdir_error(&place) : S_ISDIR(place.status.st_mode) ? -EISDIR : 0;
         return result ?: change_name_outside(call, place.at, place.path);
@@ -243,7 +261,8 @@ long on_rename(struct call *call) {
     struct place old, new;
     if (call->closed_id) return report_closed(call);
     long result = locate(call, a[0], (char *)a[1], &old) ?: locate(call, a[2], (char *)a[3], &new);
-    if (result || !old.status.st_mode) return result ?: -ENOENT;
+    if (result && result != -ENOENT) return result;
+    if (result || !old.status.st_mode) return not_found(call, a[0], (char *)a[1]);
     if (!old.parent && !new.parent) return change_name_outside(call, new.at, new.path);
     if (!old.parent || !new.parent || !old.entry) return -EXDEV;
     if ((int)a[4] & ~RENAME_NOREPLACE) return -EINVAL;

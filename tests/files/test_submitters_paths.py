@@ -44,6 +44,19 @@ async def test_the_output_says_which_input_each_file_is_and_how_it_was_changed(j
     }
 
 
+async def test_a_new_file_that_the_job_first_empties_or_removes_is_not_one_that_it_only_appends_to(job):
+    _, b = await job.start(2)
+    await b.shell(
+        ": > emptied; cp /dev/null copied; rm -f removed *.csv later/deep $PWD/absolute; rm -rf folder;"
+        " mv moved moved.old 2> /dev/null || echo 1 >> rotated; mv rotated rotated.1; touch touched"
+    )
+    c, _ = await job.start(2, await job.cut())
+    afresh = "emptied copied removed a.csv later/deep absolute folder/log moved rotated rotated.1"
+    await c.shell(f"mkdir later folder; for f in {afresh} touched log later/b.csv; do echo 2 >> $f; done")
+    tree = await read_tree(job.store, (await job.cut())[0])
+    assert {tree.entries[at].path.decode() for at in tree.rewritten} == set(afresh.split())
+
+
 async def test_the_directory_itself_and_those_above_it_stay(job):
     (a,) = await job.start(1)
     script = "for change in 'rmdir $PWD' 'mv $PWD ../moved' 'rmdir ..'; do eval $change 2> /dev/null || echo no; done"

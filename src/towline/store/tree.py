@@ -93,7 +93,7 @@ class Tree(msgspec.Struct):
     supplied: list[int] = []
     # In a job's output only:
     origins: list[int] = []  # for each entry, the index of the same inode in the job's inputs, or -1
-    rewritten: list[int] = []  # indexes of the files that the job renamed, or changed other than by appending
+    rewritten: list[int] = []  # indexes of the files that the job renamed, began afresh, or did not just append to
 
     @property
     def inside(self) -> list[Entry]:

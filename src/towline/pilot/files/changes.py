@@ -16,6 +16,7 @@ class Created(_Change):
     mode: int  # with the file's type
     time_ns: int
     target: bytes = b""  # of a symbolic link
+    is_afresh: bool = False  # with O_TRUNC or O_EXCL
 
 
 class Linked(_Change):

@@ -76,6 +76,7 @@ class FrozenFiles:
     def __init__(self, cuts: Cuts, unwanted: set[int], outside: dict[bytes, bytes]) -> None:
         self._cuts, self._replica, self._unwanted, self._outside = cuts, cuts.replica, unwanted, outside
         self._view, self._number = self._replica.model.view(), self._replica.fresh.cuts
+        self._cleared = list(self._replica.cleared.paths)
         self._frozen_ns = max(time.time_ns(), self._replica.file_table.header.latest_ns)
         self._in_place: dict[int, Spans[None]] = {}  # what is still needed from a file itself
         self._aside: dict[int, Spans[int]] = {}  # what to add to an offset in a file, to get that in the spool
@@ -183,7 +184,7 @@ class FrozenFiles:
                 part.read_ns[inode.id] = read_ns
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
-        part.fingerprint = fingerprint.digest()
+        part.fingerprint, part.cleared = fingerprint.digest(), self._cleared
         part.outside = self._outside if self._cuts.leads else {}
         part.paths = self._replica.mounts.paths if self._cuts.leads else None
         return part, fresh

@@ -57,7 +57,7 @@ class Inode(msgspec.Struct, gc=False):
     links: tuple[tuple[int, bytes], ...] = ()
     children: dict[bytes, int] = {}
     sources: Spans[Source] = msgspec.field(default_factory=Spans)  # what has none reads as zeros
-    is_rewritten: bool = False  # the job has renamed it, or changed its content other than by appending
+    is_rewritten: bool = False  # the job has renamed or emptied it, or changed its content other than by appending
     mode_set_ns: int = 0
     atime_set_ns: int = 0
     mtime_set_ns: int = 0
@@ -150,7 +150,7 @@ class Model:
         _require(file_id not in self.inodes)
         inode = self.inodes[file_id] = Inode(file_id, change.mode, time_ns, time_ns, time_ns, time_ns, change.target)
         inode.atime_set_ns = inode.mtime_set_ns = time_ns
-        inode.links = ((change.parent, change.name),)
+        inode.links, inode.is_rewritten = ((change.parent, change.name),), change.is_afresh
         self.set_mode(inode, change.mode)
         for view in self.views:
             view.earlier[file_id] = None
@@ -161,6 +161,7 @@ class Model:
         inode = self.to_change(change.id)
         _require((change.parent, change.name) in inode.links)
         inode.btime_ns = min(inode.btime_ns, change.time_ns)
+        inode.is_rewritten |= change.is_afresh
         self.touch(Touched(change.id, change.time_ns, None, change.time_ns, change.time_ns))
         self.note_modified(change.parent, change.time_ns)
 

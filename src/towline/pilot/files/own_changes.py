@@ -16,7 +16,7 @@ from towline.pilot.files.changes import (
     Touched,
     Wrote,
 )
-from towline.pilot.files.file_table import TIMED, UNCHANGED, Record
+from towline.pilot.files.file_table import AFRESH, TIMED, UNCHANGED, Record
 
 _NEW_TIMES = struct.Struct("qq")
 
@@ -50,12 +50,12 @@ def changes_from(records: Iterable[Record], slots: dict[int, int]) -> tuple[list
                 changes.append(last_write[file_id])
         elif kind == file_table.CREATED:
             slots[file_id] = slot
-            changes.append(Created(file_id, a, first, b, time_ns, second))
+            changes.append(Created(file_id, a, first, b & ~AFRESH, time_ns, second, bool(b & AFRESH)))
         elif kind == file_table.RENAMED:
             changes.append(Renamed(file_id, a, first, b, second, time_ns))
         elif kind == file_table.LINKED or kind == file_table.REMOVED:
             changes.append((Linked if kind == file_table.LINKED else Removed)(file_id, a, first, time_ns))
-        else:
+        elif kind != file_table.NOT_FOUND:
             last_write.pop(file_id, None)
             if kind == file_table.RESIZED:
                 changes.append(Resized(file_id, a, time_ns))

@@ -25,10 +25,21 @@ from towline.pilot.files.changes import (
     Touched,
     Wrote,
 )
+from towline.pilot.files.cleared import Cleared
 from towline.pilot.files.disk import open_if_same, write_now
 from towline.pilot.files.early_bytes import EarlyBytes
 from towline.pilot.files.errors import Unseen
-from towline.pilot.files.file_table import FOREIGN, MAPPED, OUTSIDE, STALE, Attributes, Entry, FileTable
+from towline.pilot.files.file_table import (
+    FOREIGN,
+    MAPPED,
+    NOT_FOUND,
+    OUTSIDE,
+    STALE,
+    TIMED,
+    Attributes,
+    Entry,
+    FileTable,
+)
 from towline.pilot.files.model import ROOT, AtNode, Fresh, Inode, Model, unlinked_name
 from towline.pilot.files.modes import Modes
 from towline.pilot.files.mounts import Mounts
@@ -52,6 +63,7 @@ class Replica:
         self.mounts = Mounts(root)  # until `lay_out` knows the submitter's paths
         self.modes = Modes(self.model, file_table, self.root_fd)
         self.early_bytes = EarlyBytes(file_table)
+        self.cleared = Cleared(self.model)
         self.slots = {ROOT: file_table.add(os.fstat(self.root_fd), ROOT, OUTSIDE)}
         self.missing: dict[int, Spans[int]] = {}  # where the disk does not hold the file's content
         self.pins: Counter[int] = Counter()
@@ -101,12 +113,16 @@ class Replica:
             if self.on_own_change and (isinstance(change, Created) or change.id in self.model.inodes):
                 self.on_own_change(change)
             if not isinstance(change, (Wrote, Resized, Touched)):
+                self.cleared.note_change(change)
                 self._change_names(change, show=any_untimed)
                 self.outbox.append(change)
             elif change.id in self.model.inodes:
                 self._adopt(change)
                 if isinstance(change, Wrote):
                     written[change.id] = change.appended
+        for record in records:
+            if record[0] == NOT_FOUND | TIMED:
+                self.cleared.note(record[1], record[7])
         for file_id, appended in written.items():
             self.on_written(file_id, appended)
 

@@ -8,6 +8,7 @@ from typing import Annotated
 
 import msgspec
 
+from towline.pilot.files.cleared import covered_by
 from towline.pilot.files.model import SCRATCH, SUBMITTER, TOPS, WORK
 from towline.pilot.files.mounts import SHOWN_ROOT
 from towline.protocol.base import Digest, Versioned
@@ -69,6 +70,7 @@ class Part(Versioned):
     read_ns: dict[int, _Time] = {}  # by file id: the access times that reads on this node have set
     earlier: Earlier = msgspec.field(default_factory=Earlier)
     chunk_bytes: dict[Digest, int] = {}  # the sizes of the chunks that `extents` use only in part
+    cleared: list[bytes] = []  # see `cleared.py`
 
 
 Listing = list[tuple[int, Entry, History]]
@@ -82,6 +84,7 @@ class SavedFiles:
     outside: dict[bytes, bytes] = field(default_factory=dict)
     earlier: Earlier = field(default_factory=Earlier)
     chunk_bytes: dict[Digest, int] = field(default_factory=dict)  # as in `Part`
+    cleared: set[bytes] = field(default_factory=set)
 
 
 def is_input(file_id: int) -> bool:
@@ -121,7 +124,8 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     if data_bytes != lead.data_bytes or tops != {name: (top, Directory) for top, name in TOPS.items()}:
         raise StoreError("invalid saved files: a node's part is missing", "invalid")
     chunk_bytes = {chunk: size for part in parts for chunk, size in part.chunk_bytes.items()}
-    return SavedFiles(listing, lead.paths, lead.rewritten, lead.outside, lead.earlier, chunk_bytes)
+    cleared = {path for part in parts for path in part.cleared}
+    return SavedFiles(listing, lead.paths, lead.rewritten, lead.outside, lead.earlier, chunk_bytes, cleared)
 
 
 def _history_of(entry: Entry) -> History:
@@ -181,7 +185,10 @@ async def merge(parts: Sequence[Digest], reader: Reader, writer: Writer) -> Dige
     """The working directory and its links' targets as one tree, from what every node stored at one cut."""
     saved = await _get_parts(parts, reader)
     tree, rewritten, shown_work = Tree([], saved.paths), set(saved.rewritten), SHOWN_ROOT + b"/" + _WORK
+    is_cleared = covered_by(saved.cleared)
     for file_id, entry, _ in _with_earlier_versions(saved):
+        if isinstance(entry, File) and file_id not in rewritten and not is_input(file_id) and is_cleared(entry.path):
+            rewritten.add(file_id)
         if file_id == WORK and saved.paths and isinstance(entry, Directory):
             tree.paths = msgspec.structs.replace(saved.paths, mode=entry.mode)
         if not entry.path.startswith((_WORK, _SUBMITTER + b"/")):

@@ -123,6 +123,7 @@ class Workspace:
             raise
         if saved and context.node == 0:
             self._cuts.repacking.inherit(files)
+            replica.cleared.paths |= files.cleared
         if self._own_restarts and context.node == 0:
             self._cuts.earlier = EarlierVersions(
                 files, replica.model, self._markers.is_named_restart_file, self._markers.has_seen_marker
