@@ -1,7 +1,9 @@
+import click
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from towline.cli.job_options import build_job
 from towline.client import Job, Refusal
 from towline.client.members import expand
 from towline.client.placeholders import fill, fill_command
@@ -61,6 +63,12 @@ def test_a_table_reads_the_same_however_it_was_saved(tmp_path, saved):
     [
         (b"1,2\n3,4\n", "line 1: .* must be the header"),
         (b"a,b\n1,2\n#3,4\n", "line 3: this looks like a comment"),
+        (b"steps,dt\n200000,2\n#100000,4\n", "line 3: this looks like a comment"),
+        (b"run,dt\nabc124,2\n#abc123,4\n", "line 3: this looks like a comment"),
+        (b"a,b\nm2/s,1\n1500,0.5\n2000,0.6\n", "line 2: 'm2/s' stands in a column of numbers"),
+        (b"a,b\nm/s,kg\n1,2\n", "line 2: 'm/s' stands in a column of numbers"),
+        (b"a,b\n1,40\n2,50\nmean,45\n", "line 4: 'mean' stands in a column of numbers"),
+        (b'a\n1\n""\n3\n', "line 3: this row is one empty cell"),
         (b"a,b\n1\n", "line 2: 1 values, but the header names 2"),
         (b"a\n1 000\n", "grouped digits"),
         (b"a;b\n1,5d0;2\n", "decimal comma"),
@@ -185,6 +193,13 @@ def test_placeholders_are_formatted_or_refused():
         ["timeout", "5", "sh", "-ec", "{a}"],
         ["bash", "-c", "--", "echo {a}"],
         ["bash", "-cx", "echo {a}"],
+        ["bash", "-c", "-o", "pipefail", "echo {a}"],
+        ["bash", "-ceo", "pipefail", "+O", "extglob", "{a}"],
+        ["sed", "s/x/{a}/"],
+        ["octave", "--eval", "{a}"],
+        ["octave", "--eval={a}"],
+        ["matlab", "-batch", "f({a})"],
+        ["matlab", "-nodisplay", "-r", "f({a})"],
         ["flock", "lock", "-c", "echo {a}"],
         ["env", "-Secho {a}"],
         ["python3", "-c", "print('{a}')"],
@@ -236,3 +251,73 @@ def test_what_cannot_work_is_refused_before_anything_is_sent(tmp_path):
         with pytest.raises(Refusal, match=cause):
             expand(Job(ranks=1, command="true", input=str(tmp_path), **fields))
     assert expand(Job(ranks=1, command="true", input=str(tmp_path), before="cd . && ls", after="A=1 ./made-later"))
+
+
+@pytest.mark.parametrize(
+    ("template", "start", "command"),
+    [
+        ("go", "#!/bin/sh\n", "./go"),
+        ("go", "", "sh go"),
+        ("set.py.in:set.py", "", "true"),
+        ("go", "", "sh -c '. ./go && true'"),
+        ("go", "", "./driver"),
+    ],
+)
+def test_a_cell_never_becomes_code_in_a_template(tmp_path, template, start, command):
+    for name, text in {template.partition(":")[0]: start + "x={a}\n", "driver": "#!/bin/sh\n. ./go\n"}.items():
+        (tmp_path / name).write_text(text)
+        (tmp_path / name).chmod(0o755)
+    with pytest.raises(Refusal, match=r"in the template .* would be taken for code"):
+        expand(job_in(tmp_path, "a\nx & touch bad\n", command=command, templates=[template]))
+    assert expand(job_in(tmp_path, "a\n1.5e3\n", command=command, templates=[template]))[0].filled
+
+
+def test_a_template_that_is_data_takes_any_text(tmp_path):
+    (tmp_path / "data").write_text("levels = {a}\n")
+    (tmp_path / "driver").write_text("#!/bin/sh\ncat ./data\npython3 model.py data\n")
+    for name in ("data", "driver"):
+        (tmp_path / name).chmod(0o755)
+    (member,) = expand(job_in(tmp_path, 'a,b\n"1, 2",3\n', command="./driver data", templates=["data"]))
+    assert member.filled[b"data"][1] == b"levels = 1, 2\n"
+
+
+@pytest.mark.parametrize("form", [":8", ":>8", ":8.3", ":s", "!r"])
+def test_a_misspelt_column_is_refused_whatever_its_format(form):
+    with pytest.raises(Refusal, match=r"Did you mean \{visc\}"):
+        fill(f"{{visk{form}}}", {"member": "1", "visc": "5"})
+
+
+def test_double_braces_are_an_escape_only_where_single_ones_would_be_taken():
+    assert fill("out_{{date}}.nc", {}) == fill("out_{{date}}.nc", {"member": "1"}) == "out_{{date}}.nc"
+    assert fill("{{date}} {{member}}", {"member": "1", "a": "2"}) == "{date} {member}"
+
+
+@pytest.mark.parametrize("word", ["*.nc", "run_?", "[ab].nc", "~/data", '"$INPUT"', '"a `date`"', "# a note"])
+def test_a_word_that_a_shell_would_change_is_refused(word):
+    with pytest.raises(ValueError, match="no shell runs it"):
+        Job(ranks=1, command=f"./model {word}")
+    assert Job(ranks=1, command=f"./model '{word}' a~#b").commands[0].argv == ["./model", word, "a~#b"]
+    assert Job(ranks=1, command='sh -c "echo $INPUT *"').commands[0].argv[2] == "echo $INPUT *"
+
+
+def test_a_second_program_is_never_taken_for_arguments():
+    def programs(line):
+        return [each.argv for each in build_job(line.split(), 1, []).programs]
+
+    for line in ("a : -env K 1 -n 1 b", "a : -x K=1 -np 2 b", "a : -wdir run b"):
+        with pytest.raises(click.UsageError, match="must begin with -n N"):
+            programs(line)
+    assert programs("a : -n2 b") == [["a"], ["b"]]
+    assert programs("sort -t : -k 2 -n") == [["sort", "-t", ":", "-k", "2", "-n"]]
+
+
+def test_the_name_of_standard_input_may_mean_only_one_file(tmp_path):
+    (tmp_path / "run").mkdir()
+    (tmp_path / "job.toml").write_text('command = "cat"\nranks = 1\ninput = "run"\nstdin = "case.in"\n')
+    (tmp_path / "case.in").write_text("wanted")
+    assert expand(Job.load(tmp_path / "job.toml"))[0].bundle["stdin"] == tmp_path / "case.in"
+    (tmp_path / "run/case.in").write_text("stale")
+    with pytest.raises(Refusal, match=r"case\.in may mean .*/run/case\.in or .*/case\.in"):
+        expand(Job.load(tmp_path / "job.toml"))
+    (tmp_path / "case.in").unlink()
+    assert expand(Job.load(tmp_path / "job.toml"))[0].spec.stdin == "case.in"

@@ -13,5 +13,6 @@ def test_a_signal_that_comes_again_after_a_later_one_and_a_failover_is_sent_once
     first, second = (api.SendSignal(key=f"k{number}", ids=[job], number=number) for number in (10, 12))
     scene.ask(first), scene.ask(second)
     scene.elect(force=True)
+    scene.wait(10)
     assert scene.ask(first) == [job]
     assert scene.record(job).signals == [10, 12]

@@ -3,6 +3,7 @@
 import itertools
 import os
 import re
+import shutil
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
@@ -75,6 +76,8 @@ def build_job(words: Sequence[str], ranks: int | None, env: Sequence[str], **opt
         for name, value in options.items()
         if value not in (None, ())
     }
+    if "stdin" in given:
+        given["stdin_from"] = "."
     if "sites" in given:
         given["sites"] = [site for text in given["sites"] for site in text.split(",")]
     try:
@@ -105,7 +108,14 @@ def _one_program() -> None:
 def _commands(words: Sequence[str], ranks: int | None) -> list[Command]:
     """As for mpiexec, a lone colon starts another executable: `a : -n 2 --cores-per-rank 4 b`."""
     names = {name for option in _one_program.params for name in option.opts if name.startswith("-")}
-    starts = [at for at in range(len(words) - 1) if words[at] == ":" and words[at + 1].partition("=")[0] in names]
+    colons = [at for at in range(len(words) - 1) if words[at] == ":"]
+    starts = [at for at in colons if words[at + 1].partition("=")[0] in names or re.fullmatch(r"-n\d+", words[at + 1])]
+    for at in colons:
+        if at not in starts and _is_another_program(list(itertools.takewhile(":".__ne__, words[at + 1 :]))):
+            raise click.UsageError(
+                f"After a lone : the next program must begin with -n N, and this one has {words[at + 1]}. For its"
+                " variables write `: -n N env K=V PROGRAM`. If the : is an argument, put the command in `sh -c`"
+            )
     commands = []
     for start, end in itertools.pairwise([-1, *starts, len(words)]):
         given = _one_program.make_context("PROGRAM", list(words[start + 1 : end])).params
@@ -116,6 +126,14 @@ def _commands(words: Sequence[str], ranks: int | None) -> list[Command]:
             Command(given["ranks"], list(given["command"]), given["cores_per_rank"], given["memory_per_rank"])
         )
     return commands
+
+
+def _is_another_program(words: list[str]) -> bool:
+    """Whether mpiexec's user would mean these words after a colon as a program, and not as in `cut -d : -f 1`."""
+    if not words or not words[0].startswith("-"):
+        return bool(words) and words[0].startswith("./") and bool(shutil.which(words[0]))
+    has_ranks = any(re.fullmatch(r"--?np?", flag) and count.isdecimal() for flag, count in itertools.pairwise(words))
+    return has_ranks or bool(re.fullmatch(r"--?(env\w*|wdir|hosts?|path)", words[0]))
 
 
 def _variable(text: str) -> tuple[str, str]:

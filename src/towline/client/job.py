@@ -10,6 +10,7 @@ from typing import Literal
 
 import msgspec
 
+from towline.client.placeholders import is_code
 from towline.client.units import parse_array, parse_duration, parse_size
 from towline.host.text import read_text
 from towline.host.toml import read_toml
@@ -25,7 +26,9 @@ _PARSERS: dict[str, Callable[[str], object]] = {
     "memory_per_rank": parse_size,
 }
 _QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""")
-_SHELL_SIGN = re.compile(r"[<>|&;`]|\$(?=[\w{(])")
+_WORD = re.compile(rf"(?:{_QUOTED.pattern}|\S)+", re.DOTALL)
+_EXPANSION = re.compile(r"`|\$(?=[\w{(])")
+_SHELL_SIGN = re.compile(rf"[<>|&;*?]|\[(?=.+\])|^[~#]|{_EXPANSION.pattern}")
 
 
 def _check_values(described: "Command | Job") -> None:
@@ -42,6 +45,19 @@ def _check_values(described: "Command | Job") -> None:
         raise ValueError("`cores_per_rank` must be at least 1")
 
 
+def _shell_sign(command: str) -> str | None:
+    """Describes the first thing in it that a shell would not pass on as it stands."""
+    argv = shlex.split(command)
+    for index, word in enumerate(_WORD.findall(command)[: len(argv)]):
+        if sign := _SHELL_SIGN.search(_QUOTED.sub("_", word)):
+            return f"an unquoted {sign[0]}"
+        for quoted in _QUOTED.findall(word):
+            sign = _EXPANSION.search(re.sub(r"\\.", "", quoted)) if quoted[0] == '"' else None
+            if sign and not is_code(argv[:index], argv[index]):
+                return f"a {sign[0]} in double quotes"
+    return None
+
+
 class Command(msgspec.Struct, forbid_unknown_fields=True):
     """One executable of a job. A string is split into words as a shell would, but no shell runs it."""
 
@@ -56,10 +72,10 @@ class Command(msgspec.Struct, forbid_unknown_fields=True):
             raise ValueError("`ranks` must be at least 1")
         if not self.argv or not self.argv[0]:
             raise ValueError("`command` is empty")
-        if isinstance(self.command, str) and (sign := _SHELL_SIGN.search(_QUOTED.sub("", self.command))):
+        if isinstance(self.command, str) and (sign := _shell_sign(self.command)):
             raise ValueError(
-                f"`command` has an unquoted {sign[0]}, and no shell runs it. Write it as"
-                f""" ["sh", "-c", "..."], or put quotes around a word that is meant as it stands"""
+                f"`command` has {sign}, and no shell runs it. Write it as"
+                f""" ["sh", "-c", "..."], or put single quotes around a word that is meant as it stands"""
             )
 
     @property
@@ -98,6 +114,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     priority: int = 0
     retries: int = 0
     stdin: str | None = None
+    stdin_from: str = "."  # where a relative `stdin` is looked for besides `input`; `load` sets it
     before: str | None = None
     after: str | None = None
     success_text: str | None = None
@@ -173,7 +190,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             )
         # A number in a variable stays as it was written: 1.10 is not 1.1 to a script.
         job.env = tomllib.loads(read_text(path), parse_float=lambda text: text.replace("_", "")).get("env", {})
-        job.name = job.name or path.stem
+        job.name, job.stdin_from = job.name or path.stem, str(path.parent)
         job.input = os.path.join(path.parent, os.path.expanduser(job.input))
         job.parameters = job.parameters and os.path.join(path.parent, os.path.expanduser(job.parameters))
         job.open_mpi = job.open_mpi and os.path.join(path.parent, os.path.expanduser(job.open_mpi))

@@ -1,5 +1,6 @@
 """Expands a Job into its members, and checks each one's program. Nothing is sent yet."""
 
+import filecmp
 import functools
 import os
 import re
@@ -55,11 +56,10 @@ def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
     planned, total_bytes, templates = list[tuple[Member, Contents]](), 0, Templates(job.templates)
     for number, parameters in _rows(job).items():
         try:
-            planned.append(_member(job, number, parameters, machine, scope, is_judged_here))
+            planned.append(_member(job, number, parameters, machine, scope, templates, is_judged_here))
             member, values = planned[-1][0], _values(number, parameters)
             member.asked_for = [os.path.realpath(fill(path, values)) for path in job.bring]
             total_bytes = check_size(member.spec, total_bytes)
-            member.filled = templates.fill(member.directory, values)
             member.needs = Needs(job.needs, job.input_from, values) if job.needs or job.input_from else None
         except Refusal as refusal:
             raise Refusal(f"member {number}: {refusal}") if planned and number is not None else refusal from None
@@ -93,7 +93,13 @@ def _values(number: int | None, parameters: Values) -> Values:
 
 
 def _member(
-    job: Job, number: int | None, parameters: Values, machine: Machine, scope: Scope, is_judged_here: bool
+    job: Job,
+    number: int | None,
+    parameters: Values,
+    machine: Machine,
+    scope: Scope,
+    templates: Templates,
+    is_judged_here: bool,
 ) -> tuple[Member, Contents]:
     values = _values(number, parameters)
 
@@ -117,9 +123,10 @@ def _member(
     before, after = optional(job.before, shell=True), optional(job.after, shell=True)
     resolver.add_command_line([before or "", after or ""])
     if stdin := optional(job.stdin):
-        source = Path(os.path.normpath(directory / stdin))
+        may_be_made = bool(before or job.input_from or job.templates)
+        source = _find_stdin(stdin, directory, Path(job.stdin_from), may_be_made)
         stdin = str(source.relative_to(directory)) if source.is_relative_to(directory) else None
-        if not source.is_file() and not (stdin and (before or job.input_from or job.templates)):
+        if not source.is_file() and not (stdin and may_be_made):
             raise Refusal(f"the file {source}, for standard input, does not exist")
         if not stdin:
             bundle.stdin = source
@@ -164,7 +171,21 @@ def _member(
         after=after,
         success=SuccessCheck(text=success, file=optional(job.success_file)) if success else None,
     )
-    return Member(spec, directory, {}, named), bundle.finish()
+    lines = [before or "", after or "", *(" ".join(program.argv) for program in programs)]
+    lines += [f"{programs[0].argv[-1]} < {stdin}"] if stdin else []
+    return Member(spec, directory, {}, named, templates.fill(directory, values, lines, resolver.code)), bundle.finish()
+
+
+def _find_stdin(name: str, directory: Path, start: Path, may_be_made: bool) -> Path:
+    """The name may start at the input directory or, like other paths, at `start`. It must not mean two files."""
+    inside, beside = (Path(os.path.abspath(each / os.path.expanduser(name))) for each in (directory, start))
+    if not beside.is_file() or os.path.realpath(inside) == os.path.realpath(beside):
+        return inside
+    if inside.is_file() and filecmp.cmp(inside, beside, shallow=False):
+        return inside
+    if inside.exists() or may_be_made:
+        raise Refusal(f"standard input {name} may mean {inside} or {beside}: give the whole path of one")
+    return beside
 
 
 def _refuse_empty_cells(parameters: Values, texts: list[str], code: set[Path]) -> None:

@@ -16,22 +16,33 @@ Values = Mapping[str, str | None]  # None: the member's cell is empty
 _INSIDE = r"([A-Za-z_][\w -]*)(?:([:!])([^{}]*))?"
 _PLACEHOLDER = re.compile(rf"\{{(?P<escaped>\{{\w+(?::[^{{}}]*)?\}})\}}|(?<!\$)\{{{_INSIDE}\}}")
 _FORMAT = re.compile(r"\+?(0?[1-9]\d?)?(d|(\.\d\d?)?[eEfg])")
-_INTERPRETER = re.compile(r"((ba|da|z|m?k|t?c|fi|a)?sh|python|pypy|perl|ruby|node|julia|R|Rscript|lua|tclsh)[\d.]*")
-_CODE_FOLLOWS = re.compile(r"-\w*[ceES]\w*|--(command|eval|split-string)")
-_ALL_CODE = re.compile(r"eval|ssh|watch|parallel|[gmn]?awk")  # their first word, at least, is code
+_ANY_FORMAT = re.compile(r"(.?[<>=^])?[-+]?#?\d*[,_]?(\.\d+)?[a-zA-Z%]?")  # all that Python takes
+INTERPRETER = re.compile(
+    r"((ba|da|z|m?k|t?c|fi|a)?sh|i?python|pypy|perl|ruby|node|julia|R|Rscript|lua|tclsh|php"
+    r"|octave(-cli)?|matlab|gnuplot|idl|gdl|ncl|grads|gdb|expect)[\d.]*"
+)
+_CODE_FOLLOWS = re.compile(r"-\w*[ceES]\w*|--(command|commands|eval|eval-command|print|split-string)")
+_RUNS_NEXT = {"matlab": "-r", "php": "-r", "node": "-p"}  # flags that mean something else to other programs
+_TAKES_A_VALUE = re.compile(r"[-+]\w*[oO]|--(rcfile|init-file)")  # a shell's options, as in -o pipefail
+_ALL_CODE = re.compile(r"eval|ssh|watch|parallel|[gmn]?awk|g?sed|sqlite3")  # their first word, at least, is code
 
 
 def fill(text: str, values: Values, *, shell: bool = False) -> str:
-    """Replaces `{name}` and `{name:FORMAT}`, and `{{word}}` by `{word}`. Other braces are kept."""
+    """Replaces `{name}` and `{name:FORMAT}`, and `{{word}}` by `{word}` where that would not be kept as it is.
+
+    Other braces are kept.
+    """
 
     def replace(found: re.Match[str]) -> str:
         escaped, heading, mark, form = found.groups()
         if escaped:
-            return escaped
+            name = column_name(escaped.partition(":")[0])
+            return escaped if name in values or _complaint(escaped, name, values) else found[0]
         name = column_name(heading)
         if name not in values:
-            if heading.isidentifier() and (not mark or re.fullmatch(r"0\d", form) or _FORMAT.fullmatch(form)):
-                _refuse_unknown(found[0], name, values)
+            could_be_one = heading.isidentifier() and (not mark or _ANY_FORMAT.fullmatch(form))
+            if could_be_one and (complaint := _complaint(found[0], name, values)):
+                raise Refusal(complaint)
             return found[0]
         if (value := values[name]) is None:
             raise Refusal(f"the table has no value for {found[0]}")
@@ -51,20 +62,26 @@ def fill_command(argv: list[str], values: Values) -> list[str]:
     for word, following in itertools.pairwise(argv):
         if (opened := re.search(r"\{(\w+)$", word)) and column_name(f"{opened[1]} {following}") in values:
             raise Refusal(f"a space splits the word {word} {following}: write _ in place of the space")
-    return [fill(word, values, shell=_is_code(argv[:index], word)) for index, word in enumerate(argv)]
+    return [fill(word, values, shell=is_code(argv[:index], word)) for index, word in enumerate(argv)]
 
 
-def _is_code(earlier: list[str], word: str) -> bool:
+def is_code(earlier: list[str], word: str) -> bool:
     """Whether a shell or an interpreter will run this word, whatever launchers stand before it."""
     programs = [os.path.basename(each) for each in earlier]
     if any(map(_ALL_CODE.fullmatch, programs)):
         return True
+    # After an unknown program, such as `flock FILE -c`, only what reads like a command line counts.
+    may_be_run = " " in word or any(map(INTERPRETER.fullmatch, programs))
+    own_flags = {_RUNS_NEXT.get(program) for program in programs}
     for index, flag in enumerate(earlier):
-        is_next = all(each.startswith(("-", "+")) for each in earlier[index + 1 :])
-        # After an unknown program, such as `flock FILE -c`, only what reads like a command line counts.
-        if is_next and _CODE_FOLLOWS.fullmatch(flag) and (" " in word or any(map(_INTERPRETER.fullmatch, programs))):
+        is_next = all(
+            each.startswith(("-", "+")) or _TAKES_A_VALUE.fullmatch(before)
+            for before, each in itertools.pairwise(earlier[index:])
+        )
+        if is_next and may_be_run and (_CODE_FOLLOWS.fullmatch(flag) or flag in own_flags):
             return True
-    return bool(re.match(r"(-[ceS]|--(command|eval|split-string)=).* ", word))
+    follows_interpreter = bool(programs and INTERPRETER.fullmatch(programs[-1]))
+    return (" " in word or follows_interpreter) and bool(re.match(r"-[ceS]|--(command|eval|split-string)=", word))
 
 
 def _format(placeholder: str, value: str, form: str) -> str:
@@ -86,11 +103,12 @@ def _format(placeholder: str, value: str, form: str) -> str:
     return format(int(number) if form.endswith("d") else float(number), form)
 
 
-def _refuse_unknown(placeholder: str, name: str, values: Values) -> None:
-    """Refuses an unknown placeholder, unless the braces may well be the program's own syntax, as in awk."""
+def _complaint(placeholder: str, name: str, values: Values) -> str | None:
+    """Why an unknown placeholder is refused. None if the braces may well be the program's own syntax, as in awk."""
     if likely := difflib.get_close_matches(name, values, 1, cutoff=0.75):
-        raise Refusal(f"there is no parameter {placeholder}. Did you mean {{{likely[0]}}}?")
+        return f"there is no parameter {placeholder}. Did you mean {{{likely[0]}}}?"
     if name == "member":
-        raise Refusal(f"{placeholder} needs an array: add --array, such as --array 1-10")
+        return f"{placeholder} needs an array: add --array, such as --array 1-10"
     if set(values) - {"member"}:
-        raise Refusal(f"the table has no column {name!r}. If the braces are meant, write {{{placeholder}}}")
+        return f"the table has no column {name!r}. If the braces are meant, write {{{placeholder}}}"
+    return None

@@ -22,6 +22,7 @@ _MISREAD = {
         "is a number written with characters that are not ASCII"
     ),
 }
+_COLOUR = re.compile(r"#[0-9a-fA-F]{6}")
 _ROW_LABELS = ("", "unnamed_0")  # how pandas and R head the column of row labels that they add
 _LINES_SAMPLED = 20
 
@@ -60,9 +61,11 @@ def _rows(text: str) -> list[_Row]:
     else:
         delimiter = _delimiter(text)
     reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True, strict=True)
-    rows = []
+    rows, lines = [], text.split("\n")
     try:
         for row in reader:
+            if lines[reader.line_num - 1].strip() == '""':  # how a table of one column is saved with a cell empty
+                raise _Mistake(reader.line_num, "this row is one empty cell. Give it a value, or delete it")
             cells = [cell.strip() for cell in row]
             while cells and not cells[-1]:
                 cells.pop()
@@ -128,8 +131,11 @@ def _members(names: list[str], rows: list[_Row]) -> dict[int, dict[str, str | No
             raise _Mistake(row.line, f"an array may have {MAX_MEMBERS:,} members at most")
     if not members:
         raise _Mistake(rows[-1].line, "every row is a comment")
+    if names[0] != "member":
+        _refuse_comments(rows)
     if "member" not in names:
         _refuse_stray_text(rows)
+        _refuse_text_around_numbers(names, rows)
     return members
 
 
@@ -143,9 +149,35 @@ def _values(names: list[str], row: _Row) -> dict[str, str | None]:
         for pattern, problem in _MISREAD.items():
             if re.fullmatch(pattern, value):
                 raise _Mistake(row.line, f"{value!r} {problem}")
-    if row.cells[0].startswith("#") and not re.fullmatch(r"#[0-9a-fA-F]{6}", row.cells[0]):
-        raise _Mistake(row.line, "this looks like a comment. Delete it, or give the table a first column `member`")
     return values
+
+
+def _refuse_comments(rows: list[_Row]) -> None:
+    """A column of colours, such as #ff8000, is no comment."""
+    firsts = [row.cells[0] for row in rows]
+    are_colours = all(map(_COLOUR.fullmatch, firsts)) and not all(_NUMBER.fullmatch(cell[1:]) for cell in firsts)
+    for row in rows:
+        if row.cells[0].startswith("#") and not are_colours:
+            raise _Mistake(row.line, "this looks like a comment. Delete it, or give the table a first column `member`")
+
+
+def _refuse_text_around_numbers(names: list[str], rows: list[_Row]) -> None:
+    """Refuses text at the top or the bottom of a column of numbers. A row of units may have a 1, and a total a sum."""
+    for index, name in enumerate(names):
+        filled = [row for row in rows if name and index < len(row.cells) and row.cells[index]]
+        kinds = "".join("n" if _is_numbers(row.cells[index]) else "t" for row in filled)
+        if re.fullmatch(r"t{0,2}n+t{0,2}", kinds) and 0 < kinds.count("t") <= kinds.count("n"):
+            row = filled[kinds.index("t")]
+            raise _Mistake(
+                row.line,
+                f"{row.cells[index]!r} stands in a column of numbers, like a unit or a total. Delete the row, or if it"
+                " is a member, give the table a first column `member`",
+            )
+
+
+def _is_numbers(cell: str) -> bool:
+    """One, or a list."""
+    return all(_NUMBER.fullmatch(part) or part in ("inf", "-inf", "nan") for part in re.split(r"[\s,;]+", cell.lower()))
 
 
 def _refuse_stray_text(rows: list[_Row]) -> None:

@@ -2,14 +2,18 @@
 
 import functools
 import os
-from collections.abc import Sequence
+import re
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
-from towline.client.placeholders import Values, fill
+from towline.client.placeholders import INTERPRETER, Values, fill
 from towline.protocol.base import Refusal
 from towline.store.tree_in import Filled
 
 MAX_TEMPLATE_BYTES = 4 << 20
+_SCRIPT_NAME = re.compile(
+    r"\.((ba|t?c|k|z)?sh|fish|py|pl|rb|js|jl|R|r|lua|tcl|m|ncl|awk|sed|gp|slurm|sbatch|pbs)(\.|$)"
+)
 
 
 class Templates:
@@ -18,8 +22,10 @@ class Templates:
     def __init__(self, entries: Sequence[str]) -> None:
         self._entries = entries
         self._read = functools.lru_cache(len(entries))(_read)
+        self._text_of_script = functools.lru_cache(256)(_text_of_script)
 
-    def fill(self, directory: Path, values: Values) -> Filled:
+    def fill(self, directory: Path, values: Values, commands: Sequence[str], code: Collection[Path]) -> Filled:
+        """`commands` are the job's command lines, and `code` the files that it is seen to run."""
         filled = {}
         for entry in self._entries:
             source, _, name = fill(entry, values).partition(":")
@@ -29,14 +35,32 @@ class Templates:
             if (directory / name).is_dir() or not (directory / name).parent.is_dir():
                 raise Refusal(f"the template {source} cannot become {name}: name a file in a folder that exists")
             text = self._read(directory / source)
+            is_script = text.startswith("#!") or any(_SCRIPT_NAME.search(os.path.basename(n)) for n in (source, name))
+            callers = [*commands, *map(self._text_of_script, code)]
             try:
-                result = fill(text, values)
+                result = fill(text, values, shell=is_script or any(_runs(caller, name) for caller in callers))
             except Refusal as refusal:
                 raise Refusal(f"in the template {source}: {refusal}") from None
             if result == text:
                 raise Refusal(f"the template {source} has nothing to fill in. Write {{member}} or {{COLUMN}} in it")
             filled[os.fsencode(name)] = directory / source, result.encode(errors="surrogateescape")
         return filled
+
+
+def _runs(caller: str, name: str) -> bool:
+    """Whether that text starts the file, sources it or gives it to an interpreter."""
+    if (base := os.path.basename(name)) not in caller:
+        return False
+    reader = rf"(\.|source|(\S*/)?{INTERPRETER.pattern})([ \t]+-\S+)*([ \t]+|[ \t]*<[ \t]*)"
+    started = rf"(^|[;&|(`])[ \t]*(exec[ \t]+)?\./{re.escape(name)}"
+    read = rf"(^|[\s;&|(`'\"]){reader}['\"]?(\S*/)?{re.escape(base)}"
+    return bool(re.search(rf"({started}|{read})($|[\s;&|)`'\"])", caller, re.MULTILINE))
+
+
+def _text_of_script(path: Path) -> str:
+    with path.open("rb") as file:
+        data = file.read(MAX_TEMPLATE_BYTES)
+    return "" if b"\0" in data else data.decode(errors="surrogateescape")
 
 
 def _read(path: Path) -> str:
