@@ -14,6 +14,7 @@ from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.transfers import Urgency
 
 NO_SIGNAL = 0  # takes the place, in a list of signals, of one that is no longer to be delivered
+CANNOT_STORE = "its output cannot be stored"  # how the reason of such a Stalled begins, in every release
 
 
 class Assignment(Record):

@@ -80,6 +80,8 @@ class Usage(Record):
     unreadable: bool = False  # some of its chunks cannot be read
     failing: bool = False  # it is `full` because of an error, which freeing room would not mend
     level: int = FIRST_LEVEL  # the lowest of its servers' releases
+    # How long ago new data was stored, if within a lease: by the root being copied, or by the name of the hold.
+    arrivals: dict[str, float] = {}
 
 
 class Claim(Message):

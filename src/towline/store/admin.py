@@ -191,6 +191,7 @@ async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -
         failing=all(part.failing for part in parts),
         disks={index: age for part in parts for index, age in part.disks.items()},
         level=min(part.level for part in parts),
+        arrivals=dict(sorted((each for part in parts for each in part.arrivals.items()), key=lambda each: -each[1])),
         servers_up=len(answers),
         problem="; ".join(filter(None, problems)) or None,
         highest_term=max(part.highest_term for part in parts),

@@ -232,7 +232,7 @@ class Checkpoints:
     def _is_overdue(self, job: Job, candidate: Candidate, copying: Copying) -> bool:
         """Whether the copy has been stuck for too long. While the job runs, each new request restarts that time."""
         now_s = self._context.now_s
-        stuck_s = copying.stuck_for_s(now_s)
+        stuck_s = copying.stuck_for_s()
         if job.run and job.run.is_live:
             stuck_s = min(stuck_s, now_s - self._progress_of(job, candidate).asked_s)
             if (

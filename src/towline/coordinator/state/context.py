@@ -109,7 +109,7 @@ class Stopwatch:
     """Measures the time spent in a state, on the steady clock. Its owner looks at the state at every tick.
 
     One look adds at most a lease. A leader that stood still for longer granted no lease meanwhile and heard no news,
-    so it cannot say that the state held. A limit on waiting calls `reset` at progress, or when the cause changes.
+    so it cannot say that the state held. A limit on waiting starts again at progress, and when the cause changes.
     """
 
     def __init__(self, context: Context) -> None:
@@ -130,6 +130,10 @@ class Stopwatch:
         if not holds:
             self.reset()
         return self.look(holds=holds)
+
+    def progressed(self, ago_s: float) -> None:
+        """Leaves out the time before the progress."""
+        self.elapsed_s = min(self.elapsed_s, ago_s)
 
     def reset(self) -> None:
         self._looked_s, self.elapsed_s = None, 0.0

@@ -165,6 +165,9 @@ class Coordinator:
         self._rollback.check_store(result)
         self._maintenance.probed(site, result)
         self._room.probed(site)
+        if isinstance(result, Usage):
+            self._replication.note_arrivals(site, result.arrivals)
+            self._lifecycle.runs.note_arrivals(result.arrivals)
 
     def keep(self, site: str) -> Keep:
         self._rollback.require_current()

@@ -150,9 +150,7 @@ class Dependencies:
         if copying.durable:
             self._replication.record(copying)
             self._release(job, copying.root)
-        elif copying.lost or (
-            copying.trouble and copying.stuck_for_s(self._context.now_s) > self._context.timing.patience_s
-        ):
+        elif copying.lost or copying.stuck_for_s() > self._context.timing.patience_s:
             self._replication.end(copying)  # the only copy of the new tree may be the one that is out of reach
             waiting.copying = None
             self._try_again(waiting, copying.lost or copying.trouble or "")

@@ -169,7 +169,7 @@ class Outcomes:
         self.end(job, "completed" if ending.failure is None else "failed", ending.failure)
 
     def _is_overdue(self, copying: Copying) -> bool:
-        return copying.stuck_for_s(self._context.now_s) > self._context.timing.patience_s
+        return copying.stuck_for_s() > self._context.timing.patience_s
 
     def _is_within_reach(self, copying: Copying) -> bool:
         replication = self._replication

@@ -7,7 +7,7 @@ the root is hash-checked and synced there.
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
-from towline.coordinator.state.context import Context
+from towline.coordinator.state.context import Context, Stopwatch
 from towline.coordinator.state.instructions import CallOff, MakeDurable
 from towline.coordinator.state.records import Copies
 from towline.protocol.base import Digest, JobId
@@ -53,17 +53,18 @@ class Copying:
     on_change: Callable[[], None]
     urgent: bool
     urgency: Urgency
+    stuck: Stopwatch  # runs from a failure until data arrives again
     done: list[str] = field(default_factory=list)
     flying: dict[str, int] = field(default_factory=dict)  # tickets, by site
+    tried_s: dict[str, float] = field(default_factory=dict)  # when the newest try began, by site
     failures: dict[str, tuple[float, str]] = field(default_factory=dict)  # when and why, by site
     durable: bool = False
     lost: str | None = None  # why it can never become durable
-    stuck_since_s: float | None = None
     inexplicable_since_s: float | None = None  # stuck and whole nowhere, although the stores are well
     trouble: str | None = None
 
-    def stuck_for_s(self, now_s: float) -> float:
-        return 0.0 if self.stuck_since_s is None else now_s - self.stuck_since_s
+    def stuck_for_s(self) -> float:
+        return self.stuck.elapsed_s if self.trouble is not None else 0.0
 
 
 class Replication:
@@ -140,7 +141,9 @@ class Replication:
     ) -> Copying:
         """`on_change` is called when it becomes durable, lost or stuck. It must only take note."""
         sources = [site for site in sources if site in self.storage]
-        copying = Copying(root, sources, self._targets(prefer, sources), on_change, urgent, urgency)
+        copying = Copying(
+            root, sources, self._targets(prefer, sources), on_change, urgent, urgency, Stopwatch(self._context)
+        )
         self.active[copying] = None
         self._step(copying)
         return copying
@@ -195,6 +198,14 @@ class Replication:
         self._step(copying)
         copying.on_change()
 
+    def note_arrivals(self, site: str, ages_s: dict[str, float]) -> None:
+        """Data that has arrived ends a copy's wait. A try that has brought some is as good as a first one."""
+        for copying in [each for each in self.active if each.root in ages_s]:
+            copying.stuck.progressed(age_s := ages_s[copying.root])
+            if site in copying.flying and self._context.now_s - age_s > copying.tried_s[site]:
+                copying.failures.pop(site, None)
+            self._step(copying)
+
     def tick(self) -> None:
         for copying in list(self.active):
             self._step(copying)
@@ -211,17 +222,28 @@ class Replication:
             resting = site in copying.failures and context.now_s < copying.failures[site][0] + context.repeat_s / 4
             if self.storage[site].reachable and not resting:
                 ticket = copying.flying[site] = context.new_ticket()
-                self._tickets[ticket] = (copying, site)
+                self._tickets[ticket], copying.tried_s[site] = (copying, site), context.now_s
                 sources = list(dict.fromkeys(copying.sources + copying.done))
                 context.instruct(MakeDurable(ticket, copying.root, site, sources, copying.urgent, copying.urgency))
         self._judge(copying)
 
     def _judge(self, copying: Copying) -> None:
-        """A copy is stuck while too few sites have it or are on their first try."""
+        """A copy is stuck while too few sites have it or are on a try that has not followed a failure.
+
+        A retry that has met no error for a lease, in which a hung server is noticed, may be hashing or waiting for its
+        turn. It is not given up while it lasts, but if it fails with nothing arrived, all its time has counted.
+        """
+        context, was_stuck = self._context, copying.trouble is not None
         hopeful = [site for site in copying.flying if site not in copying.failures]
+        is_well = len(copying.done) + len(hopeful) >= self._needed
+        copying.stuck.unbroken(holds=not is_well)
+        if is_well:
+            copying.inexplicable_since_s = None
+        lasting_s = context.now_s - context.timing.lease_s
+        hopeful += [site for site in copying.flying if site not in hopeful and copying.tried_s[site] < lasting_s]
         if len(copying.done) + len(hopeful) >= self._needed:
-            copying.stuck_since_s = copying.inexplicable_since_s = copying.trouble = None
-            return
+            copying.trouble = None
+            return copying.on_change() if was_stuck else None
         problems = [
             copying.failures[site][1] if site in copying.failures else f"the storage at {site} is out of reach"
             for site in copying.targets
@@ -232,6 +254,5 @@ class Replication:
             copying.inexplicable_since_s = None
         elif copying.inexplicable_since_s is None:
             copying.inexplicable_since_s = self._context.now_s
-        if copying.stuck_since_s is None:
-            copying.stuck_since_s = self._context.now_s
+        if not was_stuck:
             copying.on_change()

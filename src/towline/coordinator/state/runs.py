@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from towline.coordinator.state.accounts import charge, slots_by_site
 from towline.coordinator.state.agents import Agents, Fences
-from towline.coordinator.state.context import Context
+from towline.coordinator.state.context import Context, Stopwatch
 from towline.coordinator.state.dispatch import Dispatch
 from towline.coordinator.state.early_launches import EarlyLaunches
 from towline.coordinator.state.launches import assignments, next_epoch
@@ -19,7 +19,7 @@ from towline.coordinator.state.replication import Replication
 from towline.protocol.base import Incarnation, JobId, PilotId
 from towline.protocol.jobs import IncarnationStatus
 from towline.protocol.levels import LEVEL
-from towline.protocol.orders import Profile, Stalled, Stop
+from towline.protocol.orders import CANNOT_STORE, Profile, Stalled, Stop
 from towline.protocol.site import PILOT_END_WORDS
 from towline.protocol.timeline import RunSpan
 from towline.scheduler import events
@@ -37,11 +37,11 @@ class Active:
     run: Run
     sites: list[str]
     awaited: list[str]  # the sites whose nodes have not all taken the launch
-    awaited_s: float
+    unaccepted: Stopwatch
+    standstill: Stopwatch  # for one cause, and since its nodes last stored anything
     ordered_s: float = float("-inf")
     fences: Fences = field(default_factory=dict)
     stalled: str | None = None
-    stalled_s: float = 0.0
     awaits_room: bool = False  # the stores are too full for its output, so running it again would gain nothing
     silent_site: str | None = None
     missing_pilot: PilotId | None = None
@@ -153,10 +153,16 @@ class Runs:
             active.awaits_room = report.for_room
         if active and active.run.is_live and reason != active.stalled:
             if active.stalled is None or reason is None:
-                active.stalled_s = self._context.now_s
+                active.standstill.reset()
                 self._context.narrate(job, "paused" if reason else "resumed", reason or "the ranks go on")
                 self._context.tell(events.JobStalled(job=job.id, stalled=reason is not None))
             active.stalled = reason
+
+    def note_arrivals(self, ages_s: dict[str, float]) -> None:
+        """A lead that stores the output after a failed try has said that it is stalled, but is not."""
+        for active in filter(None, map(self.active.get, ages_s)):
+            if active.stalled and active.stalled.startswith(CANNOT_STORE):
+                active.standstill.progressed(ages_s[active.job.id])
 
     def profiled(self, job: Job, profile: Profile) -> None:
         if (active := self.active.get(job.id)) and active.run.is_live:
@@ -230,12 +236,14 @@ class Runs:
         if (silent_site, missing_pilot) != (active.silent_site, active.missing_pilot):
             active.silent_site, active.missing_pilot = silent_site, missing_pilot
             context.touch(active.job.id)
-        if silent_site:  # the scheduler gives up on the site once the job has somewhere else to go
-            active.stalled_s = active.awaited_s = context.now_s
-        elif active.run.phase == "starting" and active.awaited and context.now_s > active.awaited_s + timing.patience_s:
+        # The scheduler gives up on a silent site once the job has somewhere else to go.
+        is_unaccepted = not silent_site and active.run.phase == "starting" and bool(active.awaited)
+        stands_still = not silent_site and active.stalled is not None and not active.awaits_room
+        stood_still_s = active.standstill.unbroken(holds=stands_still)
+        if active.unaccepted.unbroken(holds=is_unaccepted) > timing.patience_s:
             where = " and ".join(active.awaited)
             self._disturb(active, f"its launch was not acknowledged at {where} within {timing.patience_s:g} s")
-        elif active.stalled and not active.awaits_room and context.now_s > active.stalled_s + timing.patience_s:
+        elif stood_still_s > timing.patience_s:
             self._disturb(active, f"it stood still for over {timing.patience_s:g} s: {active.stalled}")
 
     def _is_long_missing(self, pilot: PilotId) -> bool:
@@ -256,7 +264,8 @@ class Runs:
         self.send_soon(active.job)
 
     def _activate(self, job: Job, run: Run) -> Active:
-        active = self.active[job.id] = Active(job, run, list(run.sites), list(run.sites), self._context.now_s)
+        active = Active(job, run, list(run.sites), list(run.sites), Stopwatch(self._context), Stopwatch(self._context))
+        self.active[job.id] = active
         for site in active.sites:
             self._at_site.setdefault(site, {})[job.id] = active
         for pilot in run.pilots:

@@ -23,7 +23,18 @@ from towline.protocol import gang
 from towline.protocol.base import Refusal
 from towline.protocol.gang import Failure, NodeState
 from towline.protocol.jobs import Stored
-from towline.protocol.orders import Exited, Halt, Halted, LeadOrder, Report, Signal, Signalled, Stalled, Started
+from towline.protocol.orders import (
+    CANNOT_STORE,
+    Exited,
+    Halt,
+    Halted,
+    LeadOrder,
+    Report,
+    Signal,
+    Signalled,
+    Stalled,
+    Started,
+)
 from towline.protocol.snapshot import Follow, Phase, Printed
 from towline.protocol.spawned import root_rank_of
 from towline.store.api import StoreError
@@ -177,7 +188,7 @@ class Lead:
                 if error.lasting or (self._failure and now_s() > give_up_s):
                     return None
                 lacks_room.append(error.no_room)
-                reason = f"its output cannot be stored: {error}"
+                reason = f"{CANNOT_STORE}: {error}"
                 self._report(Stalled(incarnation=self._incarnation, reason=reason, for_room=any(lacks_room)))
                 await asyncio.sleep(_FINAL_RETRY_S)
             else:

@@ -9,7 +9,7 @@ import contextlib
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from towline.host.clock import now_s
@@ -21,6 +21,7 @@ from towline.store.api import Data, StoreError
 from towline.store.connections import IDLE_S
 from towline.store.fleet import Fleet, not_found
 from towline.store.remote import Server
+from towline.store.server.arrivals import Arrivals
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.fetching import WRITES_AT_ONCE, Batch, Fetcher
 from towline.store.server.precedence import FirstSeen, Rank
@@ -37,22 +38,23 @@ class _Copy:
 
     rank: Rank
     hold: Hold | None
+    on_stored: Callable[[], None] = lambda: None
     batches: dict[tuple[Server, bool], Batch] = field(default_factory=dict)
     bulk: set[Digest] = field(default_factory=set)
     fetchers: set[asyncio.Task[None]] = field(default_factory=set)  # of an offered cut
 
     def add(self, source: Server, sizes: dict[Digest, int], missed_at_s: float) -> None:
         is_bulk = sum(sizes.values()) >= BULK_BYTES
-        batch = self.batches.setdefault((source, is_bulk), Batch(source, is_bulk, self.rank, self.hold))
+        batch = self.batches.setdefault((source, is_bulk), Batch(source, is_bulk, self.rank, self.hold, self.on_stored))
         if len(batch.waiting) < _MAX_OFFERED_MESSAGES:
             batch.add(sizes, missed_at_s)
             self.bulk.update(sizes if is_bulk else ())
 
 
 class Puller:
-    def __init__(self, fleet: Fleet, store: ChunkStore, site: str, fetcher: Fetcher) -> None:
+    def __init__(self, fleet: Fleet, store: ChunkStore, site: str, fetcher: Fetcher, arrivals: Arrivals) -> None:
         self._fleet, self._store, self._site = fleet, store, site
-        self._fetcher = fetcher
+        self._fetcher, self._arrivals = fetcher, arrivals
         self._offered: dict[Hold, _Copy] = {}
         self._first_seen = FirstSeen()
         self._keeping = asyncio.Semaphore(WRITES_AT_ONCE)
@@ -138,7 +140,7 @@ class Puller:
                 failed[batch.source] = batch.source_failure
 
         while missing:
-            copy = _Copy(rank, None)
+            copy = _Copy(rank, None, lambda: self._arrivals.note(request.root))
             for source, sizes in (await self._find_holders(missing, request.sources, failed)).items():
                 copy.add(source, sizes, asked_at_s)
             for hold in [hold for hold, offered in self._offered.items() if not offered.bulk.isdisjoint(copy.bulk)]:

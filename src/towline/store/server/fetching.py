@@ -52,6 +52,7 @@ class Batch:
     is_bulk: bool
     rank: Rank
     hold: Hold | None
+    on_stored: Callable[[], None]
     waiting: deque[Wanted] = field(default_factory=deque)
     size_bytes: int = 0  # of all that has ever been waiting
     source_failure: StoreError | None = None
@@ -224,6 +225,7 @@ class Fetcher:
                 async with self._inflows[batch.source.site].writes:
                     leave()
                     await self.write(chunks, batch.hold)
+                    batch.on_stored()
 
     async def _fetch_to_pack(
         self, batch: Batch, sizes: dict[Digest, int], arrived: dict[Digest, int], leave: Callable[[], None]
@@ -239,6 +241,8 @@ class Fetcher:
                 if error := await asyncio.shield(pack.stored):
                     raise error
                 self._note_arrived(arrived)
+                if arrived:
+                    batch.on_stored()
 
     async def _get(
         self,

@@ -6,7 +6,7 @@ import logging
 import math
 import secrets
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from typing import assert_never, get_args
 
 from towline.host.clock import now_s
@@ -28,6 +28,7 @@ from towline.protocol.store import (
     GetThrough,
     GetUsage,
     HandOver,
+    Hold,
     MakeDurable,
     Mark,
     MarkRoots,
@@ -48,6 +49,7 @@ from towline.store.api import MAX_CHUNK_BYTES, StoreError
 from towline.store.connections import IDLE_S
 from towline.store.fleet import Fleet
 from towline.store.remote import Server
+from towline.store.server.arrivals import Arrivals
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.copying import Puller
 from towline.store.server.fence import Fence
@@ -98,7 +100,9 @@ class Requests:
         self.mirror = MirrorFile(store.index)
         self._pacer = Pacer(fleet, self._site)
         self._own_packs = OwnPacks(store, fleet.background)
-        self._puller = Puller(fleet, store, self._site, Fetcher(fleet, store, self._own_packs, self._pacer))
+        self._arrivals = Arrivals(fleet.network.deployment.timing.lease_s)
+        fetcher = Fetcher(fleet, store, self._own_packs, self._pacer)
+        self._puller = Puller(fleet, store, self._site, fetcher, self._arrivals)
         self._roots = Roots(fleet, self._site)
         self._forwarders = {to: Forwarder(fleet, to) for to in fleet.search_order() if to != self._site}
         self.sender = Sender(store, self._site, self._pacer)
@@ -181,7 +185,8 @@ class Requests:
                 doubts = filter(self._store.doubt, request.digests if request.with_doubts else ())
                 return dict.fromkeys(doubts, IN_DOUBT) | sizes
             case Put():
-                await self._own_packs.write(chunks, request.hold)
+                with self._noting_growth(request.hold):
+                    await self._own_packs.write(chunks, request.hold)
                 if request.copy_to:
                     self.sender.fresh.keep(chunks)
                 self._forward({digest: len(data) for digest, data in chunks.items()}, request)
@@ -197,7 +202,8 @@ class Requests:
             case OpenPacks():
                 return await self._store.packs.open_directory(request.hold)
             case HandOver():
-                self._forward(await uninterrupted(self._store.packs.take_over(request)), request)
+                with self._noting_growth(request.hold):
+                    self._forward(await uninterrupted(self._store.packs.take_over(request)), request)
                 return self._store.packs.allowance_bytes()
             case WatchTurn():
                 return await self._file_system.watch(request.urgency, request.is_paused)
@@ -253,6 +259,14 @@ class Requests:
             return claim.hashed_within_s
         return TRUSTED_S if peer.site == self._site else math.inf  # another site hashes what it fetches
 
+    @contextlib.contextmanager
+    def _noting_growth(self, hold: Hold | None) -> Iterator[None]:
+        """A writer that sends the same chunks again and again makes no progress."""
+        before_bytes = self._store.room.stored_bytes
+        yield
+        if hold and hold.epoch and self._store.room.stored_bytes != before_bytes:
+            self._arrivals.note(hold.name)
+
     def _server_of(self, peer: Identity) -> Server:
         for server in self._fleet.servers(peer.site):
             if str(server.index) == peer.name:
@@ -279,6 +293,7 @@ class Requests:
             stored_bytes=store.room.stored_bytes,
             free_bytes=store.room.free_bytes(),
             level=LEVEL,
+            arrivals=self._arrivals.ages_s(),
             unreadable=bool(store.table.unreadable),
             sent_bytes=self.sender.sent_bytes,
             servers_up=1,
