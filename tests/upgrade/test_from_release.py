@@ -1,4 +1,4 @@
-"""A deployment that the released commit wrote goes on under this checkout, once the old installation is deleted."""
+"""A deployment that a released commit wrote goes on under this checkout, once the old installation is deleted."""
 
 import contextlib
 import itertools
@@ -6,16 +6,19 @@ import json
 import shutil
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 import pytest
+import tomli_w
 
 from tests.support.command import Command
 from tests.support.lab import DrivenLab, site, wait_until
 from tests.support.scenario import build_drift, compile_into, files_of, stock_run
+from tests.upgrade.batch_queue import BatchQueue
 from towline import lab as labs
 
-RELEASED_COMMIT = "e28670a"
+RELEASED_COMMITS = ["e28670a", "7f5d46f"]
 ROOT = Path(__file__).parents[2]
 SUMS = Path(__file__).with_name("programs") / "sums.c"
 
@@ -29,11 +32,11 @@ fi
 """
 
 
-def install_release(directory):
+def install_release(commit, directory):
     """Returns its `towline`."""
     source = directory / "source"
     source.mkdir(parents=True)
-    archive = subprocess.run(["git", "-C", ROOT, "archive", RELEASED_COMMIT], stdout=subprocess.PIPE, check=True)
+    archive = subprocess.run(["git", "-C", ROOT, "archive", commit], stdout=subprocess.PIPE, check=True)
     subprocess.run(["tar", "-x", "-C", source], input=archive.stdout, check=True)
     subprocess.run([sys.executable, "-m", "venv", "--without-pip", directory / "venv"], check=True)
     pip = [sys.executable, "-m", "pip", "--python", directory / "venv/bin/python"]
@@ -98,10 +101,11 @@ def submit_running_jobs(old, top, hurry):
 
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("coordinators", [1, 3])
-def test_finished_jobs_fetch_whole_waiting_ones_run_and_checkpointed_ones_resume(tmp_path, coordinators):
+@pytest.mark.parametrize("commit", RELEASED_COMMITS)
+def test_finished_jobs_fetch_whole_waiting_ones_run_and_checkpointed_ones_resume(tmp_path, commit, coordinators):
     home, hurry = tmp_path / "lab", tmp_path / "shared" / "hurry"
     hurry.parent.mkdir()
-    old, new = Command(home, tmp_path, install_release(tmp_path / "release")), Command(home, tmp_path)
+    old, new = Command(home, tmp_path, install_release(commit, tmp_path / "release")), Command(home, tmp_path)
     up = ["lab", "up", write_trace(tmp_path / "trace.json"), "--coordinators", coordinators, "--shared", hurry.parent]
     with contextlib.ExitStack() as stack:
         stack.callback(labs.down, home)
@@ -136,3 +140,53 @@ def test_finished_jobs_fetch_whole_waiting_ones_run_and_checkpointed_ones_resume
         for job, status in zip(running, before, strict=True):
             resumed = [each["resumed_from"] for each in job.status(new)["incarnations"][len(status["incarnations"]) :]]
             assert resumed and all(number and number >= status["checkpoints"][-1]["number"] for number in resumed)
+
+
+def describe_two_sites(old, queue):
+    """With the release's own code, so that the credentials are that release's too."""
+    code = "import sys, pathlib, towline.embedded as e; e.describe_local(pathlib.Path(sys.argv[1]), 'ab', nodes=3)"
+    subprocess.run([old.program.with_name("python"), "-c", code, old.home], check=True)
+    deployment = tomllib.loads((file := old.home / "deployment.toml").read_text())
+    for name, each in deployment["sites"].items():
+        each |= {"provider": queue.provider(name), "slots_per_node": 2, "max_nodes_per_pilot": 1}
+    file.write_text(tomli_w.dumps(deployment))
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("commit", RELEASED_COMMITS)
+def test_jobs_run_on_in_the_releases_pilots_and_then_move_to_new_ones(tmp_path, commit):
+    home, hurry = tmp_path / "home", tmp_path / "shared" / "hurry"
+    hurry.parent.mkdir()
+    old, new = Command(home, tmp_path, install_release(commit, tmp_path / "release")), Command(home, tmp_path)
+    with BatchQueue(tmp_path / "queue") as queue, contextlib.ExitStack() as stack:
+        describe_two_sites(old, queue)
+        stack.callback(new, "down")
+        old("up")
+        pace = ["--env", "STEP_MS=200", "--env", f"HURRY={hurry}", "--checkpoint-every", "2s"]
+        pace += ["--env", f"TOWLINE_WRITABLE={hurry.parent}"]
+        running = [
+            Job(old, tmp_path / name, 2, [*build_drift(tmp_path / name, "c"), "3000"], *pace) for name in ("one", "two")
+        ]
+        for job in running:
+            wait_until(lambda job=job: job.has_checkpoint_after(old, 0), 200, "a checkpoint")
+        old("down")
+        old_pilots = queue.running()
+
+        new("up")
+        for job in running:
+            number = job.status(new)["checkpoints"][-1]["number"]
+            wait_until(
+                lambda job=job, number=number: job.status(new)["checkpoints"][-1]["number"] > number + 1,
+                200,
+                "a checkpoint that was ordered after the upgrade",
+            )
+        later = Job(new, tmp_path / "later", 2, [*build_drift(tmp_path / "later", "c"), "100"])
+        assert old_pilots
+        queue.kill(old_pilots)
+        shutil.rmtree(tmp_path / "release")
+        hurry.touch()
+        for job in (*running, later):
+            new("wait", job.id, "--timeout", "190s")
+            assert job.result(new, tmp_path / f"new-{job.id}") == stock_run(job.inputs, job.ranks, job.command)
+        for job in running:
+            assert job.status(new)["incarnations"][-1]["resumed_from"]
