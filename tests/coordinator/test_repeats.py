@@ -1,8 +1,13 @@
 """Copies of requests that arrive late."""
 
+import pytest
+
 from tests.simulation.rank_processes import RankProcesses
 from tests.support.scene import Scene
+from towline.coordinator import replica
+from towline.coordinator.leader import Leader
 from towline.protocol import api
+from towline.protocol.base import Refusal
 
 
 def test_a_signal_that_comes_again_after_a_later_one_and_a_failover_is_sent_once(monkeypatch):
@@ -16,3 +21,17 @@ def test_a_signal_that_comes_again_after_a_later_one_and_a_failover_is_sent_once
     scene.wait(10)
     assert scene.ask(first) == [job]
     assert scene.record(job).signals == [10, 12]
+
+
+def test_an_unconfirmed_rerun_gives_advice_that_can_be_followed(monkeypatch):
+    async def give_up(_):
+        raise Refusal("no witness answers")
+
+    scene = Scene(mirrored=True)
+    job = scene.submit(steps=5)
+    scene.settle()
+    monkeypatch.setattr(Leader, "replicated", give_up)
+    monkeypatch.setattr(replica, "_tells_of_a_promise", lambda *_: True)
+    with pytest.raises(Refusal, match="look in `towline status`") as refused:
+        scene.ask(api.Rerun(key="k", ids=[job]))
+    assert "--key" not in str(refused.value)
