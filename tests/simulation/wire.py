@@ -9,6 +9,7 @@ import msgspec
 
 from tests.simulation.links import Socket
 from towline.net.link import Link
+from towline.protocol.store import Roster
 from towline.store.api import Data, ErrorCode, StoreError, digest_of
 from towline.store.wire import WIRE_VERSION, Chunks, Header, Take
 
@@ -20,6 +21,7 @@ class Wire:
         self.peer, self.silence_s = link.peer, link.silence_s
         self._sock = cast(Socket, link.sock)
         self._chunks: Sequence[bytes] = ()
+        self.roster: Roster | None = None
 
     def keep_senders_back(self) -> None:
         pass
@@ -65,5 +67,5 @@ class Wire:
         self, body: object, chunks: Sequence[Data], error: ErrorCode | None = None, *, is_part: bool = False
     ) -> None:
         header = Header(WIRE_VERSION, msgspec.Raw(msgspec.msgpack.encode(body)), [len(each) for each in chunks], error)
-        header.is_part = is_part
+        header.is_part, header.roster = is_part, self.roster
         self._sock.send((header, [bytes(chunk) for chunk in chunks]))

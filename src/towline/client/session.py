@@ -10,7 +10,7 @@ from typing import Any
 from towline.host.home import Home
 from towline.net.leader import LeaderConnection
 from towline.net.network import Network
-from towline.protocol.api import GetJobs
+from towline.protocol.api import GetJobs, GetSites, SiteStatus
 from towline.protocol.base import JobId, Message, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobStatus
@@ -68,7 +68,10 @@ class Session:
         leader.on_delay = on_delay
         self.leader: LeaderConnection = leader
         self.on_delay = on_delay
-        self.store = StoreClient(self.network)
+        self.store = StoreClient(self.network, self._list_stores)
+
+    async def _list_stores(self) -> dict[str, list[str]]:
+        return {site.name: site.stores for site in await self.leader.call(GetSites(), list[SiteStatus]) if site.stores}
 
     async def job(self, job: JobId) -> JobStatus:
         return (await self.leader.call(GetJobs(ids=[job]), list[JobStatus]))[0]

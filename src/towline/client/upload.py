@@ -65,6 +65,7 @@ class Submission:
             return await session.leader.call(Submit(key=key, specs=specs, uploaded_to="", repeat=True), list[JobId])
         self._plan = plan = await session.leader.call(BeginUpload(key=key, sites=members[0].spec.sites), UploadPlan)
         require_level(plan, [option for member in members for option in newer_options(member.spec)])
+        session.store.follow_coordinator(plan.stores)
         problems = []
         for site in await session.store.answering_first(plan.sites):
             copy_to = list(dict.fromkeys([site, *plan.sites]))  # so that the second copy is made during the upload

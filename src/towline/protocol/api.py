@@ -26,6 +26,7 @@ class UploadPlan(Record):
     hold: str  # write under this hold, so that nothing is collected before Submit
     sites: list[str]  # stores, best first; write to any one
     level: int = FIRST_LEVEL  # of the coordinator's release, stated from 2 on
+    stores: dict[str, list[str]] = {}  # the servers' addresses, which may be newer than the caller's file
 
 
 class Submit(Message):
@@ -213,6 +214,7 @@ class SiteStatus(Record):
     cost: float = 0.0  # of its slot-hours and of `sent_bytes`, at the deployment's prices
     bottleneck: str | None = None  # how its storage, uplink or quota holds jobs back, and what would help
     limits: LimitsCheck | None = None  # as its agent found them when it joined
+    stores: list[str] = []  # the addresses of its store servers
 
 
 class PilotStatus(Record):

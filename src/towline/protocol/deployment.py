@@ -136,6 +136,10 @@ class Deployment(Config):
                 yield "a deployment of several sites keeps its data at two, so at least two need a store"
 
     @property
+    def store_addresses(self) -> dict[str, list[str]]:
+        return {name: [store.address for store in site.stores] for name, site in self.sites.items() if site.stores}
+
+    @property
     def storage_sites(self) -> list[str]:
         return [name for name, site in self.sites.items() if site.stores]
 

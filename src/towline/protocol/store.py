@@ -41,6 +41,16 @@ class Hold(msgspec.Struct, frozen=True):
         return cls(incarnation.job, incarnation.epoch, cut)
 
 
+Addresses = dict[str, list[str]]  # of the store servers, by site
+
+
+class Roster(msgspec.Struct, array_like=True):
+    """Which servers the sender of a reply knows of. See `store/server_list.py`."""
+
+    fingerprint: bytes
+    own_site: Annotated[list[str], msgspec.Meta(max_length=1024)]
+
+
 class Keep(Record):
     """All that the coordinator still needs at a site. A listed hold also covers its incarnation's later cuts."""
 
@@ -72,6 +82,7 @@ class Usage(Record):
     sent_bytes: int = 0  # out of the site, ever
     full: bool = False
     servers_up: int = 0
+    servers_down: int = 0
     problem: str | None = None  # for a person
     highest_term: int = 0
     highest_revision: int = 0

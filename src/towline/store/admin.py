@@ -177,6 +177,7 @@ async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -
     )
     parts = answers.values()
     problems = [answers[server].problem if server in answers else f"{server} is out of reach" for server in servers]
+    problems += [server.disagreement for server in answers]
     return Usage(
         stored_bytes=sum(part.stored_bytes for part in parts),
         free_bytes=sum(part.free_bytes for part in parts),
@@ -193,6 +194,7 @@ async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -
         level=min(part.level for part in parts),
         arrivals=dict(sorted((each for part in parts for each in part.arrivals.items()), key=lambda each: -each[1])),
         servers_up=len(answers),
+        servers_down=len(fleet.servers(site)) - len(answers),
         problem="; ".join(filter(None, problems)) or None,
         highest_term=max(part.highest_term for part in parts),
         highest_revision=max(part.highest_revision for part in parts),

@@ -2,11 +2,11 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from towline.net.network import Network
-from towline.protocol.base import Digest
-from towline.protocol.store import Get, GetThrough, Hold, WarmUp
+from towline.protocol.base import Digest, Refusal
+from towline.protocol.store import Addresses, Get, GetThrough, Hold, WarmUp
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, Reader, StoreError, Writer
 from towline.store.direct_reads import DirectReads
@@ -23,12 +23,23 @@ _READS_AT_ONCE = 24
 class NearestReader:
     """Reads through the caller's own site if that has a store, so that a chunk crosses the WAN once for each site."""
 
-    def __init__(self, fleet: Fleet, sites: Sequence[str], room: asyncio.Semaphore, urgency: Urgency) -> None:
+    def __init__(
+        self,
+        fleet: Fleet,
+        sites: Sequence[str],
+        room: asyncio.Semaphore,
+        urgency: Urgency,
+        update_servers: Callable[[], None],
+    ) -> None:
         self._fleet, self._room, self._urgency = fleet, room, urgency
-        self._sites = fleet.search_order(sites)
+        self._likely, self._update_servers = sites, update_servers
         is_node = fleet.network.identity.role == "proxy" and fleet.network.identity.site in self._sites
         self._direct = DirectReads(fleet) if is_node else None
         self._joiners: dict[Server, Joiner[Digest, Chunks]] = {}
+
+    @property
+    def _sites(self) -> list[str]:
+        return self._fleet.search_order(self._likely)
 
     async def get(self, chunk: Digest) -> Data:
         async with self._room:
@@ -59,7 +70,12 @@ class NearestReader:
                 except StoreError as error:
                     if error.code != "unreachable" or not server.is_suspect():
                         raise
-        return await self._fleet.get(chunk, self._sites, self._urgency)
+        try:
+            return await self._fleet.get(chunk, self._sites, self._urgency)
+        except StoreError as error:
+            if error.code == "unreachable":
+                self._update_servers()  # for the next attempt
+            raise
 
     async def get_manifest(self, manifest: Digest) -> bytes:
         loaded = await load_manifest(self.get, manifest)
@@ -71,9 +87,25 @@ class NearestReader:
 class StoreClient:
     """Make one for each process, since it keeps connections to the servers."""
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, ask_for_servers: Callable[[], Awaitable[Addresses]] | None = None) -> None:
+        """`ask_for_servers` gets the coordinator's list. It is called once a read has found no copy in reach."""
         self._fleet = Fleet(network)
         self._reading = asyncio.Semaphore(_READS_AT_ONCE)
+        self._ask_for_servers = ask_for_servers
+        self._updating: asyncio.Task[None] | None = None
+
+    def follow_coordinator(self, addresses: Addresses) -> None:
+        """Goes by the coordinator's list of servers from now on."""
+        self._fleet.server_list.follow_coordinator(addresses)
+
+    def _update_servers(self) -> None:
+        async def update(ask: Callable[[], Awaitable[Addresses]]) -> None:
+            with contextlib.suppress(Refusal):
+                self.follow_coordinator(await ask())
+            await asyncio.sleep(self._fleet.network.silence_s)  # before it may be asked again
+
+        if self._ask_for_servers and (self._updating is None or self._updating.done()):
+            self._updating = self._fleet.background.start(update(self._ask_for_servers))
 
     def nearest_site(self) -> str:
         """The caller's own site if it has a store, else the closest that has."""
@@ -95,7 +127,7 @@ class StoreClient:
 
     def reader(self, sites: Sequence[str] = (), urgency: Urgency = Urgency.RESTART) -> Reader:
         """`sites` are tried first, after the caller's own; then every other site."""
-        return NearestReader(self._fleet, sites, self._reading, urgency)
+        return NearestReader(self._fleet, sites, self._reading, urgency, self._update_servers)
 
     async def at_own_site(self, chunks: Sequence[Digest]) -> list[Digest]:
         """The chunks that the caller's site holds by now; all of them if the site has no store to wait for."""

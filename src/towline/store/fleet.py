@@ -22,11 +22,12 @@ from towline.host.clock import now_s
 from towline.host.tasks import Tasks, for_each
 from towline.net.network import Network
 from towline.protocol.base import Digest, Endpoint
-from towline.protocol.store import IN_DOUBT, Claim
+from towline.protocol.store import IN_DOUBT, Addresses, Claim
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError
 from towline.store.pack import is_shared
 from towline.store.remote import Quiet, Server
+from towline.store.server_list import ServerList
 from towline.store.spanning import Spanning
 from towline.store.wire import Chunks, fit_messages
 
@@ -53,6 +54,7 @@ class Fleet:
         self.network = network
         self.background = Tasks()
         self.spanning = Spanning(network)
+        self.server_list = ServerList(network)
         self.disk_threads = ThreadPoolExecutor(_DISK_THREADS, "packs")  # made on demand
         # A node keeps to one server for its packs, whose connections to other sites are then up to speed.
         self.pack_key = secrets.token_hex(4)
@@ -62,12 +64,12 @@ class Fleet:
 
     @property
     def _servers(self) -> dict[str, list[Server]]:
-        if self._deployment is not self.network.deployment:  # a proxy's follows its agent's
+        if self._addresses is not self.server_list.addresses:
             self._lay_out()
         return self._known
 
     def _lay_out(self) -> None:
-        self._deployment = deployment = self.network.deployment
+        self._addresses, deployment = self.server_list.addresses, self.network.deployment
         here = self.network.identity.site
         self._rtt_ms = {here: 0.0} | {
             other: link.rtt_ms for link in deployment.links if here in link.between for other in link.between
@@ -77,14 +79,19 @@ class Fleet:
         old = {(server.endpoint, server.index): server for servers in self._known.values() for server in servers}
         self._known = {
             name: [
-                old.get((Endpoint(name, store.address), index))
+                old.get((Endpoint(name, address), index))
                 or Server(
-                    self.network, name, index, self._rtt_ms.get(name, longest_ms) / 1e3, self.background, self.spanning
+                    self.network,
+                    self.server_list,
+                    name,
+                    index,
+                    self._rtt_ms.get(name, longest_ms) / 1e3,
+                    self.background,
+                    self.spanning,
                 )
-                for index, store in enumerate(site.stores)
+                for index, address in enumerate(addresses)
             ]
-            for name, site in deployment.sites.items()
-            if site.stores
+            for name, addresses in self._addresses.items()
         }
         for server in old.values():
             if server not in self._known.get(server.site, ()):
@@ -125,7 +132,7 @@ class Fleet:
 
     def servers(self, site: str) -> list[Server]:
         if site not in self._servers:
-            raise StoreError(f"{site} has no store", "invalid")
+            raise StoreError(f"{site} has no store in the deployment.toml of {self.network.identity}")
         return self._servers[site]
 
     def search_order(self, likely: Iterable[str] = ()) -> list[str]:
@@ -150,7 +157,9 @@ class Fleet:
 
     async def shared_directory(self, server: Server) -> Path | None:
         """Where this node finds the server's chunks, if they may be on a file system that the two share."""
-        config = self.network.deployment.sites[server.site].stores[server.index]
+        if server.index >= len(configs := self.network.deployment.sites[server.site].stores):
+            return None
+        config = configs[server.index]
         if not config.direct or config.s3_url or now_s() < server.unshared_since_s + _UNSHARED_S:
             return None
         if not server.shared_directory:
@@ -190,9 +199,9 @@ class Fleet:
 
         It makes no cycle of references, which would keep `place`'s chunks out of the pool until a garbage collection.
         """
-        if len(failed) == len(self.servers(site)) and not patient:  # servers that were only quiet get more time
+        if failed.keys() >= set(self.servers(site)) and not patient:  # servers that were only quiet get more time
             failed, patient = {server: error for server, error in failed.items() if not isinstance(error, Quiet)}, True
-        if len(failed) == len(self.servers(site)):
+        if failed.keys() >= set(self.servers(site)):
             raise worst(list(failed.values()))
         shares: dict[Server, list[Digest]] = defaultdict(list)
         for digest in digests:
@@ -215,6 +224,7 @@ class Fleet:
         A chunk in a pack may be on any server, so the server that last served one from a pack is asked first.
         """
         errors: list[StoreError] = []
+        searched = self.server_list.addresses
         rounds: list[tuple[list[Server], bool]] = []  # the servers that are asked together, and whether patiently
         ranked = {site: self.ranked(site, digest) for site in sites}
         is_only_one = sum(map(len, ranked.values())) == 1
@@ -251,7 +261,24 @@ class Fleet:
                     data = next((each for task in answered if (each := task.result()) is not None), None)
             if data is not None:
                 return data
-        raise not_found(digest, errors)
+        if searched != self.server_list.addresses:  # an answer has named a server that was not asked
+            return await self.get(digest, sites, urgency)
+        raise self.not_found(digest, errors, searched, sites)
+
+    def not_found(
+        self, digest: Digest, errors: Sequence[StoreError], searched: Addresses, sites: Iterable[str]
+    ) -> StoreError:
+        """The only source of `lost`. It takes a definite no from each server of `sites`, by a list that all share.
+
+        `searched` is the list of servers as it was when the search began.
+        """
+        doubts = [*map(str, errors)]
+        if searched != self.server_list.addresses:
+            doubts.append("the list of store servers has just changed")
+        doubts += filter(None, (server.disagreement for site in sites for server in self._servers.get(site, ())))
+        if doubts:
+            return StoreError(f"no copy of {digest[:16]} is in reach: {doubts[0]}")
+        return StoreError(f"no site has a whole copy of {digest[:16]}", "lost")
 
     async def get_many(self, digests: Sequence[Digest], site: str) -> tuple[Chunks, list[StoreError]]:
         """Reads the chunks that one site has, in few requests. If no error is returned, the site lacks the rest."""
@@ -307,9 +334,3 @@ class Fleet:
                 self.background.start(ask(server))  # left to finish, which keeps the connection and shows up silence
             await enough.wait()
         return dict(found), list(errors)
-
-
-def not_found(digest: Digest, errors: Sequence[StoreError]) -> StoreError:
-    if errors:
-        return StoreError(f"no copy of {digest[:16]} is in reach: {errors[0]}")
-    return StoreError(f"no site has a whole copy of {digest[:16]}", "lost")

@@ -19,10 +19,11 @@ from towline.host.clock import now_s
 from towline.host.tasks import Tasks
 from towline.net.network import DIAL_LIMIT_S, Network
 from towline.protocol.base import Digest, Endpoint, Message
-from towline.protocol.store import Get
+from towline.protocol.store import Get, Roster
 from towline.protocol.transfers import Bulk, Urgency
 from towline.store.api import Data, StoreError
 from towline.store.connections import Connections
+from towline.store.server_list import ServerList
 from towline.store.spanning import Spanning
 from towline.store.wire import MAX_LEADER_HEADER_BYTES, Chunks, Header, Take, Wire, decode
 
@@ -46,11 +47,20 @@ def _drop(_: Chunks) -> None:
 
 class Server:
     def __init__(
-        self, network: Network, site: str, index: int, rtt_s: float, background: Tasks, spanning: Spanning
+        self,
+        network: Network,
+        server_list: ServerList,
+        site: str,
+        index: int,
+        rtt_s: float,
+        background: Tasks,
+        spanning: Spanning,
     ) -> None:
         self.site, self.index = site, index
         self._network, self._background = network, background
-        self.endpoint = Endpoint(site, network.deployment.sites[site].stores[index].address)
+        self.endpoint = Endpoint(site, server_list.addresses[site][index])
+        self._server_list = server_list
+        self._roster: Roster | None = None
         self._spanning = spanning
         self._copies_cross_link = network.identity.role == "store" and network.identity.site != site
         self._pools: dict[Bulk, Connections] = {}
@@ -79,6 +89,13 @@ class Server:
     def lag_s(self) -> float:
         """How long its disk took for a commit, if it has said so lately."""
         return self._lag_s if now_s() < self._heard_at_s + self._network.silence_s else 0.0
+
+    @property
+    def disagreement(self) -> str | None:
+        """Says so if its last answer rested on another list of servers than this process has."""
+        if not self._server_list.differs_from(self._roster):
+            return None
+        return f"{self} has another list of store servers than {self._network.identity}: a deployment.toml is out of date"
 
     def is_silent(self) -> bool:
         """Suspect, and slow to fail, so that it is not even worth trying."""
@@ -199,6 +216,10 @@ class Server:
             raise StoreError(f"{self} is out of reach: {error}") from None
         self._probe_at_s, self._quiet, self._timed_out, self._heard_at_s = None, False, False, now_s()
         self._lag_s, self.takes_parts = header.lag_s, header.is_part is not None
+        self._roster = header.roster
+        self._server_list.hear(self.site, self.index, header.roster)
+        if header.error == "lost" and self.disagreement:
+            raise StoreError(f"it found no copy, but {self.disagreement}")
         if header.error:
             raise StoreError(decode(header.body, str), header.error)
         return header

@@ -25,6 +25,7 @@ from towline.net.channel import decoder_of
 from towline.net.frames import LENGTH_BYTES, SEALED_OVERHEAD_BYTES, SealedFrames
 from towline.net.link import Link
 from towline.protocol.base import Digest
+from towline.protocol.store import Roster
 from towline.store.api import MAX_CHUNK_BYTES, Data, ErrorCode, StoreError, digest_of
 from towline.store.pool import LEAST_POOLED_BYTES, borrow, hash_once
 
@@ -54,6 +55,7 @@ class Header(msgspec.Struct, array_like=True):
     error: ErrorCode | None  # the body is then its text
     lag_s: float = 0.0  # in a reply: how long the server's disk takes for a commit at present
     is_part: bool | None = None  # None: the sender's release knows of no parts
+    roster: Roster | None = None  # in a reply
 
 
 def decode(data: Data | msgspec.Raw, shape: Any) -> Any:
@@ -73,6 +75,7 @@ class Wire:
         self._framing = SealedFrames(link.send_key, link.receive_key)
         self._busy: asyncio.Future[Any] | None = None
         self.lag_s = 0.0
+        self.roster: Roster | None = None
         timeout = struct.pack("ll", *divmod(int(link.silence_s * 1e6), 1_000_000))
         for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
             self._sock.setsockopt(socket.SOL_SOCKET, option, timeout)
@@ -245,7 +248,7 @@ class Wire:
         self, body: object, chunks: Sequence[Data], error: ErrorCode | None = None, is_part: bool = False
     ) -> Iterator[memoryview]:
         """Frames of data share one buffer."""
-        header = WIRE_VERSION, body, list(map(len, chunks)), error, self.lag_s, is_part
+        header = WIRE_VERSION, body, list(map(len, chunks)), error, self.lag_s, is_part, self.roster
         yield self._framing.seal(msgspec.msgpack.encode(header))
         data = memoryview(chunks[0] if len(chunks) == 1 else b"".join(chunks))
         buffer = borrow(min(len(data), _FRAME_BYTES) + SEALED_OVERHEAD_BYTES)

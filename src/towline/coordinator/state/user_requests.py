@@ -218,7 +218,8 @@ class UserRequests:
         def rank(site: str) -> tuple[bool, bool, bool]:
             return not storage[site].reachable, storage[site].usage.full, site not in request.sites
 
-        return api.UploadPlan(hold=name, sites=sorted(storage, key=rank), level=LEVEL)
+        addresses = self.context.deployment.store_addresses
+        return api.UploadPlan(hold=name, sites=sorted(storage, key=rank), level=LEVEL, stores=addresses)
 
     def _drain(self, who: Identity, request: api.Drain) -> None:
         if who.role != "admin":

@@ -125,6 +125,7 @@ class Views:
                     statuses[site].slots_busy += slots
         for name, status in statuses.items():
             config = self._context.deployment.sites[name]
+            status.stores = [store.address for store in config.stores]
             status.cost = config.price_per_slot_hour * status.granted_slot_s / 3600
             status.cost += config.price_per_gb_out * status.sent_bytes / 1e9
             status.bottleneck = self._context.scheduler.bottleneck(self._context.now_s, name)

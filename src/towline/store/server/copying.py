@@ -19,7 +19,7 @@ from towline.protocol.store import BULK_BYTES, Hold, Offer, Pull
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError
 from towline.store.connections import IDLE_S
-from towline.store.fleet import Fleet, not_found
+from towline.store.fleet import Fleet
 from towline.store.remote import Server
 from towline.store.server.arrivals import Arrivals
 from towline.store.server.chunk_store import ChunkStore
@@ -166,6 +166,7 @@ class Puller:
         self, digests: list[Digest], sources: Sequence[str], failed: dict[Server, StoreError]
     ) -> dict[Server, dict[Digest, int]]:
         """In the order that was asked for, in which a restore reads. Suspect servers are asked last."""
+        searched = self._fleet.server_list.addresses
         others = [site for site in self._fleet.search_order(sources) if site != self._site]
         sites = [[s for s in self._fleet.servers(site) if s not in failed] for site in (*others, self._site)]
         held: dict[Server, dict[Digest, int]] = defaultdict(dict)
@@ -182,6 +183,6 @@ class Puller:
         for servers in sites:
             digests = await ask([server for server in servers if not server.is_suspect()], patient=False)
         digests = await ask([server for servers in sites for server in servers if server not in answered], patient=True)
-        if digests:
-            raise not_found(digests[0], errors)
+        if digests and searched == self._fleet.server_list.addresses:  # else the next round asks the new servers too
+            raise self._fleet.not_found(digests[0], errors, searched, searched)
         return held

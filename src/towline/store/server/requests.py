@@ -122,6 +122,7 @@ class Requests:
                 await self._serve_one(wire, await wire.next_request(2 * IDLE_S))
 
     async def _serve_one(self, wire: Wire, header: Header) -> None:
+        wire.roster = self._fleet.server_list.roster_for(wire.peer)  # from before the work, which it may have shaped
         try:
             request: Request = decode(header.body, Request)
             _authorise(wire.peer, request)

@@ -15,7 +15,7 @@ from towline.host.tasks import batches, for_each, together
 from towline.protocol.base import Digest
 from towline.protocol.store import MAX_DIGESTS, MakeDurable, Mark, Marked, MarkRoots, Pull
 from towline.store.api import Data, StoreError
-from towline.store.fleet import MAX_PROMPT_DIGESTS, Fleet, not_found
+from towline.store.fleet import MAX_PROMPT_DIGESTS, Fleet
 from towline.store.manifest import Manifest, load_manifest
 from towline.store.remote import Server
 from towline.store.server.inspection import TRUSTED_S
@@ -132,6 +132,7 @@ class Roots:
 
     async def _read_here(self, digests: Sequence[Digest], elsewhere: Sequence[str]) -> Get:
         """Reads manifests from the site's servers, in few requests. What the site lacks is looked for `elsewhere`."""
+        searched = self._fleet.server_list.addresses
         found, errors = await self._fleet.get_many(digests, self._site)
         asked = set(digests)
 
@@ -139,7 +140,7 @@ class Roots:
             if digest in found:
                 return found[digest]
             if digest in asked and not errors and not elsewhere:
-                raise not_found(digest, [])
+                raise self._fleet.not_found(digest, [], searched, [self._site])
             return await self._fleet.get(digest, elsewhere or [self._site])
 
         return get
@@ -188,7 +189,8 @@ class Roots:
                 missed = [] if is_cached else [root for root, (_, gaps) in reaches.items() if gaps]
                 doubts: set[Digest] = set()
                 present = await mark_all({d: None for each, _ in reaches.values() for d in each}, is_lasting, missed)
-                all_answered = len(servers) == len(fleet.servers(self._site))
+                all_answered = len(servers) == len(fleet.servers(self._site)) == len(request.tickets)
+                all_answered &= not any(server.disagreement for server in servers)
                 marked.unread += missed
                 for root, (digests, gaps) in reaches.items():
                     if not (absent := digests.keys() - present) and not gaps:
