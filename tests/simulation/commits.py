@@ -36,7 +36,7 @@ class History:
 
     def needed(self) -> Iterator[tuple[JobId, Digest]]:
         for job in self.jobs.values():
-            for root in (self.specs[job.id].inputs, job.output, *(checkpoint.root for checkpoint in job.kept)):
+            for root in (self.specs[job.id].inputs, job.output, *(each.root for each in job.kept + job.missing)):
                 if root:
                     yield job.id, root
 

@@ -16,8 +16,11 @@ from towline.protocol.transfers import Urgency
 MAX_DIGESTS = 4096  # in one request
 BULK_BYTES = 256 << 10  # a smaller message never waits behind larger ones, nor holds them up
 IN_DOUBT = -1  # in place of a size: the server may have the chunk, but cannot read it or cannot tell
+FINAL_CUT = 1 << 31  # the number under which a job's output is first written
+FINAL_CUT_AGAIN = FINAL_CUT + 1  # and every later try, which writes only what its site still lacks
 
 _Digest = Annotated[Digest, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+_PackName = Annotated[str, msgspec.Meta(pattern=r"\A[^/]{1,200}/[0-9]{1,9}\.pack\Z")]
 _Size = Annotated[int, msgspec.Meta(ge=0, le=4 << 20)]
 Digests = Annotated[list[_Digest], msgspec.Meta(max_length=MAX_DIGESTS)]
 Sites = Annotated[list[str], msgspec.Meta(max_length=64)]
@@ -145,11 +148,18 @@ class HandOver(Message):
     """-> int, once the pack is indexed: the most that the next may hold."""
 
     hold: Hold
-    pack: Annotated[str, msgspec.Meta(pattern=r"\A[^/]{1,200}/[0-9]{1,9}\.pack\Z")]
+    pack: _PackName
     size_bytes: _Number
     table_hash: bytes
     copy_to: Sites = []
     urgency: Urgency = Urgency.RESTART
+
+
+class DropPack(Message):
+    """-> None. The node has no more use for a pack that was refused. It stays if the index has a chunk in it."""
+
+    hold: Hold
+    pack: _PackName
 
 
 class WatchTurn(Message):
@@ -287,6 +297,6 @@ class GetUsage(Message):
 
 Request = (
     Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | Mark
-    | FindBlobs | OpenPacks | HandOver | WatchTurn
+    | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn
     | MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | SweepRecent | GetUsage | MirrorRequest
 )  # fmt: skip

@@ -14,7 +14,7 @@ from typing import TypeVar
 from towline.host.clock import now_s
 from towline.host.tasks import for_each
 from towline.protocol.base import Digest
-from towline.protocol.store import HandOver, Hold, OpenPacks, PackDirectory, WatchTurn
+from towline.protocol.store import DropPack, HandOver, Hold, OpenPacks, PackDirectory, WatchTurn
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError, digest_of
 from towline.store.fleet import Fleet
@@ -319,9 +319,17 @@ class PackWriter:
                 self._give_up(error)
                 with contextlib.suppress(OSError):
                     await self._off_loop(pack.file.close)
-                await self._send_again(pack)
+                try:
+                    await self._send_again(pack)
+                finally:  # it is in no count, and its hold may last for long
+                    await self._drop(pack)
         except (OSError, StoreError) as error:
             self._failure = self._failure or (error if isinstance(error, StoreError) else StoreError(str(error)))
+
+    async def _drop(self, pack: _Pack) -> None:
+        if self._server and not self._server.is_suspect():
+            with contextlib.suppress(StoreError):  # then it goes when its hold has ended
+                await self._server.promptly(self._server.call(DropPack(hold=self._hold, pack=pack.name)))
 
     async def _send_again(self, pack: _Pack) -> None:
         """Sends a pack's chunks through the servers. Their memory has been reused, so they are read back and hashed."""

@@ -4,6 +4,7 @@ A node that shares a file system with its site's store writes a cut there as pac
 """
 
 import asyncio
+import contextlib
 import threading
 from collections import OrderedDict
 from collections.abc import Awaitable, Iterable, Iterator, Sequence
@@ -13,7 +14,7 @@ from blake3 import blake3
 
 from towline.host.tasks import batches, together
 from towline.protocol.base import Digest
-from towline.protocol.store import MAX_DIGESTS, Claim, Hold, Put
+from towline.protocol.store import FINAL_CUT_AGAIN, MAX_DIGESTS, Claim, Hold, Put
 from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
 from towline.store.fleet import Fleet
@@ -60,7 +61,10 @@ class SiteWriter:
         is_own_cut = hold.epoch > 0 and (fleet.network.identity.role, fleet.network.identity.site) == ("proxy", site)
         self._is_own_cut = is_own_cut
         self._joiners: dict[Server, Joiner[Chunks, None]] = {}
-        self._packs = PackWriter(fleet, hold, self._copy_to, urgency, self._through_servers) if is_own_cut else None
+        # A pack is written without a look at what the site has, so each try would store the output once more.
+        self._is_repeat = hold.cut == FINAL_CUT_AGAIN
+        is_packed = is_own_cut and not self._is_repeat
+        self._packs = PackWriter(fleet, hold, self._copy_to, urgency, self._through_servers) if is_packed else None
 
     async def put(self, data: Data) -> Digest:
         view = memoryview(data).cast("B")
@@ -149,7 +153,24 @@ class SiteWriter:
 
     async def _through_servers(self, chunks: Chunks) -> None:
         """Messages are joined only within a site, since a long way needs many streams."""
+        if self._is_repeat:
+            chunks = await self._lacked_by_all(chunks)
         await self._fleet.patiently(lambda: self._spread(chunks, may_join=self._is_own_cut))
+
+    async def _lacked_by_all(self, chunks: Chunks) -> Chunks:
+        """An earlier try may have left a chunk on any server of the site."""
+        for server in self._fleet.responsive(self._site):
+            with contextlib.suppress(StoreError):
+                had = await self._claim(server, list(chunks))
+                chunks = {digest: data for digest, data in chunks.items() if digest not in had}
+        return chunks
+
+    async def _claim(self, server: Server, digests: list[Digest]) -> dict[Digest, int]:
+        had: dict[Digest, int] = {}
+        for batch in batches(digests, MAX_DIGESTS):
+            claim = Claim(digests=list(batch), hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
+            had |= await server.call(claim, dict[Digest, int])
+        return had
 
     async def _spread(self, chunks: Chunks, *, may_join: bool) -> None:
         def place(server: Server, digests: list[Digest]) -> Awaitable[None]:
@@ -163,10 +184,7 @@ class SiteWriter:
     async def _store_at(self, server: Server, messages: list[Chunks]) -> None:
         chunks = {digest: data for message in messages for digest, data in message.items()}
         was_slow = self._fleet.is_slow(server)
-        had: dict[Digest, int] = {}
-        for batch in batches(list(chunks), MAX_DIGESTS):
-            claim = Claim(digests=list(batch), hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
-            had |= await server.call(claim, dict[Digest, int])
+        had = await self._claim(server, list(chunks))
         missing = {digest: data for digest, data in chunks.items() if digest not in had}
         if missing and self._fleet.is_slow(server) and not was_slow:  # its answer has just said so
             groups = fit_messages({digest: len(data) for digest, data in missing.items()})

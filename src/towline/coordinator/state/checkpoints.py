@@ -191,9 +191,6 @@ class Checkpoints:
 
     def advance(self, job: Job) -> None:
         context = self._context
-        for checkpoint in [checkpoint for checkpoint in job.kept if self._replication.is_lost(checkpoint.root)]:
-            job.kept.remove(checkpoint)
-            context.narrate(job, "lost", f"every copy of checkpoint {checkpoint.number} has been destroyed")
         for candidate in list(job.candidates):
             progress = self._progress_of(job, candidate)
             if not (progress.announced or job.holds_slots or progress.overdue) and candidate.urgency > Urgency.RESTART:
@@ -272,6 +269,7 @@ class Checkpoints:
         sites = sorted(copying.done)
         self._replication.record(copying)
         job.kept = [*job.kept, Checkpoint(number=number, root=candidate.root)][-KEPT_CHECKPOINTS:]
+        job.missing = []
         status = CheckpointStatus(number=number, epoch=job.epoch, sites=sites)
         job.checkpoints = [*job.checkpoints[1 - MAX_HISTORY :], status]
         context.promise(job.id)

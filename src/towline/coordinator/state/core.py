@@ -71,7 +71,7 @@ class Coordinator:
         self._retention = Retention(context, replication)
         self._maintenance = StoreMaintenance(context, replication)
         self._lifecycle = Lifecycle(context, agents, replication, self._retention, self._maintenance, self._traffic)
-        self._room = Room(context, replication, self._lifecycle)
+        self._room = Room(context, replication, self._retention, self._lifecycle)
         self._pilots = Pilots(context, self._lifecycle.runs.pilot_ended, self._lifecycle.runs.missing_pilots)
         self._submissions = Submissions(context, replication, self._retention)
         self.views = Views(context, agents, replication, self._lifecycle, self._traffic)

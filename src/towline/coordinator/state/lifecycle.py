@@ -7,6 +7,7 @@ from towline.coordinator.state.controls import Controls
 from towline.coordinator.state.dependencies import Dependencies
 from towline.coordinator.state.epochs import EpochBlocks
 from towline.coordinator.state.halts import Halts
+from towline.coordinator.state.missing_checkpoints import follow_verdicts
 from towline.coordinator.state.outcomes import Outcomes
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication
@@ -190,6 +191,7 @@ class Lifecycle:
             if (failures := _failures_in_a_row(job)) > FREE_FALSE_STARTS:
                 rest_s = context.timing.lease_s / 40 * 2 ** min(20, failures - FREE_FALSE_STARTS)
                 self._rest_until_s[job.id] = context.now_s + min(rest_s, context.timing.patience_s)
+        follow_verdicts(context, self._replication, job)
         if job.outcome is None:
             self.checkpoints.advance(job)
             self.outcomes.advance(job)

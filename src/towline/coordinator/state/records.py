@@ -7,6 +7,7 @@ from towline.protocol.jobs import CheckpointStatus, IncarnationStatus
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.orders import Assignment
 from towline.protocol.site import PilotNews
+from towline.protocol.store import DiskAge
 from towline.protocol.transfers import Urgency
 
 RECORDS_VERSION = 2
@@ -138,6 +139,7 @@ class Job(Record, omit_defaults=True):
     run: Run | None = None
     candidates: list[Candidate] = []
     kept: list[Checkpoint] = []  # oldest first
+    missing: list[Checkpoint] = []  # no site has them. They stay until a newer one counts, as a disk may come back
     ending: Ending | None = None
     halting: Halting | None = None
     outcome: Outcome | None = None
@@ -201,6 +203,8 @@ class Account(Record):
 
 class Upload(Record):
     user: str
+    age_s: float = 0.0  # roughly: it is stored only now and then
+    refusal: str | None = None  # why its data has been given up
 
 
 class Copies(Record):
@@ -240,6 +244,7 @@ class Site(Record):
     useful_slot_s: float = 0.0
     used_slot_hours: float = 0.0  # the count against the budget, of pilots that have ended
     outages: list[tuple[float, float | None]] = []  # the newest times in which its agent was silent: from, until
+    disks: dict[int, DiskAge] = {}  # of its store servers, as they were before its last whole audit
 
 
 class TrafficSample(Record):

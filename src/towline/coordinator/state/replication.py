@@ -4,7 +4,7 @@ A Copying never trusts what was known before it began: each site counts only onc
 the root is hash-checked and synced there.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 
 from towline.coordinator.state.context import Context, Stopwatch
@@ -43,6 +43,10 @@ class Storage:
     @property
     def reachable(self) -> bool:
         return self.down_since_s is None
+
+    @property
+    def has_all_servers(self) -> bool:
+        return self.reachable and self.usage.servers_up > 0 and not self.usage.servers_down
 
 
 @dataclass(eq=False)
@@ -89,10 +93,8 @@ class Replication:
 
     def is_safe(self, root: Digest) -> bool:
         """Whether enough sites hold the root, with no sign of trouble at any of them."""
-        sites = self._context.deployment.sites
         return self._needed <= sum(
-            (storage := self.storage[site]).reachable
-            and storage.usage.servers_up >= len(sites[site].stores)
+            (storage := self.storage[site]).has_all_servers
             and storage.replaced_at_s is None
             and root not in storage.doubtful
             for site in self.holders(root)
@@ -113,11 +115,7 @@ class Replication:
 
     def is_whole_in_reach(self, copying: Copying) -> bool:
         """Whether a site that has confirmed the root still has all its servers in reach."""
-        sites = self._context.deployment.sites
-        return any(
-            self.storage[site].reachable and self.storage[site].usage.servers_up >= len(sites[site].stores)
-            for site in copying.done
-        )
+        return any(self.storage[site].has_all_servers for site in copying.done)
 
     def is_steady(self) -> bool:
         """Whether enough stores have been up for a lease, by when any that restarted with them would be up too."""
@@ -182,6 +180,18 @@ class Replication:
             self.storage[site].arrived.add(copying.root)
         self._copies.put(copying.root, Copies(sites=list(dict.fromkeys(copying.done + self.holders(copying.root)))))
 
+    def distrust(self, site: str, roots: Collection[Digest] | None = None) -> None:
+        """What the site has said of these roots, or of all, no longer holds. Copies under way ask it again."""
+        for copying in [each for each in self.active if roots is None or each.root in roots]:
+            if roots is None and site in copying.flying:  # its answer may be on the way already
+                self._call_off(copying, site)
+                self._step(copying)
+            elif site in copying.done:
+                copying.done.remove(site)
+                copying.durable = False
+                self._step(copying)
+                copying.on_change()
+
     def copied(self, ticket: int, error: StoreError | None) -> None:
         if ticket not in self._tickets:
             return
@@ -189,9 +199,11 @@ class Replication:
         del copying.flying[site]
         if error is None:
             copying.done.append(site)
+            self.storage[site].arrived.add(copying.root)
             copying.failures.pop(site, None)
             copying.durable = len(copying.done) >= self._needed
-        elif error.code in ("lost", "invalid"):
+        elif error.code == "lost" or (error.code == "invalid" and copying.root not in self._copies):
+            # A root that has once been whole is well-formed, so there `invalid` is about the request.
             copying.lost = str(error)
         else:
             copying.failures[site] = (self._context.now_s, str(error))

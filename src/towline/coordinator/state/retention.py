@@ -14,9 +14,11 @@ from towline.coordinator.state.records import Job, Pin, Upload
 from towline.coordinator.state.replication import Replication
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.jobs import JobSpec, Stored
+from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.store import Hold, Keep
 
 UPLOAD_S = 24 * 3600.0
+_AGE_STEP_S = 600.0  # an upload's age is stored this often, so that a new term does not begin its day again
 MAX_PIN_S = 24 * 3600.0
 MAX_UPLOADS_PER_USER = 1000
 MAX_PINS = 20_000
@@ -34,7 +36,7 @@ def counted_roots(job: Job, spec: JobSpec) -> Iterator[Digest]:
     """The job's roots that must stay whole at two sites, the most precious first."""
     if job.output:
         yield job.output
-    for checkpoint in reversed(job.kept):
+    for checkpoint in [*reversed(job.kept), *job.missing]:
         yield checkpoint.root
     yield from input_roots(spec)
 
@@ -44,8 +46,9 @@ class Retention:
         self._context = context
         self._replication = replication
         self._tables = tables = context.tables
-        # Stored instants mean nothing on this clock, so each upload and pin gets its full time again.
-        self._upload_ends_s = dict.fromkeys(tables.uploads, context.now_s + UPLOAD_S)
+        # Stored instants mean nothing on this clock, so each pin gets its full time again.
+        self._upload_ends_s = {name: context.now_s + UPLOAD_S - each.age_s for name, each in tables.uploads.items()}
+        self._used_at_s = dict.fromkeys(tables.uploads, context.now_s)  # of uploads
         self._pin_ends_s = {root: context.now_s + pin.for_s for root, pin in tables.pins.items()}
 
     def open_upload(self, user: str, name: str) -> None:
@@ -54,12 +57,42 @@ class Retention:
             own = [name for name, upload in uploads.items() if upload.user == user]
             if len(own) >= MAX_UPLOADS_PER_USER:
                 self.close_upload(min(own, key=self._upload_ends_s.__getitem__))
+        if uploads.get(name) != Upload(user=user):
             uploads.put(name, Upload(user=user))
-        self._upload_ends_s[name] = self._context.now_s + UPLOAD_S
+        self._upload_ends_s[name], self._used_at_s[name] = self._context.now_s + UPLOAD_S, self._context.now_s
+
+    def note_used(self, names: Iterable[str]) -> None:
+        """These holds are being written under, or their submissions are under way."""
+        self._used_at_s.update((name, self._context.now_s) for name in names if name in self._used_at_s)
+
+    def give_up_upload(self, name: str, refusal: str) -> None:
+        """Frees its room. A Submit that still comes for it hears why."""
+        if upload := self._tables.uploads.get(name):
+            upload.refusal = refusal
+            self._tables.uploads.put(name, upload)
+            self._context.garbage_marks += 1
+
+    def give_up_idle_uploads(self, site: str) -> bool:
+        """For a site that is short of room. A client that was killed never withdraws its upload."""
+        context = self._context
+        usages = (each.usage for each in self._replication.storage.values())
+        if any(usage.servers_up and usage.level == FIRST_LEVEL for usage in usages):  # it does not say what is in use
+            return False
+        idle = [
+            name
+            for name, upload in self._tables.uploads.items()
+            if upload.user != name  # else the coordinator itself gathers a job's inputs there
+            and upload.refusal is None
+            and self._used_at_s[name] < context.now_s - context.timing.patience_s
+        ]
+        for name in idle:
+            self.give_up_upload(name, f"the upload stood still while the storage at {site} was full; submit again")
+        return bool(idle)
 
     def close_upload(self, name: str) -> None:
         self._tables.uploads.drop(name)
         self._upload_ends_s.pop(name, None)
+        self._used_at_s.pop(name, None)
 
     def pin(self, job: Job, root: Digest, for_s: float) -> None:
         if root not in self._tables.pins and root not in counted_roots(job, self._tables.specs[job.id]):
@@ -81,7 +114,7 @@ class Retention:
                 live[root] = list(dict.fromkeys([*live.get(root, replication.holders(root)), *sites]))
 
         ended: dict[Digest, list[str]] = {}  # kept only where they are whole
-        holds = [Hold.of_upload(name) for name in tables.uploads]
+        holds = [Hold.of_upload(name) for name, upload in tables.uploads.items() if upload.refusal is None]
         being_read: set[Digest | None] = set(tables.pins)
         inputs: list[Digest] = []
         for root in tables.pins:
@@ -130,6 +163,10 @@ class Retention:
         for name in [name for name, end_s in self._upload_ends_s.items() if end_s < now_s]:
             self.close_upload(name)
             self._context.garbage_marks += 1
+        for name, upload in list(self._tables.uploads.items()):
+            if (age_s := now_s + UPLOAD_S - self._upload_ends_s[name]) > upload.age_s + _AGE_STEP_S:
+                upload.age_s = age_s
+                self._tables.uploads.put(name, upload)
         for root in [root for root, end_s in self._pin_ends_s.items() if end_s < now_s]:
             self._tables.pins.drop(root)
             del self._pin_ends_s[root]

@@ -6,7 +6,7 @@ each other. Its size is only a guess, so one that seems not to fit is still trie
 Room is made a step at a time, and each step is judged by what the stores report after the next collection. So bytes
 that another root shares are never counted as freed. In order:
 
-1. Garbage, such as failed cuts.
+1. Garbage, such as failed cuts, and uploads that have stood still for `patience_s`.
 2. Copies that are only a cache.
 3. Cuts that are stuck, and that a newer one has overtaken.
 4. The older checkpoint, while the newest is whole at enough sites and nobody reads the older.
@@ -24,6 +24,7 @@ from towline.coordinator.state.context import Context
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication, Storage
+from towline.coordinator.state.retention import Retention
 from towline.protocol.base import JobId
 from towline.protocol.transfers import Urgency
 from towline.scheduler import events
@@ -56,7 +57,8 @@ def _shown(size_bytes: int) -> str:
 
 
 class Room:
-    def __init__(self, context: Context, replication: Replication, lifecycle: Lifecycle) -> None:
+    def __init__(self, context: Context, replication: Replication, retention: Retention, lifecycle: Lifecycle) -> None:
+        self._retention = retention
         self._context, self._replication, self._lifecycle = context, replication, lifecycle
         self._sites = {site: _SiteRoom() for site in replication.storage}
         self._refused: dict[JobId, _Refusal] = {}
@@ -151,6 +153,7 @@ class Room:
                         yield site, (job.id, job.epoch, candidate.cut), candidate.size_bytes
 
     def probed(self, site: str) -> None:
+        self._retention.note_used(self._replication.storage[site].usage.arrivals)
         running = {job.id: job for job in self._running()}
         forgotten_s = self._context.now_s - _REFUSAL_LEASES * self._context.timing.lease_s
         self._refused = {
@@ -208,6 +211,8 @@ class Room:
             self._collect_soon(room, storage)
         elif storage.measured_since_s < room.acted_at_s:
             return
+        elif self._retention.give_up_idle_uploads(site):
+            self._collect_soon(room, storage)
         elif storage.keeps_caches and len(self._sites) > self._context.deployment.copies:
             storage.keeps_caches = False
             self._collect_soon(room, storage)

@@ -38,6 +38,8 @@ class _Chores:
     garbage_marks: int = 0
     vanished_bytes: int = 0  # by how much more it has shrunk than collection explains
     disks: dict[int, DiskAge] = field(default_factory=dict)
+    audited_disks: dict[int, DiskAge] = field(default_factory=dict)  # `disks`, when the last audit began
+    failing_since_s: float | None = None  # of its collections
     doubt_since_s: float | None = None
     told: StorageChanged | None = None
 
@@ -47,6 +49,10 @@ class StoreMaintenance:
         self._context = context
         self._replication = replication
         self._chores = {site: _Chores() for site in replication.storage}
+        for site, chores in self._chores.items():
+            chores.disks = dict(context.tables.sites[site].disks) if site in context.tables.sites else {}
+        self._began_s = context.now_s
+        self._unaudited = {site for copies in context.tables.copies.values() for site in copies.sites}  # in this term
         self._repairs: dict[Digest, Copying] = {}
         self._survey_at_s = context.now_s
         self._repairs_changed = False
@@ -65,6 +71,8 @@ class StoreMaintenance:
                 shrunk, chores.vanished_bytes = chores.vanished_bytes > 0, 0
             replaced = self._note_disks(site, result.disks)
             storage.notices["slow"] = "; ".join(result.slow)
+            if site in self._unaudited and context.now_s >= self._began_s + context.timing.lease_s / 4:
+                storage.notices["audit"] = "its disks are being checked, which may show a need for repair"
             changed = result.servers_up != before.servers_up or result.unreadable != before.unreadable
             if not was_reachable or shrunk or replaced or changed:
                 chores.audit_at_s = chores.rested_at_s = 0.0  # data may be down to one copy, which cannot wait
@@ -96,11 +104,18 @@ class StoreMaintenance:
             if index in known and (age.identity != known[index].identity or age.probes < known[index].probes)
         ]
         known.update((index, age) for index, age in disks.items() if age.probes or index in known)
+        if known.keys() - (stored := self._stored_disks(site)).keys():
+            self._context.edit_site(site).disks = known | stored
         if replaced:
+            self._replication.distrust(site)
             storage.replaced_at_s = self._context.now_s
             storage.notices["disk"] = f"store {replaced[0]} has an empty or an older disk, which is being checked"
             self._context.instruct(Log("storage", f"at {site}, {storage.notices['disk']}"))
         return bool(replaced)
+
+    def _stored_disks(self, site: str) -> dict[int, DiskAge]:
+        """The records follow a replaced disk only after its audit, so a term that begins sooner notices it again."""
+        return record.disks if (record := self._context.tables.sites.get(site)) else {}
 
     def collected(self, site: str, result: Collected | StoreError) -> None:
         context, chores, storage = self._context, self._chores[site], self._replication.storage[site]
@@ -113,7 +128,17 @@ class StoreMaintenance:
             chores.audit_at_s = 0.0 if chores.auditing else chores.audit_at_s
             chores.garbage_marks, chores.rested_at_s = -1, context.now_s + context.timing.lease_s / 2
             context.instruct(Log("storage", f"could not collect at {site}: {result}"))
+            chores.failing_since_s = context.now_s if chores.failing_since_s is None else chores.failing_since_s
+            if context.now_s > chores.failing_since_s + context.timing.lease_s:
+                storage.notices["collection"] = f"nothing is deleted or audited: {result}"
             return
+        chores.failing_since_s = None
+        storage.notices.pop("collection", None)
+        if chores.auditing:
+            self._unaudited.discard(site)
+            storage.notices.pop("audit", None)
+        if chores.auditing and not result.partial and chores.audited_disks:
+            context.edit_site(site).disks = self._stored_disks(site) | chores.audited_disks
         chores.vanished_bytes -= result.freed_bytes
         chores.collected_since_s = began_s
         if result.freed_bytes or storage.usage.full:
@@ -129,6 +154,7 @@ class StoreMaintenance:
 
     def _take_verdicts(self, site: str, result: Collected) -> None:
         context, replication = self._context, self._replication
+        replication.distrust(site, set(result.incomplete) - replication.storage[site].arrived)
         for root in result.incomplete:
             if root in replication.storage[site].arrived:  # the store may have looked while the copy was under way
                 self._chores[site].audit_at_s = min(
@@ -142,6 +168,7 @@ class StoreMaintenance:
         for root in filter(replication.is_lost, result.whole):  # as when a file system was not mounted for a while
             context.tables.copies.put(root, Copies(sites=[site]))
             self._survey_at_s = context.now_s
+            context.due.update((job.id, None) for job in context.tables.jobs.values() if job.missing)
             for job in self._owners_of_output(root):
                 job.reason = (job.reason or "").replace(f"\n({_OUTPUT_DESTROYED})", "").replace(_OUTPUT_DESTROYED, "")
                 job.reason = job.reason or None
@@ -220,6 +247,7 @@ class StoreMaintenance:
                 chores.auditing, storage.needs_room = audit, False
                 storage.arrived.clear()
                 if audit:
+                    chores.audited_disks = dict(chores.disks)
                     leases = len(context.tables.copies) / ROOTS_PER_AUDIT_LEASE
                     chores.audit_at_s = now_s + min(max(leases, LEAST_AUDIT_LEASES), MOST_AUDIT_LEASES) * lease_s
                 context.instruct(Collect(site, audit))

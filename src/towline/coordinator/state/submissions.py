@@ -113,6 +113,8 @@ class Submissions:
         if self.repeats.knows(user, once):
             raise Refusal("this submission has been withdrawn, or its jobs removed", "withdrawn")
         if name not in self._pending:
+            if (upload := self._context.tables.uploads.get(name)) and upload.refusal:
+                raise Refusal(upload.refusal, "storage")
             self.check(user, specs)
             if sum(pending.user == user for pending in self._pending.values()) >= MAX_PENDING_PER_USER:
                 raise Refusal("too many of your submissions are under way; try again shortly", "busy")
@@ -122,6 +124,7 @@ class Submissions:
                 self._context.new_ticket(), user, specs, uploaded_to, roots, forerunners, listed, once
             )
             self._changed[name] = None
+            self._retention.note_used([name])
         return self._pending[name].ticket
 
     def withdraw(self, user: str, key: str, once: str) -> list[JobId]:
@@ -161,6 +164,7 @@ class Submissions:
 
     def tick(self) -> None:
         self._changed.update(dict.fromkeys(self._pending))
+        self._retention.note_used(self._pending)
         for key in self._orphan_pages[-SWEEP_PAGES:]:
             self._context.tables.stories.drop(key)
         del self._orphan_pages[-SWEEP_PAGES:]
@@ -178,8 +182,9 @@ class Submissions:
     def _advance(self, name: str, pending: _Pending) -> int:
         """Returns how many jobs it has made."""
         context = self._context
-        pending.durable += [copying for copying in pending.copying if copying.durable]
-        pending.copying = [copying for copying in pending.copying if not copying.durable]
+        begun = pending.durable + pending.copying  # one that was durable may have lost a disk since
+        pending.durable = [copying for copying in begun if copying.durable]
+        pending.copying = [copying for copying in begun if not copying.durable]
         while pending.waiting and len(pending.copying) < COPY_WINDOW:
             root = pending.waiting.popleft()
             sources = [pending.uploaded_to] if pending.uploaded_to else self._replication.holders(root)
@@ -238,4 +243,6 @@ class Submissions:
         pending = self._pending.pop(name)
         for copying in pending.copying + pending.durable:
             self._replication.end(copying)
+        if isinstance(answer, Refusal) and answer.code in ("storage", "lost"):
+            self._retention.give_up_upload(name, str(answer))
         self._context.instruct(AnswerSubmission(pending.ticket, answer))

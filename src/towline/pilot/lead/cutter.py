@@ -26,7 +26,6 @@ from towline.store.client import StoreClient
 
 log = logging.getLogger(__name__)
 
-FINAL_CUT = 1 << 31
 _MOST_ALLOCATING_S = 2.0  # by which a cut may come late, so that its pause is shorter
 _REFUSALS = {FILES: "the restart set is not whole", FABRIC: "a rank has called MPI_Abort"}
 

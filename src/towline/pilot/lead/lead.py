@@ -14,7 +14,7 @@ from towline.host.clock import now_s
 from towline.host.tasks import Tasks, Wakeup, cancel_all
 from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.checkpoints import Checkpoints
-from towline.pilot.lead.cutter import FINAL_CUT, Cutter
+from towline.pilot.lead.cutter import Cutter
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.profile import profile_of
 from towline.pilot.lead.success import check_success
@@ -35,6 +35,7 @@ from towline.protocol.orders import (
     Stalled,
     Started,
 )
+from towline.protocol.store import FINAL_CUT, FINAL_CUT_AGAIN
 from towline.protocol.snapshot import Follow, Phase, Printed
 from towline.protocol.spawned import root_rank_of
 from towline.store.api import StoreError
@@ -177,10 +178,11 @@ class Lead:
         sites = self._gang.own.context.home.deployment.storage_sites
         choices = itertools.cycle([[], *([site] for site in sites)])  # each node's nearest, then one site for all
         lacks_room: collections.deque[bool] = collections.deque(maxlen=len(sites) + 1)  # for each choice
+        cuts = itertools.chain([FINAL_CUT], itertools.repeat(FINAL_CUT_AGAIN))
         while True:
             try:
                 capture = await self._cutter.capture(final=True)
-                stored = (await self._cutter.store(capture, FINAL_CUT, next(choices))).stored
+                stored = (await self._cutter.store(capture, next(cuts), next(choices))).stored
             except CannotCut as error:
                 log.warning("the output is not stored yet: %s", error, extra=self._gang.own.facts)
                 if error.lasting:

@@ -1,9 +1,9 @@
 """A server's side of packs: it makes their directories, takes them over, and removes or compacts them.
 
-Nothing in a directory is touched while its hold lasts. After that, a pack goes when no chunk in it is needed. A file
-that was never handed over goes too if this process made its directory, and so knows that. Any other is indexed by its
-table, as unverified chunks, since an index may have been lost. Files that a node writes later are found by the next
-audit.
+Nothing in a directory is touched while its hold lasts, except a pack that its node gives up. After that, a pack goes
+when no chunk in it is needed. A file that was never handed over goes too if this process made its directory, and so
+knows that. Any other is indexed by its table, as unverified chunks, since an index may have been lost. Files that a
+node writes later are found by the next audit.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING
 
 from towline.protocol.base import Digest
-from towline.protocol.store import HandOver, Hold, PackDirectory
+from towline.protocol.store import DropPack, HandOver, Hold, PackDirectory
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
 from towline.store.pack import MAX_PACK_BYTES, Place, hold_of, read_table
 from towline.store.server.blobs import Row
@@ -111,6 +111,11 @@ class Packs:
                 self._opened.get(pack.partition("/")[0], set()).add(pack)
                 await self.index(pack, places, size_bytes, stamp, request.hold)
         return {place.digest: place.size for place in places}
+
+    async def drop(self, request: DropPack) -> None:
+        """A hand-over whose answer was lost may have succeeded, which `remove` allows for."""
+        if hold_of(request.pack) == request.hold and request.pack.partition("/")[0] in self._opened:
+            await self.remove(request.pack)
 
     async def index(
         self,

@@ -23,6 +23,7 @@ from towline.protocol.store import (
     CheckRoot,
     Claim,
     DiskAge,
+    DropPack,
     FindBlobs,
     Get,
     GetThrough,
@@ -73,7 +74,7 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((Get, GetThrough, GetUsage), _READERS),
     ((Put, Claim), _WRITERS),
     ((Claim, Offer, Pull, Reserve, Mark), {"store"}),
-    ((FindBlobs, OpenPacks, HandOver, WatchTurn), {"proxy"}),
+    ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn), {"proxy"}),
     ((WarmUp,), {"proxy", "store"}),
     ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, Sweep, SweepRecent), {"coordinator"}),
     ((ReadMirror, UpdateMirror, RefillMirror), {"coordinator"}),
@@ -206,6 +207,9 @@ class Requests:
                 with self._noting_growth(request.hold):
                     self._forward(await uninterrupted(self._store.packs.take_over(request)), request)
                 return self._store.packs.allowance_bytes()
+            case DropPack():
+                await uninterrupted(self._store.packs.drop(request))
+                return None
             case WatchTurn():
                 return await self._file_system.watch(request.urgency, request.is_paused)
             case Pull():
