@@ -3,9 +3,12 @@
 import pytest
 
 from tests.simulation import stores
+from tests.simulation.fencing import Fencing
+from tests.simulation.users import Wish
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.protocol import api
+from towline.protocol.base import Refusal
 
 
 def problem(scene, site):
@@ -90,3 +93,115 @@ def test_a_copy_that_arrives_during_a_collection_is_not_taken_for_damaged(monkey
     while any(scene.status(job).state != "completed" for job in jobs):
         assert not any("repairing" in problem(scene, site) for site in "abc")
         scene.wait(0.2)
+
+
+def restart_coordinator(scene):
+    scene.replicas[0].host.crash()
+    scene.replicas[0].start()
+
+
+def unmount(scene, site):
+    """Its servers start on empty disks. Returns what brings the real ones back."""
+    real = [(server, dict(vars(server.disk))) for server in scene.stores.servers[site]]
+    for server, _ in real:
+        for chunk in server.disk.chunks:
+            scene.stores.destroyed.setdefault(chunk, set()).add(site)
+        server.stop(0.1)
+        server.disk.wipe()
+        server.fencing = Fencing(server.host.name)
+
+    def mount():
+        for server, state in real:
+            server.stop(0.1)
+            vars(server.disk).update(state)
+            server.fencing = Fencing(server.host.name)
+
+    return mount
+
+
+def test_a_checkpoint_whose_disks_come_back_is_found_again():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=400, checkpoint_every_s=30)
+    scene.until_checkpoints(job, 1)
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.until(lambda: not scene.record(job).holds_slots and not scene.record(job).candidates)
+    newest = scene.record(job).kept[-1]
+    mounts = [unmount(scene, site) for site in "ab"]
+    scene.until(lambda: scene.record(job).outcome == "failed")
+    assert "has been destroyed" in scene.record(job).reason and not scene.record(job).kept
+    for mount in mounts:
+        mount()
+    scene.wait(5 * TIMING.lease_s)
+    assert scene.record(job).kept == [newest] and f"checkpoint {newest.number} is back" in scene.story(job)
+    assert all(scene.stores.is_whole(newest.root, site) for site in "ab")
+
+
+def test_a_disk_that_is_replaced_along_with_the_coordinator_is_noticed():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=2)
+    scene.settle()
+    scene.copy_s, scene.marking_rates = 8.0, [0.01]
+    scene.stores.damage("a", 1.0)
+    restart_coordinator(scene)
+    scene.until(lambda: "empty or an older" in problem(scene, "a"), limit_s=3 * TIMING.lease_s, step_s=0.2)
+    while problem(scene, "a"):
+        scene.wait(0.2)
+    assert scene.stores.is_whole(scene.record(job).output, "a")
+
+
+def test_a_site_shows_that_its_first_audit_of_a_term_is_under_way():
+    scene = Scene("ab", compute="b")
+    scene.submit(steps=2)
+    scene.settle()
+    scene.marking_rates = [0.001]
+    restart_coordinator(scene)
+    scene.until(lambda: "disks are being checked" in problem(scene, "a"), limit_s=3 * TIMING.lease_s, step_s=0.2)
+
+
+def test_a_sites_word_is_void_once_its_disk_has_been_replaced(monkeypatch):
+    answer_at_once, is_slow = stores.WatchedRequests._answer, {"a": False}
+
+    async def answer_late(service, peer, request, chunks):
+        answer = await answer_at_once(service, peer, request, chunks)
+        while isinstance(request, stores.MakeDurable | stores.MarkRoots) and is_slow.get(service._site):
+            await stores.pause(service._server.host, 0.1)
+        return answer
+
+    monkeypatch.setattr(stores.WatchedRequests, "_answer", answer_late)
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=2)
+    is_slow["a"] = True
+    scene.until(lambda: (ending := scene.record(job).ending) and scene.stores.is_whole(ending.root, "a"))
+    scene.wait(2)
+    scene.marking_rates = [0.01]
+    scene.stores.damage("b", 1.0)
+    scene.until(lambda: "empty or an older" in problem(scene, "b"), step_s=0.2)
+    is_slow["a"] = False
+    scene.until(lambda: scene.record(job).outcome)
+    assert scene.stores.is_whole(scene.record(job).output, "b")
+
+
+def held_uploads(scene):
+    return [hold.name for hold in scene.find_leader(None).state.keep("a").holds if not hold.epoch]
+
+
+def test_an_upload_that_stands_still_gives_way_only_when_room_is_short():
+    scene = Scene("ab", compute="b")
+    hold = scene.ask(api.BeginUpload(key="killed")).hold
+    scene.wait(3 * TIMING.patience_s)
+    assert held_uploads(scene) == [hold]
+    scene.faults.strike("storage_full", "b", 60)
+    scene.wait(40)
+    assert not held_uploads(scene)
+    with pytest.raises(Refusal, match="stood still while the storage at b was full"):
+        scene.ask(api.Submit(key="killed", specs=[Wish(1, 1).spec("0" * 64)], uploaded_to="a"))
+
+
+def test_an_upload_whose_submission_is_refused_is_not_kept():
+    scene = Scene("ab", compute="b")
+    scene.ask(api.BeginUpload(key="refused"))
+    for server in scene.stores.servers["b"]:
+        server.stop(1000)
+    with pytest.raises(Refusal, match="cannot be stored at 2 sites"):
+        scene.ask(api.Submit(key="refused", specs=[Wish(1, 1).spec("0" * 64)], uploaded_to="a"))
+    assert not held_uploads(scene)

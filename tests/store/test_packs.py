@@ -14,7 +14,7 @@ import pytest
 from tests.store.steps import CUT, SIZES, assert_readable, failure, keeping, write
 from tests.support.stores import Stores
 from towline.protocol.jobs import Stored
-from towline.protocol.store import HandOver, Hold, Keep, OpenPacks, PackDirectory
+from towline.protocol.store import FINAL_CUT, FINAL_CUT_AGAIN, HandOver, Hold, Keep, OpenPacks, PackDirectory
 from towline.store import pack, pack_writer, pool
 from towline.store.api import MAX_CHUNK_BYTES, StoreError, digest_of
 from towline.store.fleet import Fleet
@@ -306,3 +306,26 @@ def test_a_mutated_table_is_read_or_refused():
         data[luck.choice([-luck.randint(1, 48), end + luck.randrange(100)]) % len(data)] ^= 1 << luck.randrange(8)
         with contextlib.suppress(StoreError):
             assert pack.read_table("p", len(data), lambda at, size: data[at : at + size])[0] == places  # noqa: B023
+
+
+@pytest.mark.parametrize("servers", [1, 2])
+async def test_tries_to_store_an_output_take_its_room_only_once(tmp_path, servers):
+    stores = Stores(tmp_path, "a", servers=servers, direct=True)
+    for config in stores.home.deployment.sites["a"].stores:
+        config.quota_bytes = (60 << 20) // servers
+    async with stores:
+        client, output = stores.client("a"), [os.urandom(1 << 20) for _ in range(40)]
+
+        async def store(cut):
+            writer = client.writer("a", Hold("1", 1, cut))
+            for data in output:
+                await writer.put(data)
+            await writer.sync()
+
+        await write(client, "a", Hold.of_upload("an old job"), sizes=[1 << 20] * 36)
+        for cut in FINAL_CUT, FINAL_CUT_AGAIN, FINAL_CUT_AGAIN:
+            assert (await failure(store(cut))).code == "full"
+        assert sum(path.stat().st_blocks * 512 for path in stores.blobs("a")) <= 61 << 20
+        await stores.admin().collect("a", keeping(holds=[Hold("1", 1, 0)]))
+        await store(FINAL_CUT_AGAIN)
+        assert (await stores.admin().usage("a")).stored_bytes < 41 << 20
