@@ -145,7 +145,7 @@ class OpenPacks(Message):
 
 
 class HandOver(Message):
-    """-> int, once the pack is indexed: the most that the next may hold."""
+    """-> int, once the pack is indexed: the most that the next may hold. With 0, there is to be no next."""
 
     hold: Hold
     pack: _PackName

@@ -128,7 +128,7 @@ class PackWriter:
         self._opening = asyncio.Lock()
         self._room = asyncio.Semaphore(_WRITES_AT_ONCE)
         self._adding = 0
-        self._sealing: set[asyncio.Task[None]] = set()
+        self._sealing: dict[asyncio.Task[None], _Pack] = {}
         self._failure: StoreError | None = None
         self._has_given_up = False
 
@@ -251,6 +251,12 @@ class PackWriter:
             if not self._server and not await self._open_directory():
                 self._has_given_up = True
                 return None
+            # What has not been handed over is in no count, so it must not run far ahead of the server's word.
+            while sum(min(pack.end, pack.most_bytes) for pack in self._sealing.values()) > self._directory.most_bytes:
+                await asyncio.wait(self._sealing, return_when=asyncio.FIRST_COMPLETED)
+            if self._has_given_up or not self._directory.most_bytes:
+                self._has_given_up = True
+                return None
             name, self._count = f"{self._directory.name}/{self._count}.pack", self._count + 1
             pack = _Pack(name, await self._off_loop(PackFile, self._top / name), self._directory.most_bytes)
         except (OSError, StoreError) as error:
@@ -288,11 +294,12 @@ class PackWriter:
             self._open = None
             if pack.timer:
                 pack.timer.cancel()
-            self._sealing.add(task := self._fleet.background.start(self._hand_over(pack)))
+            task = self._fleet.background.start(self._hand_over(pack))
+            self._sealing[task] = pack
             task.add_done_callback(self._sealed)
 
     def _sealed(self, task: asyncio.Task[None]) -> None:
-        self._sealing.discard(task)
+        del self._sealing[task]
         if task.cancelled() or task.exception():
             self._failure = self._failure or StoreError("the write was broken off")
 

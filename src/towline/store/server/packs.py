@@ -33,6 +33,7 @@ _LOOK_AGAIN_S = (0.05, 0.5, 2.0)  # NFS may go on saying for a while that a new 
 _NEARLY_EMPTY, _WASTEFUL = 0.125, 0.7
 _COMPACTED_BYTES_PER_SWEEP = 4 << 30
 _OWN_PACKS_PER_DIRECTORY = 4096
+_ROOM_PER_ALLOWANCE = 16  # a node may have two packs under way, and each may pass its allowance by a chunk
 _ROWS_OF_PACK = "FROM chunks WHERE blob > ?1 || '@' AND blob < ?1 || 'A'"  # A follows @
 
 log = logging.getLogger(__name__)
@@ -52,11 +53,12 @@ class Packs:
     async def open_directory(self, hold: Hold) -> PackDirectory:
         if not hold_of(name := f"p-{hold.name}.{hold.epoch}.{hold.cut}-{secrets.token_hex(8)}"):
             raise StoreError("only a job's cut is written as packs", "invalid")
-        self._room.require(MAX_CHUNK_BYTES)
+        if not (most_bytes := self.allowance_bytes(newcomers=1)):
+            raise StoreError("it has too little room for packs", "full")
         self._store.collector.touch([], hold)
         self._opened[name] = set()
         await self._off_loop(self._files.make_directory, name)
-        return PackDirectory(name=name, most_bytes=self.allowance_bytes())
+        return PackDirectory(name=name, most_bytes=most_bytes)
 
     def name_own_pack(self) -> str:
         """For a pack that this server is about to write. Its directory has a hold that no job has."""
@@ -72,10 +74,14 @@ class Packs:
         if directory not in self._taking:
             await self._off_loop(self._files.remove_if_empty, directory)
 
-    def allowance_bytes(self) -> int:
-        """For a writer's next pack. A pack counts only once it is handed over, so the writers share the room."""
-        share_bytes = self._room.free_bytes() // (len(self._opened) + 1)
-        return max(MAX_CHUNK_BYTES, min(share_bytes, MAX_PACK_BYTES - 4 * MAX_CHUNK_BYTES))
+    def allowance_bytes(self, newcomers: int = 0) -> int:
+        """For a writer's next pack. A pack counts only once it is handed over, so the writers get a part of the room.
+
+        It is 0 once room is short. The rest is then filled through the server, which counts each byte beforehand.
+        """
+        free_bytes = self._room.free_bytes() - self._room.arriving_bytes
+        share_bytes = free_bytes // (_ROOM_PER_ALLOWANCE * max(1, len(self._opened) + newcomers))
+        return min(share_bytes, MAX_PACK_BYTES - 4 * MAX_CHUNK_BYTES) if share_bytes >= MAX_CHUNK_BYTES else 0
 
     def _read_table(self, pack: str) -> tuple[list[Place], bytes, int, str]:
         """With the table's hash, and the file's size and stamp."""
