@@ -130,7 +130,9 @@ class Network:
             stores = {Identity("store", str(index), own_site): each.address for index, each in enumerate(own.stores)}
             order = gateway_order(own.gateways, via, beside=stores.get(self.identity))
             return [own.gateways[index].address for index in order]
-        if site in sites and not sites[site].gateways:  # a site that is newer than this file is reached through the rest
+        if (
+            site in sites and not sites[site].gateways
+        ):  # a site that is newer than this file is reached through the rest
             return []
         nearest_first = sorted(sites, key=lambda name: name != site)
         gateways = [gateway for name in nearest_first for gateway in rotated(sites[name].gateways, via)]

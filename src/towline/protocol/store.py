@@ -95,6 +95,7 @@ class Usage(Record):
     failing: bool = False  # it is `full` because of an error, which freeing room would not mend
     level: int = FIRST_LEVEL  # the lowest of its servers' releases
     # How long ago new data was stored, if within a lease: by the root being copied, or by the name of the hold.
+    # For an upload's hold, any request counts.
     arrivals: dict[str, float] = {}
 
 

@@ -95,7 +95,9 @@ class Server:
         """Says so if its last answer rested on another list of servers than this process has."""
         if not self._server_list.differs_from(self._roster):
             return None
-        return f"{self} has another list of store servers than {self._network.identity}: a deployment.toml is out of date"
+        return (
+            f"{self} has another list of store servers than {self._network.identity}: a deployment.toml is out of date"
+        )
 
     def is_silent(self) -> bool:
         """Suspect, and slow to fail, so that it is not even worth trying."""

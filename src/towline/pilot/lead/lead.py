@@ -35,9 +35,9 @@ from towline.protocol.orders import (
     Stalled,
     Started,
 )
-from towline.protocol.store import FINAL_CUT, FINAL_CUT_AGAIN
 from towline.protocol.snapshot import Follow, Phase, Printed
 from towline.protocol.spawned import root_rank_of
+from towline.protocol.store import FINAL_CUT, FINAL_CUT_AGAIN
 from towline.store.api import StoreError
 from towline.store.client import StoreClient
 

@@ -180,6 +180,8 @@ class Requests:
             await self._fence.admit_leader(request.leader)
         if isinstance(request, Claim | Put | OpenPacks | HandOver) and request.hold:
             await self._fence.admit_hold(request.hold)
+            if not request.hold.epoch:  # an upload is in use even while it brings nothing new
+                self._arrivals.note(request.hold.name)
         match request:
             case Claim():
                 sizes = await self._store.claim(request.digests, request.hold, self._hashed_within_s(peer, request))
