@@ -9,5 +9,8 @@ lost their inputs.
 no commit is needed for each probe. That cannot show a disk which is only a little older, or any disk under records of an earlier release. So `sites` also says
 that a site is being checked while the term's first audit lasts, from a quarter of a lease on.
 
+With the repair shown, the case ran out of time waiting for it: the leader's eight turns for each site held it to 17 roots a second at 80 ms. At most 32
+repairs are begun at a time anyway, so they no longer take turns.
+
 **Test.** `test_a_disk_that_is_replaced_along_with_the_coordinator_is_noticed` and `test_a_site_shows_that_its_first_audit_of_a_term_is_under_way` in
 `tests/coordinator/test_storage_upkeep.py`.

@@ -12,6 +12,7 @@ from towline.coordinator.state.core import Coordinator
 from towline.host.tasks import cancel_all
 from towline.protocol.base import Refusal
 from towline.protocol.store import Keep
+from towline.protocol.transfers import Urgency
 from towline.store.admin import StoreAdmin
 from towline.store.api import StoreError
 
@@ -62,13 +63,14 @@ class StoreErrands:
     async def _make_durable(self, order: do.MakeDurable) -> int:
         """Each call under way needs its own connection, so a burst would spend the leader's time on handshakes.
 
-        A long copy gives up its turn and goes on, so that it keeps no short one waiting.
+        A long copy gives up its turn and goes on, so that it keeps no short one waiting. Repairs take no turns: few
+        are begun at a time, and until they end their data has one copy.
         """
         make_durable = functools.partial(
             self._admin.make_durable, order.root, order.site, order.sources, urgency=order.urgency
         )
-        if order.urgent:
-            return await make_durable(urgent=True)
+        if order.urgent or order.urgency == Urgency.REPAIR:
+            return await make_durable(urgent=order.urgent)
         async with self._turns[order.site, order.urgency]:
             copy = asyncio.ensure_future(make_durable())
             try:

@@ -71,7 +71,8 @@ class StoreMaintenance:
                 shrunk, chores.vanished_bytes = chores.vanished_bytes > 0, 0
             replaced = self._note_disks(site, result.disks)
             storage.notices["slow"] = "; ".join(result.slow)
-            if site in self._unaudited and context.now_s >= self._began_s + context.timing.lease_s / 4:
+            is_late = context.now_s >= self._began_s + context.timing.lease_s / 4
+            if site in self._unaudited and is_late and storage.replaced_at_s is None:
                 storage.notices["audit"] = "its disks are being checked, which may show a need for repair"
             changed = result.servers_up != before.servers_up or result.unreadable != before.unreadable
             if not was_reachable or shrunk or replaced or changed:
