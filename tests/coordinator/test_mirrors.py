@@ -12,7 +12,7 @@ import pytest
 from tests.support.stores import Stores
 from towline.coordinator.control import mirrored
 from towline.coordinator.control.api import Deposed
-from towline.coordinator.control.mirror import ask_lineage
+from towline.coordinator.control.mirror import ask_claim
 from towline.coordinator.control.mirrored import MirroredStore
 from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.state.records import Meta
@@ -42,7 +42,7 @@ async def first_term(store):
     async with asyncio.timeout(60):
         await term.replicated()  # which waits for one witness only
         for server in store._servers:
-            while not (await ask_lineage(server)).revision:
+            while not (await ask_claim(server)).lineage.revision:
                 await asyncio.sleep(0.05)
     return term
 

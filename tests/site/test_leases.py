@@ -160,6 +160,17 @@ def test_a_restarted_agent_assumes_a_full_lease(rig):
     assert rig.told(Gone)
 
 
+def test_a_restarted_agent_assumes_the_longest_lease_that_the_coordinator_may_have_granted(rig):
+    rig.disk, rig.longest_lease_s = SavedState(), 5 * TIMING.lease_s
+    rig.start()
+    rig.connect()
+    stop(rig)
+    rig.advance(5 * TIMING.lease_s - 0.1)
+    assert not rig.told(Gone)
+    rig.advance(1)
+    assert rig.told(Gone)
+
+
 def test_with_a_standby_each_new_connection_assumes_a_full_lease():
     rig = Rig(has_standby=True)
     rig.give(ev.Disconnection())

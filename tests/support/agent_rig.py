@@ -34,6 +34,7 @@ def launch_of(incarnation, *nodes):
 class Rig:
     def __init__(self, has_standby=False):
         self.now_s, self.term, self.has_standby = 1000.0, 1, has_standby
+        self.longest_lease_s = TIMING.lease_s
         self.queue = {}
         self.queue_down = self.queue_hides = self.submit_times_out = self.disk_full = False
         self.refusal = None
@@ -71,7 +72,7 @@ class Rig:
         match instruction:
             case ev.Greet(hello):
                 self.hello, self.pilots = hello, {news.id: news for news in hello.pilots}
-                return ev.Greeting(self.term)
+                return ev.Greeting(self.term, self.longest_lease_s)
             case ev.Renew() if self.renews:
                 nodes = [self.nodes_of.get(incarnation, []) for incarnation in self.leased]
                 lease = SiteLease(term=self.term, lease_s=TIMING.lease_s, incarnations=list(self.leased), nodes=nodes)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+from pathlib import Path
 
 from towline.coordinator.control.api import ControlStore
 from towline.coordinator.control.mirrored import MirroredStore
@@ -16,14 +17,28 @@ from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
 
 
+def refuse_other_kind(path: Path, *, replicated: bool) -> None:
+    """Starting empty beside records of the other kind would leave all their jobs behind."""
+    lone, replica = path / "control.sqlite", path / "etcd"
+    own, other = (replica, lone) if replicated else (lone, replica)
+    if other.exists() and not own.exists():
+        was, now = ("a lone coordinator", "several") if replicated else ("one of several coordinators", "one")
+        raise Refusal(
+            f"{other} holds the records of {was}, and deployment.toml now lists {now}. Jobs cannot be carried over: "
+            "undo the edit. To give up all jobs and their data, name an empty `path`, and run `towline accept-loss`"
+        )
+
+
 async def open_control_store(network: Network, index: int) -> ControlStore:
     home = network.home
     replicas = home.deployment.coordinators
+    path = home.resolve(replicas[index].path)
+    refuse_other_kind(path, replicated=len(replicas) > 1)
     if len(replicas) > 1:
         from towline.coordinator.control.etcd import open_etcd  # grpc is slow to import
 
         return await open_etcd(home, index)
-    return MirroredStore(SqliteStore(home.resolve(replicas[index].path)), network)
+    return MirroredStore(SqliteStore(path), network)
 
 
 async def serve(home: Home, site: str, index: int) -> None:

@@ -20,6 +20,7 @@ from towline.net.leader import NOT_LEADER
 from towline.net.network import Network
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.site import SiteOrders
+from towline.protocol.store import RecordsId
 from towline.store.admin import StoreAdmin
 
 log = logging.getLogger(__name__)
@@ -38,9 +39,11 @@ class Leader:
         self.next_term_above = 0
         self._state = state
         self._revision, self._promised = state.tables.meta.revision, state.tables.meta.promised  # as committed
+        self._records_id = _records_id(state)  # as committed
         self._has_promised = asyncio.Event()
         self._replication: set[asyncio.Future[None]] = set()
-        self._stores = StoreErrands(StoreAdmin(network, term.number, lambda: self._revision), self)
+        admin = StoreAdmin(network, term.number, lambda: self._revision, lambda: self._records_id)
+        self._stores = StoreErrands(admin, self)
         self._gathering = Gathering(network, self)
         self._has_rivals = len(network.deployment.coordinators) > 1  # else the lock on its disk keeps others out
         self._silent_until_s = began_s + FIRST_SILENCE_S * self._has_rivals
@@ -194,7 +197,7 @@ class Leader:
             barrier, self._barrier = self._barrier, []
             began_s = now_s()
             batch = self.read(Coordinator.seal)
-            sealed_s = now_s()
+            sealed_s, records_id = now_s(), _records_id(self._state)
             if batch.changes:
                 with COMMIT_SECONDS.time():
                     await self.term.commit(batch.changes)
@@ -207,7 +210,7 @@ class Leader:
                 await asyncio.sleep(self._silent_until_s - now_s() + 0.001)
             if batch.promised > self._promised or batch.must_replicate:
                 self._has_promised.set()
-            self._revision, self._promised = batch.revision, batch.promised
+            self._revision, self._promised, self._records_id = batch.revision, batch.promised, records_id
             self._state.committed_statuses.publish(batch)
             _resolve(barrier)
             self._wake_watchers(batch.statuses)
@@ -242,6 +245,10 @@ class Leader:
                 self._gathering.carry_out(instruction)
             case _:
                 self._stores.carry_out(instruction)
+
+
+def _records_id(state: Coordinator) -> RecordsId:
+    return RecordsId(value=state.tables.meta.id, is_lasting=state.tables.meta.is_id_lasting)
 
 
 def _resolve(futures: Iterable[asyncio.Future[None]]) -> None:

@@ -29,7 +29,6 @@ REST_S = 0.2
 MAX_PLAN_PAUSE_S = 60.0
 
 _AgentMessage = SiteHello | RenewLease | SiteNews
-_NOT_ABOUT_JOBS = (api.GetSites, api.GetPilots, api.Drain, api.AcceptLoss)
 _ADVICE: dict[type, str] = {
     api.Submit: "the jobs may run, but are not acknowledged, so submit them again with the same --key",
     api.Rerun: "the new jobs may run, but are not acknowledged, so look in `towline status` before another try",
@@ -82,7 +81,7 @@ class Replica:
     async def ask(self, who: Identity, request: api.Request) -> Any:
         """Answers as `protocol/api.py` says. An answer or a refusal never rests on anything uncommitted."""
         leader = self._leading()
-        if not isinstance(request, _NOT_ABOUT_JOBS):
+        if not isinstance(request, api.NOT_ABOUT_JOBS):
             await leader.caught_up()
         if isinstance(request, api.AwaitChange):
             return await _await_change(leader, who, request)

@@ -241,3 +241,6 @@ class SlotHours(Record):
 
 def roots_of(specs: list[JobSpec]) -> list[Digest]:
     return list(dict.fromkeys(root for spec in specs for root in (spec.inputs, spec.bundle) if root))
+
+
+NOT_ABOUT_JOBS = (GetSites, GetPilots, Drain, AcceptLoss)

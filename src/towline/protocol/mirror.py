@@ -17,6 +17,7 @@ class ReadMirror(Message):
 class MirrorPage(Record):
     mark: MirrorMark
     records: dict[str, bytes] = {}  # in the order of their keys; empty at the end
+    records_id: str = ""  # of the records that the server's data belongs to, if it has been told
 
 
 class UpdateMirror(Message):

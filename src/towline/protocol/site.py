@@ -63,10 +63,13 @@ class SiteHello(Message):
     highest_promise: int = 0  # the highest `promise` of any SiteLease that it has had
     obeyed: tuple[int, int] = (0, 0)  # the term and revision of the newest SiteOrders
     heard_all: bool = False  # every proxy of every pilot that it or the queue knows of has joined
+    records_id: str = ""  # of any SiteLease that it has had
+    was_leased: bool = False  # this process has a lease that has not run out, so `highest_promise` is recent
 
 
 class Welcome(Record):
     term: int
+    longest_lease_s: float = 0.0  # that may have been granted to an earlier agent, whose `lease_s` may have differed
 
 
 class RenewLease(Message):
@@ -81,7 +84,8 @@ class SiteLease(Record):
     unbroken_only: bool = False  # renew only the incarnations whose lease at this site has not ended yet
     # The records' revision when the lease was granted. The lease also covers a Launch of a later revision.
     revision: int | None = None
-    promise: int = 0  # a lone coordinator's newest revision that users were told of and that must never be lost
+    promise: int = 0  # the newest revision that users were told of and that must never be lost
+    records_id: str = ""  # see `coordinator/state/identity.py`
 
 
 class LimitsCheck(Record):

@@ -89,6 +89,7 @@ class Usage(Record):
     problem: str | None = None  # for a person
     highest_term: int = 0
     highest_revision: int = 0
+    foreign_id: str = ""  # of the records that a server belongs to, if they are not the caller's
     disks: dict[int, DiskAge] = {}  # by server
     slow: list[str] = []  # for a person: the servers that work avoids
     unreadable: bool = False  # some of its chunks cannot be read
@@ -220,6 +221,13 @@ class Mark(Message):
     missed_roots: Digests = []  # roots that must be kept, with a manifest that no site has
 
 
+class RecordsId(msgspec.Struct, frozen=True):
+    """Whose records a coordinator has. See `coordinator/state/identity.py`."""
+
+    value: Annotated[str, msgspec.Meta(max_length=64)] = ""
+    is_lasting: bool = False  # a server that remembers none is to remember it
+
+
 class Leader(Record):
     """Which coordinator asks. Revisions count writes to the control store."""
 
@@ -227,6 +235,7 @@ class Leader(Record):
     token: str  # random, because an older disk can lead to the same term twice
     first_revision: _Number  # when the term began
     revision: _Number
+    records_id: RecordsId = RecordsId()
 
 
 class MakeDurable(Message):

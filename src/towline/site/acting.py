@@ -203,7 +203,7 @@ class ActingAgent:
             leader, welcome = await find_leader(self._network, self._hello, Welcome, SiteOrders, receive)
         self._leader = leader
         log.info("joined the coordinator of term %d", welcome.term)
-        self._handle(ev.Greeting(welcome.term))
+        self._handle(ev.Greeting(welcome.term, welcome.longest_lease_s))
         if isinstance(self._provider, SlurmProvider):
             self._spawn(self._tell_limits(leader, self._provider))
         for channel, orders in early:

@@ -35,6 +35,7 @@ class Greeting:
     """The reply to Greet."""
 
     term: int
+    longest_lease_s: float = 0.0
 
 
 @dataclass

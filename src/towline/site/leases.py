@@ -44,26 +44,34 @@ class Leases:
         self.runs: dict[Incarnation, Run] = {}
         self.highest_epochs: dict[JobId, int] = {}
         self.blind_until_s = 0.0
+        self._blind_since_s, self._blind_for_s = 0.0, timing.lease_s
         self._site, self._lease_s, self._order, self._report = site, timing.lease_s, order, report
         self._patience_s = timing.patience_s
         self._missing_s: dict[Incarnation, float] = {}  # leased, yet not here: since when
         self._gone: dict[JobId, int] = {}  # the newest epoch of each job that was reported Gone
         self._leased: set[Incarnation] = set()
         self._nodes: dict[Incarnation, set[NodeKey]] = {}  # as the last renewal named them
-        self._leased_until_s = float("-inf")
+        self.leased_until_s = float("-inf")
         self._granted_at: tuple[int, int] | None = None  # the term and revision of a lease that covers later launches
 
     def assume_leased(self, now_s: float) -> None:
-        self.blind_until_s = now_s + self._lease_s
+        self._blind_since_s, self.blind_until_s = now_s, now_s + self._blind_for_s
         for run in self.runs.values():
             run.holders = {node: max(until_s, self.blind_until_s) for node, until_s in run.holders.items()}
 
+    def allow_for(self, lease_s: float) -> None:
+        """A lease has the length that the coordinator gave it, whatever this site's deployment.toml says by now."""
+        if lease_s > self._blind_for_s:
+            self._blind_for_s = lease_s
+            self.assume_leased(self._blind_since_s)
+
     def renew(self, lease: SiteLease, asked_at_s: float, now_s: float) -> None:
+        self.allow_for(lease.lease_s)
         self._nodes = dict(zip(lease.incarnations, map(set, lease.nodes), strict=True))
         named = set(self._nodes)
-        unbroken = self._leased if now_s < self._leased_until_s else set()
+        unbroken = self._leased if now_s < self.leased_until_s else set()
         self._leased = named & unbroken if lease.unbroken_only else named
-        self._leased_until_s = asked_at_s + lease.lease_s
+        self.leased_until_s = asked_at_s + lease.lease_s
         self._granted_at = None if lease.unbroken_only or lease.revision is None else (lease.term, lease.revision)
         for incarnation, run in list(self.runs.items()):
             if not (run.launched or run.stopped or incarnation in named) and run.known_at_s < asked_at_s:
@@ -76,12 +84,12 @@ class Leases:
                 self._report(Broken(incarnation=incarnation, reason=f"{self._site} has none of its ranks"))
 
     def grant(self, node: NodeKey, asked: list[Incarnation], now_s: float) -> NodeLease:
-        left_s = max(0.0, self._leased_until_s - now_s)
+        left_s = max(0.0, self.leased_until_s - now_s)
         granted = []
         for incarnation in asked:
             run = self.adopt(node, incarnation, now_s)
             if run and not run.stopped and left_s and incarnation in self._leased:
-                run.holders[node] = max(run.holders[node], self._leased_until_s)
+                run.holders[node] = max(run.holders[node], self.leased_until_s)
                 granted.append(incarnation)
         return NodeLease(lease_s=left_s * _CLOCK_MARGIN, incarnations=granted)
 

@@ -40,6 +40,7 @@ class SavedState(Record):
     takeovers: int = msgspec.field(default=0, name="reign")  # how often an agent of this site has begun to act
     highest_term: int = 0
     highest_promise: int = 0
+    records_id: str = ""  # of the records that these numbers count in
     highest_epochs: dict[JobId, int] = {}
     pilots: list[KnownPilot] = []
     cpus: list[list[str]] = []  # the distinct sets of flags
@@ -95,7 +96,12 @@ def write_saved_state(path: Path, saved: SavedState) -> None:
 
 def merge_saved_states(own: SavedState, acting: SavedState) -> SavedState:
     """The acting agent knows the pilots best, but it may have started from an older disk."""
+    if own.records_id and acting.records_id not in ("", own.records_id):
+        return acting  # the standby's disk was another deployment's
     epochs = {job: max(epoch, own.highest_epochs.get(job, 0)) for job, epoch in acting.highest_epochs.items()}
     epochs = dict(list((own.highest_epochs | epochs).items())[-MAX_JOBS_REMEMBERED:])
     term, promise = max(own.highest_term, acting.highest_term), max(own.highest_promise, acting.highest_promise)
-    return msgspec.structs.replace(acting, highest_term=term, highest_promise=promise, highest_epochs=epochs)
+    records_id = acting.records_id or own.records_id
+    return msgspec.structs.replace(
+        acting, highest_term=term, highest_promise=promise, highest_epochs=epochs, records_id=records_id
+    )

@@ -30,6 +30,7 @@ class AgentState:
         self.ready = False  # to greet a coordinator: it has found out what runs here, or has waited long enough
         self.highest_term, self._takeovers = memory.highest_term, memory.takeovers
         self._highest_promise, self._obeyed = memory.highest_promise, (0, 0)
+        self._records_id = memory.records_id
         self._timing, self._has_standby = timing, has_standby
         self._out: list[ev.Instruction] = []
         self._orders: dict[int, list[Order]] = {}
@@ -69,6 +70,7 @@ class AgentState:
             takeovers=self._takeovers,
             highest_term=self.highest_term,
             highest_promise=self._highest_promise,
+            records_id=self._records_id,
             highest_epochs=dict(self.leases.highest_epochs),
             pilots=pilots,
             cpus=[list(flags) for flags in cpus],
@@ -106,6 +108,7 @@ class AgentState:
             case ev.Disconnection():
                 self._connected, self._welcomed, self._renewal_asked_at_s = False, False, None
             case ev.Greeting():
+                self.leases.allow_for(event.longest_lease_s)
                 self._accept_term(event.term, now_s)
             case ev.Renewal():
                 asked_at_s, self._renewal_asked_at_s = self._renewal_asked_at_s, None
@@ -113,6 +116,8 @@ class AgentState:
                     self.leases.renew(event.lease, asked_at_s, now_s)
                     if event.lease.promise > self._highest_promise:
                         self._highest_promise, self._unsaved = event.lease.promise, True
+                    if event.lease.records_id and not self._records_id:
+                        self._records_id, self._unsaved = event.lease.records_id, True
             case SiteOrders():
                 if self._accept_term(event.term, now_s):
                     self._obeyed = (event.term, event.revision)
@@ -156,6 +161,8 @@ class AgentState:
             highest_epochs=dict(self.leases.highest_epochs),
             obeyed=self._obeyed,
             heard_all=self._has_heard_all(),
+            records_id=self._records_id,
+            was_leased=now_s < self.leases.leased_until_s,
         )
         self._out.append(ev.Greet(hello))
 

@@ -18,6 +18,7 @@ from towline.protocol.store import (
     MakeDurable,
     Marked,
     MarkRoots,
+    RecordsId,
     Sweep,
     SweepRecent,
     Usage,
@@ -67,11 +68,14 @@ class _LastSweep:
 
 
 class StoreAdmin:
-    def __init__(self, network: Network, term: int, revision: Callable[[], int]) -> None:
+    def __init__(
+        self, network: Network, term: int, revision: Callable[[], int], records_id: Callable[[], RecordsId] = RecordsId
+    ) -> None:
         """Make one for each term. `revision` counts the control store's commits, in all terms."""
         self._fleet = Fleet(network)
         self._term, self._token = term, secrets.token_hex(8)
         self._revision, self._first_revision = revision, revision()
+        self._records_id = records_id
         self._last_sweeps: dict[str, _LastSweep] = {}
         self._copied: dict[str, set[Digest]] = {}  # by site: roots that may have new chunks, which need marks
 
@@ -81,6 +85,7 @@ class StoreAdmin:
             token=self._token,
             first_revision=self._first_revision,
             revision=self._revision(),
+            records_id=self._records_id(),
         )
 
     async def _ask_any(self, site: str, key: str, request: Message, reply: Any, prompt_tries: int = 0) -> Any:
@@ -198,4 +203,5 @@ async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -
         problem="; ".join(filter(None, problems)) or None,
         highest_term=max(part.highest_term for part in parts),
         highest_revision=max(part.highest_revision for part in parts),
+        foreign_id=max(part.foreign_id for part in parts),
     )

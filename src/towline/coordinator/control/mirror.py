@@ -1,6 +1,7 @@
 """One mirror of a lone coordinator's records: finding out what it holds, and keeping it up to date."""
 
 from collections.abc import Iterator, Mapping
+from typing import NamedTuple
 
 from towline.coordinator.control.api import Changes, Deposed
 from towline.coordinator.control.checksum import Damaged
@@ -12,7 +13,12 @@ from towline.store.remote import Server
 MAX_BACKLOG_BYTES = 4 * MIRROR_PAGE_BYTES
 
 
-async def ask_lineage(server: Server) -> Lineage:
+class Claim(NamedTuple):
+    lineage: Lineage
+    records_id: str  # of the records that the server's data belongs to, if it has been told
+
+
+async def ask_claim(server: Server) -> Claim:
     """What the mirror claims to hold. Only `read_all` can show that it does."""
     page: MirrorPage = await server.call(ReadMirror(after=LINEAGE_KEY[:-1]), MirrorPage)
     try:
@@ -20,7 +26,7 @@ async def ask_lineage(server: Server) -> Lineage:
     except Damaged:
         lineage = Lineage()
     # The server refuses older terms by its mark, so the mark's term stands even if the rest is worthless.
-    return lineage if lineage.mark == page.mark else Lineage(term=page.mark.term)
+    return Claim(lineage if lineage.mark == page.mark else Lineage(term=page.mark.term), page.records_id)
 
 
 async def read_all(server: Server, lineage: Lineage) -> CheckedRecords:

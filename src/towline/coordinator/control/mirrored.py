@@ -12,6 +12,8 @@ with one site, all are.
 - A copy is checked against its checksum before it is used or passed on. A damaged one counts as empty, and with a
   damaged disk no term begins until a mirror has intact records. Mirrors are written afresh every few hours, so that
   damage does not wait in one unseen.
+- A mirror of another deployment's records counts as empty, and is never written. A disk that has no id yet takes that
+  of the mirrors, if they agree.
 
 Commits that are not replicated can be lost with the disk. `state/committed_statuses.py` shows users nothing that
 must last until it is replicated, and `state/rollback.py` recovers from the loss of the rest.
@@ -22,13 +24,15 @@ import contextlib
 import itertools
 import logging
 import math
+from dataclasses import dataclass, field
 
 import msgspec
 
 from towline.coordinator.control.api import Changes, ControlStore, Deposed, Term
 from towline.coordinator.control.checksum import Damaged
 from towline.coordinator.control.lineage import LINEAGE_KEY, CheckedRecords, Lineage, check_records
-from towline.coordinator.control.mirror import Mirror, ask_lineage, read_all
+from towline.coordinator.control.mirror import Claim, Mirror, ask_claim, read_all
+from towline.coordinator.state.tables import META_KEY, read_meta
 from towline.host.backoff import growing_waits
 from towline.host.tasks import cancel_all
 from towline.net.network import Network
@@ -40,6 +44,36 @@ log = logging.getLogger(__name__)
 
 MAX_SITES, SERVERS_PER_SITE = 3, 2
 REWRITE_ONE_MIRROR_EVERY_S = 3600.0
+
+
+def _lasting_id(records: Changes) -> str:
+    meta = read_meta(records)
+    return meta.id if meta.is_id_lasting else ""
+
+
+@dataclass
+class _Distrust:
+    """The mirrors whose claims are worthless."""
+
+    own_id: str
+    damaged: set[Server] = field(default_factory=set)
+    strangers: set[Lineage] = field(default_factory=set)  # of foreign records on servers that remember no id
+
+    def is_foreign(self, claim: Claim) -> bool:
+        return claim.lineage in self.strangers or (bool(self.own_id) and claim.records_id not in ("", self.own_id))
+
+    def lineage(self, server: Server, claim: Claim) -> Lineage:
+        if self.is_foreign(claim):
+            return Lineage()
+        return Lineage(term=claim.lineage.term) if server in self.damaged else claim.lineage
+
+    def require_one_owner(self, claims: dict[Server, Claim]) -> None:
+        if all(map(self.is_foreign, claims.values())):
+            raise Deposed("its `path` holds another deployment's records than the stores do: give it an empty one")
+        owners = {server: claim.records_id for server, claim in claims.items() if claim.records_id}
+        if not self.own_id and len(set(owners.values())) > 1:
+            listed = ", ".join(f"{server} has {owner[:8]}" for server, owner in owners.items())
+            raise Deposed(f"the stores hold the records of several deployments ({listed}): give the strays empty paths")
 
 
 class MirroredStore:
@@ -61,37 +95,41 @@ class MirroredStore:
             own = check_records(records)
         except Damaged as damage:
             log.error("this disk is damaged, so the records must come from a mirror: %s", damage)
-        better, highest_term, damaged = await self._find_better(own)
+        distrust = _Distrust(_lasting_id(own.records) if own else "")
+        better, highest_term = await self._find_better(own, distrust)
         if term.number <= highest_term:
             term = await self._local.campaign(highest_term)
         if better:
             await term.commit(dict.fromkeys(records) | better.records)
         if (current := better or own) is None:
             raise Deposed("its disk is damaged, and no mirror has intact records: restore a backup")
-        self._term = MirroredTerm(term, current, self._servers, self._witnesses, damaged, self._wait_s)
+        distrust.own_id = _lasting_id(current.records)
+        self._term = MirroredTerm(term, current, self._servers, self._witnesses, distrust, self._wait_s)
         await self._term.begin()
         return self._term
 
-    async def _find_better(self, own: CheckedRecords | None) -> tuple[CheckedRecords | None, int, set[Server]]:
-        """Returns intact records that are better than the disk's, the highest term seen, and the damaged mirrors."""
+    async def _find_better(self, own: CheckedRecords | None, distrust: _Distrust) -> tuple[CheckedRecords | None, int]:
+        """Returns intact records that are better than the disk's, and the highest term seen."""
         own_lineage = own.lineage if own else Lineage()
-        damaged: set[Server] = set()
         while True:
-            found = await self._survey(own is not None and not own.records, damaged)
+            found = await self._survey(own is not None and not own.records, distrust)
             highest_term = max(lineage.term for lineage in found.values())
             best, lineage = max(found.items(), key=lambda item: item[1].rank)
             if lineage.rank <= own_lineage.rank:
-                return None, highest_term, damaged
+                return None, highest_term
             try:
                 better = await read_all(best, lineage)
             except Damaged as damage:
                 log.error("the mirror on %s is damaged, and will be written again: %s", best, damage)
-                damaged.add(best)
+                distrust.damaged.add(best)
+                continue
+            if distrust.own_id not in ("", read_meta(better.records).id):
+                distrust.strangers.add(lineage)
                 continue
             log.warning(
                 "this disk was at revision %d; catching up to %d from %s", own_lineage.revision, lineage.revision, best
             )
-            return better, highest_term, damaged
+            return better, highest_term
 
     async def close(self) -> None:
         if self._term:
@@ -108,16 +146,17 @@ class MirroredStore:
         unsure = {each.site for each in self._servers if each not in found or not (found[each].revision or is_new)}
         return len(found) == len(self._servers) or len(unsure) < self._copies
 
-    async def _survey(self, is_new: bool, damaged: set[Server]) -> dict[Server, Lineage]:
+    async def _survey(self, is_new: bool, distrust: _Distrust) -> dict[Server, Lineage]:
         """Asks every mirror for its lineage. Once enough have answered, it waits only briefly for the rest."""
         found: dict[Server, Lineage] = {}
+        claims: dict[Server, Claim] = {}
         enough = asyncio.Event()
 
         async def ask(server: Server) -> None:
             for retry_s in growing_waits():
                 with contextlib.suppress(StoreError):
-                    lineage = await ask_lineage(server)
-                    found[server] = Lineage(term=lineage.term) if server in damaged else lineage
+                    claims[server] = await ask_claim(server)
+                    found[server] = distrust.lineage(server, claims[server])
                     break
                 await asyncio.sleep(min(retry_s, self._wait_s / 4))
             if self._suffice(found, is_new):
@@ -136,6 +175,7 @@ class MirroredStore:
         finally:
             for task in asking:
                 task.cancel()
+        distrust.require_one_owner(claims)
         return found
 
 
@@ -146,13 +186,13 @@ class MirroredTerm:
         current: CheckedRecords,
         servers: list[Server],
         witnesses: list[Server],
-        damaged: set[Server],
+        distrust: _Distrust,
         wait_s: float,
     ) -> None:
         self.number, self.confirm = local.number, local.confirm
         self._local, self._wait_s = local, wait_s
         self._first = self._lineage = first = current.lineage
-        self._checksum, self._damaged = current.checksum, damaged
+        self._checksum, self._distrust = current.checksum, distrust
         self._is_proven = False
         self._first_proven = math.inf  # the revision of the term's first commit after it was proven
         self._overtaken = asyncio.Event()
@@ -188,6 +228,8 @@ class MirroredTerm:
 
     async def commit(self, changes: Changes) -> None:
         await self._write(changes)
+        if META_KEY in changes and not self._distrust.own_id:
+            self._distrust.own_id = _lasting_id(changes)
         await self._mirrored()
 
     async def replicated(self) -> None:
@@ -280,9 +322,12 @@ class MirroredTerm:
 
     async def _bring_up(self, mirror: Mirror) -> None:
         if not mirror.heard or mirror.base is None:  # it is a waste to load everything for one that is away
-            held = await ask_lineage(mirror.server)
-            if mirror.server in self._damaged:
-                held = Lineage(term=held.term)
+            claim = await ask_claim(mirror.server)
+            if self._distrust.is_foreign(claim):
+                mirror.heard = True
+                mirror.restart(None)
+                raise StoreError("it holds another deployment's records")
+            held = self._distrust.lineage(mirror.server, claim)
             if held.proven > self._lineage.proven or (held.term >= self.number and not mirror.heard):
                 raise StoreError(f"it holds term {held.term}, revision {held.revision}", "fenced")
             # Two unproven terms may share a number, so equal marks do not always mean equal records.
@@ -293,4 +338,4 @@ class MirroredTerm:
             return await mirror.update(mirror.base, self._lineage.mark)
         records, lineage = await self._load_checked()
         await mirror.refill(records, lineage.mark)  # no commit can end between the load and this
-        self._damaged.discard(mirror.server)
+        self._distrust.damaged.discard(mirror.server)

@@ -64,8 +64,8 @@ class Context:
 
     def promise(self, job: JobId) -> None:
         """The job has changed in a way that must never be taken back once a user has seen it."""
+        self.tables.meta.promised = self.tables.meta.revision + 1
         if self.is_mirrored:
-            self.tables.meta.promised = self.tables.meta.revision + 1
             self._promised_jobs.add(job)
 
     def narrate(self, job: Job, kind: str, text: str, figures: dict[str, float] | None = None) -> None:

@@ -28,7 +28,7 @@ from towline.coordinator.state.tables import Tables
 from towline.coordinator.state.traffic import Traffic
 from towline.coordinator.state.user_requests import UserRequests
 from towline.coordinator.state.views import Views
-from towline.protocol.api import AcceptLoss, Request
+from towline.protocol.api import NOT_ABOUT_JOBS, AcceptLoss, Request
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.identity import Identity
@@ -103,12 +103,20 @@ class Coordinator:
             self._rollback.accept_loss()
             return None
         self._rollback.require_current()
+        if not isinstance(request, NOT_ABOUT_JOBS):
+            self._rollback.require_checked()
         return self._user_requests.answer(who, request)
 
     def hello(self, agent: Identity, hello: SiteHello) -> Welcome:
         site = agent.site
         if agent.role != "agent" or site not in self._agents.sites:
             raise Refusal(f"{agent} is not an agent of this deployment", "denied")
+        if self._rollback.is_foreign(hello):
+            problem = (
+                f"the `path` of agent {agent.name} at {site} holds another deployment's state: give it an empty one"
+            )
+            self._agents.set_problem(site, problem)
+            raise Refusal(problem, "denied")
         self._rollback.check_agent(site, hello)
         self._rollback.require_current()
         self._agents.connected(site)
@@ -117,7 +125,7 @@ class Coordinator:
         self._take_reports(agent, hello.reports)
         if all(presence.greeted for presence in self._agents.sites.values()):
             self._plan_from_s = self._no_plan_before_s
-        return Welcome(term=self.context.term)
+        return Welcome(term=self.context.term, longest_lease_s=self.tables.meta.lease_s)
 
     def renew(self, agent: Identity) -> SiteLease:
         self._rollback.require_current()
@@ -130,7 +138,8 @@ class Coordinator:
             nodes=list(leased.values()),
             revision=self.tables.meta.revision,
             unbroken_only=self._rollback.is_in_doubt,
-            promise=self.context.replicated or 0,
+            promise=(self.context.replicated or 0) if self.context.is_mirrored else self.tables.meta.promised,
+            records_id=self._rollback.identity.lasting,
         )
 
     def replicated(self, promised: int, revision: int) -> list[JobId]:
@@ -208,6 +217,7 @@ class Coordinator:
         self._maintenance.settle()
         self._unfinished = self._submissions.settle()
         self._lifecycle.settle()
+        self._rollback.settle()
         wake_at_s = context.scheduler.wake_at_s
         due = context.scheduler_has_news or (wake_at_s is not None and wake_at_s <= context.now_s)
         if due and context.now_s >= self._plan_from_s and not self.tables.meta.outlast_leases:

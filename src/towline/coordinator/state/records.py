@@ -23,11 +23,14 @@ class Meta(Record):
     lease_s: float = 0.0  # the longest that a lease granted so far may last
     behind: str | None = None  # the evidence that these records are older than what a site has seen
     is_harmless: bool = False  # so far, that evidence shows the loss of nothing that was promised
-    promised: int = 0  # a lone coordinator's newest revision that holds a promise
+    promised: int = 0  # the newest revision that holds a promise
     skipped_terms: int = 0  # after an accepted loss, terms and epochs up to these numbers are never used
     skipped_epochs: int = 0
     epoch_floor: int = 0  # new epochs lie above it
     outlast_leases: bool = False  # epochs that were lost may hold leases, at any site
+    id: str = ""  # see `identity.py`
+    is_id_lasting: bool = False
+    lost_id: str = ""  # while they are behind: the id of the records that the sites remember
 
 
 class Run(Record, omit_defaults=True):

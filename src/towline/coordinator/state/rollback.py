@@ -8,11 +8,17 @@ the coordinator stores the fact and does nothing more, in this term or a later o
   agents have had their say.
 - Such a commit may hold an epoch that is still leased. So until every agent has shown that it knows of none, or a lease
   has passed, only unbroken leases are renewed. An incarnation that has one can have no successor.
+- Until the agents have had their say, no user hears of jobs: an id that is given out now might be another job's.
+- A store or an agent that remembers other records is refused, and its evidence is not about these. But records that
+  have no id yet cannot claim to be the deployment's, so they halt.
 - The agents that knew of such an epoch may have lost their disks too: `epochs.py` sees that it is not used again.
 """
 
+import math
+
 from towline.coordinator.state.agents import CLOCK_DRIFT
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.identity import RecordsIdentity
 from towline.coordinator.state.instructions import Log
 from towline.protocol.base import Refusal
 from towline.protocol.site import SiteHello
@@ -28,9 +34,13 @@ class RollbackRecovery:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._meta = meta = context.tables.meta
-        self._first_revision = meta.revision
+        self.identity = RecordsIdentity(context)
+        self._first_revision, self._first_promised = meta.revision, meta.promised
         self._unheard = {name for name, site in context.deployment.sites.items() if site.agents}
         self._leased_until_s = context.now_s + max(meta.lease_s, context.timing.lease_s) * CLOCK_DRIFT
+        self._unchecked = set(self._unheard)  # sites that have not shown yet what they were promised
+        self._is_vouched_for = not meta.revision  # the stores refuse empty records that are not the first
+        self._listens_until_s = math.inf
 
     @property
     def is_in_doubt(self) -> bool:
@@ -57,13 +67,36 @@ class RollbackRecovery:
         if self.is_halted:
             raise Refusal("this coordinator has lost its newest records, and is recovering", "not_leader")
 
+    @property
+    def _awaits_agents(self) -> bool:
+        return bool(self._unchecked) and not self._is_vouched_for and self._context.now_s <= self._listens_until_s
+
+    def require_checked(self) -> None:
+        if self._awaits_agents:
+            sites = ", ".join(sorted(self._unchecked))
+            raise Refusal(f"it waits to hear from {sites} whether its records are current", "not_leader")
+
+    def settle(self) -> None:
+        """For each batch while it has not halted."""
+        if not self._may_catch_up:  # before that, the other sites may not have been started yet
+            self._listens_until_s = min(self._listens_until_s, self._context.now_s + self._context.timing.lease_s)
+        if not self._awaits_agents:
+            self.identity.settle()
+
+    def is_foreign(self, hello: SiteHello) -> bool:
+        return bool(self.identity.lasting) and self.identity.differs(hello.records_id)
+
     def check_agent(self, site: str, hello: SiteHello) -> None:
         jobs = self._context.tables.jobs
+        self._check_id(f"the agent at {site}", hello.records_id)
         if hello.heard_all:
             self._unheard.discard(site)
-        if hello.highest_promise > self._meta.promised and self._context.is_mirrored:
+        # Promises of this term must not make up for lost ones, and a site hears of none before its first hello.
+        if hello.highest_promise > (self._first_promised if site in self._unchecked else self._meta.promised):
             evidence = f"{site} knows that users were told of revision {hello.highest_promise}, which is not in them"
             self._halt(evidence, is_harmless=False)
+        self._unchecked.discard(site)
+        self._is_vouched_for |= hello.was_leased
         if hello.highest_term > self._context.term:
             self._halt(f"{site} has seen term {hello.highest_term}, and this is term {self._context.term}")
         term, revision = hello.obeyed
@@ -76,10 +109,20 @@ class RollbackRecovery:
                 self._meta.epoch_floor = max(self._meta.epoch_floor, epoch)
 
     def check_store(self, result: object) -> None:
+        # A store that has served a coordinator has its mirror too, unless that was a replica, which keeps none.
+        is_harmless = self._first_revision > 0
         if isinstance(result, StoreError) and result.code in ("behind", "fenced"):
-            self._halt(str(result))
+            self._halt(str(result), is_harmless=is_harmless)
+        elif isinstance(result, Usage) and result.foreign_id:
+            self._check_id("a store", result.foreign_id)
         elif isinstance(result, Usage) and result.highest_revision > self._meta.revision:
-            self._halt(f"a store has seen revision {result.highest_revision}, and they are at {self._meta.revision}")
+            evidence = f"a store has seen revision {result.highest_revision}, and they are at {self._meta.revision}"
+            self._halt(evidence, is_harmless=is_harmless)
+
+    def _check_id(self, who: str, remembered: str) -> None:
+        if self.identity.differs(remembered) and not self.identity.lasting:
+            self._halt(f"{who} has served records with jobs, and these are not those records", is_harmless=False)
+            self._meta.lost_id = self._meta.lost_id or remembered
 
     def recover(self) -> None:
         if self._meta.is_harmless and self._context.replicated is not None and not self.is_in_doubt:
@@ -99,6 +142,8 @@ class RollbackRecovery:
             meta.outlast_leases = True
             meta.promised = meta.promised if meta.is_harmless else meta.revision
             meta.behind, meta.is_harmless = None, False
+            if meta.lost_id:
+                meta.id, meta.is_id_lasting, meta.lost_id = meta.lost_id, True, ""
 
     def _halt(self, evidence: str, *, is_harmless: bool = True) -> None:
         """Records the evidence and halts.

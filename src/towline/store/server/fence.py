@@ -1,10 +1,15 @@
-"""The highest term, revision and epochs that a server has seen. Whoever is behind them is refused."""
+"""The highest term, revision and epochs that a server has seen. Whoever is behind them is refused.
+
+So is a coordinator whose records are not those that the server's data belongs to.
+"""
 
 import msgspec
 
 from towline.protocol.store import Hold, Leader
 from towline.store.api import StoreError
 from towline.store.server.index import Index
+
+FOREIGN = "its `path` holds another deployment's data: give it an empty one"
 
 
 class Fence:
@@ -14,7 +19,22 @@ class Fence:
         self.leader = msgspec.json.decode(facts["leader"], type=Leader) if "leader" in facts else None
         self._epochs = {key.removeprefix("epoch/"): value for key, value in facts.items() if key.startswith("epoch/")}
 
+    @property
+    def records_id(self) -> str:
+        return str(self._index.facts.get("records_id", ""))
+
+    def is_foreign_to(self, leader: Leader) -> bool:
+        is_known = self.leader is not None and self.leader.token == leader.token  # a late request may lack the id
+        return not is_known and self.records_id not in ("", leader.records_id.value)
+
     async def admit_leader(self, leader: Leader) -> None:
+        if self.is_foreign_to(leader):
+            raise StoreError(FOREIGN)
+        await self._admit_term(leader)
+        if leader.records_id.is_lasting and not self.records_id:
+            await self._index.note("records_id", leader.records_id.value)
+
+    async def _admit_term(self, leader: Leader) -> None:
         seen = self.leader
         if seen and leader.term < seen.term:
             raise StoreError(f"term {leader.term} is over: term {seen.term} has been seen", "fenced")

@@ -7,7 +7,9 @@ import math
 import secrets
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterator
-from typing import assert_never, get_args
+from typing import assert_never, cast, get_args
+
+from msgspec.structs import replace
 
 from towline.host.clock import now_s
 from towline.host.tasks import uninterrupted
@@ -15,7 +17,7 @@ from towline.net.link import Link
 from towline.protocol.base import Digest
 from towline.protocol.identity import Identity, Role
 from towline.protocol.levels import LEVEL
-from towline.protocol.mirror import ReadMirror, RefillMirror, UpdateMirror
+from towline.protocol.mirror import MirrorPage, ReadMirror, RefillMirror, UpdateMirror
 from towline.protocol.store import (
     BULK_BYTES,
     IN_DOUBT,
@@ -53,7 +55,7 @@ from towline.store.remote import Server
 from towline.store.server.arrivals import Arrivals
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.copying import Puller
-from towline.store.server.fence import Fence
+from towline.store.server.fence import FOREIGN, Fence
 from towline.store.server.fetching import Fetcher
 from towline.store.server.forwarding import Forwarder
 from towline.store.server.inspection import TRUSTED_S
@@ -127,6 +129,7 @@ class Requests:
         try:
             request: Request = decode(header.body, Request)
             _authorise(wire.peer, request)
+            self._refuse_former_coordinator(wire.peer)
         except StoreError as error:
             await wire.read_chunks(header)
             return await wire.refuse(error)
@@ -145,6 +148,12 @@ class Requests:
                 await wire.reply(None, answer.chunks, answer.bytes_s)
             else:
                 await wire.reply(answer)
+
+    def _refuse_former_coordinator(self, peer: Identity) -> None:
+        """One that was replaced while its host was down comes back with its old deployment.toml, and would lead."""
+        sites = {each.site for each in self._fleet.network.deployment.coordinators}
+        if peer.role == "coordinator" and peer.site not in sites:
+            raise StoreError(f"{self._name} has a deployment.toml that lists no coordinator at {peer.site}")
 
     @contextlib.asynccontextmanager
     async def _turn(self, wire: Wire, request: Request, size_bytes: int) -> AsyncIterator[None]:
@@ -247,9 +256,16 @@ class Requests:
                 await asyncio.gather(*map(self._fence.learn_epoch, request.holds))
                 collection, recent = self._store.collector.find(request.ticket), isinstance(request, SweepRecent)
                 return await uninterrupted(self._store.collector.sweep(collection, request.holds, only_recent=recent))
-            case ReadMirror() | UpdateMirror() | RefillMirror():
+            case ReadMirror():
+                return replace(cast(MirrorPage, await self.mirror.answer(request)), records_id=self._fence.records_id)
+            case UpdateMirror() | RefillMirror():
                 return await self.mirror.answer(request)
             case GetUsage():
+                if request.leader and self._fence.is_foreign_to(request.leader):
+                    problem = f"{self._name}: {FOREIGN}"
+                    return Usage(
+                        full=True, failing=True, level=LEVEL, problem=problem, foreign_id=self._fence.records_id
+                    )
                 if request.leader:
                     with contextlib.suppress(StoreError):
                         await self._fence.admit_leader(request.leader)

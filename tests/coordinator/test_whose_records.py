@@ -1,0 +1,179 @@
+"""Records that are not this deployment's newest are never served, and never cost it a job."""
+
+import asyncio
+import functools
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.scene import ADMIN, Scene
+from tests.support.stores import Stores
+from towline.coordinator.__main__ import refuse_other_kind
+from towline.coordinator.control.api import Deposed
+from towline.coordinator.control.mirror import ask_claim
+from towline.coordinator.control.mirrored import MirroredStore
+from towline.coordinator.control.sqlite import SqliteStore
+from towline.coordinator.state.core import Coordinator
+from towline.coordinator.state.records import Meta
+from towline.coordinator.state.tables import META_KEY, encode, read_meta
+from towline.net.credentials import issue
+from towline.protocol import api
+from towline.protocol.base import Refusal
+from towline.protocol.identity import Identity
+from towline.protocol.site import SiteHello
+from towline.protocol.store import RecordsId, Usage
+from towline.store.admin import StoreAdmin
+from towline.store.api import StoreError
+from towline.store.fleet import Fleet
+
+LAYOUTS = pytest.mark.parametrize("replicas", [1, 3])
+
+
+@functools.cache
+def past(replicas):
+    """A deployment, a backup of its records, and what its agents knew after a later job, which never started."""
+    scene = Scene(replicas=replicas, mirrored=replicas == 1, queue_wait_s=1000.0)
+    scene.submit()
+    scene.wait(5)
+    backup = {key: value for key, value in scene.control.records.items() if key != "~lineage"}
+    scene.submit()
+    scene.wait(5)
+    return scene.deployment, backup, scene.agents["b"][0].saved[-1]
+
+
+def lead(replicas, records):
+    state = Coordinator(past(replicas)[0], 1, records, 0.0, 0.0, mirrored=replicas == 1)
+    if replicas == 1:
+        state.replicated(state.tables.meta.promised, state.tables.meta.revision)
+    state.seal()
+    return state
+
+
+def greet(state, site, **knowledge):
+    hello = SiteHello(pilots=[], incarnations=[], reports=[], highest_term=1, highest_epochs={}, heard_all=True)
+    return state.hello(Identity("agent", "0", site), replace(hello, **knowledge))
+
+
+def jobs(state):
+    return [job.id for job in state.ask(ADMIN, api.GetJobs(ids=[]))]
+
+
+@LAYOUTS
+def test_a_backup_that_lacks_a_waiting_job_serves_nobody_before_or_after_the_agents_have_spoken(replicas):
+    _, backup, agent = past(replicas)
+    state = lead(replicas, backup)
+    with pytest.raises(Refusal, match="waits to hear from b, c"):
+        jobs(state)
+    greet(state, "c")  # whose disk is empty
+    with pytest.raises(Refusal, match="waits to hear from b whether"):
+        jobs(state)
+    state.tables.meta.promised = agent.highest_promise + 1  # as if a job had ended meanwhile
+    with pytest.raises(Refusal, match="users were told of revision"):
+        greet(state, "b", highest_promise=agent.highest_promise, records_id=agent.records_id)
+    with pytest.raises(Refusal, match="accept-loss"):
+        jobs(state)
+
+
+@LAYOUTS
+def test_a_silent_site_holds_users_up_for_one_lease_and_not_at_all_if_another_has_just_been_leased(replicas):
+    deployment, backup, _ = past(replicas)
+    assert jobs(lead(replicas, backup).at(deployment.timing.lease_s + 0.1)) == ["1"]
+    greet(state := lead(replicas, backup), "b", was_leased=True)
+    assert jobs(state) == ["1"]
+
+
+@LAYOUTS
+@pytest.mark.parametrize("witness", ["agent", "store", "store of the last release"])
+def test_empty_records_halt_until_the_loss_is_accepted_and_then_take_the_deployments_id(replicas, witness):
+    records_id = past(replicas)[2].records_id
+    state = lead(replicas, {})
+    if witness == "agent":
+        with pytest.raises(Refusal):
+            greet(state, "b", records_id=records_id)
+    else:
+        state.probed("b", Usage(foreign_id=records_id) if witness == "store" else Usage(highest_revision=50))
+    state.at(1000.0).seal()
+    with pytest.raises(Refusal, match="accept-loss"):
+        state.keep("b")
+    state.ask(ADMIN, api.AcceptLoss())
+    assert read_meta(state.seal().changes).id == (records_id if witness in ("agent", "store") else "")
+
+
+@LAYOUTS
+def test_an_agent_or_a_store_of_another_deployment_is_refused_and_halts_nothing(replicas):
+    state = lead(replicas, past(replicas)[1])
+    with pytest.raises(Refusal, match="another deployment's state: give it an empty one"):
+        greet(state, "c", records_id="other", highest_term=99, highest_promise=9999)
+    state.probed("c", Usage(foreign_id="other", servers_up=1))
+    greet(state, "b", was_leased=True)
+    assert jobs(state) == ["1"]
+
+
+@pytest.mark.parametrize(("held", "replicated"), [("control.sqlite", True), ("etcd", False)])
+def test_a_coordinator_does_not_start_beside_records_of_the_other_kind(tmp_path, held, replicated):
+    (tmp_path / held).touch()
+    refuse_other_kind(tmp_path, replicated=not replicated)
+    with pytest.raises(Refusal, match="undo the edit"):
+        refuse_other_kind(tmp_path, replicated=replicated)
+
+
+@pytest.fixture
+async def stores(tmp_path):
+    async with Stores(tmp_path, ("a", "b", "c"), servers=1, lease_s=4.0) as stores:
+        yield stores
+
+
+def admin(stores, records_id, term=1):
+    network = stores.network("coordinator", "a")
+    return stores.closing(StoreAdmin(network, term, lambda: 0, lambda: RecordsId(records_id, is_lasting=True)))
+
+
+async def use_disk(stores, name, records_id=None, terms=1):
+    """Returns the id in the records that a lone coordinator leads with, once it has written that one."""
+    store = MirroredStore(SqliteStore(stores.home.path / name), stores.network("coordinator", "a"))
+    try:
+        term = await store.campaign(terms - 1)
+        await term.replicated()
+        if records_id:
+            await term.commit({META_KEY: encode(Meta(id=records_id, is_id_lasting=True))})
+            while any(mirror.revision < term._lineage.revision for mirror in term._mirrors):
+                await asyncio.sleep(0.01)
+        return read_meta(await term.load()).id
+    finally:
+        await store.close()
+
+
+async def swap_disks(stores, sites, change):
+    for site in sites:
+        stores.kill(site, 0)
+        change(stores.path(site, 0))
+    await asyncio.gather(*(stores.start(site, 0) for site in sites))
+
+
+@pytest.mark.parametrize("remembers", [True, False])
+async def test_a_store_with_another_deployments_newer_records_is_neither_followed_nor_changed(stores, remembers):
+    await use_disk(stores, "trial", "trial", terms=9)
+    if remembers:
+        await admin(stores, "trial").usage("c")
+    await swap_disks(stores, "abc", lambda path: path.rename(path.with_suffix(".trial")))
+    await use_disk(stores, "real", "real")
+    await asyncio.gather(*map(admin(stores, "real").usage, "ab"))
+    await swap_disks(stores, "c", lambda path: (shutil.rmtree(path), path.with_suffix(".trial").rename(path)))
+
+    assert await use_disk(stores, "real") == "real"
+    (foreign,) = stores.closing(Fleet(stores.network("coordinator", "a"))).servers("c")
+    assert (await ask_claim(foreign)).lineage.term == 9
+    if remembers:
+        assert "another deployment's data" in (await admin(stores, "real", 20).usage("c")).problem
+        with pytest.raises(StoreError, match="another deployment's data"):
+            await admin(stores, "real", 20).collect("c", keep=None)
+        with pytest.raises(Deposed, match="the records of several deployments"):
+            await use_disk(stores, "empty")
+
+
+async def test_a_store_refuses_a_coordinator_of_a_site_that_has_none_in_its_file(stores):
+    issue(stores.home, Identity("coordinator", "0", "b"))
+    (server,) = stores.closing(Fleet(stores.network("coordinator", "b"))).servers("b")
+    with pytest.raises(StoreError, match="lists no coordinator at b"):
+        await ask_claim(server)
