@@ -92,7 +92,9 @@ def revoke(name: str | None) -> None:
     holders = [] if name is None else deploy.holders_named(home, name)
     missed = asyncio.run(deploy.revoke(home, holders))
     for holder in holders:
-        if not holder.is_person:
+        if not holder.is_person and not home.credential(holder).exists():
+            note(f"{holder} is revoked. It is not in deployment.toml, so it gets no new credential")
+        elif not holder.is_person:
             note(f"{holder} is revoked, and has a new credential: `towline export {holder.site} DIR`, and restart it")
         elif home.credential(holder).exists():
             note(f"{holder} is revoked. This home had no other admin, so it has a new credential of that name")

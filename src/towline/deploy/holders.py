@@ -1,7 +1,7 @@
 """Hands credentials out, in homes for sites and people, and revokes them."""
 
 import getpass
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from towline.host.disk import replace_file
@@ -10,7 +10,7 @@ from towline.host.services import Service, services
 from towline.net import credentials, revocation_push
 from towline.net.credentials import daemon_identities, issue, issue_all
 from towline.net.network import Network
-from towline.net.revocation import list_file
+from towline.net.revocation import list_file, revocations_of
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
 
@@ -29,10 +29,19 @@ def export_person(home: Home, person: Identity, directory: Path) -> None:
     _export(home, [person], directory)
 
 
-def _export(home: Home, identities: Iterable[Identity], directory: Path) -> None:
+def _export(home: Home, identities: Sequence[Identity], directory: Path) -> None:
     copy = Home(directory)
     if copy.authority.exists() and copy.authority.read_bytes() != home.authority.read_bytes():
-        raise Refusal(f"{directory} has another authority's credentials: remove it, or name a new directory")
+        raise Refusal(
+            f"{copy.credentials} is another authority's: remove that folder alone, since the rest of {directory} may "
+            "hold a site's data. Or name a new directory"
+        )
+    # A site may have had more daemons at an earlier export.
+    own = [*identities, *(each for each in credentials.held(copy) if each.site and each.site == identities[0].site)]
+    keys = {*copy.credentials.glob("*.pem"), *copy.credentials.glob("*.key")}
+    if strays := sorted(keys.difference(map(copy.credential, own))):
+        names = ", ".join(file.name for file in strays)
+        raise Refusal(f"{copy.credentials} has keys that must not be handed on with it ({names}): name a new directory")
     copy.path.mkdir(mode=0o700, parents=True, exist_ok=True)
     copy.credentials.mkdir(mode=0o700, exist_ok=True)
     revoked = [list_file(home)] if list_file(home).exists() else []
@@ -41,28 +50,39 @@ def _export(home: Home, identities: Iterable[Identity], directory: Path) -> None
 
 
 def holders_named(home: Home, name: str) -> list[Identity]:
-    """The identities in this home that match `name`, a person's name or a credential's file name without `.pem`."""
-    everyone = [*daemon_identities(home.deployment), *home.people()]
-    held = [each for each in everyone if home.credential(each).exists()]
+    """The identities in this home that match `name`, a person's name or a credential's file name without `.pem`.
+
+    That includes daemons which have left deployment.toml, since their hosts may come back.
+    """
+    held = credentials.held(home)
     exact = [each for each in held if str(each) == name]
     if not (found := exact or [each for each in held if each.is_person and each.name == name]):
-        raise Refusal(f"{home.credentials} has no credential of {name!r}. It has: {', '.join(map(str, held))}")
+        raise Refusal(
+            f"{home.credentials} has no credential of {name!r}. It has: {', '.join(map(str, held))}. If this home is "
+            "from a backup that is older than that person's credential, `add-user` them again, and then revoke them"
+        )
     return found
 
 
 async def revoke(home: Home, holders: Sequence[Identity]) -> dict[Service, str]:
     """Revokes the credentials, and returns the other daemons that could not be told, each with the reason.
 
-    A revoked daemon gets a new credential, and so does the last admin.
+    A revoked daemon that is in deployment.toml gets a new credential, and so does the last admin.
     """
     daemons = services(home.deployment)
     admins = [each for each in home.people() if each.role == "admin"]
-    if admins:  # first learn the coordinators' list, since this home's may be from a backup
-        coordinators = [each for each in daemons if each.kind == "coordinator"]
-        await revocation_push.tell(Network(home, admins[0]), coordinators, _TELL_LIMIT_S)
-    if holders:
+    # First learn every daemon's list, since this home's may be from a backup.
+    unheard = await revocation_push.ask(Network(home, admins[0]), daemons, _TELL_LIMIT_S) if admins else {}
+    unknown = [str(each) for each in holders if credentials.has_unknown_successor(home, each)]
+    if holders or revocations_of(home).lacks_some:
         credentials.revoke(home, [home.credential(each) for each in holders])
     admin = min(admins, key=lambda each: each in holders, default=Identity("admin", getpass.getuser()))
     issue_all(home, admin.name)
     others = [each for each in daemons if each.identity not in holders]
-    return await revocation_push.tell(Network(home, admin), others, _TELL_LIMIT_S)
+    missed = await revocation_push.tell(Network(home, admin), others, _TELL_LIMIT_S)
+    if unknown:
+        raise Refusal(
+            f"this home is from a backup, and {', '.join(unknown)} was revoked since. A newer credential of that name "
+            "is revoked now, unless an earlier release of Towline issued it: then replace all, as operations.md says"
+        )
+    return {each: reason for each, reason in (unheard | missed).items() if each in others}

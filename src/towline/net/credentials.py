@@ -1,14 +1,21 @@
 """The deployment's certificate authority, and the credentials that it issues.
 
 A certificate's subject is an Identity. Its dates are set so wide that no step of a wall clock can invalidate it.
+
+Its serial number follows from that identity and from how many of its credentials are revoked. So a home that was put
+back from a backup can revoke one that was issued since.
 """
 
+import contextlib
 import datetime
 import ipaddress
+import itertools
 import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import cast
 
+from blake3 import blake3
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -19,11 +26,12 @@ from towline.host.home import Home
 from towline.net.revocation import MAX_REVOKED, list_file, revocations_of
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
-from towline.protocol.identity import Identity
+from towline.protocol.identity import Identity, Role
 
 TLS_NAME = "towline"  # in every certificate, for libraries that insist on a host name
 _PEM = serialization.Encoding.PEM
 _AUTHORITY_NAME = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "Towline authority")])
+_NAME_ROLE_SITE = (NameOID.COMMON_NAME, NameOID.ORGANIZATIONAL_UNIT_NAME, NameOID.LOCALITY_NAME)
 _FIRST_DAY, _LAST_DAY = datetime.datetime(1970, 1, 1), datetime.datetime(9999, 12, 31)
 
 
@@ -53,7 +61,7 @@ def create_authority(home: Home) -> None:
         False, False, False, False, False, True, True, False, False
     )  # signs certificates and their revocations
     certificate = (
-        _certificate(_AUTHORITY_NAME, _AUTHORITY_NAME, key)
+        _certificate(_AUTHORITY_NAME, _AUTHORITY_NAME, key, x509.random_serial_number())
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .add_extension(usage, critical=True)
         .sign(key, hashes.SHA256())
@@ -67,16 +75,12 @@ def issue(home: Home, identity: Identity, hosts: Iterable[str] = ()) -> Path:
     if not re.fullmatch(r"\w[\w.@-]{0,63}", identity.name):
         raise Refusal(f"{identity.name!r} cannot name a credential: use up to 64 letters, digits and . _ @ -")
     signer, authority = _load_authority(home)
-    fields = {
-        NameOID.COMMON_NAME: identity.name,
-        NameOID.ORGANIZATIONAL_UNIT_NAME: identity.role,
-        NameOID.LOCALITY_NAME: identity.site,
-    }
+    fields = dict(zip(_NAME_ROLE_SITE, (identity.name, identity.role, identity.site), strict=True))
     subject = x509.Name([x509.NameAttribute(oid, value) for oid, value in fields.items() if value])
     key = ec.generate_private_key(ec.SECP256R1())
     both_ends = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
     certificate = (
-        _certificate(subject, authority.subject, key)
+        _certificate(subject, authority.subject, key, _current_serial(home, identity))
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(x509.SubjectAlternativeName([_host_name(host) for host in (TLS_NAME, *hosts)]), critical=False)
         .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()), critical=False)
@@ -87,17 +91,55 @@ def issue(home: Home, identity: Identity, hosts: Iterable[str] = ()) -> Path:
     return home.credential(identity)
 
 
+def _serials(identity: Identity) -> Iterator[int]:
+    """Those of its credentials, in the order in which they are issued."""
+    for count in itertools.count():
+        yield int.from_bytes(blake3(repr((identity.role, identity.site, identity.name, count)).encode()).digest(19))
+
+
+def _current_serial(home: Home, identity: Identity) -> int:
+    revoked = revocations_of(home).serials
+    return next(serial for serial in _serials(identity) if serial not in revoked)
+
+
+def _read(file: Path) -> tuple[Identity, int]:
+    certificate = x509.load_pem_x509_certificate(file.read_bytes())
+    fields = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
+    name, role, site = (fields.get(oid, "") for oid in _NAME_ROLE_SITE)
+    return Identity(cast(Role, role), name, site), certificate.serial_number
+
+
+def held(home: Home) -> list[Identity]:
+    """Everybody whose key is in this home."""
+    found = []
+    for file in sorted(home.credentials.glob("*.pem")):
+        with contextlib.suppress(ValueError):  # a file of the operator's own
+            if home.credential(identity := _read(file)[0]) == file:
+                found.append(identity)
+    return found
+
+
+def has_unknown_successor(home: Home, identity: Identity) -> bool:
+    """Whether the home's credential is revoked already, and is from a release that drew serial numbers at random."""
+    _, serial = _read(home.credential(identity))
+    return serial in revocations_of(home).serials and serial not in itertools.islice(_serials(identity), MAX_REVOKED)
+
+
 def revoke(home: Home, files: Iterable[Path]) -> None:
-    """Adds the credentials in these files to the home's list, and then removes the files."""
+    """Adds the credentials in these files to the home's list, and then removes the files.
+
+    One that is revoked already has been replaced behind this home's back, so its successor is added instead.
+    """
     signer, authority = _load_authority(home)
     known = revocations_of(home)
-    held = {file: x509.load_pem_x509_certificate(file.read_bytes()).serial_number for file in files}
-    if len(serials := known.serials.union(held.values())) > MAX_REVOKED:
+    found = {file: _read(file) for file in files}
+    added = (_current_serial(home, holder) if serial in known.serials else serial for holder, serial in found.values())
+    if len(serials := known.serials.union(added)) > MAX_REVOKED:
         raise Refusal(f"at most {MAX_REVOKED:,} credentials can be revoked: replace them all, as operations.md says")
-    data = _revocation_list(authority.subject, signer, known.number + 1, serials)
+    data = _revocation_list(authority.subject, signer, known.highest_number + 1, serials)
     replace_file(list_file(home), data)
     known.learn(data)
-    for file in held:
+    for file in found:
         file.unlink()
 
 
@@ -140,12 +182,14 @@ def _host_name(host: str) -> x509.GeneralName:
         return x509.DNSName(host)
 
 
-def _certificate(subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
+def _certificate(
+    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey, serial: int
+) -> x509.CertificateBuilder:
     return x509.CertificateBuilder(
         issuer_name=issuer,
         subject_name=subject,
         public_key=key.public_key(),
-        serial_number=x509.random_serial_number(),
+        serial_number=serial,
         not_valid_before=_FIRST_DAY,
         not_valid_after=_LAST_DAY,
     ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)

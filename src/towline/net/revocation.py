@@ -3,6 +3,9 @@
 The list is an X.509 CRL, signed and numbered by the authority, so anyone may pass it on: in every handshake the end
 with the newer list gives it to the other. A process that learns of one keeps it in its home, and cuts its connections
 to the holders that it names.
+
+An authority's home that is put back from a backup signs lists that lack some entries. Such a list never replaces one
+that has them. The process refuses the holders in both, until `towline revoke` has signed their union.
 """
 
 import contextlib
@@ -49,6 +52,9 @@ class Revocations:
     def __init__(self, file: Path, authority: bytes) -> None:
         self._file, self._authority = file, authority
         self.number, self.data, self.serials = 0, b"", frozenset[int]()
+        self.highest_number = 0  # of any list that it has seen
+        self.lacks_some = False  # `data` does not list all of `serials`, or has not the highest number
+        self._listed = frozenset[int]()
         self.on_change: list[Callable[[], object]] = []
         try:
             self._take(file.read_bytes())
@@ -66,8 +72,9 @@ class Revocations:
                 with contextlib.suppress(OSError):
                     sock.shutdown(socket.SHUT_RDWR)
         try:
-            if Revocations(self._file, self._authority).number < self.number:  # many processes share a home
-                replace_file(self._file, data)
+            kept = Revocations(self._file, self._authority)  # many processes share a home
+            if kept.number < self.number and kept.serials <= self._listed:
+                replace_file(self._file, self.data)
         except (OSError, Refusal) as error:
             log.warning("cannot keep the list of revoked credentials, so a restart must learn it again: %s", error)
         for tell in self.on_change:
@@ -81,10 +88,25 @@ class Revocations:
         return True
 
     def _take(self, data: bytes) -> bool:
+        """Returns whether there was any news in it."""
         number, serials = decode_list(data, self._authority)
-        if is_newer := number > self.number:
-            self.number, self.data, self.serials = number, data, serials
-        return is_newer
+        if is_newer := number > self.number and serials >= self._listed:
+            self.number, self.data, self._listed = number, data, serials
+        names_more = not serials <= self.serials
+        self.serials, self.highest_number = self.serials | serials, max(self.highest_number, number)
+        self.lacks_some = (self._listed, self.number) != (self.serials, self.highest_number)
+        return is_newer or names_more
+
+
+class Inquiry(Revocations):
+    """Claims to have no list, so that every peer sends its own, whatever its number. `known` learns them all."""
+
+    def __init__(self, known: Revocations) -> None:
+        self._known = known
+        self.number, self.data, self.serials = 0, b"", known.serials
+
+    def learn(self, data: bytes) -> None:
+        self._known.learn(data)
 
 
 def never_cut(sock: socket.socket) -> None:

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from towline.host.services import Service, services
 from towline.net.network import Network
+from towline.net.revocation import Inquiry
 from towline.protocol.base import Endpoint
 
 
@@ -21,6 +22,12 @@ async def tell(network: Network, daemons: Sequence[Service], timeout_s: float) -
 
     await asyncio.gather(*map(shake_hands, daemons))
     return missed
+
+
+async def ask(network: Network, daemons: Sequence[Service], timeout_s: float) -> dict[Service, str]:
+    """Learns each daemon's list, and returns as `tell` does. The network then serves for nothing else."""
+    network.credential.revocations = Inquiry(network.credential.revocations)
+    return await tell(network, daemons, timeout_s)
 
 
 async def keep_telling(network: Network) -> None:

@@ -1,0 +1,117 @@
+"""Homes hold only their holders' keys, and a revocation holds even if the authority's home was put back."""
+
+import shutil
+
+import pytest
+from cryptography import x509
+
+from tests.support.stores import Stores
+from towline import deploy
+from towline.embedded import describe_local
+from towline.host.home import Home
+from towline.net import credentials
+from towline.net.handshake import Revoked
+from towline.net.network import Network
+from towline.protocol.base import Endpoint, Refusal
+from towline.protocol.identity import Identity
+
+ANN, BOB, EVE = (Identity("user", name) for name in ("ann", "bob", "eve"))
+
+
+@pytest.fixture
+def home(tmp_path):
+    return describe_local(tmp_path / "home", ("a", "b"), stores=2)
+
+
+def test_no_home_is_written_beside_the_keys_of_others(home, tmp_path):
+    exports = {
+        "admin-ann.pem": lambda path: deploy.export_person(home, Identity("admin", "ann"), path),
+        "user-ann.pem": lambda path: deploy.export_person(home, ANN, path),
+        "store-a-0.pem": lambda path: deploy.export_site(home, "a", path),
+        "store-b-0.pem": lambda path: deploy.export_site(home, "b", path),
+    }
+    for key, first in exports.items():
+        first(out := tmp_path / key), first(out)
+        before = sorted(out.rglob("*"))
+        for second in set(exports.values()) - {first}:
+            with pytest.raises(Refusal, match=f"{key}.*name a new directory"):
+                second(out)
+        assert sorted(out.rglob("*")) == before
+        with pytest.raises(Refusal, match=r"authority\.key"):
+            first(home.path)
+    home.deployment.sites["a"].stores.pop()
+    deploy.export_site(home, "a", tmp_path / "store-a-0.pem")
+
+
+def test_the_advice_about_an_old_authority_names_only_its_credentials(home, tmp_path):
+    deploy.export_site(describe_local(tmp_path / "other", ("a",)), "a", out := tmp_path / "out")
+    with pytest.raises(Refusal, match=f"{out}/credentials is another authority's: remove that folder alone"):
+        deploy.export_site(home, "a", out)
+
+
+def test_a_daemon_that_has_left_the_file_can_be_revoked(home):
+    home.deployment.sites["a"].stores.pop()
+    assert deploy.holders_named(home, "store-a-1") == [Identity("store", "1", "a")]
+
+
+@pytest.fixture
+async def stores(tmp_path):
+    async with Stores(tmp_path / "site", ("a",), servers=1) as stores:
+        for person in (ANN, BOB, EVE):
+            credentials.issue(stores.home, person)
+        yield stores
+
+
+def copy_of(home, name):
+    """Its list of revoked credentials is its own, and its sockets are the deployment's."""
+    copy = Home(home.path.with_name(name))
+    shutil.copytree(home.credentials, copy.credentials)
+    for each in home.path.iterdir():
+        if not (copy.path / each.name).exists():
+            (copy.path / each.name).symlink_to(each)
+    return copy
+
+
+async def is_served(home, person):
+    try:
+        address = home.deployment.sites["a"].stores[0].address
+        (await Network(home, person).dial(Endpoint("a", address))).close()
+    except Revoked:
+        return False
+    return True
+
+
+async def test_a_home_from_a_backup_revokes_a_credential_that_was_issued_since(stores):
+    admin, backup = copy_of(stores.home, "admin"), copy_of(stores.home, "backup")
+    await deploy.revoke(admin, [ANN])
+    credentials.issue(admin, ANN)
+    assert await is_served(admin, ANN)
+    await deploy.revoke(backup, [ANN])
+    assert not await is_served(admin, ANN)
+
+
+async def test_it_says_so_if_that_credential_may_have_a_random_serial_number(stores, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(credentials, "_current_serial", lambda *_: x509.random_serial_number())
+        credentials.issue(stores.home, ANN)
+    admin, backup = copy_of(stores.home, "admin"), copy_of(stores.home, "backup")
+    await deploy.revoke(admin, [ANN])
+    with pytest.raises(Refusal, match="from a backup, and user-ann was revoked since"):
+        await deploy.revoke(backup, [ANN])
+
+
+@pytest.mark.parametrize(
+    ("earlier", "unheard"), [([ANN], [BOB]), ([ANN, EVE], [BOB]), ([ANN], [BOB, EVE])], ids=["equal", "lower", "higher"]
+)
+async def test_lists_that_have_parted_are_joined_whatever_their_numbers(stores, earlier, unheard):
+    admin, backup, people = (copy_of(stores.home, name) for name in ("admin", "backup", "people"))
+    for person in earlier:
+        await deploy.revoke(admin, [person])
+    for person in unheard:
+        credentials.revoke(backup, [backup.credential(person)])
+    assert await is_served(backup, backup.people()[0])  # any command exchanges the lists
+    assert not await is_served(people, ANN)
+    await deploy.revoke(backup, [])
+    stores.kill("a", 0)
+    await stores.start("a", 0)
+    assert not any([await is_served(people, person) for person in earlier + unheard])
