@@ -57,10 +57,13 @@ def logs(job: JobId, stderr: bool, follow: bool) -> None:
 def cancel(ids: list[JobId]) -> None:
     """End jobs, whether they wait or run. Their files and output are kept as they stand."""
     with connect() as client:
-        jobs = client.cancel(ids)
+        jobs = client.cancel(ids, lambda job: note(f"job {job.id} is {job.state}: {job.reason}"))
     for state in ("completed", "failed"):
         if ended := [job.id for job in jobs if job.state == state]:
             note(f"job{'s' * (len(ended) > 1)} {as_ranges(ended)} had already {state}")
+    for job in (lost := [job for job in jobs if job.work_lost]):
+        note(f"job {job.id}: {job.reason}")
+    sys.exit(int(bool(lost)))
 
 
 @click.command()

@@ -25,7 +25,7 @@ from towline.host.tasks import batches, cancel_all
 from towline.protocol import api
 from towline.protocol.base import JobId, Message, Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.jobs import ENDED, JobSpec, JobStatus, StoryLine
+from towline.protocol.jobs import BEING_SAVED, ENDED, JobSpec, JobStatus, StoryLine
 from towline.protocol.timeline import Timeline
 from towline.store.api import StoreError
 from towline.store.tree import Progress
@@ -194,10 +194,13 @@ class Client:
         """
         return self._run(download.update_inputs(self._session, self.status(job), Path(directory), progress))
 
-    def cancel(self, ids: Sequence[JobId]) -> list[JobStatus]:
-        """Returns once the jobs have ended. A running job's files and output are first saved as they stand."""
+    def cancel(self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None) -> list[JobStatus]:
+        """Returns once the jobs have ended. A running job's files and output are first saved as they stand.
+
+        `on_trouble` is called with a job's status when that is held up. If it had to be given up, `work_lost` is true.
+        """
         jobs = [job for batch in self._batches(ids) for job in self._call(api.Cancel(ids=batch), list[JobStatus])]
-        ended = {job.id: job for job in self.wait([job.id for job in jobs if job.state not in ENDED])}
+        ended = self._watch_until([job for job in jobs if job.state not in ENDED], lambda _: False, on_trouble)
         return [ended.get(job.id, job) for job in jobs]
 
     def signal(self, ids: Sequence[JobId], number: int) -> list[JobId]:
@@ -217,7 +220,8 @@ class Client:
         """Returns once the jobs are saved and their slots are free. They stay `queued` until they are released."""
 
         def is_done(job: JobStatus) -> bool:
-            return not job.held or (job.state == "queued" and not job.saving)
+            is_ending = job.state == "paused" and job.saving
+            return (job.state == "queued" and not job.saving) if job.held else not is_ending
 
         return self._until(self._steer("hold", ids), is_done, on_trouble)
 
@@ -235,10 +239,24 @@ class Client:
     def _until(
         self, jobs: list[JobStatus], is_done: Callable[[JobStatus], bool], on_trouble: OnTrouble | None
     ) -> list[JobStatus]:
+        done = self._watch_until(jobs, is_done, on_trouble)
+        lost = [job.id for job in jobs if done[job.id].failed_saves > job.failed_saves]
+        if lost:
+            again = ", and will do that work again" * any(done[id].state not in ENDED for id in lost)
+            raise Refusal(
+                f"job {', '.join(lost)} stopped before its newest work could be saved{again}."
+                " `towline history` says why"
+            )
+        return [done[job.id] for job in jobs]
+
+    def _watch_until(
+        self, jobs: list[JobStatus], is_done: Callable[[JobStatus], bool], on_trouble: OnTrouble | None
+    ) -> dict[JobId, JobStatus]:
+        """Each job's first status in which it has ended or `is_done`."""
         done, told = dict[JobId, JobStatus](), set[tuple[JobId, str]]()
         for update in self.watch([job.id for job in jobs]) if jobs else ():
             for job in update:
-                is_notable = job.state == "running" or (job.saving and not (job.held and job.state == "paused"))
+                is_notable = job.state == "running" or (job.saving and not (job.reason or "").endswith(BEING_SAVED))
                 if job.state in ENDED or is_done(job):
                     done.setdefault(job.id, job)
                 elif on_trouble and job.reason and is_notable and (job.id, job.reason) not in told:
@@ -246,12 +264,7 @@ class Client:
                     on_trouble(job)
             if len(done) == len(jobs):
                 break
-        if lost := [job.id for job in jobs if done[job.id].failed_saves > job.failed_saves]:
-            raise Refusal(
-                f"job {', '.join(lost)} stopped before its newest work could be saved, and will do that work again."
-                " `towline history` says why"
-            )
-        return [done[job.id] for job in jobs]
+        return done
 
     def rerun(
         self,

@@ -13,6 +13,7 @@ PROJECT_NAME = re.compile(r"\w[\w .:/@+-]{0,79}")
 JobState = Literal["queued", "starting", "running", "paused", "completed", "failed", "cancelled"]
 Mpi = Literal["mpich", "intel", "openmpi4", "openmpi5"]  # "mpich" also covers other MPIs of its ABI, and no MPI
 ENDED: frozenset[JobState] = frozenset({"completed", "failed", "cancelled"})
+BEING_SAVED = "; its work is being saved"  # how the reason of a held or ending job ends while nothing holds that up
 WRITABLE_VARIABLE = "TOWLINE_WRITABLE"  # names the directories outside its own that a job may change
 
 
@@ -175,8 +176,9 @@ class JobStatus(Record):
     time_s: float | None = None  # the user's estimate of the run time
     saved_s: float = 0.0  # about how much of the run time its newest checkpoint holds
     running_since_at: float | None = None  # since when it has been doing work beyond `saved_s`
-    saving: bool = False  # a checkpoint that a user asked for has yet to count
+    saving: bool = False  # a checkpoint that a user asked for, or the work that it is ending with, has yet to count
     failed_saves: int = 0  # how many requested checkpoints were given up, because the work was lost first
+    work_lost: bool = False  # it had to end before the work that it was ending with was saved, and `reason` says why
     held: bool = False
     sizes: list[ProgramSize] = []  # of each program, if they differ
     slowdown: float | None = None  # while it spans sites: how many times as long its steps are measured to take

@@ -144,6 +144,7 @@ class CutStored(Message):
     written_bytes: int | None = None  # of that, what no earlier cut had written; None: all
     pause_s: float = 0.0
     store_s: float = 0.0
+    ordered_cut: int | None = None  # of a restart set: the newest cut that had been ordered when it was captured
 
 
 class CutFailed(Message):
@@ -167,7 +168,10 @@ class Exited(Message):
 
 
 class Halted(Message):
-    """From the lead: the program was killed before its end. Its files and output are synced at `sites`, if `root`."""
+    """From the lead: the program was killed before its end. Its files and output are synced at `sites`, if `root`.
+
+    Without `root` and with no Started before it, the ranks have not run and never will.
+    """
 
     incarnation: Incarnation
     root: Digest | None

@@ -82,6 +82,8 @@ class EventHandlers:
                     job.measured.launch_s, max(event.launch_s, state.now_s - job.stay.placed_s)
                 )
                 self._started(job, 0.0)
+            case events.JobExited():
+                job.progress.has_exited = True
             case events.JobStalled():
                 job.progress.stalled = event.stalled
                 state.set_pace(job)

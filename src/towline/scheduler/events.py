@@ -68,6 +68,12 @@ class JobStarted(Record):
     launch_s: float = 0.0
 
 
+class JobExited(Record):
+    """The program has ended, and its output could not be stored yet. The scheduler's cuts hold none of that."""
+
+    job: JobId
+
+
 class JobStalled(Record):
     """The ranks stand still (`stalled`), or go on again."""
 
@@ -193,6 +199,7 @@ Event = (
     JobSubmitted
     | JobFound
     | JobStarted
+    | JobExited
     | JobStalled
     | JobProfiled
     | JobStopping

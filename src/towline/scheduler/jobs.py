@@ -146,6 +146,7 @@ class Progress:
     at_s: float = 0.0
     speed: float = 0.0
     stalled: bool = False
+    has_exited: bool = False  # its output waits on its nodes for a store
 
 
 @dataclass(eq=False, slots=True)

@@ -55,7 +55,8 @@ def leave_silent_pilots(state: State) -> None:
                 cost_s = job.done_s(pilot.silent_since_s) - job.cuts.stored_s
                 if not _has_room_without(job, gang, pilot):
                     cost_s += pilot.site.waits.long_s + aiming.PATIENT_MOVES * costs.usual_move_s(job)
-                if state.now_s < (until_s := pilot.silent_since_s + max(state.timing.lease_s, cost_s)):
+                least_s = state.timing.patience_s if job.progress.has_exited else state.timing.lease_s
+                if state.now_s < (until_s := pilot.silent_since_s + max(least_s, cost_s)):
                     state.next_silence_s = min(state.next_silence_s, until_s)
                     continue
                 pilot.retiring = True
@@ -200,11 +201,7 @@ def give_up_slow_spans(state: State) -> None:
         if not (job.gang and len(job.gang.sites) > 1 and job.measured.profile and queue.can_move(state, job)):
             continue
         if is_regretted(job, job.gang.sites, state.now_s):
-            why = "it proved to run too slowly across these sites"
-            if job.done_s(state.now_s) - job.cuts.stored_s < costs.usual_move_s(job):
-                state.stop(job, why)
-            else:
-                state.depart(job, why)
+            state.depart(job, "it proved to run too slowly across these sites")
 
 
 def _successor_lead_s(job: Job, pilot: Pilot) -> float:

@@ -72,7 +72,7 @@ class Checkpoints:
         run.asked_cut += 1
         run.copy_to, run.urgency, run.whole = copy_to, urgency, run.troubled_cut > 0
         run.head_start_s = 0.0
-        run.stay_parked = stay_parked or job.held_by is not None
+        run.stay_parked = stay_parked or job.held_by is not None or job.halting is not None
         self._context.save(job)
         self._runs.send_soon(job)
 
@@ -114,6 +114,9 @@ class Checkpoints:
         request = self._answered(job, run, report.cut)
         if active := self._runs.active.get(job.id):
             active.cut_problem = None
+        ordered_cut = report.ordered_cut
+        if ordered_cut is None and context.tables.specs[job.id].restart_marker:
+            ordered_cut = run.stored_cut  # an older lead does not say, but it keeps no capture past an answer
         run.stored_cut, run.stored_root, run.stored_sites = report.cut, report.root, report.sites
         for candidate in list(job.candidates):
             if not candidate.copy_to or self._progress_of(job, candidate).overdue:
@@ -132,6 +135,7 @@ class Checkpoints:
             urgency=run.urgency,
             written_bytes=report.written_bytes,
             pause_s=report.pause_s,
+            ordered_cut=ordered_cut,
         )
         job.candidates.append(candidate)
         context.save(job)
@@ -188,6 +192,12 @@ class Checkpoints:
     def trouble(self, job: Job) -> str | None:
         copyings = (self._progress_of(job, candidate).copying for candidate in job.candidates)
         return next((copying.trouble for copying in copyings if copying and copying.trouble), None)
+
+    def stuck_for_long(self, job: Job) -> str | None:
+        """The trouble, if every copy that is under way has been stuck for `patience_s`."""
+        copyings = list(filter(None, (self._progress_of(job, candidate).copying for candidate in job.candidates)))
+        is_stuck = all(copying.stuck_for_s() > self._context.timing.patience_s for copying in copyings)
+        return self.trouble(job) if is_stuck else None
 
     def advance(self, job: Job) -> None:
         context = self._context
@@ -275,7 +285,7 @@ class Checkpoints:
         context.promise(job.id)
         job.strikes = job.excuses = job.setbacks = 0
         run.counted_cut = candidate.cut
-        if candidate.cut >= job.wanted_cut:
+        if candidate.answers(job.wanted_cut):
             job.wanted_cut = 0
         run.counted_at = [*run.counted_at[1 - MAX_HISTORY :], context.unix_s]
         if candidate.cut >= run.troubled_cut:

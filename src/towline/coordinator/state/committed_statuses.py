@@ -29,7 +29,9 @@ WITHHELD = "its newest state is not shown until the store of another site has re
 
 @dataclass
 class _Withheld:
-    revision: int  # of the job's newest promise
+    """A promise, and the job's status as it last stood before the next one."""
+
+    revision: int
     since_s: float
     status: JobStatus | None
 
@@ -40,7 +42,7 @@ class CommittedStatuses:
         self._views = views
         self._sequence = 0
         self._postings = 0
-        self._withheld: dict[JobId, _Withheld] = {}
+        self._withheld: dict[JobId, list[_Withheld]] = {}  # oldest first
         self._statuses: dict[JobId, JobStatus] = {}
         self._changed_in: dict[JobId, int] = {}
         self._of_user: dict[str, dict[JobId, None]] = {}
@@ -54,16 +56,21 @@ class CommittedStatuses:
         self._sequence = batch.sequence
         for name, status in batch.statuses.items():
             if name in batch.promised_jobs:
-                self._withheld.setdefault(name, _Withheld(0, self._context.now_s, None)).revision = batch.revision
+                self._withheld.setdefault(name, []).append(_Withheld(batch.revision, self._context.now_s, None))
             if name in self._withheld:
-                self._withheld[name].status = status
+                self._withheld[name][-1].status = status
         self._post({name: status for name, status in batch.statuses.items() if name not in self._withheld})
 
     def release(self, revision: int) -> list[JobId]:
         """Shows the promises up to that revision. Returns their jobs."""
-        names = [name for name, withheld in self._withheld.items() if withheld.revision <= revision]
-        self._post({name: self._withheld.pop(name).status for name in names})
-        return names
+        shown = {}
+        for name, withheld in list(self._withheld.items()):
+            while withheld and withheld[0].revision <= revision:
+                shown[name] = withheld.pop(0).status
+            if not withheld:
+                del self._withheld[name]
+        self._post(shown)
+        return list(shown)
 
     @property
     def withholds_any(self) -> bool:
@@ -116,7 +123,7 @@ class CommittedStatuses:
 
         def status(name: JobId) -> JobStatus:
             if withheld := self._withheld.get(name):
-                is_stuck = context.now_s > withheld.since_s + context.timing.lease_s / 8
+                is_stuck = context.now_s > withheld[0].since_s + context.timing.lease_s / 8
                 return replace(self._statuses[name], reason=WITHHELD) if is_stuck else self._statuses[name]
             is_settled = name in jobs and changed_in.get(name, 0) <= self._sequence
             return self._views.status(jobs[name]) if is_settled else self._statuses[name]

@@ -1,40 +1,35 @@
 """What users ask of a job that has not ended: a checkpoint now, a hold, a priority, and a limit on its run time.
 
-A checkpoint is asked for by noting the number of the next cut. Any cut from that one on will do, whoever orders it.
-A hold is such a checkpoint with the ranks left parked. They are stopped once it counts, unless the scheduler needs
-their slots sooner.
+A hold is a checkpoint with the ranks left parked. They are stopped once it counts, unless the scheduler needs their
+slots sooner.
 """
 
-from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.halts import Halts
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.runs import Active, Runs
-from towline.protocol.transfers import Urgency
+from towline.coordinator.state.saves import Saves, is_parked
 from towline.scheduler import events
 
 _RUN_TIME_SAVED_EVERY_S = 60.0  # a failover forgets what is not saved, which errs in the job's favour
 
 
 class Controls:
-    def __init__(self, context: Context, runs: Runs, checkpoints: Checkpoints, halts: Halts) -> None:
-        self._context, self._runs, self._checkpoints, self._halts = context, runs, checkpoints, halts
+    def __init__(self, context: Context, runs: Runs, saves: Saves, halts: Halts) -> None:
+        self._context, self._runs, self._saves, self._halts = context, runs, saves, halts
 
     def checkpoint(self, job: Job) -> None:
-        if job.outcome or job.halting or job.run is None:
-            return
-        if job.run.phase == "running" or job.ending:
-            job.wanted_cut = job.run.asked_cut + 1
-        elif job.holds_slots or job.candidates:  # the cut that it is stopped with has all its work
-            job.wanted_cut = job.run.asked_cut
-        self._context.save(job)
+        if not (job.outcome or job.halting):
+            self._saves.want(job)
 
     def hold(self, job: Job, user: str) -> None:
         if not (job.outcome or job.halting or job.held_by):
             job.held_by = user
             self._context.promise(job.id)
             self._context.narrate(job, "held", f"held by {user}")
-            self.checkpoint(job)
+            is_starting = job.run is not None and job.run.phase == "starting"
+            if not (is_starting and self._context.tables.specs[job.id].restart_marker):  # its first set is far off
+                self._saves.want(job)
 
     def release(self, job: Job, user: str) -> None:
         if job.held_by and not job.outcome:
@@ -53,37 +48,22 @@ class Controls:
         if job.outcome or job.halting:
             return
         if job.wanted_cut:
-            self._pursue_checkpoint(job)
+            self._saves.pursue(job)
         elif job.held_by:
             self._runs.stop(job, f"it is held by {job.held_by}")
         if active := self._runs.active.get(job.id):
             self._count_run_time(job, active)
 
-    def _pursue_checkpoint(self, job: Job) -> None:
-        context, active = self._context, self._runs.active.get(job.id)
-        if fitting := [candidate for candidate in job.candidates if candidate.cut >= job.wanted_cut]:
-            if not any(candidate.copy_to and candidate.urgency <= Urgency.MOVE for candidate in fitting):
-                self._checkpoints.save_newest(job, Urgency.MOVE)
-        elif job.ending:
-            return  # no such cut will come: the output has the work, and the job ends when that counts
-        elif active is None:
-            job.settle_for_newest_cut()
-            context.save(job)
-        elif active.run.asked_cut == active.run.answered_cut and context.now_s >= active.ask_again_s:
-            active.ask_again_s = context.now_s + context.repeat_s / 4
-            self._checkpoints.ask_for_user(job)
-
     def _count_run_time(self, job: Job, active: Active) -> None:
         """Time in which the ranks are known to stand still is left out."""
         if (limit_s := self._context.tables.specs[job.id].max_time_s) is None:
             return
-        now_s, is_running = self._context.now_s, active.run.phase == "running"
-        if active.running_since_s is not None:
-            active.unsaved_run_s += now_s - active.running_since_s
-        active.running_since_s = now_s if is_running and not self._runs.hindrance(job) else None
-        is_up = job.run_s + active.unsaved_run_s >= limit_s
-        if active.unsaved_run_s > (0.0 if is_up or not is_running else min(_RUN_TIME_SAVED_EVERY_S, limit_s / 10)):
-            job.run_s, active.unsaved_run_s = job.run_s + active.unsaved_run_s, 0.0
+        is_running = active.run.phase == "running"
+        is_still = self._runs.hindrance(job) or (is_parked(self._context, job) and not active.cut_problem)
+        unsaved_s = active.running.look(holds=is_running and not is_still)
+        is_up = job.run_s + unsaved_s >= limit_s
+        if unsaved_s > (0.0 if is_up or not is_running else min(_RUN_TIME_SAVED_EVERY_S, limit_s / 10)):
+            job.run_s, active.running.elapsed_s = job.run_s + unsaved_s, 0.0
             self._context.save(job)
         if is_up and is_running:
             self._halts.begin(job, "failed", f"it has run for its --max-time of {limit_s:g} s")

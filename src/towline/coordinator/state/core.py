@@ -176,7 +176,7 @@ class Coordinator:
         self._room.probed(site)
         if isinstance(result, Usage):
             self._replication.note_arrivals(site, result.arrivals)
-            self._lifecycle.runs.note_arrivals(result.arrivals)
+            self._lifecycle.note_arrivals(result.arrivals)
 
     def keep(self, site: str) -> Keep:
         self._rollback.require_current()

@@ -5,6 +5,7 @@ from towline.coordinator.state.early_launches import EarlyLaunches
 from towline.coordinator.state.launches import launch_of
 from towline.coordinator.state.records import Job, Run
 from towline.coordinator.state.replication import Replication
+from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.orders import Halt, Launch, Signal, Stop, TakeCut, Unpark
 
 
@@ -23,7 +24,7 @@ class Dispatch:
             launch = self._launch(job, run)
             for site in run.sites:
                 context.order(site, launch)
-        if job.halting:
+        if job.halting and run.pilot_level > FIRST_LEVEL:
             return context.order(lead_site, Halt(incarnation=incarnation))
         if len(job.signals) > run.signalled:
             context.order(lead_site, Signal(incarnation=incarnation, numbers=job.signals))

@@ -3,58 +3,101 @@
 - The decision is stored first. From then on the job is never placed again, and uses no retry.
 - Its lead kills the ranks and stores the files and output as they stand. They count like any output, and the same
   commit ends the job. If the program has exited by itself meanwhile, that exit counts instead.
-- With no ranks left to ask, a cut that is stored already is given time to count.
-- When the time is up, the job ends with its newest checkpoint, and whatever comes later is ignored.
+- A lead of the first release knows no such order, so it is asked for a cut. With no ranks left to ask, a cut that is
+  stored already is given time to count.
+- The wait ends after `patience_s` of trouble in which no data has moved. It never ends for an exit whose output is in
+  reach. `Outcomes.end` then says what is not saved, and keeps whatever has been stored.
 """
 
+from dataclasses import dataclass
+
 from towline.coordinator.state.checkpoints import Checkpoints
-from towline.coordinator.state.context import Context
+from towline.coordinator.state.context import Context, Stopwatch
 from towline.coordinator.state.outcomes import Outcomes
 from towline.coordinator.state.records import Halting, Job, Outcome
 from towline.coordinator.state.runs import Runs
+from towline.coordinator.state.saves import Saves
+from towline.protocol.base import JobId
 from towline.protocol.levels import FIRST_LEVEL
 from towline.scheduler import events
 
-MOST_PATIENCES = 10  # large files take long to store; with anything wrong, the limit is one `patience_s`
+MOST_PATIENCES = 10  # for a lead that stores nothing, although nothing is known to be wrong
+
+
+@dataclass
+class _Wait:
+    """For the lead. Both times start again whenever the job's nodes store something."""
+
+    idle: Stopwatch
+    troubled: Stopwatch
 
 
 class Halts:
-    def __init__(self, context: Context, runs: Runs, checkpoints: Checkpoints, outcomes: Outcomes) -> None:
-        self._context, self._runs, self._checkpoints, self._outcomes = context, runs, checkpoints, outcomes
+    def __init__(
+        self, context: Context, runs: Runs, checkpoints: Checkpoints, saves: Saves, outcomes: Outcomes
+    ) -> None:
+        self._context, self._runs, self._checkpoints = context, runs, checkpoints
+        self._saves, self._outcomes = saves, outcomes
+        self._waits: dict[JobId, _Wait] = {}
 
     def begin(self, job: Job, outcome: Outcome, reason: str) -> None:
         if job.outcome or job.halting:
             return
-        if not self._has_unsaved_work(job):
+        if not self._may_yet_be_saved(job):
             return self._outcomes.end(job, outcome, reason)
         context = self._context
         job.halting = Halting(outcome=outcome, reason=reason, asked_at=context.unix_s)
         context.promise(job.id)
         context.narrate(job, "ending", f"{reason}; its work is saved first")
         context.tell(events.JobEnded(job=job.id))
-        if job.run and job.run.is_live and job.run.pilot_level == FIRST_LEVEL:  # such proxies know no Halt
-            self._runs.stop(job, reason)
+        if self._is_saved_by_a_cut(job):
+            self._saves.want(job)
         elif job.holds_slots:
             self._runs.send_soon(job)
 
+    def note_arrivals(self, ages_s: dict[str, float]) -> None:
+        for name in ages_s.keys() & self._waits.keys():
+            self._waits[name].idle.progressed(ages_s[name])
+            self._waits[name].troubled.progressed(ages_s[name])
+
     def advance(self, job: Job) -> None:
-        if job.outcome or (halting := job.halting) is None:
-            return
-        waited_s, patience_s = self._context.unix_s - halting.asked_at, self._context.timing.patience_s
-        if not self._has_unsaved_work(job):
-            self._outcomes.end(job, halting.outcome, halting.reason)
-        elif waited_s > patience_s and ((trouble := self._trouble(job)) or waited_s > MOST_PATIENCES * patience_s):
-            why = trouble or f"that took over {MOST_PATIENCES * patience_s:g} s"
-            self._outcomes.end(job, halting.outcome, f"{halting.reason}; its newest work could not be saved: {why}")
-        elif not (job.run and job.run.is_live):
-            self._checkpoints.save_newest(job)
+        if job.outcome is None and (halting := job.halting):
+            if self._is_saved_by_a_cut(job) and job.wanted_cut:
+                self._saves.pursue(job)
+            elif self._is_saved_by_a_cut(job):
+                self._runs.stop(job, halting.reason)
+            elif not (job.run and job.run.is_live):
+                self._checkpoints.save_newest(job)
+            if not self._may_yet_be_saved(job):
+                self._outcomes.end(job, halting.outcome, halting.reason)
+            elif why := self._why_to_give_up(job):
+                self._outcomes.end(job, halting.outcome, halting.reason, unsaved=why)
+        if job.outcome:
+            self._waits.pop(job.id, None)
 
-    def _has_unsaved_work(self, job: Job) -> bool:
-        """An incarnation that is being stopped may yet report a cut or an exit."""
-        has_run = job.run is not None and job.holds_slots and job.run.started_at is not None
-        return bool(has_run or job.ending or job.candidates)
+    def _is_saved_by_a_cut(self, job: Job) -> bool:
+        return job.run is not None and job.run.is_live and job.run.pilot_level == FIRST_LEVEL
 
-    def _trouble(self, job: Job) -> str | None:
-        if self._outcomes.is_stuck(job):
-            return self._outcomes.waits_for(job) or "its output is out of reach"
-        return self._runs.hindrance(job) or self._checkpoints.trouble(job)
+    def _may_yet_be_saved(self, job: Job) -> bool:
+        """Ranks may run before the report of their start has come. Stopped ones may yet report a cut or an exit."""
+        run = job.run
+        may_report = run is not None and (run.is_live or (job.holds_slots and run.started_at is not None))
+        return bool(may_report or job.ending or job.candidates)
+
+    def _why_to_give_up(self, job: Job) -> str | None:
+        context, patience_s = self._context, self._context.timing.patience_s
+        if job.ending:
+            return self._outcomes.overdue(job)
+        awaits_lead = job.run is not None and job.run.is_live
+        if not awaits_lead or (self._is_saved_by_a_cut(job) and self._saves.is_being_copied(job)):
+            self._waits.pop(job.id, None)
+            return self._checkpoints.stuck_for_long(job)
+        wait = self._waits.setdefault(job.id, _Wait(Stopwatch(context), Stopwatch(context)))
+        trouble = self._runs.hindrance(job)
+        if self._is_saved_by_a_cut(job):
+            trouble = trouble or self._runs.active[job.id].cut_problem
+        if wait.troubled.unbroken(holds=trouble is not None) > patience_s:
+            return trouble
+        if wait.idle.look(holds=True) > MOST_PATIENCES * patience_s:
+            return f"its nodes stored nothing for {MOST_PATIENCES * patience_s:g} s"
+        return None

@@ -13,6 +13,7 @@ from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.runs import Runs
+from towline.coordinator.state.saves import Saves
 from towline.coordinator.state.signals import Signals
 from towline.coordinator.state.store_maintenance import StoreMaintenance
 from towline.coordinator.state.throttles import Throttles
@@ -91,8 +92,9 @@ class Lifecycle:
         self.checkpoints = Checkpoints(context, replication, self.runs, traffic)
         self.outcomes = Outcomes(context, replication, self.runs, self.checkpoints)
         self.dependencies = Dependencies(context, replication, retention, self.outcomes)
-        self.halts = Halts(context, self.runs, self.checkpoints, self.outcomes)
-        self.controls = Controls(context, self.runs, self.checkpoints, self.halts)
+        self._saves = Saves(context, self.runs, self.checkpoints)
+        self.halts = Halts(context, self.runs, self.checkpoints, self._saves, self.outcomes)
+        self.controls = Controls(context, self.runs, self._saves, self.halts)
         self.signals = Signals(context, self.runs)
         self.blocked: dict[JobId, str] = {}  # as the scheduler has been told
         self._busy: dict[JobId, None] = {}  # jobs for which the passing of time matters
@@ -104,6 +106,7 @@ class Lifecycle:
         for job in jobs:
             if job.outcome is None:
                 introduce(context, self._replication, job, context.inherited_age_s(job.submitted_at))
+            if job.outcome is None or job.ending:
                 context.due[job.id] = None
         for job in jobs:
             if job.run and job.holds_slots:
@@ -131,7 +134,7 @@ class Lifecycle:
                 self.runs.profiled(job, report)
             case orders.CutStored():
                 self.checkpoints.stored(job, run, report)
-            case orders.CutFailed() if report.lasting and run.is_live:
+            case orders.CutFailed() if report.lasting and run.is_live and job.halting is None:
                 self.halts.begin(job, "failed", f"it cannot be checkpointed: {report.reason}")
             case orders.CutFailed():
                 self.checkpoints.failed(job, run, report)
@@ -167,7 +170,11 @@ class Lifecycle:
             case plans.StopJob() if job.halting is None:
                 self.runs.stop(job, plan.why)
             case plans.RefuseJob():
-                self.outcomes.end(job, "failed", plan.reason)
+                self.halts.begin(job, "failed", plan.reason)
+
+    def note_arrivals(self, ages_s: dict[str, float]) -> None:
+        self.runs.note_arrivals(ages_s)
+        self.halts.note_arrivals(ages_s)
 
     def tick(self) -> None:
         self._epochs.tick()
@@ -181,21 +188,24 @@ class Lifecycle:
             for name in due:
                 if job := context.tables.jobs.get(name):
                     self._advance(job)
+                else:
+                    self.outcomes.forget(name)
 
     def _advance(self, job: Job) -> None:
         context = self._context
         self.controls.advance(job)
         vacated = self.runs.advance(job)
         if vacated and job.run and job.outcome is None:
-            self.outcomes.vacated(job, job.run)
+            if reason := self.outcomes.vacated(job, job.run):
+                self.halts.begin(job, "failed", reason)
             if (failures := _failures_in_a_row(job)) > FREE_FALSE_STARTS:
                 rest_s = context.timing.lease_s / 40 * 2 ** min(20, failures - FREE_FALSE_STARTS)
                 self._rest_until_s[job.id] = context.now_s + min(rest_s, context.timing.patience_s)
         follow_verdicts(context, self._replication, job)
         if job.outcome is None:
             self.checkpoints.advance(job)
-            self.outcomes.advance(job)
-            self.halts.advance(job)
+        self.outcomes.advance(job)
+        self.halts.advance(job)
         if job.outcome is None and not job.holds_slots and job.ending is None:
             for what, root in self._needs(job):
                 if self._replication.is_lost(root):
@@ -219,6 +229,7 @@ class Lifecycle:
         if job.outcome is None and job.halting is None and self._obstacle(job) is None:
             self.checkpoints.drop_candidates(job)
             self.outcomes.drop_ending(job)
+            self._saves.settle(job)
             self._context.save(job)
             if self.runs.place(job, plan):
                 return

@@ -4,6 +4,8 @@
 - A failure is judged only when the incarnation is gone. If a pilot or a site was lost before then, the ranks may have
   failed because of that, so the job runs again and uses no retry. That excuse wears out, or a program that takes its
   pilot down with it would never end.
+- Every job ends in `end`, which says in the reason if work is left unsaved. Files that have only one copy by then are
+  not shown, but they are kept, and become the job's output if they ever get their second.
 """
 
 from towline.coordinator.state.checkpoints import Checkpoints
@@ -12,6 +14,7 @@ from towline.coordinator.state.markers import missing_marker
 from towline.coordinator.state.records import Ending, Job, Outcome, Run
 from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.runs import Runs
+from towline.coordinator.state.saves import holds_all_work
 from towline.protocol.base import JobId
 from towline.protocol.orders import Broken, Exited, Halted
 from towline.scheduler import events
@@ -20,6 +23,8 @@ MAX_STRIKES = 3
 MAX_EXCUSES = 3
 MAX_REASON_CHARS = 8000
 MAX_SETBACK_CHARS = 300
+_NOT_SAVED = "its newest work could not be saved"
+_KEPT = ". What was stored of it is kept, and `fetch` will give that once it has a second copy"
 
 
 class Outcomes:
@@ -72,22 +77,27 @@ class Outcomes:
             run.broken, run.strike = True, report.cause == "restore"
             self._runs.stop(job, _shortened(report.reason))
 
-    def vacated(self, job: Job, run: Run) -> None:
-        """The incarnation has just gone, so it is now known whether anything disturbed it."""
+    def vacated(self, job: Job, run: Run) -> str | None:
+        """The incarnation has just gone, so it is now known whether anything disturbed it.
+
+        Returns the reason, if the job is to be given up.
+        """
         job.setbacks, job.setback = job.setbacks + 1, run.end[:MAX_SETBACK_CHARS]
         if run.strike and not run.disturbed and job.halting is None:
             job.strikes += 1
             if job.strikes >= MAX_STRIKES:
-                self.end(job, "failed", f"it went wrong {job.strikes} times in a row on healthy pilots: {run.end}")
-        if job.outcome is None and (reason := missing_marker(self._context, job, run)):
-            self.end(job, "failed", reason)
-        if job.ending is None or job.ending.failure is None:
-            return
-        failure, retries = job.ending.failure, self._context.tables.specs[job.id].retries
+                return f"it went wrong {job.strikes} times in a row on healthy pilots: {run.end}"
+        if job.ending and job.ending.failure is not None:
+            self._judge_failure(job, run, job.ending, job.ending.failure)
+            return None
+        return missing_marker(self._context, job, run)
+
+    def _judge_failure(self, job: Job, run: Run, ending: Ending, failure: str) -> None:
+        retries = self._context.tables.specs[job.id].retries
         is_excused = run.disturbed and job.excuses < MAX_EXCUSES
         if job.halting:
             if is_excused or job.retries_used < retries:  # the job would have run again, so it has not failed for good
-                job.ending.failure, job.ending.halted = None, True
+                ending.failure, ending.halted = None, True
         elif is_excused:
             job.excuses += 1
             self.drop_ending(job)
@@ -99,10 +109,10 @@ class Outcomes:
 
     def advance(self, job: Job) -> None:
         context, ending = self._context, job.ending
-        if ending is None or (ending.failure is not None and job.holds_slots):
+        if ending is None or (ending.failure is not None and job.holds_slots and job.outcome is None):
             return
         if ending.root is None:
-            self._conclude(job, ending)
+            self._conclude(job, ending, unsaved="its files could not be stored")
             return
         if job.id not in self._copying:
             self._copying[job.id] = self._replication.begin(
@@ -113,12 +123,25 @@ class Outcomes:
             self._replication.record(copying)
             job.output = ending.root
             self._conclude(job, ending)
-        elif ending.failure is not None and (copying.lost or self._is_overdue(copying)):
-            context.narrate(job, "not counted", f"its last output was not kept: {copying.lost or copying.trouble}")
-            self._conclude(job, ending)
         elif copying.lost:
             self.drop_ending(job)
-            context.narrate(job, "lost", f"its output was destroyed before it could count: {copying.lost}")
+            context.narrate(job, "lost", why := f"its output was destroyed before it could count: {copying.lost}")
+            if job.outcome:
+                job.reason = (job.reason or "").removesuffix(_KEPT)
+            elif ending.failure is not None:
+                self._conclude(job, ending, unsaved=why)
+            elif job.halting:
+                self.end(job, job.halting.outcome, job.halting.reason, unsaved=why)
+        elif job.outcome is None and ending.failure is not None and (unsaved := self.overdue(job)):
+            self._conclude(job, ending, unsaved=unsaved)
+
+    def overdue(self, job: Job) -> str | None:
+        """Why the job's end should wait no longer for its files. An exit waits for as long as they are in reach."""
+        copying = self._copying.get(job.id)
+        if job.ending is None or copying is None or copying.stuck_for_s() <= self._context.timing.patience_s:
+            return None
+        is_out_of_reach = not self._is_within_reach(copying) and self._replication.is_steady()
+        return copying.trouble if job.ending.halted or is_out_of_reach else None
 
     def waits_for(self, job: Job) -> str | None:
         """Why an exit keeps the job from running again. Output that stays out of reach is made afresh."""
@@ -127,21 +150,25 @@ class Outcomes:
         copying = self._copying.get(job.id)
         if copying is None or copying.trouble is None:
             return "committing its output"
-        if self._is_overdue(copying) and not self._is_within_reach(copying) and self._replication.is_steady():
+        if job.ending.failure is None and self.overdue(job):
             return None
-        return f"its output is not yet durable: {copying.trouble}"
+        failed = "" if job.ending.failure is None else f". It has failed: {job.ending.failure}"
+        return f"its output is not yet durable: {copying.trouble}{failed}"
 
-    def is_stuck(self, job: Job) -> bool:
-        return job.id in self._copying and self._copying[job.id].trouble is not None
+    def trouble(self, job: Job) -> str | None:
+        return self._copying[job.id].trouble if job.id in self._copying else None
+
+    def forget(self, name: JobId) -> None:
+        if copying := self._copying.pop(name, None):
+            self._replication.end(copying)
 
     def drop_ending(self, job: Job) -> None:
-        if copying := self._copying.pop(job.id, None):
-            self._replication.end(copying)
+        self.forget(job.id)
         job.ending = None
         self._context.garbage_marks += 1
 
-    def end(self, job: Job, outcome: Outcome, reason: str | None) -> None:
-        """The first outcome stands.
+    def end(self, job: Job, outcome: Outcome, reason: str | None, *, unsaved: str | None = None) -> None:
+        """The first outcome stands. `unsaved`: why the wait for its work has been given up.
 
         Unless it completed, the job keeps its newest checkpoint: the files as they stood may hold half a restart set.
         """
@@ -149,8 +176,11 @@ class Outcomes:
             return
         context = self._context
         self._runs.stop(job, reason or outcome)
+        if job.output:
+            self.drop_ending(job)
+        elif job.run and (unsaved or not holds_all_work(context, job, job.run.counted_cut)):
+            reason = self._with_loss(job, job.run, reason or outcome, unsaved)
         self._checkpoints.drop_candidates(job)
-        self.drop_ending(job)
         job.outcome, job.reason, job.ended_at = outcome, reason and _shortened(reason), context.unix_s
         job.kept = [] if outcome == "completed" else job.kept[-1:]
         if job.run:
@@ -160,16 +190,40 @@ class Outcomes:
         context.narrate(job, outcome, reason or where)
         context.tell(events.JobEnded(job=job.id))
 
-    def _conclude(self, job: Job, ending: Ending) -> None:
-        if ending.failure is None:
+    def _with_loss(self, job: Job, run: Run, reason: str, unsaved: str | None) -> str:
+        """Books the loss of the job's newest work, keeps what is stored of it, and returns the reason that says so."""
+        job.work_lost = bool(unsaved or job.halting)
+        job.failed_saves += job.work_lost or job.wanted_cut > 0
+        if job.ending is None and job.candidates:
+            cut = job.candidates[-1]
+            job.ending = Ending(
+                root=cut.root, sources=cut.sources, failure=None, exit_status=0, exited_at=cut.taken_at, halted=True
+            )
+        elif job.ending and job.ending.root is None:
+            self.drop_ending(job)
+        why = unsaved or run.end
+        if job.work_lost:
+            loss = _NOT_SAVED + ("" if why in reason else f": {why[:MAX_SETBACK_CHARS]}")
+        else:
+            loss = f"its work since {f'checkpoint {job.kept[-1].number}' if job.kept else 'the start'} is not kept"
+        return reason + ("\n" if "\n" in reason else "; ") + loss + _KEPT * (job.ending is not None)
+
+    def _conclude(self, job: Job, ending: Ending, unsaved: str | None = None) -> None:
+        if job.outcome:
+            return self._show_late_files(job)
+        if ending.failure is None and job.output:
             self._runs.credit(job, ending.exited_at)
         if ending.halted and job.halting:
-            return self.end(job, job.halting.outcome, job.halting.reason)
+            return self.end(job, job.halting.outcome, job.halting.reason, unsaved=unsaved)
         job.exit_status = ending.exit_status
-        self.end(job, "completed" if ending.failure is None else "failed", ending.failure)
+        self.end(job, "completed" if ending.failure is None else "failed", ending.failure, unsaved=unsaved)
 
-    def _is_overdue(self, copying: Copying) -> bool:
-        return copying.stuck_for_s() > self._context.timing.patience_s
+    def _show_late_files(self, job: Job) -> None:
+        self.drop_ending(job)
+        job.reason, job.work_lost = (job.reason or "").rpartition(_NOT_SAVED)[0].rstrip("; \n"), False
+        self._context.promise(job.id)
+        where = " and ".join(self._replication.holders(job.output or ""))
+        self._context.narrate(job, "saved", f"its last files have become durable at {where}")
 
     def _is_within_reach(self, copying: Copying) -> bool:
         replication = self._replication

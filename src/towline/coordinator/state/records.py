@@ -73,10 +73,6 @@ class Run(Record, omit_defaults=True):
     def is_live(self) -> bool:
         return self.phase in ("starting", "running")
 
-    def stood_still_since(self, cut: int) -> bool:
-        """Whether its ranks have done no work that this cut lacks."""
-        return self.started_at is None or (self.stay_parked and self.unpark_cut < cut == self.asked_cut)
-
     @property
     def sites(self) -> dict[str, int]:
         """The number of ranks at each site."""
@@ -108,6 +104,11 @@ class Candidate(Record):
     written_bytes: int | None = None  # None: all of it
     pause_s: float = 0.0
     progress_s: float | None = None  # the scheduler's estimate of the run time that it holds
+    ordered_cut: int | None = None  # if it was captured before it was ordered: the newest cut that had been ordered
+
+    def answers(self, wanted_cut: int) -> bool:
+        """Whether it holds all the work that was done before that cut was ordered."""
+        return wanted_cut <= (self.cut if self.ordered_cut is None else self.ordered_cut)
 
 
 class Checkpoint(Record):
@@ -116,7 +117,7 @@ class Checkpoint(Record):
 
 
 class Ending(Record):
-    """The newest incarnation's exit, which does not count yet."""
+    """The newest incarnation's exit, which does not count yet. It outlasts the job's end if it has only one copy."""
 
     root: Digest | None
     sources: list[str]
@@ -169,6 +170,7 @@ class Job(Record, omit_defaults=True):
     held_by: str | None = None
     wanted_cut: int = 0  # a user waits for this cut of its newest incarnation, or a later one, to count
     failed_saves: int = 0  # how often the work that a user was waiting to have saved was lost first
+    work_lost: bool = False  # it had to end before the work that it was ending with was saved
     run_s: float = 0.0  # over all its incarnations; counted only if it has a limit
     epochs_before: int = 0  # the epochs of the job whose checkpoint this job continues
     signals: list[int] = []
@@ -181,12 +183,6 @@ class Job(Record, omit_defaults=True):
     @property
     def holds_slots(self) -> bool:
         return self.run is not None and self.run.phase != "gone"
-
-    def settle_for_newest_cut(self) -> None:
-        """The wanted cut will never come, since the ranks are gone. The newest one left may hold all their work."""
-        if self.run and self.wanted_cut:
-            self.wanted_cut = self.candidates[-1].cut if self.candidates else 0
-            self.failed_saves += not self.run.stood_still_since(self.wanted_cut or self.run.counted_cut)
 
 
 class Submission(Record):

@@ -39,23 +39,23 @@ class Active:
     awaited: list[str]  # the sites whose nodes have not all taken the launch
     unaccepted: Stopwatch
     standstill: Stopwatch  # for one cause, and since its nodes last stored anything
+    running: Stopwatch  # the run time that is not in `job.run_s` yet, for a job with a limit on it
     ordered_s: float = float("-inf")
     fences: Fences = field(default_factory=dict)
     stalled: str | None = None
     awaits_room: bool = False  # the stores are too full for its output, so running it again would gain nothing
+    has_exited: bool = False  # its output is only on its nodes
     silent_site: str | None = None
     missing_pilot: PilotId | None = None
     profile: Profile | None = None
     cut_problem: str | None = None  # why its last cut failed
     ask_again_s: float = 0.0  # for a cut that a user waits for
-    running_since_s: float | None = None  # these two are for a job with a limit on its run time
-    unsaved_run_s: float = 0.0
 
 
 class Runs:
     def __init__(self, context: Context, agents: Agents, replication: Replication) -> None:
         self._context = context
-        self._agents = agents
+        self._agents, self._replication = agents, replication
         self.active: dict[JobId, Active] = {}
         self.missing_pilots: dict[PilotId, float] = {}  # since when their agents have had no word of them
         self._at_site: dict[str, dict[JobId, Active]] = {}
@@ -75,8 +75,8 @@ class Runs:
             self._fence(active)
         elif job.epoch <= context.tables.meta.skipped_epochs:
             self.stop(job, "the coordinator lost its newest records")
-        elif run.stay_parked:  # it was parked for a move that an earlier leader's scheduler planned
-            self.unpark(job)
+        elif run.stay_parked and not (job.held_by or job.halting):
+            self.unpark(job)  # it was parked for a move that an earlier leader's scheduler planned
 
     def place(self, job: Job, order: PlaceJob) -> bool:
         """Stores the next epoch. The caller has dropped whatever the last one left uncommitted."""
@@ -88,7 +88,6 @@ class Runs:
             raise AssertionError(f"the placement of job {job.id} does not cover each rank once")
         if job.run is None and not job.epochs_before:
             job.cpu_flags, job.level = order.cpu_flags, LEVEL
-        job.settle_for_newest_cut()
         resume, job.wanted_cut = job.kept[-1] if job.kept else None, 0
         epoch = next_epoch(context.tables, job)
         run = job.run = Run(incarnation=Incarnation(job.id, epoch), nodes=nodes, placed_at=context.unix_s)
@@ -137,6 +136,8 @@ class Runs:
     def accepted(self, job: Job, site: str) -> None:
         if (active := self.active.get(job.id)) and site in active.awaited:
             active.awaited.remove(site)
+            if job.halting:  # an order that came before the launch has found no lead
+                self.send_soon(job)
 
     def started(self, job: Job, launch_s: float) -> None:
         run = job.run
@@ -145,12 +146,17 @@ class Runs:
             run.started_at = run.useful_until_at = self._context.unix_s
             job.false_starts = 0
             self._context.narrate(job, "started", "all ranks run")
+            if job.halting:
+                self.send_soon(job)
             self._context.tell(events.JobStarted(job=job.id, launch_s=launch_s))
 
     def stalled(self, job: Job, report: Stalled) -> None:
         active, reason = self.active.get(job.id), report.reason
         if active:
             active.awaits_room = report.for_room
+        if active and reason and reason.startswith(CANNOT_STORE) and not active.has_exited:
+            active.has_exited = True
+            self._context.tell(events.JobExited(job=job.id))
         if active and active.run.is_live and reason != active.stalled:
             if active.stalled is None or reason is None:
                 active.standstill.reset()
@@ -238,13 +244,19 @@ class Runs:
             context.touch(active.job.id)
         # The scheduler gives up on a silent site once the job has somewhere else to go.
         is_unaccepted = not silent_site and active.run.phase == "starting" and bool(active.awaited)
-        stands_still = not silent_site and active.stalled is not None and not active.awaits_room
+        stands_still = not silent_site and active.stalled is not None and not self._awaits_stores(active)
         stood_still_s = active.standstill.unbroken(holds=stands_still)
         if active.unaccepted.unbroken(holds=is_unaccepted) > timing.patience_s:
             where = " and ".join(active.awaited)
             self._disturb(active, f"its launch was not acknowledged at {where} within {timing.patience_s:g} s")
         elif stood_still_s > timing.patience_s:
             self._disturb(active, f"it stood still for over {timing.patience_s:g} s: {active.stalled}")
+
+    def _awaits_stores(self, active: Active) -> bool:
+        """Whether no store could take its output, so that running it again would gain nothing."""
+        if active.awaits_room or not (active.stalled or "").startswith(CANNOT_STORE):
+            return active.awaits_room
+        return not any(each.reachable and not each.usage.full for each in self._replication.storage.values())
 
     def _is_long_missing(self, pilot: PilotId) -> bool:
         """A living proxy finds a new agent within a second or two."""
@@ -264,7 +276,8 @@ class Runs:
         self.send_soon(active.job)
 
     def _activate(self, job: Job, run: Run) -> Active:
-        active = Active(job, run, list(run.sites), list(run.sites), Stopwatch(self._context), Stopwatch(self._context))
+        context, sites = self._context, run.sites
+        active = Active(job, run, list(sites), list(sites), Stopwatch(context), Stopwatch(context), Stopwatch(context))
         self.active[job.id] = active
         for site in active.sites:
             self._at_site.setdefault(site, {})[job.id] = active

@@ -16,7 +16,7 @@ from towline.protocol.api import PilotStatus, SiteStatus
 from towline.protocol.base import JobId
 from towline.protocol.ensembles import by_submission, summarise
 from towline.protocol.identity import Identity
-from towline.protocol.jobs import JobState, JobStatus
+from towline.protocol.jobs import BEING_SAVED, JobState, JobStatus
 from towline.protocol.timeline import JobSpan, Outage, PilotSpan, RunSpan, Timeline
 
 SETBACKS_WORTH_TELLING = 3
@@ -38,9 +38,11 @@ class Views:
         if job.outcome:
             return job.outcome, job.reason
         if job.halting:
-            return "paused", f"{job.halting.reason}; its work is being saved"
+            trouble = lifecycle.outcomes.trouble(job) or lifecycle.runs.hindrance(job)
+            trouble = trouble or lifecycle.checkpoints.trouble(job)
+            return "paused", job.halting.reason + BEING_SAVED + (f", but {trouble}" if trouble else "")
         if reason := lifecycle.outcomes.waits_for(job):
-            return "paused" if lifecycle.outcomes.is_stuck(job) else "running", reason
+            return "paused" if lifecycle.outcomes.trouble(job) else "running", reason
         active = lifecycle.runs.active.get(job.id)
         if active is None and job.wanted_cut and job.candidates:
             trouble = lifecycle.checkpoints.trouble(job)
@@ -65,7 +67,7 @@ class Views:
         if trouble := trouble or self._replication.hindrance(active.sites):
             return "running", f"no checkpoint can count: {trouble}"
         if job.held_by and not active.cut_problem:
-            return "paused", f"held by {job.held_by}; its work is being saved"
+            return "paused", f"held by {job.held_by}{BEING_SAVED}"
         return "running", f"its last cut failed: {active.cut_problem}" if active.cut_problem else setbacks
 
     def status(self, job: Job) -> JobStatus:
@@ -90,7 +92,8 @@ class Views:
             snapshot=self._replication.stored(snapshot) if snapshot else None,
             partial=job.output is not None and job.outcome != "completed",
             checkpoint=self._replication.stored(job.kept[-1].root) if job.kept else None,
-            saving=job.wanted_cut > 0 and not (job.outcome or job.halting),
+            saving=bool(job.wanted_cut or job.halting) and job.outcome is None,
+            work_lost=job.work_lost,
             failed_saves=job.failed_saves,
             held=job.held_by is not None and job.outcome is None,
             slowdown=self._context.scheduler.slowdown(job.id),
@@ -217,7 +220,7 @@ class Views:
 
 
 def _running_since_at(job: Job) -> float | None:
-    if (run := job.run) and (run.phase == "running" or job.ending or job.outcome == "completed"):
+    if (run := job.run) and (run.phase == "running" or (job.ending and not job.outcome) or job.outcome == "completed"):
         return run.counted_at[-1] if run.counted_at else run.started_at
     return None
 

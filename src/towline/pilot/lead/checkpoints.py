@@ -123,16 +123,18 @@ class Checkpoints:
     async def serve_markers(self, marked: Callable[[], bool]) -> None:
         """Freezes the files at each marker, and keeps the newest such capture ready for the next order."""
         held: Capture | None = None
+        ordered_cut = 0
         while True:
             await self._changes.until(lambda: marked() or (held and self._waiting()))  # noqa: B023
             if held and (order := self._waiting()):
                 try:
-                    await self._store(held, order)
+                    await self._store(held, order, ordered_cut)
                     await self._cutter.end()
                 except CannotCut as error:
                     self._refuse(order, error)
                 held = None
                 continue
+            ordered_cut = self._ordered.cut if self._ordered else 0
             try:
                 held = await self._cutter.capture()
             except CannotCut as error:
@@ -140,7 +142,7 @@ class Checkpoints:
                 held = None
             await self._changes.until(lambda: not marked(), self._patience_s)
 
-    async def _store(self, capture: Capture, order: TakeCut) -> None:
+    async def _store(self, capture: Capture, order: TakeCut, ordered_cut: int | None = None) -> None:
         started_s = now_s()
         self._is_writing = True
         self._changes.notify()
@@ -158,6 +160,7 @@ class Checkpoints:
                 written_bytes=written.written_bytes,
                 pause_s=capture.pause_s,
                 store_s=now_s() - started_s,
+                ordered_cut=ordered_cut,
             )
         )
 

@@ -65,7 +65,7 @@ class Lead:
         self._states = [NodeState(version=-1) for _ in self._gang.nodes]
         self._failure: Failure | None = None
         self._launched_s = now_s()
-        self._halt_ordered = False
+        self._halt_ordered = self._has_begun = False
         self._signals: list[int] = []
         self._connected_by_s = 0.0
         self._tasks = Tasks(own.crash)
@@ -83,6 +83,8 @@ class Lead:
         match order:
             case Halt():
                 self._halt_ordered = True
+                if not self._has_begun:
+                    self._report(Halted(incarnation=self._incarnation, root=None, sites=[]))
             case Signal():
                 self._signals = max(self._signals, order.numbers, key=len)
                 self._report(Signalled(incarnation=self._incarnation, count=self._gang.own.signals))
@@ -128,6 +130,8 @@ class Lead:
     async def _run_phases(self) -> bool:
         """Returns whether the program came to its own end, good or bad, rather than being halted."""
         first: Phase = (await self._gang.ask_all(gang.Prepare(), Phase))[0]
+        await self._changes.until(lambda: not self._halt_ordered)  # a halt until now has been told that nothing ran
+        self._has_begun = True
         for phase in PHASES[PHASES.index(first) : None if self._spec.after else -1]:
             if self._halt_ordered and phase != first:
                 return False
@@ -173,8 +177,7 @@ class Lead:
             self._fail(Failure(text=await self._checkpoints.serve_orders()))
 
     async def _store_output(self) -> Stored | None:
-        """Waits for as long as every store is away or full. A job that has failed does not wait for ever to say so."""
-        give_up_s = now_s() + self._timing.patience_s
+        """Waits for as long as every store is away or full. The nodes have the only copy, even if the job failed."""
         sites = self._gang.own.context.home.deployment.storage_sites
         choices = itertools.cycle([[], *([site] for site in sites)])  # each node's nearest, then one site for all
         lacks_room: collections.deque[bool] = collections.deque(maxlen=len(sites) + 1)  # for each choice
@@ -187,10 +190,11 @@ class Lead:
                 log.warning("the output is not stored yet: %s", error, extra=self._gang.own.facts)
                 if error.lasting:
                     self._fail(Failure(text=str(error)))
-                if error.lasting or (self._failure and now_s() > give_up_s):
                     return None
                 lacks_room.append(error.no_room)
-                reason = f"{CANNOT_STORE}: {error}"
+                reason = f"{CANNOT_STORE}: {error}" + (
+                    f". It has failed: {self._failure.text}" if self._failure else ""
+                )
                 self._report(Stalled(incarnation=self._incarnation, reason=reason, for_room=any(lacks_room)))
                 await asyncio.sleep(_FINAL_RETRY_S)
             else:
