@@ -151,3 +151,48 @@ def test_a_checkpoint_that_is_asked_for_while_the_ranks_are_parked_to_stop_does_
         scene.ask(api.Steer(action="checkpoint", ids=[job]))
         scene.wait(0.5)
     assert saved_steps(scene, job) == scene.gangs[-1].steps and not status.failed_saves
+
+
+@pytest.mark.parametrize("request_", [api.Steer(action="hold", ids=["1"]), api.Drain(site="b", draining=True)])
+def test_a_job_with_restart_files_is_not_stopped_with_a_set_from_before_the_request(request_):
+    scene = Scene("ab", compute="b")
+    job = running(scene, own_restarts=True)
+    scene.until(lambda: scene.gangs[-1].steps == scene.gangs[-1].marked_steps + 2)
+    steps = scene.gangs[-1].steps
+    scene.ask(request_)
+    scene.until(lambda: not (scene.record(job).holds_slots or scene.record(job).candidates))
+    saved = scene.stores.contents[scene.record(job).kept[-1].root].state
+    assert saved.restarts[0][0] > steps and not scene.record(job).failed_saves
+
+
+def test_a_hold_during_a_move_is_content_with_the_moves_cut():
+    scene = Scene()
+    job = running(scene)
+    scene.ask(api.Drain(site=scene.site_of(job), draining=True))
+    scene.until(lambda: scene.record(job).run.stay_parked, step_s=0.001)
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.until(lambda: not (scene.record(job).holds_slots or scene.record(job).wanted_cut))
+    assert not scene.record(job).failed_saves and saved_steps(scene, job) == scene.gangs[-1].steps
+
+
+def test_parked_ranks_stay_parked_through_a_failover_and_use_none_of_their_time_limit():
+    scene = Scene("ab", compute="b")
+    job = running(scene, steps=20, max_time_s=40)
+    scene.faults.strike("storage_down", "a", 80)
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.until(lambda: scene.record(job).candidates)
+    steps = scene.gangs[-1].steps
+    scene.faults.strike("coordinator_crash", "a", 2)
+    scene.wait(70)
+    assert scene.gangs[-1].steps == steps
+    scene.ask(api.Steer(action="release", ids=[job]))
+    scene.settle()
+    assert scene.status(job).state == "completed"
+
+
+def test_a_frozen_coordinator_takes_at_most_a_lease_from_a_time_limit():
+    scene = Scene("ab", compute="b")
+    job = running(scene, steps=60, max_time_s=70)
+    scene.faults.strike("coordinator_freeze", "a", 90)
+    scene.settle()
+    assert scene.status(job).state == "completed"

@@ -1,5 +1,7 @@
 """Cancelling keeps the work."""
 
+import asyncio
+
 import pytest
 
 from tests.simulation.world import TIMING
@@ -7,6 +9,7 @@ from tests.support.scene import Scene
 from towline.coordinator.state import runs
 from towline.protocol import api
 from towline.protocol.levels import FIRST_LEVEL
+from towline.store.server.roots import Roots
 
 
 def steps_in(scene, root):
@@ -84,19 +87,123 @@ def test_a_cancel_ends_in_time_with_the_newest_checkpoint_if_the_files_cannot_be
     scene.faults.strike(fault, "a" if fault == "storage_full" else "b", 200)
     scene.users[0].cancel(job)
     scene.until(lambda: scene.record(job).outcome, limit_s=2 * TIMING.patience_s)
-    scene.settle()
     status = scene.status(job)
     assert (status.state, status.partial, status.snapshot) == ("cancelled", False, status.checkpoint)
-    assert "could not be saved" in status.reason
+    assert "could not be saved" in status.reason and status.work_lost
+    scene.settle()
+    assert scene.status(job).partial == (fault == "storage_full")  # then its own site had stored them
 
 
-def test_a_proxy_of_the_first_release_is_not_asked_to_halt(monkeypatch):
-    monkeypatch.setattr(runs, "LEVEL", FIRST_LEVEL)
+@pytest.mark.parametrize("then", ["wait", "failover"])
+def test_files_with_one_copy_outlast_the_end_and_are_shown_once_they_have_two(then):
+    scene = Scene("ab", compute="b")
+    job, steps = some_way_past_a_checkpoint(scene)
+    scene.faults.strike("storage_down", "a", 120)
+    scene.users[0].cancel(job)
+    scene.until(lambda: scene.record(job).outcome)
+    assert "`fetch` will give that once it has a second copy" in scene.status(job).reason
+    if then == "failover":
+        scene.faults.strike("coordinator_crash", "a", 3)
+    scene.settle()
+    status = scene.status(job)
+    assert (status.reason, status.partial, status.work_lost) == ("cancelled by user0", True, False)
+    assert steps_in(scene, status.snapshot.root) >= steps and len(status.snapshot.sites) == 2
+
+
+@pytest.mark.parametrize("fails_at", [-1, 30])
+def test_an_exit_waits_for_its_second_copy_whatever_its_status_and_despite_a_cancel(fails_at):
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=31, fails_at=fails_at, checkpoint_every_s=1000)
+    scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 10)
+    scene.faults.strike("storage_down", "a", 6 * TIMING.patience_s)
+    scene.until(lambda: scene.record(job).ending)
+    scene.wait(2 * TIMING.patience_s)
+    assert scene.status(job).state == "paused"
+    scene.users[0].cancel(job)
+    scene.wait(2 * TIMING.patience_s)
+    assert "its work is being saved, but" in scene.status(job).reason
+    scene.settle()
+    status = scene.status(job)
+    assert status.state == ("completed" if fails_at < 0 else "failed") and steps_in(scene, status.snapshot.root) >= 30
+
+
+def test_a_failed_job_waits_on_its_nodes_while_no_store_takes_its_files():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(fails_at=30, checkpoint_every_s=1000)
+    scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 10)
+    for site in "ab":
+        scene.faults.strike("storage_down", site, 5 * TIMING.patience_s)
+    scene.wait(4 * TIMING.patience_s)
+    assert "It has failed: " in scene.status(job).reason
+    scene.settle()
+    status = scene.status(job)
+    assert (status.state, len(status.incarnations), steps_in(scene, status.snapshot.root)) == ("failed", 1, 30)
+
+
+def test_a_cancel_whose_pilot_dies_says_that_the_work_is_lost():
     scene = Scene()
     job, _ = some_way_past_a_checkpoint(scene)
+    scene.faults.strike("node_freeze", scene.site_of(job), 8)
+    scene.users[0].cancel(job)
+    scene.until(lambda: scene.record(job).halting)
+    scene.kill_pilots()
+    scene.settle()
+    status = scene.status(job)
+    assert status.reason.startswith("cancelled by user0; its newest work could not be saved: pilot")
+    assert status.work_lost and not status.partial
+
+
+def test_a_cancel_waits_for_a_slow_copy_on_any_wall_clock(monkeypatch):
+    scene = Scene(replicas=3)
+    job, steps = some_way_past_a_checkpoint(scene)
+    make_durable = Roots.make_durable
+
+    async def slowly(roots, request):
+        await asyncio.sleep(11 * TIMING.patience_s)
+        return await make_durable(roots, request)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Roots, "make_durable", slowly)
+        scene.users[0].cancel(job)
+        scene.until(lambda: scene.record(job).ending)
+        for replica in scene.replicas:
+            replica.host.wall_offset_s += 3600
+        scene.elect(force=True)
+        scene.until(lambda: scene.record(job).outcome, limit_s=400, step_s=1)
+    status = scene.status(job)
+    assert status.reason == "cancelled by user0" and steps_in(scene, status.snapshot.root) >= steps
+
+
+def test_a_cancel_keeps_the_work_of_ranks_whose_start_has_not_been_reported(monkeypatch):
+    monkeypatch.setattr(runs.Runs, "started", lambda *_: None)
+    scene = Scene()
+    job = scene.submit(steps=500)
+    scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 5)
+    assert scene.ask(api.Steer(action="checkpoint", ids=[job]))[0].saving
     scene.users[0].cancel(job)
     scene.settle()
-    assert (scene.status(job).state, scene.status(job).partial) == ("cancelled", False)
+    assert steps_in(scene, scene.status(job).snapshot.root) >= 5
+
+
+def test_a_job_that_is_ending_is_still_being_saved():
+    scene = Scene("ab", compute="b")
+    job, _ = some_way_past_a_checkpoint(scene)
+    scene.faults.strike("storage_down", "a", 60)
+    asked = scene.ask(api.Steer(action="checkpoint", ids=[job]))[0]
+    assert scene.ask(api.Cancel(ids=[job]))[0].saving
+    scene.until(lambda: scene.record(job).outcome)
+    assert scene.status(job).failed_saves > asked.failed_saves
+
+
+def test_a_proxy_of_the_first_release_is_asked_for_a_cut_and_not_to_halt(monkeypatch):
+    monkeypatch.setattr(runs, "LEVEL", FIRST_LEVEL)
+    scene = Scene()
+    job, steps = some_way_past_a_checkpoint(scene)
+    scene.users[0].cancel(job)
+    scene.settle()
+    status = scene.status(job)
+    assert (status.state, status.partial, status.reason) == ("cancelled", False, "cancelled by user0")
+    assert steps_in(scene, status.snapshot.root) == scene.gangs[-1].steps >= steps
 
 
 def test_a_failed_job_keeps_its_newest_checkpoint_beside_its_last_files():

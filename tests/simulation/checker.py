@@ -180,3 +180,13 @@ class Checker:
                     require(fails_at >= 0 and "status 1" in (job.reason or ""), f"job {name} failed: {job.reason}")
                     require(job.retries_used == spec.retries, f"job {name} failed with retries left")
                 require(fails_at >= 0 or not job.retries_used, f"job {name} used a retry through no fault of its own")
+                if job.output is None and job.run and job.run.started_at is not None:
+                    self._judge_loss(job)
+
+    def _judge_loss(self, job: Job) -> None:
+        """A job that has ended without its files has its last step in a checkpoint, or says that it has not."""
+        assert job.run
+        gangs = [gang for gang in self._world.gangs if gang.launch.incarnation == job.run.incarnation]
+        saved = self._stores.contents[job.kept[-1].root].state.files.get(0, EMPTY_LOG)[0] if job.kept else 0
+        is_told = any(words in (job.reason or "") for words in ("could not be saved", "is not kept", "destroyed"))
+        require(is_told or all(gang.steps <= saved for gang in gangs), f"job {job.id} lost work in silence")

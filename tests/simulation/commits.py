@@ -91,8 +91,12 @@ class Commits:
             self._require_durable(self.history.specs[job.id].inputs, f"the inputs of job {job.id}")
             old = Job(id=job.id, user=job.user, submitted_at=0, submission="")
         if old.outcome:
-            require((old.outcome, old.output, old.epoch) == (job.outcome, job.output, job.epoch), "an end was undone")
+            outputs = [old.output, old.ending.root] if old.ending and not old.output else [old.output]
+            require((old.outcome, old.epoch) == (job.outcome, job.epoch) and job.output in outputs, "an end was undone")
             require(old.checkpoints == job.checkpoints, f"job {job.id} got a checkpoint after its end")
+        if old.ending and old.ending.root and job.outcome and job.output != old.ending.root and not job.ending:
+            was_destroyed = self._stores.was_damaged(old.ending.root) or self._lost_a_manifest(job)
+            require(was_destroyed, f"the last files of job {job.id} were let go")
         skips = self._world.lost_a_disk and job.epoch > old.epoch
         follows = job.epoch in (old.epoch, max(old.epoch, epoch_floor) + 1)
         require(follows or skips, f"job {job.id} went from epoch {old.epoch} to {job.epoch}")

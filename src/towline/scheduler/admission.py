@@ -11,24 +11,23 @@ from towline.scheduler.sites import Site
 
 def ranks_per_node(sites: dict[str, Site], job: JobSubmitted) -> dict[Site, int]:
     """For each site that the job may use and that can run at least one rank, how many fit on a node."""
-    fitting = {}
-    for site in _allowed(sites, job):
-        ranks = site.config.slots_per_node // job.cores_per_rank
-        if job.memory_per_rank_bytes and site.node_memory_bytes < math.inf:
-            ranks = min(ranks, int(site.node_memory_bytes // job.memory_per_rank_bytes))
-        if job.sizes:
-            ranks = packing.usable_slots(job.sizes, _empty_node(site))
-        if ranks:
-            fitting[site] = ranks
-    return fitting
+    return {site: ranks for site in _allowed(sites, job) if (ranks := ranks_in(job, _empty_node(site)))}
+
+
+def ranks_in(job: JobSubmitted, node: packing.Space) -> int:
+    if job.sizes:
+        return packing.usable_slots(job.sizes, node)
+    ranks = node.slots // job.cores_per_rank
+    if job.memory_per_rank_bytes and node.memory_bytes < math.inf:
+        return min(ranks, int(node.memory_bytes // job.memory_per_rank_bytes))
+    return ranks
 
 
 def refusal(sites: dict[str, Site], job: JobSubmitted) -> str | None:
     if job.ranks < 1 or job.cores_per_rank < 1:
         return "a job needs at least one rank, and a rank at least one core"
-    for name in job.sites:
-        if name not in sites:
-            return f"there is no site named {name!r}; the sites are {', '.join(sites)}"
+    if job.sites and sites.keys().isdisjoint(job.sites):  # an edit of the deployment may have taken only some away
+        return f"there is no site named {job.sites[0]!r}; the sites are {', '.join(sites)}"
     allowed = _allowed(sites, job)
     if not allowed:
         return "none of the sites that it may use runs pilots"

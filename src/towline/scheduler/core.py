@@ -107,7 +107,7 @@ class Scheduler:
             return min(self._placed_s + min(gap_s, state.timing.lease_s / 4), state.next_departure_s)
         if not state.jobs and not state.pilots:
             return math.inf
-        return min(self._ticked_s + state.tick_s, state.next_departure_s, state.next_silence_s)
+        return min(self._ticked_s + state.tick_s, state.next_departure_s, state.next_silence_s, state.next_budget_s)
 
     @property
     def _provisioning_due_s(self) -> float:

@@ -22,6 +22,7 @@ STORES_PER_INTERVAL = 2  # the interval between cuts is at least this many times
 SLACK_SHARE = 0.1  # the share of its time that a job with time in hand may lose to save slots or money
 BUDGETED_SLACK_SHARE = 0.01  # the same for a job with no time in hand, where paid slots will run out
 HURRIED_SLACK_SHARE = 0.001  # the same where paid slots have no budget
+LATE_AFTER_MOVES = 5
 LONGEST_REFILL_S = 600.0  # the longest wait for a lost pilot's replacement, since a slower site has spares queued
 UNWRITABLE_WORTH = 0.5
 WORST_LUCK = 4.0  # the unluckiest member of a large ensemble loses this many half-intervals more than the average
@@ -51,7 +52,7 @@ def outflow_bytes_s(site: Site) -> float:
 
 
 def pilots_per_gang(job: Job, site: Site) -> int:
-    return math.ceil(job.spec.ranks / job.per_node[site] / site.config.max_nodes_per_pilot)
+    return math.ceil(job.spec.ranks / (job.per_node.get(site) or 1) / site.config.max_nodes_per_pilot)
 
 
 def copy_s(job: Job, site: Site) -> float:
@@ -91,9 +92,15 @@ def span_cost(job: Job, sites: dict[Site, int]) -> float:
 
 def usual_move_s(job: Job) -> float:
     if job.measured.move_s is None:
-        site = job.cuts.checkpoint_sites[0] if job.cuts.checkpoint_sites else next(iter(job.per_node))
-        job.measured.move_s = move_s(job, job.gang.sites if job.gang and job.gang.sites else {site: job.spec.ranks})
+        likely = dict.fromkeys([*job.cuts.checkpoint_sites, *job.per_node][:1], job.spec.ranks)
+        sites = (job.gang and job.gang.sites) or likely
+        job.measured.move_s = move_s(job, sites) if sites else GUESSED_LAUNCH_S
     return job.measured.move_s
+
+
+def late_after_s(job: Job, timing: Timing) -> float:
+    """A cut that takes longer is held up by something that the scheduler cannot see, such as a restart marker."""
+    return LATE_AFTER_MOVES * usual_move_s(job) + timing.patience_s
 
 
 def usual_margin_s(job: Job, gang: Gang, timing: Timing) -> float:
@@ -205,7 +212,7 @@ def _risk(job: Job, sites: dict[Site, int], losses_per_s: float, surprises_per_s
 
     Each lost pilot costs a wait for slots and a move; one without warning also redoes work.
     """
-    refill_s = min(LONGEST_REFILL_S, *(site.waits.typical_s for site in job.per_node))
+    refill_s = min([LONGEST_REFILL_S, *(site.waits.typical_s for site in job.per_node)])
     redone_s = _interval_s(job, sites, surprises_per_s) / 2
     return losses_per_s * (move_s(job, sites) + refill_s) + surprises_per_s * redone_s
 

@@ -21,6 +21,7 @@ ASK_PAYBACK = 2 * PAYBACK  # stricter than for the move itself, since a pilot th
 class Need:
     slots: float = 0.0
     missing_slots: float = 0.0  # slots that a waiting job lacks, since some that are free are of no use to it
+    lacking: list[Job] = field(default_factory=list)  # those jobs, one of each shape
     least_life_s: float = math.inf  # the least time that a pilot must have left for some waiting job to use it
     backlog: bool = False  # more jobs wait than there is room for
     gang_nodes: Counter[int] = field(default_factory=Counter)  # gang size in nodes -> slots in such gangs
@@ -123,6 +124,7 @@ class Demand:
                 need.least_life_s = min(need.least_life_s, costs.least_life_s(job, site, self._state.timing))
                 missing = min(site_ranks, room[site]) - Room(self._state, job).ranks_at(site)
                 need.missing_slots = max(need.missing_slots, job.footprint(site, missing))
+                need.lacking += [job] * (missing > 0)
         self._add(job, home)
         earlier = [(job, site) for site in job.wait.asked_at if site not in home]
         self._earlier_homes += earlier
@@ -167,7 +169,7 @@ class Demand:
         options = [split for split in splits(ranks, room) if is_worth_spanning(job, split, self._state.now_s)]
         if not options and job.wait.reserved_s is not None:  # smaller jobs in its way will end or be moved out
             most = limits(job)
-            yielding = [site for site in most if any(other.slots < job.slots for other in site.jobs)]
+            yielding = [site for site in most if any(other.bulk < job.bulk for other in site.jobs)]
             options = splits(ranks, most) if forced else [{site: ranks} for site in yielding if most[site] >= ranks]
             options = [split for split in options if is_acceptable(job, split)]
         run_s = min(job.left_s(self._state.now_s), *(site.life_s for site in job.per_node), 86400.0)

@@ -129,8 +129,13 @@ class EventHandlers:
         state = self._state
         if event.job in state.jobs:
             return
-        if reason := refusal(state.sites, event):
-            state.instructions.append(RefuseJob(job=event.job, reason=reason))
+        for name, memory_bytes in event.ran_on.items():
+            if site := state.sites.get(name):
+                site.had_memory_bytes = max(site.had_memory_bytes, memory_bytes)
+                if site.node_memory_bytes < memory_bytes:
+                    self._learn_memory(site, memory_bytes)
+        if (misfit := refusal(state.sites, event)) and not event.ran_on:
+            state.instructions.append(RefuseJob(job=event.job, reason=misfit))
             return
         user = state.users.setdefault(event.user, User(event.user, state.shares.get(event.user, 1.0)))
         per_node = ranks_per_node(state.sites, event)
@@ -141,6 +146,7 @@ class EventHandlers:
             order=next(self._orders),
             slots=event.ranks * event.cores_per_rank,
             per_node=per_node,
+            misfit=misfit,
             cpu_flags=frozenset(event.cpu_flags),
             cpu_flags_fixed=bool(event.cpu_flags),
             wait=Wait(since_s=state.now_s - event.age_s),
@@ -167,6 +173,8 @@ class EventHandlers:
         state.drop_claim(job)
         state.hold(job, gang)
         state.occupy(job, gang)
+        if event.lent_ago_s is not None:
+            job.wait.backfilled, job.stay.lent_at_s = True, state.now_s - event.lent_ago_s
         if not parts or len(parts) < len(event.shares):
             state.stop(job, "one of its pilots is gone")
         elif event.started:
@@ -262,8 +270,9 @@ class EventHandlers:
             flags = self._flag_sets.setdefault(flags, flags)
             pilot.nodes.append(Node(pilot, index, node.slots, node.memory_bytes or math.inf, flags))
             self._learn_processors(site, flags)
-            if node.memory_bytes and not site.config.memory_per_node_bytes:
-                self._learn_memory(site, node.memory_bytes)
+        if memory_bytes := max(node.memory_bytes or 0 for node in news.nodes):
+            site.seen_memory_bytes = max(site.seen_memory_bytes, memory_bytes)
+            self._learn_memory(site, memory_bytes)
         pilot.node_count = len(pilot.nodes)
         pilot.slots = pilot.free_slots = sum(node.slots for node in news.nodes)
         del site.queued[pilot.id]
@@ -313,19 +322,17 @@ class EventHandlers:
                 job.choose_baseline()
 
     def _learn_memory(self, site: Site, memory_bytes: int) -> None:
-        """Goes by the largest node seen, and refuses the waiting jobs that turn out never to fit."""
+        """Goes by the largest node seen, and refuses the jobs that have not run and turn out never to fit."""
         state = self._state
-        if memory_bytes <= site.node_memory_bytes < math.inf:
+        if site.config.memory_per_node_bytes or memory_bytes <= site.node_memory_bytes < math.inf:
             return
-        site.node_memory_bytes = memory_bytes
-        for job in [
-            job for job in state.jobs.values() if (job.spec.memory_per_rank_bytes or job.spec.sizes) and not job.gang
-        ]:
-            if reason := refusal(state.sites, job.spec):
-                state.instructions.append(RefuseJob(job=job.id, reason=reason))
+        site.node_memory_bytes = max(memory_bytes, site.had_memory_bytes)
+        for job in [job for job in state.jobs.values() if job.spec.memory_per_rank_bytes or job.spec.sizes]:
+            job.misfit, job.per_node = refusal(state.sites, job.spec), ranks_per_node(state.sites, job.spec)
+            state.refile(job)
+            if job.misfit and not (job.spec.ran_on or job.stay.placed_s > -math.inf):
+                state.instructions.append(RefuseJob(job=job.id, reason=job.misfit))
                 self.enter(events.JobEnded(job=job.id))
-            else:
-                job.per_node = ranks_per_node(state.sites, job.spec)
 
     def _pilot_warned(self, pilot: Pilot) -> None:
         state = self._state

@@ -47,6 +47,7 @@ class JobSubmitted(Record):
     progress_s: float = 0.0  # `Scheduler.progress_s` as of its newest checkpoint
     checkpoint_sites: list[str] = []
     state_bytes: int = 0
+    ran_on: dict[str, int] = {}  # for each site of its last incarnation, the most memory that it asked of one node
 
     @property
     def unit(self) -> str:
@@ -61,6 +62,7 @@ class JobFound(Record):
     shares: list[Share]
     started: bool
     age_s: float = 0.0  # since its newest checkpoint, or its start if that is later
+    lent_ago_s: float | None = None  # since it was placed, if that was `on_loan`
 
 
 class JobStarted(Record):
@@ -130,6 +132,7 @@ class CutStored(Record):
     store_s: float = 0.0
     written_bytes: int | None = None  # what this cut added; None: all of it
     request: int | None = None  # of the CutJob that it answers; None: the newest
+    is_stale: bool = False  # it is a restart set from before the order, so it lacks the newest work
 
 
 class CutFound(Record):

@@ -1,7 +1,7 @@
 """What the scheduler has learned, as one small record that outlives a leader.
 
-It holds what takes hours to learn again, and CPU features, which decide how a job rounds. Node memory is left out:
-every pilot reports it, and a stale value would keep jobs off a site for good.
+It holds what takes hours to learn again, and CPU features, which decide how a job rounds. Node memory is only a
+floor for the next term's first report: as a ceiling, a stale value would keep jobs off a site for good.
 """
 
 import heapq
@@ -43,6 +43,7 @@ class _Site(msgspec.Struct, kw_only=True):
     storage_bytes_s: Positive | None = None
     outflow_bytes_s: Positive | None = None
     links_bytes_s: dict[str, Positive] = {}
+    node_memory_bytes: Amount = 0
 
 
 class _Experience(Versioned):
@@ -70,6 +71,7 @@ def _summarize_site(site: Site, now_s: float) -> _Site:
         links_bytes_s={to.name: link.bandwidth.bytes_s for to, link in site.links.items() if link.bandwidth.bytes_s},
         cpu_flags=[] if site.config.cpu_flags else sorted(site.processors.flags),
         vendors=sorted(site.processors.vendors),
+        node_memory_bytes=site.seen_memory_bytes or site.had_memory_bytes,
     )
 
 
@@ -83,6 +85,7 @@ def recall(state: State, data: bytes) -> None:
             site.losses.evidence, site.surprises.evidence = learned.losses, learned.surprises
             flags = site.processors.flags or frozenset(learned.cpu_flags)
             site.processors = Processors(flags, site.processors.vendors.union(learned.vendors))
+            site.had_memory_bytes = int(learned.node_memory_bytes)
             if learned.node_bytes_s:
                 site.note_node_rate(learned.node_bytes_s)
             site.overshot_at_s = -math.inf if learned.overshot_age_s is None else state.now_s - learned.overshot_age_s

@@ -8,7 +8,7 @@ from towline.scheduler.jobs import Job
 from towline.scheduler.placement import spans_from_s
 from towline.scheduler.processors import Processors, may_suit
 from towline.scheduler.sites import Pilot, Site
-from towline.scheduler.spanning import least_slowdown, limits, must_span
+from towline.scheduler.spanning import holders, least_slowdown, limits, must_span
 from towline.scheduler.state import State
 from towline.scheduler.wording import duration
 
@@ -19,6 +19,8 @@ def reason(state: State, job: Job) -> str | None:
         return job.blocked
     if job.phase == "stopping":
         return "waiting for its old ranks to stop"
+    if job.misfit:
+        return f"waiting for a change of the deployment, since {job.misfit}"
     if job.cuts.held and not state.can_count(job):
         return "waiting for a second site that can store its checkpoint"
     if job.cuts.held and job.cuts.held.sites[0].link_queue_s:
@@ -33,8 +35,11 @@ def reason(state: State, job: Job) -> str | None:
     if sum(site.node_limit * job.per_node[site] for site in usable) < job.spec.ranks:
         closed = [_why_closed(job, site) for site in job.per_node if site not in usable]
         return "; ".join([*closed, *(_grants(site) for site in usable if site.node_limit < site.stated_node_limit)])
-    if (most := job.spec.max_slowdown) and job.traits and must_span(job) and (least := least_slowdown(job)) > most:
-        return f"it has to span sites, where a step takes {least:.3g} times as long, and its max_slowdown is {most:g}"
+    if (most := job.spec.max_slowdown) and not holders(job):
+        cost = f", where a step takes {least_slowdown(job):.3g} times as long" if job.measured.profile else ""
+        closed = [_why_closed(job, site) for site in job.per_node if site not in usable]
+        closed += [_grants(site) for site in usable if site.node_limit < site.stated_node_limit]
+        return "; ".join([f"it has to span sites{cost}, and its max_slowdown is {most:g}", *closed])
     short = [site for site in usable if site.wanted_slots > site.running_slots]
     if coming := [site.name for site in short if site.queued and not _is_troubled(site)]:
         return f"waiting for pilots to start at {', '.join(coming)}"
@@ -82,7 +87,7 @@ def _why_waiting(state: State, job: Job) -> list[str]:
         lines.append(f"It was checkpointed and stopped because {job.wait.displaced_why}.")
     if job.claim:
         return [*lines, f"Slots are set aside for it at {', '.join(site.name for site in job.claim.gang.sites)}."]
-    if job.blocked:
+    if job.blocked or job.misfit:
         return lines
     lines.append(f"It needs {job.slots} slots at once" + (", more than any one site has." if must_span(job) else "."))
     room = Room(state, job)

@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable
 
 from towline.scheduler import costs, packing
+from towline.scheduler.admission import ranks_in
 from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.processors import suits
 from towline.scheduler.sites import Node, Pilot, Site
@@ -182,6 +183,13 @@ class Room:
             parts += offer[2]
             wanted -= offer[1]
         return parts
+
+
+def ranks_on_empty(job: Job, node: Node) -> int:
+    """What `Job.per_node` would be for a node that runs nothing."""
+    if job.cpu_flags and not suits(job.cpu_flags, node.cpu_flags):
+        return 0
+    return ranks_in(job.spec, packing.Space(node.free_slots, node.free_bytes))
 
 
 def _space_on(node: Node, tenants: Iterable[tuple[Job, int]]) -> tuple[int, float]:

@@ -33,6 +33,7 @@ class PlaceJob(Record):
     shares: list[Share]
     cpu_flags: list[str]  # the job's baseline; store it at the first placement
     why: str
+    on_loan: bool = False  # in slots that are reserved for another job; store it for JobFound
 
 
 class PrepareJob(Record):

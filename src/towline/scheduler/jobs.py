@@ -66,6 +66,7 @@ class Departure:
     why: str
     optional: bool
     is_last_chance: bool = False  # its pilots end as soon as its cut can be stored
+    has_passed_a_set: bool = False  # a restart set from before it has been stored, so the next is newer
 
 
 @dataclass(eq=False, slots=True)
@@ -122,6 +123,7 @@ class Wait:
     home: Site | None = None  # the site that should serve it soonest
     slots_due_s: float = 0.0  # the wait that is expected for the pilots requested on its behalf
     backfilled: bool = False  # it was started in slots that happened to be free
+    is_borrowing: bool = False  # the last free slots that it was offered were reserved for another job
     displaced_why: str | None = None
     false_starts: int = 0  # incarnations in a row that never ran
     retry_at_s: float = -math.inf
@@ -135,6 +137,7 @@ class Stay:
     started_s: float = math.inf
     site: Site | None = None  # None if it spans
     leave_at_s: float = math.inf  # from then on it may leave, ahead of a wall limit
+    lent_at_s: float = -math.inf  # when it was started in slots that another job had reserved, if by an earlier leader
     slack_spent_s: float = 0.0  # run time given up so far, in moves made to save slots or money
 
 
@@ -223,6 +226,7 @@ class Job:
     phase: Phase = "waiting"
     ended: bool = False
     blocked: str | None = None
+    misfit: str | None = None  # why it cannot be placed again, since the deployment has changed under it
     counted_slots: int = 0  # its part of `user.slots`
     gang: Gang | None = None
     claim: Claim | None = None
@@ -241,7 +245,25 @@ class Job:
     def shape(self) -> tuple[object, ...]:
         """Jobs of one shape fit in the same places."""
         spec = self.spec
-        return (spec.ranks, spec.cores_per_rank, spec.memory_per_rank_bytes, self.cpu_flags, *spec.sites, *spec.sizes)
+        # Where a job with a limit may span depends on its own profile.
+        limit = spec.max_slowdown, self.id if spec.max_slowdown and self.measured.profile else None
+        sizes = spec.ranks, spec.cores_per_rank, spec.memory_per_rank_bytes
+        return (*sizes, self.cpu_flags, *limit, *spec.sites, *spec.sizes)
+
+    @property
+    def bulk(self) -> float:
+        """The slots that it takes up, with those that its memory or cores leave unusable, where it packs best."""
+        return min((self.footprint(site, self.spec.ranks) for site in self.per_node), default=self.slots)
+
+    def holds_off(self, other: Job, now_s: float) -> bool:
+        """Whether its reservation counts against the other job.
+
+        Small ranks that are spread over the nodes keep a large rank out, however many of them there are.
+        """
+        bulk, other_bulk = self.bulk, other.bulk
+        has_larger_ranks = bulk / self.spec.ranks > other_bulk / other.spec.ranks
+        is_overtaken = now_s >= self.wait.overdue_at_s and other.order > self.order and other.wait.reserved_s is None
+        return bulk > other_bulk or (has_larger_ranks and (bulk == other_bulk or is_overtaken))
 
     @property
     def traits(self) -> Profile | None:

@@ -4,6 +4,7 @@ from towline.scheduler import neighbours, uncounted
 from towline.scheduler.events import Share
 from towline.scheduler.instructions import PlaceJob, PrepareJob
 from towline.scheduler.jobs import Claim, Job
+from towline.scheduler.placement import awaits_silent_site
 from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
 
@@ -43,8 +44,9 @@ def _awaits(state: State, job: Job) -> bool:
         return cut.parked or cut.is_guessed or not is_at_hand or worth_s >= cut.counts_at_s - state.now_s
     if not state.can_count(job):
         return not uncounted.is_worth_rerunning(state, job, job.claim.gang if job.claim else None)
-    is_failing = state.now_s < cuts.no_copy_before_s or not all(site.reachable for site in cut.sites)
-    if is_failing:
+    if not all(site.reachable for site in cut.sites):
+        return awaits_silent_site(state, job)
+    if state.now_s < cuts.no_copy_before_s:
         return state.now_s - job.wait.since_s < worth_s
     return cut.is_worth_waiting
 
@@ -74,4 +76,5 @@ def _launch(state: State, job: Job, claim: Claim) -> None:
     job.cpu_flags_fixed = True
     state.occupy(job, claim.gang)
     order = PlaceJob(job=job.id, shares=_shares(job, claim), cpu_flags=sorted(job.cpu_flags), why=claim.why)
+    order.on_loan = job.wait.backfilled and job.wait.is_borrowing
     state.instructions.append(order)

@@ -10,6 +10,7 @@ from towline.scheduler.sites import Pilot, Site
 from towline.scheduler.spanning import is_regretted, limits, must_span
 from towline.scheduler.state import State
 
+CLOCK_GRAIN_S = 0.001
 SPARSE = 0.5  # a pilot with no more than this share in use is worth emptying
 FRESH = 0.8  # a pilot is fresh while it has this share of its life left
 PAYBACK = 3  # a move by choice must win back this many times its cost
@@ -17,19 +18,26 @@ LEAST_GAIN = 0.05  # the least relative gain in `costs.worth` for a move by choi
 
 
 def leave_closed_sites(state: State) -> None:
+    state.next_budget_s = math.inf
     for site in state.sites.values():
+        stop_at_s = math.inf
         if budget := site.config.budget_slot_hours:
             wind_up_s = min(2 * state.timing.patience_s, 0.1 * site.life_s) + state.tick_s
             slots = site.running_slots + sum(pilot.charged_slots for pilot in site.queued.values())
-            site.over_budget |= site.used_slot_s(state.now_s) + slots * wind_up_s >= 3600 * budget
+            left_s = (3600 * budget - site.used_slot_s(state.now_s)) / slots if slots else math.inf
+            site.over_budget |= left_s <= wind_up_s + site.storage.round_s or site.spent_slot_s >= 3600 * budget
+            # The pilots must be gone when the budget ends, whether or not their jobs' cuts have come.
+            stop_at_s = state.now_s + left_s - min(state.timing.lease_s, wind_up_s / 4)
         elif budget is not None:
             site.over_budget = True
         if site.open:
             continue
+        if site.jobs and stop_at_s > state.now_s + CLOCK_GRAIN_S:
+            state.next_budget_s = min(state.next_budget_s, stop_at_s)
         for job in list(site.jobs):
             if not site.reachable:
                 _leave_silent_site(state, job, site)
-            elif job.cuts.are_possible:
+            elif job.cuts.are_possible and stop_at_s > state.now_s + CLOCK_GRAIN_S:
                 state.depart(job, f"{site.name} {'is being drained' if site.drained else 'has spent its budget'}")
             elif site.over_budget and job.phase != "stopping":
                 state.stop(job, f"{site.name} has spent its budget")

@@ -12,7 +12,7 @@ from towline.scheduler import aiming, costs, crowding, queue, reservations, shar
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job, User
 from towline.scheduler.sites import Site
-from towline.scheduler.spanning import must_span
+from towline.scheduler.spanning import holders, must_span
 from towline.scheduler.state import State
 
 CLAIMS_PER_PASS = 10  # the coordinator answers nobody during a pass
@@ -41,6 +41,23 @@ def spans_from_s(state: State, job: Job) -> float:
     return job.wait.since_s + patience_s + 4 * costs.usual_move_s(job)
 
 
+def awaits_silent_site(state: State, job: Job) -> bool:
+    """Whether a stopped job's cut is at a silent site, and the job has not yet waited for as long as it is worth."""
+    held = job.cuts.held
+    silent_since_s = [site.silent_since_s for site in held.sites if not site.reachable] if held else []
+    if not (held and silent_since_s and job.phase != "running"):
+        return False
+    return state.now_s - min(job.wait.since_s, *silent_since_s) < held.progress_s - job.cuts.saved_s
+
+
+def is_slow_to_leave(state: State, job: Job) -> bool:
+    """Whether the cut for its departure is late or keeps failing, so that nobody should hold slots for that move."""
+    if job not in state.departing or not (job.cuts.writing or job.cuts.failures):
+        return False
+    since_s = job.cuts.writing.asked_s if job.cuts.writing and not job.cuts.failures else job.wait.since_s
+    return state.now_s - since_s > costs.late_after_s(job, state.timing)
+
+
 def _moves_behind(job: Job, now_s: float) -> float:
     """How far the job is behind most of its ensemble, as a multiple of the cost of a move."""
     behind_s = job.left_s(now_s) - job.user.behind_s
@@ -54,6 +71,8 @@ class Placement:
         self._times: dict[Job, reservations.Reservation] = {}  # computed on demand, and cached for one pass
         self._least_priority = 0  # of the running jobs
         self._no_room: set[tuple[object, ...]] = set()
+        self._spoken_for: dict[User, frozenset[Site]] = {}  # the sites that a user's earlier jobs wait for
+        self._holders: dict[tuple[object, ...], frozenset[Site]] = {}  # by shape, for one pass
         self._wanted_back = Counter[Site]()  # the slots wanted by the jobs that have just left each site
 
     def place(self) -> bool:
@@ -61,6 +80,11 @@ class Placement:
         state = self._state
         self._no_room.clear()
         self._times.clear()
+        self._spoken_for.clear()
+        self._holders.clear()
+        for job in list(state.claiming):
+            if job.claim and any(is_slow_to_leave(state, each) for each in (job, *job.claim.displaced)):
+                state.drop_claim(job)
         self._reserved = {}
         sharing.update_dues(state)
         self._least_priority = min((job.spec.priority for job in state.placed), default=0)
@@ -71,10 +95,11 @@ class Placement:
         self._free_idle_claims(seekers)
         reserved = [job for user in users for job in user.seekers if job.wait.reserved_s is not None]
         heads = [queue.queue_of(user, state.now_s)[0] for user in users] if reserved else []
-        for job in sorted(reserved, key=lambda job: (-job.slots, job.order)):
-            if any(other.spec.priority > job.spec.priority for other in queue.queue_of(job.user, state.now_s)[:1]):
+        for job in sorted(reserved, key=lambda job: (-job.bulk, job.order)):
+            rivals = [head for head in heads if not self._holders_of(head).isdisjoint(self._holders_of(job))]
+            if any(other.user is job.user and other.spec.priority > job.spec.priority for other in rivals):
                 job.wait.reserved_s = None
-            elif any(head.slots >= job.slots and sharing.goes_before(state, head, job) for head in heads):
+            elif any(not job.holds_off(head, state.now_s) and sharing.goes_before(state, head, job) for head in rivals):
                 continue  # a reservation holds only against smaller jobs
             elif self._is_ready(job) and not self._take_free(job) and self._needs_others_slots(job):
                 self._displace(job, reservations.borrowers(state, job), "it was in slots reserved for job", math.inf)
@@ -107,21 +132,27 @@ class Placement:
                     state.call_off_departure(job)
 
     def _serve(self, user: User, jobs: deque[Job], passed_over: list[Job]) -> bool:
-        """Places the user's first job that can be placed."""
+        """Places the user's first job that can be placed. Only the first to wait for a site may push others there."""
         state = self._state
         free_slots = sum(site.free_slots for site in state.sites.values())
         while jobs:
             job = jobs.popleft()
-            is_head = (user.name,) not in self._no_room
+            spoken_for = self._spoken_for.get(user, frozenset())
+            is_head = not spoken_for.issuperset(job.per_node) and not self._holders_of(job) <= spoken_for
             if not (is_head or job.gang or job.slots <= free_slots) or job.claim or not self._is_ready(job):
                 continue
             if (is_head and self.trade_places(job)) or self._take_free(job) or (is_head and self.make_room(job)):
                 return True
             passed_over.append(job)
             if is_head:
-                self._no_room.add((user.name,))
+                self._spoken_for[user] = spoken_for | self._holders_of(job)
                 self._reserve(job)
         return False
+
+    def _holders_of(self, job: Job) -> frozenset[Site]:
+        if (shape := job.shape) not in self._holders:
+            self._holders[shape] = holders(job)
+        return self._holders[shape]
 
     def _is_ready(self, job: Job) -> bool:
         """Whether the job may claim slots.
@@ -131,6 +162,8 @@ class Placement:
         now_s, held = self._state.now_s, job.cuts.held
         if held and job.phase != "running" and not self._state.can_count(job):
             return job in job.user.seekers and uncounted.is_worth_rerunning(self._state, job, None)
+        if awaits_silent_site(self._state, job) or is_slow_to_leave(self._state, job):
+            return False
         is_queueing = held and held.is_worth_waiting and job.phase != "running"
         if held and is_queueing and (self._state.has_backlog or not held.sites[0].open):
             outage_s = max((now_s - site.silent_since_s for site in held.sites if not site.reachable), default=0.0)
@@ -150,9 +183,11 @@ class Placement:
         return self._may_displace(job) and not is_provided_for
 
     def _reserve(self, job: Job) -> None:
-        has_one = any(other.user is job.user for other in self._reserved)
+        sites = self._holders_of(job)
+        rivals = [other for other in self._reserved if self._holders_of(other) >= sites]
+        has_one = any(other.user is job.user for other in rivals)
         most = RESERVATIONS * (2 if self._state.now_s >= job.wait.overdue_at_s else 1)
-        if job.wait.reserved_s is None and len(self._reserved) < most and not has_one:
+        if job.wait.reserved_s is None and len(rivals) < most and not has_one:
             job.wait.reserved_s = self._state.now_s
             self._reserved[job] = None
 
@@ -196,8 +231,8 @@ class Placement:
         state, now_s = self._state, self._state.now_s
         ahead = turns.well_ahead(state, job) if self._may_displace(job) else []
         behind_moves = _moves_behind(job, now_s) if ahead else 0.0
-        if (holders := aiming.holders(job)) and behind_moves < MOVES_FOR_A_FETCH:
-            ahead = [other for other in ahead if other.stay.site in holders]
+        if (with_copy := aiming.holders(job)) and behind_moves < MOVES_FOR_A_FETCH:
+            ahead = [other for other in ahead if other.stay.site in with_copy]
         if not ahead:
             return False
         if free := Room(state, job).best():
@@ -213,7 +248,7 @@ class Placement:
 
     def _barred_sites(self, job: Job, gang: Gang) -> list[Site]:
         """The sites that are reserved for a larger job, if this job would be in its way there."""
-        larger = [other for other in self._reserved if other.slots > job.slots and not other.claim]
+        larger = [other for other in self._reserved if other.holds_off(job, self._state.now_s) and not other.claim]
         for other in larger:
             if other not in self._times:
                 self._times[other] = reservations.reserve(self._state, other)

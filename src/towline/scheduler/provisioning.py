@@ -11,9 +11,11 @@ import math
 
 from towline.scheduler import costs, sizing
 from towline.scheduler.demand import Demand, Need
+from towline.scheduler.fit import ranks_on_empty
 from towline.scheduler.instructions import RequestPilot
+from towline.scheduler.jobs import Job
 from towline.scheduler.sites import DAY_S, Pilot, Site
-from towline.scheduler.spanning import limits
+from towline.scheduler.spanning import holders
 from towline.scheduler.state import State
 
 REQUESTS_PER_GANG = 4  # at a slow site, for each gang that is missing
@@ -24,6 +26,21 @@ STANDING_QUEUE = 0.25  # the share of the node limit that is kept queued at a sl
 def _may_request(site: Site) -> bool:
     has_place = len(site.queued) < (site.config.max_queued_pilots or math.inf)
     return has_place and len(site.queued) + len(site.running) < site.config.max_pilots
+
+
+def _is_too_small(pilot: Pilot, need: Need) -> bool:
+    """Whether another pilot, with nodes like the site's largest, must come in its place for a waiting job to start.
+
+    A pilot that could hold some of the job's ranks is kept while the site has room for more.
+    """
+    site = pilot.site
+
+    def is_of_use(job: Job) -> bool:
+        ranks = [ranks_on_empty(job, node) for node in pilot.nodes]
+        has_room = site.running_nodes < site.node_limit and len(site.running) < site.config.max_pilots
+        return any(ranks) if has_room else min(ranks) >= job.per_node[site]
+
+    return bool(need.lacking) and not any(map(is_of_use, need.lacking))
 
 
 class Provisioning:
@@ -63,9 +80,7 @@ class Provisioning:
         is_asking = is_short or (not site.problem and (site.refusals or site.dry_s or site.queued))
         is_limited = site.node_limit < site.stated_node_limit
         starves = is_limited and any(
-            site in job.per_node and sum(limits(job).values()) < job.spec.ranks
-            for user in state.users.values()
-            for job in user.seekers
+            site in job.per_node and not holders(job) for user in state.users.values() for job in user.seekers
         )
         site.grants.review(state.now_s, site.running_nodes, wanted_nodes if is_asking else 0, starves)
         site.heed_grants()
@@ -74,6 +89,7 @@ class Provisioning:
         if not (is_limited and site.open and site.running_nodes >= site.node_limit and state.jobs):
             for probe in probes:
                 state.release(probe, "it is no longer needed")
+                site.probe_at_s = state.now_s + state.timing.lease_s
         elif not probes and state.now_s >= site.probe_at_s and _may_request(site):
             self.request(site, 1, sizing.wall_time_s(state, site)).is_probe = True
 
@@ -127,6 +143,8 @@ class Provisioning:
                 why = "it has too little time left for any waiting job"
             elif pilot in in_the_way or (out_of_requests and pilot.node_count < site.config.max_nodes_per_pilot):
                 why = "a larger pilot is needed in its place"
+            elif idle_s >= state.timing.idle_pilot_s and _is_too_small(pilot, need):
+                why = "its nodes are too small for the jobs that wait"
             elif idle_s >= state.timing.idle_pilot_s and surplus >= pilot.slots:
                 why = "no job needs it"
             else:
@@ -235,8 +253,13 @@ class Provisioning:
                 self._state.release(pilot, "a notice could not save all its jobs")
 
     def _cancel_beyond(self, site: Site, room: int) -> int:
-        """Keeps the oldest requests that fit in `room` together. Returns how much of it they leave."""
-        for pilot in sorted(site.queued.values(), key=lambda pilot: pilot.requested_s):
+        """Keeps the oldest requests that fit in `room` together. Returns how much of it they leave.
+
+        A probe is meant to go beyond what the site is believed to grant, and is within its stated limit.
+        """
+        for pilot in sorted(
+            (each for each in site.queued.values() if not each.is_probe), key=lambda pilot: pilot.requested_s
+        ):
             if pilot.node_count > room:
                 self._state.release(pilot, "it would exceed the site's node_limit")
             else:

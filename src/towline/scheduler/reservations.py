@@ -81,6 +81,7 @@ def backfill(state: State, job: Job, gang: Gang, reservations: list[Reservation]
         is_stuck = job.cuts.are_possible and each.at_s <= now_s
         if job.slots > each.spare_slots and not (is_worth_a_loan or is_stuck):
             return each.sites
+    job.wait.is_borrowing = bool(touched)
     for each in overrun:
         each.spare_slots -= job.slots
     job.wait.safe_until_s = ends_s if touched and not overrun else -math.inf
@@ -98,8 +99,8 @@ def borrowers(state: State, job: Job) -> list[Job]:
     found = [
         other
         for other in state.placed
-        if other.stay.placed_s >= since_s
-        and other.slots < job.slots
+        if (other.stay.placed_s >= since_s or other.stay.lent_at_s >= job.wait.since_s)
+        and job.holds_off(other, state.now_s)
         and (other.wait.backfilled or is_widest)
         and (other.wait.safe_until_s <= state.now_s or is_widest)
         and not (other.wait.reserved_s is not None and must_span(other))

@@ -100,7 +100,9 @@ class Site:
         self.next_leave_s = self.needs_uplink_at_s = math.inf
 
         self.processors = Processors.of(config.cpu_flags)
-        self.node_memory_bytes = config.memory_per_node_bytes or math.inf
+        self.node_memory_bytes = config.memory_per_node_bytes or math.inf  # of its largest node
+        self.seen_memory_bytes = 0  # the most in this term
+        self.had_memory_bytes = 0  # in an earlier one, so that a smaller first node does not speak for all
 
         self.reachable = False
         self.silent_since_s = 0.0

@@ -83,7 +83,7 @@ def wall_time_s(state: State, site: Site) -> float | None:
         longest_s, work_slot_s = max(longest_s, job.spec.time_s), work_slot_s + job.spec.time_s * job.slots
         if WALL_MARGIN * longest_s >= limit_s:
             return limit_s
-    needed_s = WALL_MARGIN * (longest_s + work_slot_s / site.slot_limit)
+    needed_s = WALL_MARGIN * (longest_s + work_slot_s / max(site.slot_limit, site.config.slots_per_node))
     return min(limit_s, max(math.ceil(needed_s), SHORTEST_WALL_S))
 
 

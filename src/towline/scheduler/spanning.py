@@ -21,6 +21,17 @@ def limits(job: Job) -> dict[Site, int]:
     return {site: site.node_limit * ranks for site, ranks in job.per_node.items() if job.can_use(site)}
 
 
+def holders(job: Job) -> frozenset[Site]:
+    """The sites that it could run at once they had room: each by itself, or else together. Empty: none will do."""
+    most = limits(job)
+    if alone := frozenset(site for site in most if most[site] >= job.spec.ranks):
+        return alone
+    if sum(most.values()) < job.spec.ranks:
+        return frozenset()
+    is_barred = job.spec.max_slowdown and not any(is_acceptable(job, each) for each in splits(job.spec.ranks, most))
+    return frozenset(() if is_barred else most)
+
+
 def worst_slowdown(job: Job, waited_s: float, now_s: float) -> float:
     """The highest cost of spanning that the job accepts. For a job that has to span, it grows as the job waits."""
     if not must_span(job):
@@ -35,9 +46,12 @@ def _cost(job: Job, sites: dict[Site, int]) -> float:
 
 
 def is_acceptable(job: Job, sites: dict[Site, int]) -> bool:
-    """Whether the slowdown on these sites is within the job's `max_slowdown`. A job with no profile yet is tried."""
-    most = job.spec.max_slowdown
-    return most is None or len(sites) < 2 or (most > 1 and (not job.traits or costs.slowdown(job, sites) <= most))
+    """Whether the slowdown on these sites is within the job's `max_slowdown`.
+
+    A job with no profile of its own is tried: a guess from another job would never be corrected.
+    """
+    most, profile = job.spec.max_slowdown, job.measured.profile
+    return most is None or len(sites) < 2 or (most > 1 and (not profile or costs.slowdown(job, sites) <= most))
 
 
 def least_slowdown(job: Job) -> float:
@@ -66,8 +80,8 @@ def is_regretted(job: Job, sites: dict[Site, int], now_s: float) -> bool:
 
 def _fits_only_short_sites(job: Job) -> bool:
     """Whether each site that could hold the job granted too little for it last time, and is being tried again."""
-    holders = [site for site, ranks in job.per_node.items() if site.open and site.node_limit * ranks >= job.spec.ranks]
-    return bool(holders) and all(site.grants.last_full_nodes * job.per_node[site] < job.spec.ranks for site in holders)
+    large = [site for site, ranks in job.per_node.items() if site.open and site.node_limit * ranks >= job.spec.ranks]
+    return bool(large) and all(site.grants.last_full_nodes * job.per_node[site] < job.spec.ranks for site in large)
 
 
 def splits(ranks: int, room: dict[Site, int]) -> list[dict[Site, int]]:

@@ -46,6 +46,7 @@ class State:
         self.next_departure_s = math.inf
         self.silent: dict[Pilot, None] = {}
         self.next_silence_s = math.inf  # when a job on a silent pilot will have waited long enough
+        self.next_budget_s = math.inf  # when the jobs at a site must stop, since its budget ends
         self.uncounted_since_s = math.inf  # since when too few sites can store for any cut to count
         self.horizon_s = 0.0  # how long all work would take on all slots
         self.has_backlog = False  # jobs are waiting that could start at once
@@ -90,7 +91,7 @@ class State:
         user = job.user
         staying = job.phase in ("starting", "running") and not job.departure
         wanted = not job.ended and job.blocked is None
-        seeking = wanted and not staying and not job.claim
+        seeking = wanted and job.misfit is None and not staying and not job.claim
         if seeking != (job in user.seekers):
             user.queue = None
         _file(user.seekers, job, seeking)
@@ -149,6 +150,7 @@ class State:
         job.gang, job.phase, job.stay.placed_s = gang, "starting", self.now_s
         job.wait.displaced_why, job.wait.slots_due_s, job.wait.overdue_at_s = None, 0.0, math.inf
         job.wait.asked_at.clear()
+        job.stay.lent_at_s = -math.inf
         job.wait.home, job.stay.site = None, gang.main_site if len(gang.sites) == 1 else None
         for site in gang.sites:
             site.jobs[job] = None

@@ -39,7 +39,7 @@ def is_worth_asking(state: State, job: Job, site: Site) -> bool:
 
 def _pays(state: State, job: Job, run_s: float, site: Site) -> bool:
     lasted_s, held_s = max(state.now_s - state.uncounted_since_s, 0.0), job.cuts.stored_s - job.cuts.saved_s
-    best_s = max(_usual_run_s(job, each) for each in job.per_node if each.open or each is site)
+    best_s = max((_usual_run_s(job, each) for each in job.per_node if each.open or each is site), default=0.0)
     if site.on_demand and LONGER * run_s < min(best_s, lasted_s):
         return False  # a longer run elsewhere will replace this one, so it is not paid for
     return not held_s or (LONGER * held_s < run_s and held_s < lasted_s)

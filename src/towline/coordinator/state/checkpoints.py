@@ -153,6 +153,7 @@ class Checkpoints:
                     size_bytes=report.size_bytes,
                     written_bytes=report.written_bytes,
                     request=request.id,
+                    is_stale=not candidate.answers(candidate.cut),
                 )
             )
             candidate.progress_s = context.scheduler.cut_progress_s(job.id, candidate.cut)

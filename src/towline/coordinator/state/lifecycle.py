@@ -44,6 +44,10 @@ def introduce(context: Context, replication: Replication, job: Job, age_s: float
     event.age_s, event.priority = age_s, event.priority if job.priority is None else job.priority
     event.cpu_flags, event.progress_s, event.state_bytes = job.cpu_flags, job.progress_s, job.state_bytes
     event.checkpoint_sites = replication.holders(job.kept[-1].root) if job.kept else []
+    spec = context.tables.specs[job.id]
+    for node in job.run.nodes if job.run else ():
+        memory_bytes = sum(spec.size_at(rank).memory_bytes or 0 for rank in node.ranks)
+        event.ran_on[node.endpoint.site] = max(event.ran_on.get(node.endpoint.site, 0), memory_bytes)
     context.tell(event)
 
 

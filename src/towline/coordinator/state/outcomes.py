@@ -16,7 +16,7 @@ from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.runs import Runs
 from towline.coordinator.state.saves import holds_all_work
 from towline.protocol.base import JobId
-from towline.protocol.orders import Broken, Exited, Halted
+from towline.protocol.orders import CANNOT_STORE, Broken, Exited, Halted
 from towline.scheduler import events
 
 MAX_STRIKES = 3
@@ -50,7 +50,8 @@ class Outcomes:
             exit_status=report.exit_status,
             exited_at=self._context.unix_s,
         )
-        run.disturbed |= run.is_live and self._runs.active[job.id].stalled is not None
+        stalled = self._runs.active[job.id].stalled if run.is_live else None
+        run.disturbed |= stalled is not None and not stalled.startswith(CANNOT_STORE)
         self._checkpoints.drop_candidates(job)
         self._context.save(job)
         self._runs.stop(job, "the program ended" if report.failure is None else "the program failed")

@@ -23,7 +23,7 @@ class Pilots:
         self._ordered_s: dict[PilotId, float] = {}  # the pilots with an order outstanding
         self._missing_s = missing_s  # the pilots that their agent's hello left out
         for pilot in self._pilots.values():
-            if pilot.site not in context.deployment.sites:
+            if pilot.site not in context.deployment.sites or not context.deployment.sites[pilot.site].agents:
                 self._missing_s[pilot.news.id] = context.now_s
             elif not pilot.released:
                 self._tell_scheduler(pilot.site, self._as_of_now(pilot))

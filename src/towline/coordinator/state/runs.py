@@ -70,7 +70,9 @@ class Runs:
             shares = [events.Share(node.pilot, node.node, node.ranks) for node in run.nodes]
             since_at = run.counted_at[-1] if run.counted_at else run.started_at or run.placed_at
             age_s = context.inherited_age_s(since_at)
-            context.tell(events.JobFound(job=job.id, shares=shares, started=run.started_at is not None, age_s=age_s))
+            found = events.JobFound(job=job.id, shares=shares, started=run.started_at is not None, age_s=age_s)
+            found.lent_ago_s = context.inherited_age_s(run.placed_at) if run.on_loan else None
+            context.tell(found)
         if run.phase == "stopping":
             self._fence(active)
         elif job.epoch <= context.tables.meta.skipped_epochs:
@@ -91,7 +93,7 @@ class Runs:
         resume, job.wanted_cut = job.kept[-1] if job.kept else None, 0
         epoch = next_epoch(context.tables, job)
         run = job.run = Run(incarnation=Incarnation(job.id, epoch), nodes=nodes, placed_at=context.unix_s)
-        run.resume, run.pilot_level = resume.root if resume else None, LEVEL
+        run.resume, run.pilot_level, run.on_loan = resume.root if resume else None, LEVEL, order.on_loan
         run.early = self.early.conclude(job, run)
         if resume is None or context.tables.specs[job.id].checkpoint == "files":
             job.signals = []  # the signals were meant for processes that no longer exist

@@ -169,6 +169,8 @@ class UserRequests:
         changes = {"max_time_s": request.max_time_s, "memory_per_rank_bytes": request.memory_per_rank_bytes}
         changes = {name: value for name, value in changes.items() if value is not None}
         specs = [replace(self.context.tables.specs[job.id], **changes) for job in jobs]
+        for spec in specs:  # a site that has left the deployment is passed over, unless the job has no other
+            spec.sites = [site for site in spec.sites if site in self.context.deployment.sites] or spec.sites
         if least_bytes := request.memory_per_rank_bytes:
             specs = [
                 replace(spec, programs=[_unless_below(each, least_bytes) for each in spec.programs]) for spec in specs

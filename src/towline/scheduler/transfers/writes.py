@@ -19,8 +19,7 @@ from towline.scheduler.transfers.copies import Copies
 
 LOAD_WHILE_LEARNING = 2.0  # while learning, cuts are started up to this many times the storage's estimated bandwidth
 SMALL_CUTS_AT_ONCE = 16
-STUCK_AFTER = 5  # a cut that takes this many times as long as a move no longer holds others up
-QUOTA_FOR_MOVES = 0.05  # periodic cuts leave this much of a quota
+QUOTA_FOR_MOVES = 0.05  # periodic cuts leave at most this much of a quota
 SLOW_START_ROUND_TRIPS = 8  # round trips until an idle connection can carry a whole chunk in one
 LAG_ROUNDS = 4  # a member that is behind by this many rounds of its site's storage is cut e times as often
 EXPOSED_COPIES = 20  # at a failed storage, unsaved work of this many copy times is saved urgently
@@ -44,7 +43,7 @@ class Writes:
     def review(self) -> None:
         state = self._state
         for job in state.cutting:
-            longest_s = STUCK_AFTER * costs.usual_move_s(job) + state.timing.patience_s
+            longest_s = costs.late_after_s(job, state.timing)  # it then no longer holds others up
             if (cut := job.cuts.writing) and state.now_s - cut.asked_s > longest_s:
                 for site in cut.sites:
                     site.storage.writes.pop(cut, None)
@@ -121,9 +120,7 @@ class Writes:
                 continue
             if still and not self._is_worth_a_delay(job, site, still):
                 continue
-            # The rest of a quota is for moves. A cut that replaces another takes no more room in the end.
-            is_crowded = site.storage.is_tight(QUOTA_FOR_MOVES / (2 if job.cuts.held else 1))
-            if is_crowded and job.can_store_here and len(site.jobs) > 1 and job.spec.checkpoint_every_s is None:
+            if self._leaves_room_for_moves(job, site):
                 continue
             if self._is_exposed(job, site):
                 if not self._save_elsewhere(job, site):
@@ -134,6 +131,17 @@ class Writes:
                 self._cut(job, targets, Urgency.PERIODIC, "periodic")
             elif not (site.storage.writable or routes.has_a_way_out(site, periodic=True)):
                 return
+
+    def _leaves_room_for_moves(self, job: Job, site: Site) -> bool:
+        """Whether its cut is put off, since the site's jobs may need the last of a quota. That has a time limit."""
+        spec = job.spec
+        # A cut that replaces another takes no more room in the end.
+        if not site.storage.is_tight(QUOTA_FOR_MOVES / (2 if job.cuts.held else 1)) or len(site.jobs) < 2:
+            return False
+        longest_s = min(costs.LONGEST_INTERVAL_S, (spec.max_uncopied_s or math.inf) / 4)
+        can_wait = spec.checkpoint_every_s is None and self._state.now_s < job.cuts.last_cut_s + longest_s
+        moves_bytes = sum(each.bytes_at(site) for each in site.jobs)
+        return can_wait and job.can_store_here and site.storage.spare_bytes < moves_bytes + job.write_bytes
 
     def _is_exposed(self, job: Job, site: Site) -> bool:
         """Whether the site's storage has failed, and much of the job's work is now only in its ranks' memory."""
