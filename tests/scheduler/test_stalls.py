@@ -221,18 +221,14 @@ def test_small_cuts_go_on_in_the_last_of_a_large_quota():
     assert only(CutJob, bench.wait(600))
 
 
-def test_a_job_whose_cut_is_at_a_silent_site_keeps_the_scheduler_in_no_loop():
+def test_a_job_whose_cut_is_at_a_silent_site_does_not_wait_for_it_a_second_time():
     bench = Bench(a=site(), b=site(), c=site())
     bench.tell(bench.running("b", "x"))
     start(bench, bench.submit("1", 1, sites=["a", "b"], checkpoint_every_s=1e6))
     bench.wait(1000)
-    bench.tell(events.CutFound(job="1", cut=1, sites=["b"], progress_s=1000.0), bench.running("a", "y"))
+    bench.tell(events.CutFound(job="1", cut=1, sites=["b"], progress_s=1000.0))
     bench.tell(events.SiteChanged(site="b", reachable=False))
-    orders = []
-    for _ in range(4000):
-        bench.now_s += 1
-        orders += (new := bench.scheduler.decide(bench.now_s))
-        for order in only(StopJob, new):
-            bench.scheduler.tell(bench.now_s, events.JobVacated(job=order.job))
-    assert start(bench, orders) == ["1"]
-    assert orders.index(only(PlaceJob, orders)[0]) - orders.index(only(StopJob, orders)[0]) < 10
+    bench.wait(2000)
+    assert only(StopJob, bench.tell(bench.running("a", "y")))
+    bench.scheduler.tell(bench.now_s, events.JobVacated(job="1"))
+    assert start(bench, bench.scheduler.decide(bench.now_s)) == ["1"]

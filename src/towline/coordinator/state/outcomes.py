@@ -193,7 +193,7 @@ class Outcomes:
 
     def _with_loss(self, job: Job, run: Run, reason: str, unsaved: str | None) -> str:
         """Books the loss of the job's newest work, keeps what is stored of it, and returns the reason that says so."""
-        job.work_lost = bool(unsaved or job.halting)
+        job.work_lost = bool(unsaved or job.halting or job.candidates)
         job.failed_saves += job.work_lost or job.wanted_cut > 0
         if job.ending is None and job.candidates:
             cut = job.candidates[-1]
