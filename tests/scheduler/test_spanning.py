@@ -8,7 +8,7 @@ from towline.protocol.base import Incarnation
 from towline.protocol.gang import Usage
 from towline.protocol.orders import Profile
 from towline.scheduler import events
-from towline.scheduler.instructions import PlaceJob, RefuseJob, StopJob
+from towline.scheduler.instructions import CutJob, PlaceJob, RefuseJob, StopJob
 
 RUN = Incarnation("1", 1)
 
@@ -50,8 +50,11 @@ def test_ranks_that_take_turns_anyway_do_not_blame_the_links():
 
 def test_a_job_that_proves_slower_than_it_accepts_gives_up_its_slots_and_says_why():
     bench = spanning(max_slowdown=2)
-    assert not only(StopJob, bench.tell(profiled(exchanges_per_s=50, computing_share=0.6)))
-    assert only(StopJob, bench.tell(profiled(exchanges_per_s=50, computing_share=0.3)))
+    assert not bench.tell(profiled(exchanges_per_s=50, computing_share=0.6))
+    (cut,) = bench.tell(profiled(exchanges_per_s=50, computing_share=0.3))
+    assert isinstance(cut, CutJob) and cut.stay_parked  # it keeps the steps that its user may have seen
+    assert only(StopJob, bench.tell(events.CutStored(job="1", cut=1, sites=["a", "b"])))
+    bench.tell(events.CutCommitted(job="1", cut=1, sites=["a", "b"]))
     assert not only(PlaceJob, bench.tell(events.JobVacated(job="1")) + bench.wait(3600))
     assert "3.33 times as long, and its max_slowdown is 2" in bench.scheduler.reason("1")
 
@@ -94,8 +97,8 @@ def test_a_bandwidth_that_is_only_guessed_keeps_no_job_from_spanning(uplink_byte
     bench = Bench(a=site(uplink_bytes_s=uplink_bytes_s), b=site())
     bench.grant(bench.submit("1", 2, max_slowdown=2))
     bench.tell(events.JobStarted(job="1"))
-    stops = only(StopJob, bench.tell(profiled(exchanges_per_s=1, sent_bytes_s=40e9)))
-    assert bool(stops) == bool(uplink_bytes_s)
+    departures = only(CutJob, bench.tell(profiled(exchanges_per_s=1, sent_bytes_s=40e9)))
+    assert bool(departures) == bool(uplink_bytes_s)
 
 
 def test_a_spanning_job_does_not_leave_for_like_sites_that_it_has_not_tried():
