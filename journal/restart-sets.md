@@ -64,3 +64,20 @@ removes early, which `--restart-files` avoids. A file that loses under a tenth a
 Such a job said why it restarted, but went on for ever. Failing it after a fixed number of restarts would also fail a job that is only
 unlucky: with preemptions every half hour and a set every hour, seven runs in a row save nothing on average. So lost run time is compared with
 the job's longest run. It fails at 3.5 times that, and a run that did not meet its wall limit counts for a tenth.
+
+## Copies without guesses
+
+The rules above lost records in five more ways: fill values, a first record, a monthly rename, a cut that started afresh, and `$TMPDIR`. Each
+came from a guess that a lost byte did not matter. The question is now turned round. Any lost byte keeps the copy, and it is left out only on
+proof: the file begins with it, or it belongs to a restart set.
+
+| What makes a file part of a set, with no `--restart-files` | Verdict |
+|---|---|
+| Nothing but being a marker | Sound, but each restart of MITgcm would add two whole sets to the output. |
+| A name like a marker's | `run.nc` beside `run.done` is a history. |
+| The restarted program reads it | A model may read its history's header, and does not read the older of two rolling sets. |
+| It is rewritten, and has not grown | The old rule. It cannot tell fill values or a rename from a rewrite. |
+| **All of it was written between two markers, and such a version is later replaced with no restart between** | A history grows over several sets, so it has no such version. |
+
+What is left of a guess: a buffer that is written whole for each set, archived by copying *after* the marker, and emptied at the start. A
+restart by hand loses it too. With `--restart-files`, nothing is inferred.

@@ -36,6 +36,12 @@ class Watched:
         return self.job.spaces[0].may_cut([space.cut_status() for space in self.job.spaces])
 
 
+async def output_of(job):
+    for space in job.spaces:
+        space.prepare_output()
+    return await job.cut()
+
+
 @pytest.fixture
 async def watched(job):
     yield (watched := Watched(job))
@@ -235,10 +241,26 @@ async def test_no_copy_is_kept_of_a_file_that_is_rewritten_between_two_restarts_
         ("rm history", True),
         ("echo x | dd of=history conv=notrunc status=none", True),
         ("for try in 1 2 3; do seq 99 > history; done; echo x >> history", True),
-        ("echo x | dd of=history conv=notrunc status=none; echo 101 >> history", False),
-        ("echo > done; rm history", False),
+        ("echo x | dd of=history conv=notrunc status=none; echo 101 >> history", True),
+        ("echo > done; rm history", True),
+        ("yes - | head -n 9 > history; echo > done; seq 9 | dd of=history conv=notrunc status=none", True),
+        ("for month in 1 2 3; do seq 99 > history; echo > done; mv history $month; done; seq 99 > history", True),
+        ("echo 101 >> history; mv history old", False),
+        ("seq 100 > history", False),
+        ("rm history; seq 120 > history", False),
     ],
-    ids=["cleared", "first record", "created thrice", "appended", "removed later"],
+    ids=[
+        "cleared",
+        "first record",
+        "created thrice",
+        "header and more",
+        "removed later",
+        "filled in",
+        "rotated",
+        "appended",
+        "the same",
+        "the same and more",
+    ],
 )
 async def test_no_way_of_starting_anew_loses_records(job, watched, restart, is_kept):
     (rank,) = await watched.start(1, restart_marker="done")
@@ -248,8 +270,80 @@ async def test_no_way_of_starting_anew_loses_records(job, watched, restart, is_k
         (rank,) = await watched.start(1, saved, restart_marker="done")
         await rank.shell(f"{script}; echo > done")
         job.store.keep_only(*(saved := await job.cut()))
+    saved = await output_of(job)
     copies = [path.read_text().split() for path in (await job.fetch(saved)).glob("*.before-restart*")]
     assert copies == [[str(number) for number in range(1, 101)]] * is_kept
+
+
+async def test_a_cut_that_builds_on_no_earlier_one_keeps_the_copies(job, watched):
+    saved = None
+    for start in (0, 30):
+        (rank,) = await watched.start(1, saved, restart_marker="done")
+        await rank.shell(f"seq {start + 1} {start + 30} > history; echo > done")
+        saved = await job.cut()
+    job.spaces[0].forget_stored()
+    assert (await job.fetch(await output_of(job))).joinpath("history.before-restart-1").read_text().startswith("1\n")
+
+
+@pytest.mark.parametrize("bring_home", ["mv $TMPDIR/history kept", "cp $TMPDIR/history ."])
+async def test_so_are_records_in_scratch_that_are_bound_for_the_output(job, watched, bring_home):
+    saved = None
+    for start in (1, 2):
+        (rank,) = await watched.start(1, saved, restart_marker="done")
+        await rank.shell(f"echo {start} | tee $TMPDIR/history $TMPDIR/junk; echo > done")
+        saved = await job.cut()
+    await rank.shell(bring_home)
+    assert [path.read_text() for path in (await job.fetch(await output_of(job))).glob("*.before-*")] == ["1\n"]
+
+
+async def test_old_sets_that_the_program_removes_do_not_come_back_but_other_numbered_files_do(job, watched):
+    (rank,) = await watched.start(1, restart_marker="set.*.done")
+    for step in range(3):
+        await rank.shell(f"rm -f set.{step - 2}.* fort.10; echo {step} | tee set.{step}.data fort.10")
+        await rank.shell(f"echo {step} > {'fort.11' if step == 2 else f'hist.{step}'}; echo > set.{step}.done")
+    (rank,) = await watched.start(1, await job.cut(), restart_marker="set.*.done")
+    await rank.shell("rm set.1.* fort.* hist.1")
+    copies = sorted(path.name for path in (await job.fetch(await output_of(job))).glob("*.before-*"))
+    assert copies == ["fort.11.before-restart-1", "hist.1.before-restart-1"]
+
+
+@pytest.mark.parametrize("then", ["chmod 444 m.$i", "touch -c -d 2020-01-01 m.$i", "ln m.$i l$i", "mkdir m.d$i"])
+async def test_what_changes_no_content_leaves_a_marker_closed(watched, then):
+    (a,) = await watched.start(1, restart_marker="m.*")
+    await a.shell(f"for i in 1 2 3; do echo > m.$i; {then}; done")
+    assert watched.verdicts == [True] * 3
+
+
+@pytest.mark.parametrize(("harm", "whole"), [("echo 2 > tile.a", False), ("rm tile.a", False), ("true", True)])
+async def test_a_set_is_passed_over_if_a_rank_on_another_node_has_harmed_it(job, watched, harm, whole):
+    a, b, c = await watched.start(3, restart_marker="meta.*", markers_per_rank=1)
+    await a.shell("echo 1 > tile.a; echo 1 > meta.a")
+    await b.shell("echo 1 > tile.b; echo 1 > meta.b")
+    await asyncio.gather(*(space.flush() for space in job.spaces))
+    await b.shell(harm)
+    await c.shell("echo 1 > meta.c")
+    assert watched.verdicts == [whole]
+
+
+@pytest.mark.parametrize(("offset", "whole"), [(0, False), (1, True)])
+async def test_a_file_that_stays_open_belongs_to_its_ranks_share(watched, offset, whole):
+    a, b = await watched.start(2, restart_marker="meta.*", markers_per_rank=1)
+    await a("fd = os.open('state', os.O_RDWR | os.O_CREAT); os.write(fd, b'1'); Path('meta.a').write_text('1')")
+    await a(f"os.pwrite(fd, b'2', {offset})")
+    await b.shell("echo 1 > meta.b")
+    assert watched.verdicts == [whole]
+
+
+@pytest.mark.parametrize("write", ["echo 1 > {0}", "echo 1 > t{0}; mv t{0} {0}", "rm -f {0}; echo 1 > {0}"])
+@pytest.mark.parametrize("writers_own", ["state.0", "unlike"])
+async def test_a_set_is_passed_over_if_a_rank_with_no_marker_has_gone_on_to_the_next(watched, write, writers_own):
+    a, b = await watched.start(2, restart_marker="done")
+    for sets_of_b in (1, 2, 0, 1):
+        for _ in range(sets_of_b):
+            await b.shell(write.format("state.1"))
+        await b.shell("for step in 1 2 3 4 5; do echo 1 > progress.1; done")
+        await a.shell(f"for step in 1 2 3 4; do echo 1 > progress.0; done; {write.format(writers_own)}; echo > done")
+    assert watched.verdicts == [True, False, True, True]
 
 
 def test_a_job_whose_pilots_all_end_before_its_marker_is_closed_says_so():

@@ -83,6 +83,7 @@ class Marked(_Change):
     """With this marker, a rank has finished its share of a restart set."""
 
     rank: int
+    sizes: dict[int, int] = {}  # of the share's files, by id
 
 
 class Semaphore(_Change):

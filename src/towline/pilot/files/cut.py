@@ -76,6 +76,7 @@ class FrozenFiles:
     def __init__(self, cuts: Cuts, unwanted: set[int], outside: dict[bytes, bytes]) -> None:
         self._cuts, self._replica, self._unwanted, self._outside = cuts, cuts.replica, unwanted, outside
         self._view, self._number = self._replica.model.view(), self._replica.fresh.cuts
+        self._written_whole = cuts.earlier.freeze() if cuts.earlier else []
         self._cleared = list(self._replica.cleared.paths)
         self._frozen_ns = max(time.time_ns(), self._replica.file_table.header.latest_ns)
         self._in_place: dict[int, Spans[None]] = {}  # what is still needed from a file itself
@@ -136,7 +137,8 @@ class FrozenFiles:
         try:
             part, fresh = await self._list()
             if earlier := self._cuts.earlier:
-                part.earlier = await earlier.update(self._view, self._number)
+                part.earlier = await earlier.update(self._view, self._written_whole)
+                part.earlier.is_final = self._cuts.final
             packer = Packer(writer, self._cuts.repacking.chunk_bytes)
             repacked = await self._cuts.repacking.repack(part.extents, packer, final=self._cuts.final)
             stored = await self._put(fresh, packer)

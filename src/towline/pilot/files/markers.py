@@ -8,20 +8,25 @@ import asyncio
 import contextlib
 import fcntl
 import os
+import stat
 from collections import Counter, deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from pathlib import Path
 
 import msgspec
 
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks
 from towline.pilot.contracts import NodeContext
-from towline.pilot.files.changes import Marked
+from towline.pilot.files.changes import Change, Marked
 from towline.pilot.files.disk import is_in_use
+from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.linked_names import LinkedNames
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.restart_sets import Rule, Shares
+from towline.pilot.files.restart_sets import Harm, Rule, Shares
+from towline.pilot.files.versions import Replaced, Versions, file_ahead
+from towline.pilot.image import procfs
 
 _LONGEST_HOLD_S = 5.0
 _LOOK_AGAIN_S = 0.05
@@ -31,6 +36,8 @@ MOST_MISSES, PATIENCE_S = 4, 60.0  # a job fails once it has gone past both with
 class _CutStatus(msgspec.Struct):
     shares: dict[int, int]
     obstacle: str | None
+    harms: list[Harm]
+    replaced: list[Replaced]
 
 
 class _Misses:
@@ -46,31 +53,34 @@ class _Misses:
 class Markers:
     def __init__(self, context: NodeContext, replica: Replica, exchange: Exchange, tasks: Tasks) -> None:
         self._context, self._replica, self._exchange, self._tasks = context, replica, exchange, tasks
-        self._rule = Rule(context.launch.spec, LinkedNames(replica).of)
-        self._shares = Shares(self._rule, replica.model, context.fail)
+        self.rule = Rule(context.launch.spec, LinkedNames(replica).of)
+        self._shares = Shares(self.rule, replica.model, context.fail)
+        # A job that an earlier release launched is held only to the checks that it has passed so far.
+        self._is_strict = context.launch.level >= 2
+        all_mark = self.rule.writers == context.launch.spec.ranks
+        self._versions = Versions(self.rule, replica.model) if self._is_strict and not all_mark else None
+        self.on_whole_set: Callable[[], None] = lambda: None  # when it becomes known on this node
         self._everywhere: Counter[int] = Counter()  # finished shares, by rank
-        self._ordered = exchange.nodes > 1 and self._rule.writers > 1
+        self._ordered = exchange.nodes > 1 and self.rule.writers > 1
         self._unordered: deque[asyncio.Future[bool]] = deque()  # one for each held process
         self._lingering: set[int] = set()
         self._waiter: asyncio.Future[None] | None = None
         self._parked = asyncio.Event()
         self._uneven, self._spoiled = _Misses(), _Misses()
 
-    def is_named_restart_file(self, path: bytes) -> bool:
-        return self._rule.may_belong(path) if self._context.launch.spec.restart_files else self._rule.is_marker(path)
-
-    def has_seen_marker(self) -> bool:
-        """Whether any rank has finished a share of a restart set in this incarnation."""
-        return bool(self._everywhere)
-
     async def whole_set(self) -> None:
         if not self._replica.file_table.header.watching:
             self._require_leases()
             self._replica.drain()  # what the `before` step wrote is no share
-            self._replica.on_own_change = self._shares.on_change
+            self._replica.on_own_change = self._on_own_change
             self._replica.file_table.header.watching = True
         self._waiter = asyncio.get_running_loop().create_future()
         await self._waiter
+
+    def _on_own_change(self, change: Change) -> None:
+        self._shares.on_change(change)
+        if self._versions:
+            self._versions.on_change(change)
 
     def _require_leases(self) -> None:
         (probe := self._replica.root / ".lease").touch()
@@ -81,17 +91,19 @@ class Markers:
                     " is closed. Set the site's node_path to a local disk, or use --checkpoint process."
                 )
 
-    async def on_closed(self, file_id: int, rank: int) -> None:
+    async def on_closed(self, file_id: int, rank: int, thread: int) -> None:
         """A process has closed a descriptor through which it could write the file, or has renamed the file."""
         if file_id not in self._shares.changed or not 0 <= rank < self._context.launch.spec.ranks:
             return
-        if not self._rule.is_marker(self._replica.model.path(file_id)):
+        if self._versions:
+            self._versions.on_closed(file_id, rank)
+        if not self.rule.is_marker(self._replica.model.path(file_id)):
             self._shares.on_closed(file_id, rank)
         elif not await self._has_writers(file_id):
-            await self._count_marker(file_id, rank)
+            await self._count_marker(file_id, rank, thread)
         elif file_id not in self._lingering:
             self._lingering.add(file_id)
-            self._tasks.start(self._await_last_writer(file_id, rank))
+            self._tasks.start(self._await_last_writer(file_id, rank, thread))
 
     async def _has_writers(self, file_id: int) -> bool:
         """A shell closes the first descriptor of a redirection before anything is written."""
@@ -103,7 +115,7 @@ class Markers:
         finally:
             os.close(fd)
 
-    async def _await_last_writer(self, file_id: int, rank: int) -> None:
+    async def _await_last_writer(self, file_id: int, rank: int, thread: int) -> None:
         """The last writer may exit without closing the marker.
 
         If it does close it, that call counts it, and is held.
@@ -113,13 +125,15 @@ class Markers:
             await asyncio.sleep(_LOOK_AGAIN_S)
             looks = 0 if await self._has_writers(file_id) else looks + 1
         self._lingering.remove(file_id)
-        await self._count_marker(file_id, rank)
+        await self._count_marker(file_id, rank, thread)
 
-    async def _count_marker(self, file_id: int, rank: int) -> None:
+    async def _count_marker(self, file_id: int, rank: int, thread: int) -> None:
         self._replica.drain()
         if file_id not in self._shares.changed or not self._shares.on_closed(file_id, rank):
             return
-        self._exchange.flush(marked := Marked(file_id, rank))
+        still_open = self._open_in(thread) if self._is_strict and self._shares.changed else ()
+        self._shares.seal(rank, sizes := self._shares.take_share(rank, still_open))
+        self._exchange.flush(marked := Marked(file_id, rank, sizes if self._is_strict else {}))
         if self._ordered:  # by the hub, so that only one node takes its share for the last
             self._unordered.append(completes := asyncio.get_running_loop().create_future())
             whole = await completes
@@ -132,9 +146,23 @@ class Markers:
                 async with asyncio.timeout(_LONGEST_HOLD_S):
                     await self._parked.wait()
 
+    def _open_in(self, pid: int) -> set[int]:
+        """The job's files that a process, or one that started it, has open. A restart file may never be closed."""
+        files = set[int | None]()
+        with contextlib.suppress(OSError):  # it has ended
+            while pid not in (0, 1, os.getpid()):
+                for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+                    with contextlib.suppress(OSError):
+                        if descriptor.lstat().st_mode & stat.S_IWUSR:
+                            files.add(self._replica.id_of(descriptor.stat()))
+                pid = procfs.stat(pid).parent
+        return {file_id for file_id in files if file_id}
+
     def on_marked(self, marked: Marked, origin: int) -> None:
         """In the hub's order."""
         if origin != self._exchange.node:
+            self._replica.drain()
+            self._shares.seal(marked.rank, marked.sizes)
             self._count_share(marked)
         elif self._ordered:
             whole, completes = self._count_share(marked), self._unordered.popleft()
@@ -145,16 +173,18 @@ class Markers:
         shares = self._everywhere
         leads = shares[marked.rank] == max(shares.values(), default=0)
         shares[marked.rank] += 1
-        whole = self._rule.is_whole(shares)
-        if len(shares) > self._rule.writers:
+        whole = self.rule.is_whole(shares)
+        if whole:
+            self.on_whole_set()
+        if len(shares) > self.rule.writers:
             self._context.fail(
                 f"{len(shares)} ranks write files that match the restart marker, where the job names"
-                f" {self._rule.writers}, so it does not show that a set is whole. Give --markers-per-rank and"
+                f" {self.rule.writers}, so it does not show that a set is whole. Give --markers-per-rank and"
                 " --marker-ranks, or a marker that one rank writes after all have finished."
             )
         elif (whole or leads) and self._uneven.too_many(missed=not whole):
             self._context.fail(
-                f"no restart set becomes whole: {len(shares)} of the {self._rule.writers} ranks that should write"
+                f"no restart set becomes whole: {len(shares)} of the {self.rule.writers} ranks that should write"
                 f" markers have done so, for {min(shares.values())} to {max(shares.values())} sets each."
                 " Check --restart-marker, --markers-per-rank and --marker-ranks."
             )
@@ -169,17 +199,26 @@ class Markers:
     def cut_status(self) -> str:
         """This node's shares, and any obstacle to a cut. Call it while the node's ranks are parked."""
         self._replica.drain()
-        return msgspec.json.encode(_CutStatus(dict(self._shares.finished), self._shares.obstacle())).decode()
+        replaced = self._versions.replaced() if self._versions else []
+        shares = self._shares
+        return msgspec.json.encode(
+            _CutStatus(dict(shares.finished), shares.obstacle(), shares.harms, replaced)
+        ).decode()
 
     def may_cut(self, statuses: Sequence[str]) -> bool:
         nodes = [msgspec.json.decode(cut_status, type=_CutStatus) for cut_status in statuses]
         shares = {rank: count for node in nodes for rank, count in node.shares.items()}
-        obstacle = next((node.obstacle for node in nodes if node.obstacle), None)
-        if not obstacle and not self._rule.is_whole(shares):
+        # A node may not have heard of a rank's newest share yet. Harm to the one before does not matter.
+        harmed = (harm.path for node in nodes for harm in node.harms if harm.share == shares.get(harm.rank))
+        obstacle = next((f"{readable(path)} was changed after its writer's marker" for path in harmed), None)
+        obstacle = obstacle or next((node.obstacle for node in nodes if node.obstacle), None)
+        if not obstacle and not self.rule.is_whole(shares):
             obstacle = "some ranks had written another set"
+        obstacle = obstacle or file_ahead((file for node in nodes for file in node.replaced), shares)
         if self._spoiled.too_many(missed=bool(obstacle)):
             self._context.fail(
                 f"no restart set stays whole until the ranks have stopped; the last time, {obstacle}."
-                " If that file is no restart file, name those that are with --restart-files."
+                " If that file is no restart file, name those that are with --restart-files. If it is one, let"
+                " each rank end its set on a marker of its own, and give --markers-per-rank."
             )
         return not obstacle

@@ -14,13 +14,13 @@ WORK, SCRATCH, UNLINKED = 1, 2, 3  # a job may remove SCRATCH, and give its name
 SUBMITTER = 4  # what the input directory's links lead to, by its path on the submitter's machine (`mounts.py`)
 TOPS = {WORK: b"work", SUBMITTER: b"submitter", SCRATCH: b"scratch", UNLINKED: b"unlinked"}
 OUTPUT_TOPS = (TOPS[WORK] + b"/", TOPS[SUBMITTER] + b"/")
+SCRATCH_TOP = TOPS[SCRATCH] + b"/"
 
 
 class AtNode(msgspec.Struct, frozen=True, gc=False):
     """Another node wrote these bytes."""
 
     node: int
-    cuts: int  # how many cuts came before the write, or 0 if that is not tracked
 
 
 class Fresh(msgspec.Struct, frozen=True, gc=False):
@@ -109,6 +109,7 @@ class Model:
         self.latest_ns = 0  # of all changes
         self.views: list[View] = []
         self.on_discarding: Callable[[Inode], None] | None = None  # before a file is emptied, or loses its last name
+        self.on_writing: Callable[[Inode, Wrote | Resized], None] | None = None  # after any `on_discarding`
 
     def view(self) -> View:
         """Kept up until it is removed from `views`."""
@@ -182,6 +183,8 @@ class Model:
             for start, end in [(change.size, END)] if parts is None else parts:
                 inode.sources.clear(start, end)
             inode.size, inode.is_rewritten = change.size, True
+        if self.on_writing:
+            self.on_writing(inode, change)
 
     def touch(self, change: Touched) -> None:
         inode, time_ns = self._note_changed(change.id, change.time_ns), change.time_ns

@@ -69,7 +69,6 @@ class Replica:
         self.pins: Counter[int] = Counter()
         self.outbox: list[Change] = []
         self.fresh = Fresh(0)
-        self.dates_foreign_writes = False  # by cut; a file that grows then gains a span at each cut
         self.keeps_all_current = False
         self.on_written: Callable[[int, bool], None] = lambda file_id, appended: None  # once a drain, for each file
         self.on_own_change: Callable[[Change], None] | None = None
@@ -295,9 +294,6 @@ class Replica:
             os.chmod(path, stat.S_IMODE(inode.mode), dir_fd=self.root_fd)
         os.utime(path, ns=(inode.mtime_ns, inode.mtime_ns), dir_fd=self.root_fd, follow_symlinks=is_directory)
 
-    def written_at(self, origin: int) -> AtNode:
-        return AtNode(origin, self.fresh.cuts if self.dates_foreign_writes else 0)
-
     async def apply_touch(self, change: Touched) -> None:
         if (inode := self.model.inodes.get(change.id)) is None:
             return
@@ -323,7 +319,7 @@ class Replica:
         async with self.entry(inode.id).lock:
             self.drain()
             with self.opened(inode.id, os.O_RDWR) as fd:
-                status, source = self.verify(inode, fd), self.written_at(origin)
+                status, source = self.verify(inode, fd), AtNode(origin)
                 if self.may_be_mapped(inode.id):  # a read waits for the batch by itself
                     self.early_bytes.expect(origin)
                 for change in changes:

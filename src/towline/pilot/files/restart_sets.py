@@ -6,13 +6,22 @@ has finished equally many shares, and none has gone on to harm its latest one. d
 
 import fnmatch
 import os
+import re
+import stat
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 
-from towline.pilot.files.changes import Change, Created, Linked, Removed, Renamed, Resized, Touched, Wrote
+import msgspec
+
+from towline.pilot.files.changes import Change, Created, Linked, Renamed, Resized, Touched, Wrote
 from towline.pilot.files.errors import readable
 from towline.pilot.files.model import Model
 from towline.protocol.jobs import JobSpec
+
+
+def without_numbers(path: bytes) -> bytes:
+    """The same for the files that differ only in a rank's or a step's number. No path has a NUL."""
+    return re.sub(rb"\d+", b"\0", path)
 
 
 class Rule:
@@ -22,6 +31,11 @@ class Rule:
         self.markers_per_rank = spec.markers_per_rank or 1
         self.writers = spec.marker_ranks or (spec.ranks if spec.markers_per_rank else 1)
         self._marker, self._files = spec.restart_marker or "", spec.restart_files or "*"
+        self.has_files = bool(spec.restart_files)
+
+    def names(self, path: bytes) -> bool:
+        """Whether the job itself says that the file belongs to a restart set."""
+        return self.may_belong(path) if self.has_files else self.is_marker(path)
 
     def is_marker(self, path: bytes) -> bool:
         return self._matches(path, self._marker)
@@ -37,8 +51,16 @@ class Rule:
         return any(fnmatch.fnmatchcase(name, os.fsencode(os.path.normpath(pattern))) for name in self._names_of(path))
 
 
+class Harm(msgspec.Struct, array_like=True):
+    """A change to a file of a rank's share, which has that number."""
+
+    path: bytes
+    rank: int
+    share: int
+
+
 class Shares:
-    """What the ranks of one node have done in this incarnation."""
+    """What the ranks of one node have done in this incarnation, also to the shares of other nodes' ranks."""
 
     def __init__(self, rule: Rule, model: Model, fail: Callable[[str], None]) -> None:
         self._rule, self._model, self._fail = rule, model, fail
@@ -47,6 +69,8 @@ class Shares:
         self._markers: Counter[int] = Counter()  # of each rank's unfinished share
         self._under_way: dict[int, set[int]] = defaultdict(set)  # the files of that share
         self._latest: dict[int, set[int]] = {}  # and of its last finished one
+        self._sealed: Counter[int] = Counter()  # shares, by rank of any node
+        self._sealers: dict[int, set[int]] = {}  # by file: the ranks whose last share has it
         self._sealed_bytes: dict[int, int] = {}
         self._harmed: dict[int, bytes] = {}
         self._empty_markers: set[int] = set()
@@ -67,7 +91,7 @@ class Shares:
         appended = isinstance(change, Wrote) and change.start >= self._sealed_bytes.get(change.id, 0)
         if not (appended or isinstance(change, Created | Linked | Touched)):
             self._harm(change.id)
-        if not isinstance(change, Removed):
+        if isinstance(change, Wrote | Resized | Renamed) or (isinstance(change, Created) and stat.S_ISREG(change.mode)):
             self.changed.add(change.id)
 
     def _harm(self, file_id: int) -> None:
@@ -86,31 +110,40 @@ class Shares:
         if self._markers[rank] < self._rule.markers_per_rank:
             return False
         del self._markers[rank]
-        self._seal(rank)
         self.finished[rank] += 1
         return True
 
-    def _seal(self, rank: int) -> None:
-        inodes, share = self._model.inodes, self._under_way.pop(rank)
-        earlier = self._latest.get(rank, set())
-        self._latest[rank] = {
-            file_id for file_id in share if file_id in inodes and self._rule.may_belong(self._model.path(file_id))
-        }
-        for file_id in earlier.difference(*self._latest.values()):
-            self._sealed_bytes.pop(file_id, None)
-            self._harmed.pop(file_id, None)
-        for file_id in self._latest[rank]:
-            self._sealed_bytes[file_id] = inodes[file_id].size
+    def take_share(self, rank: int, still_open: Collection[int]) -> dict[int, int]:
+        """The sizes of the files of the share that the rank has just finished, by id."""
+        inodes, share = self._model.inodes, self._under_way.pop(rank) | self.changed.intersection(still_open)
+        files = (file_id for file_id in share if file_id in inodes)
+        return {file_id: inodes[file_id].size for file_id in files if self._rule.may_belong(self._model.path(file_id))}
+
+    def seal(self, rank: int, sizes: Mapping[int, int]) -> None:
+        """For a rank of any node. From now on, a change here to those bytes harms the share."""
+        for file_id in self._latest.get(rank, set()):
+            self._sealers[file_id].remove(rank)
+            if not self._sealers[file_id]:
+                del self._sealers[file_id], self._sealed_bytes[file_id]
+                self._harmed.pop(file_id, None)
+        self._latest[rank] = set(sizes)
+        self._sealed[rank] += 1
+        self._sealed_bytes |= sizes
+        for file_id in sizes:
+            self._sealers.setdefault(file_id, set()).add(rank)
             self._harmed.pop(file_id, None)
 
     def forget(self, file_id: int) -> None:
         for files in (self.changed, self._empty_markers, *self._under_way.values()):
             files.discard(file_id)
 
+    @property
+    def harms(self) -> list[Harm]:
+        harmed = self._harmed.items()
+        return [Harm(path, rank, self._sealed[rank]) for file_id, path in harmed for rank in self._sealers[file_id]]
+
     def obstacle(self) -> str | None:
-        """Why this node's shares are not whole just now."""
-        for path in self._harmed.values():
-            return f"{readable(path)} was changed after its writer's marker"
+        """Why this node's ranks are in the middle of a set just now."""
         for rank in self._markers:
             return f"rank {rank} had written only some of its {self._rule.markers_per_rank} markers"
         for path in (self._model.path(file_id) for file_id in self.changed if file_id in self._model.inodes):

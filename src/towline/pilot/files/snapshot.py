@@ -1,7 +1,6 @@
 """What a cut stores of the files. Each node stores the bytes that it wrote, and the first one also the listing."""
 
 import asyncio
-import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Annotated
@@ -9,13 +8,13 @@ from typing import Annotated
 import msgspec
 
 from towline.pilot.files.cleared import covered_by
+from towline.pilot.files.earlier_copies import copies_of
 from towline.pilot.files.model import SCRATCH, SUBMITTER, TOPS, WORK
 from towline.pilot.files.mounts import SHOWN_ROOT
 from towline.protocol.base import Digest, Versioned
 from towline.protocol.versions import decode_versioned
 from towline.store.api import Reader, StoreError, Writer, invalid
 from towline.store.tree import (
-    MAX_NAME_BYTES,
     Directory,
     Entry,
     Extent,
@@ -52,7 +51,10 @@ class Earlier(msgspec.Struct):
     """See `earlier_versions.py`."""
 
     files: list[File] = []  # oldest first, under the paths that they had
-    replaced_routinely: dict[bytes, int] = {}  # by path: the size that it had then
+    roles: list[bytes] = []  # of the files; this and the next two are as in `set_files.py`
+    written_whole: list[int] = []
+    roles_in_sets: list[bytes] = []
+    is_final: bool = False  # only the output is worth comparing byte by byte
 
 
 class Part(Versioned):
@@ -164,20 +166,13 @@ async def get_saved(saved: Sequence[Digest], reader: Reader) -> SavedFiles:
     return SavedFiles(listing, tree.paths)
 
 
-def _with_earlier_versions(saved: SavedFiles) -> Listing:
-    """Adds each earlier version beside the file that replaced it, or else at the top of the working directory."""
+async def _with_earlier_versions(saved: SavedFiles, reader: Reader) -> Listing:
     if not saved.earlier.files:
         return saved.listing
+    entries = [entry for _, entry, _ in saved.listing]
+    copies = await copies_of(saved.earlier.files, entries, reader, compare=saved.earlier.is_final)
     inside = [each for each in saved.listing if each[1].path.startswith(_WORK)]
-    kinds = {entry.path: type(entry) for _, entry, _ in inside}
-    for file in saved.earlier.files:
-        directory, _, name = file.path.rpartition(b"/")
-        stem = (directory + b"/" if kinds.get(directory) is Directory else _WORK) + name[: MAX_NAME_BYTES - 32]
-        path = next(
-            path for number in itertools.count(1) if (path := stem + b".before-restart-%d" % number) not in kinds
-        )
-        kinds[path] = File
-        inside.append((_MOST_INPUTS, msgspec.structs.replace(file, path=path), _history_of(file)))
+    inside += [(_MOST_INPUTS, copy, _history_of(copy)) for copy in copies]
     return inside + [each for each in saved.listing if not each[1].path.startswith(_WORK)]
 
 
@@ -186,7 +181,7 @@ async def merge(parts: Sequence[Digest], reader: Reader, writer: Writer) -> Dige
     saved = await _get_parts(parts, reader)
     tree, rewritten, shown_work = Tree([], saved.paths), set(saved.rewritten), SHOWN_ROOT + b"/" + _WORK
     is_cleared = covered_by(saved.cleared)
-    for file_id, entry, _ in _with_earlier_versions(saved):
+    for file_id, entry, _ in await _with_earlier_versions(saved, reader):
         if isinstance(entry, File) and file_id not in rewritten and not is_input(file_id) and is_cleared(entry.path):
             rewritten.add(file_id)
         if file_id == WORK and saved.paths and isinstance(entry, Directory):

@@ -13,7 +13,7 @@ from ctypes import c_char_p, c_int, c_int64, c_void_p
 
 from towline.host.native import NATIVE_DIR
 from towline.pilot.files.changes import Change, Created, Wrote
-from towline.pilot.files.model import UNLINKED
+from towline.pilot.files.model import UNLINKED, AtNode
 from towline.pilot.files.replica import Replica
 
 _STAGED = struct.Struct("QQQQqq24x")
@@ -76,7 +76,7 @@ class Staged:
     def place(self, files: list[Created], origin: int) -> None:
         """Gives staged files their names, all in one directory. Needs the lock on names."""
         replica, parent, place_staged = self._replica, files[0].parent, _library(ctypes.PyDLL).place_staged
-        model, table, source = replica.model, replica.file_table, replica.written_at(origin)
+        model, table, source = replica.model, replica.file_table, AtNode(origin)
         version = table.stamp()
         with replica.changing_directory(parent) as at:
             for created in files:

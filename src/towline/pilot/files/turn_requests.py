@@ -37,5 +37,5 @@ class TurnRequests:
         return -errno.EDEADLK if is_deadlocked else int(self._header.epoch)
 
     async def _report_closed(self, request: Request) -> int:
-        await self._markers.on_closed(request.file_id, rank=request.detail)
+        await self._markers.on_closed(request.file_id, rank=request.detail, thread=request.thread)
         return int(self._header.epoch)

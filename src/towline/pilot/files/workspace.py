@@ -125,10 +125,8 @@ class Workspace:
             self._cuts.repacking.inherit(files)
             replica.cleared.paths |= files.cleared
         if self._own_restarts and context.node == 0:
-            self._cuts.earlier = EarlierVersions(
-                files, replica.model, self._markers.is_named_restart_file, self._markers.has_seen_marker
-            )
-            replica.dates_foreign_writes = True
+            self._cuts.earlier = EarlierVersions(files, replica.model, self._markers.rule)
+            self._markers.on_whole_set = self._cuts.earlier.on_whole_set
         self._content.start()
         self._exchange.start(self._on_note, self._on_change)
         self._requests.listen(self._context.run_dir / "files.socket")

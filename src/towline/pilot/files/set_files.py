@@ -1,0 +1,84 @@
+"""Tells the files of a program's restart sets from its other files, for a job that gives no `--restart-files`.
+
+A file belongs to a set if all of it was written between two markers, and the program is seen to replace such a file for
+a later set with no restart between. It has a *role*: its path, or if it bears a marker's number, its path with the
+numbers left out. A file that grows from set to set has none, whatever is done with it later.
+"""
+
+import re
+from dataclasses import dataclass, field
+
+from towline.pilot.files.changes import Resized, Wrote
+from towline.pilot.files.model import Inode, Model
+from towline.pilot.files.restart_sets import Rule, without_numbers
+from towline.pilot.files.snapshot import SavedFiles
+from towline.pilot.files.spans import Spans
+
+_MOST_ROLES = 20_000
+_OVERWRITES = 2  # one proves nothing: a history may be made of fill values, which its records then replace
+
+
+@dataclass
+class _Writes:
+    """To one file, since the last marker."""
+
+    overwrites: int | None  # of whole versions in a row, before this one; None if it follows no whole version
+    spans: Spans[None] = field(default_factory=Spans)
+
+
+class SetFiles:
+    def __init__(self, saved: SavedFiles, model: Model, rule: Rule) -> None:
+        self._model, self._rule = model, rule
+        self.roles = set(saved.earlier.roles_in_sets)  # that are known to be those of restart files
+        self.written_whole = set(saved.earlier.written_whole)  # for one set, and not changed since
+        self._own_versions: dict[int, int] = {}  # those of them that this incarnation wrote, and their overwrites
+        self._writes: dict[int, _Writes] = {}
+        self._marker_numbers = {_numbers(entry.path) for _, entry, _ in saved.listing if rule.is_marker(entry.path)}
+
+    def role_of(self, file_id: int, path: bytes) -> bytes:
+        """Empty for a file that cannot belong to a set."""
+        if self._rule.has_files or file_id not in self.written_whole:
+            return b""
+        numbers = _numbers(path)
+        is_numbered = any(each and each <= numbers for each in self._marker_numbers)
+        return without_numbers(path) if is_numbered else path
+
+    def on_writing(self, inode: Inode, change: Wrote | Resized) -> bool:
+        """Returns whether it is the first change to the file since the last marker."""
+        if is_first := inode.id not in self._writes:
+            self._writes[inode.id] = _Writes(self._own_versions.pop(inode.id, None))
+            self.written_whole.discard(inode.id)
+        if isinstance(change, Wrote):
+            self._writes[inode.id].spans.set(change.start, change.end, None)
+        return is_first
+
+    def on_discarding(self, inode: Inode) -> None:
+        if self._own_versions.pop(inode.id, None) is not None:
+            self._learn(inode.id)
+        self.written_whole.discard(inode.id)
+
+    def end_set(self) -> None:
+        for file_id, writes in self._writes.items():
+            inode = self._model.inodes.get(file_id)
+            if inode and not inode.is_nameless and _covers(writes.spans, inode):
+                self.written_whole.add(file_id)
+                self._own_versions[file_id] = 0 if writes.overwrites is None else writes.overwrites + 1
+                if self._own_versions[file_id] >= _OVERWRITES:
+                    self._learn(file_id)
+        self._writes.clear()
+
+    def _learn(self, file_id: int) -> None:
+        path = self._model.path(file_id)
+        self.roles.add(without_numbers(path))
+        if len(self.roles) < _MOST_ROLES:
+            self.roles.add(path)
+
+
+def _numbers(path: bytes) -> frozenset[bytes]:
+    return frozenset(number.lstrip(b"0") for number in re.findall(rb"\d+", path))
+
+
+def _covers(spans: Spans[None], inode: Inode) -> bool:
+    """Whether the file has data, and none of it outside these spans."""
+    data = inode.sources.within()
+    return bool(data) and all(spans.within(start, end) == [(start, end, None)] for start, end, _ in data)
