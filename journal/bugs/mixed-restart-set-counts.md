@@ -15,3 +15,7 @@ ahead. Comparing all files with their siblings: a progress file that rank 1 rewr
 markers by the program's messages would be exact, and needs vector clocks in every message.
 
 **Test.** `tests/files/test_restart_sets.py`, `test_a_set_is_passed_over_if_a_rank_with_no_marker_has_gone_on_to_the_next`.
+
+**The case's script** kills the pilots only once a checkpoint holds the word HOLD, which only the torn set has. With that set passed over, the job
+ends first, and the script reports that it never moved. With the kill 12 s after the submission, and all else the same, 7f5d46f gives `0:10 1:13`
+and the fix `0:10 1:10`.

@@ -156,3 +156,12 @@ def test_requests_that_come_again_after_later_ones_change_nothing(towline, clien
             client._call(request, object)
         assert state() == before, request
     client.cancel([job])
+
+
+def test_a_cycle_by_names_can_be_submitted_again(towline, client):
+    def cycles():
+        for number in (1, 2):
+            yield client.submit(job_of(towline, key=f"f{number}", name="forecast"))
+            yield client.submit(job_of(towline, key=f"a{number}", needs=["forecast"]))
+
+    assert list(cycles()) == list(cycles()) == [["2"], ["3"], ["4"], ["5"]]

@@ -35,13 +35,19 @@ class BatchQueue:
             self._closing.wait(0.05)
 
     def _serve(self):
+        env = {**os.environ, "HOME": str(self._folder)}  # a pilot that is killed in the user's profile may leave a lock
         while not self._closing.wait(0.1):
             for file in set(self.running()).difference(self._pilots):
                 with contextlib.suppress(FileNotFoundError):
                     script, output = file.read_text().split()
                     with open(output, "ab") as log:
                         self._pilots[file] = subprocess.Popen(
-                            [script, "0"], stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                            [script, "0"],
+                            env=env,
+                            stdin=subprocess.DEVNULL,
+                            stdout=log,
+                            stderr=log,
+                            start_new_session=True,
                         )
             for file, process in list(self._pilots.items()):
                 if process.poll() is not None or not file.exists():

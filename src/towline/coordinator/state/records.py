@@ -190,6 +190,7 @@ class Submission(Record):
     jobs: list[JobId]
     level: int = FIRST_LEVEL  # of the release that accepted it
     once: str = ""  # of the request that made the jobs
+    asked_in: int = 0  # the revision at which it was last submitted, or repeated
     removed: dict[JobId, str] = {}  # a hash of each removed job's spec, against which a repeat is still compared
 
 

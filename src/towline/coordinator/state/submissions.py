@@ -10,6 +10,8 @@ from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from towline.coordinator.state.admission import check_key, check_specs
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import AnswerSubmission
@@ -84,7 +86,26 @@ class Submissions:
             if submission.level == FIRST_LEVEL:  # that release describes the same job in another way
                 raise refuse_incomparable(owner)
             earlier = [tables.specs.get(job) or submission.removed.get(job, "") for job in jobs]
-            require_repeat(specs, earlier, owner, fully=uploaded)
+            require_repeat(self._less_later_namesakes(specs, earlier), earlier, owner, fully=uploaded)
+            if uploaded:
+                submission.asked_in = tables.meta.revision
+                tables.submissions.put(name, submission)
+
+    def _less_later_namesakes(self, specs: list[JobSpec], earlier: list[JobSpec | str]) -> list[JobSpec]:
+        """A script that is run again repeats a job and then needs it by name, which by now means a later cycle's.
+
+        So a needed job is left out of the comparison if those first needed have been repeated since it was submitted.
+        """
+        tables, specs = self._context.tables, list(specs)
+
+        def asked_in(job: JobId) -> int:
+            return tables.submissions[tables.jobs[job].submission].asked_in if job in tables.jobs else -1
+
+        for index, (spec, old) in enumerate(zip(specs, earlier, strict=False)):
+            if spec.needs_id and isinstance(old, JobSpec) and (replaced := set(old.needs).difference(spec.needs)):
+                repeated_in = min(map(asked_in, replaced))
+                specs[index] = replace(spec, needs=[job for job in spec.needs if asked_in(job) >= repeated_in])
+        return specs
 
     def submit(
         self,
@@ -223,7 +244,9 @@ class Submissions:
             introduce(context, self._replication, job)
             context.promise(job.id)
             jobs.append(job.id)
-        tables.submissions.put(name, Submission(jobs=jobs, level=LEVEL, once=pending.once))
+        tables.submissions.put(
+            name, Submission(jobs=jobs, level=LEVEL, once=pending.once, asked_in=tables.meta.revision)
+        )
         self.repeats.add(pending.user, pending.once)
         self._retention.close_upload(name)
         return jobs
