@@ -14,6 +14,7 @@ void set_up_software(int argc, char **argv, char **env) {
     pthread_atfork(0, 0, note_pid);
     shim_on_restore(note_pid);
     set_up_identity(argc, argv, env);
+    set_up_account();
     set_up_submitters_paths();
     set_up_dlopen(variable(env, "LD_LIBRARY_PATH="));
 }

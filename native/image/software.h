@@ -13,6 +13,9 @@ long ask_about_software(const char *const *words, enum kept kept, char *answer, 
 /* This node's path of the current directory, or an empty one. */
 const char *current_directory(char *room, long bytes);
 
+/* account.c */
+void set_up_account(void);
+
 /* identity.c */
 int is_loaders_argument(void);
 void set_up_identity(int argc, char **argv, char **env);

@@ -172,3 +172,37 @@ def test_a_secret_that_an_imported_module_names_is_not_dropped_in_silence(tmp_pa
     monkeypatch.setenv("CASE_KEY", "spinup")
     with pytest.raises(Refusal, match="--env CASE_KEY"):
         member(tmp_path, "python3", "main.py")
+
+
+def test_a_models_variable_travels_though_its_name_resembles_the_machines(tmp_path, monkeypatch):
+    going = dict.fromkeys(("TEMP", "TMP", "ENV", "HOST", "MAIL", "DISPLAY", "N_PASS", "SLURM_ARRAY_TASK_ID"), "15")
+    going |= dict.fromkeys(("FLUX_SCHEME", "SSH_FILE", "LSF_SCALE", "FI_ZERO", "ALPS_HEIGHT", "LD_RATIO"), "bulk")
+    staying = {"TEMPDIR": str(tmp_path), "STY": "71.pts-0.login"}
+    staying |= dict.fromkeys(("FLUX_JOB_ID", "SSH_TTY", "LSB_JOBID", "FI_PROVIDER", "PMI_RANK", "LD_BIND_NOT"), "1")
+    for name, value in (going | staying).items():
+        monkeypatch.setenv(name, value)
+    inherited = {name.decode() for name in decode_settings(member(tmp_path, "true").bundle[SETTINGS_FILE]).env}
+    assert inherited & {*staying, *going} == set(going)
+
+
+def test_a_secret_that_a_text_input_or_the_command_names_is_not_dropped_in_silence(tmp_path, monkeypatch):
+    monkeypatch.setenv("CODE_VERSION", "0f1e2d3c4b5a69788796a5b4c3d2e1f0")
+    (tmp_path / "settings").mkdir()
+    (tmp_path / "README.md").write_text("Set CODE_VERSION.")
+    member(tmp_path, "true")
+    with pytest.raises(Refusal, match="the job's command names the variable CODE_VERSION"):
+        member(tmp_path, "sh", "-c", "echo ${CODE_VERSION:-none}")
+    (tmp_path / "settings/wanted.txt").write_text("CODE_VERSION\n")
+    with pytest.raises(Refusal, match=r"wanted\.txt names the variable CODE_VERSION.*--env CODE_VERSION"):
+        member(tmp_path, "true")
+
+
+def test_a_secret_whose_name_is_built_at_run_time_is_never_unset_for_getenv(towline):
+    source = """#include <stdio.h>\n#include <stdlib.h>
+    int main(int n, char **argv) { char name[99]; sprintf(name, "%s_KEY", argv[1]); puts(getenv(name) ?: "unset"); }"""
+    compile_c(towline.cwd, "model", source)
+    secrets = {"CASE_KEY": "spinup", "AWS_KEY": "probed"}
+    done = towline("run", "-n", "1", "--", "./model", "CASE", status=1, **secrets)
+    assert "asked for the variable CASE_KEY" in done.stderr and not done.stdout
+    words = ["--env", "CASE_KEY", "--", "sh", "-c", "./model CASE; ./model CAS; ./model AWS"]
+    assert towline("run", "-n", "1", *words, **secrets).stdout.split() == ["spinup", "unset", "unset"]

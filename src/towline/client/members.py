@@ -67,7 +67,7 @@ def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
     ids = {contents: identify(files) for contents, files in bundles.items()}
     survey = survey_for(bundles, (member.directory for member, _ in planned))
     for files in bundles.values():
-        files |= survey
+        files |= survey | machine.shell.notes()
     for member, contents in planned:
         member.bundle, member.spec.software_id = bundles[contents], ids[contents]
     return [member for member, _ in planned]
@@ -135,7 +135,7 @@ def _member(
     _check_step("after", after, directory, machine, is_judged_here)
     texts = [before or "", after or "", *(word for program in programs for word in program.argv)]
     _refuse_empty_cells(parameters, texts, resolver.code)
-    machine.shell.refuse_secrets(resolver.code, env)
+    machine.shell.refuse_secrets(resolver.code, directory, texts, env)
     env = machine.shell.tuning | env
     success = optional(job.success_text)
     spec = JobSpec(

@@ -9,32 +9,61 @@ import mmap
 import os
 import re
 import resource
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 
 import msgspec
 
 from towline.host.elf import ELF_MAGIC
+from towline.programs.text_inputs import text_inputs
 from towline.programs.tools import preloaded
 from towline.protocol.base import Refusal
-from towline.protocol.settings import SETTINGS_VERSION, ProcessSettings
+from towline.protocol.settings import SETTINGS_VERSION, SUBMITTER_FILE, ProcessSettings, Submitter, withheld_remedy
 
 # These can change a job's results or speed, so its record and --dry-run show them.
 _TUNING = re.compile(
     r"(OMP|GOMP|KMP|MKL|OPENBLAS|NPY|GFORTRAN|FORT?|HDF5|NETCDF|NWCHEM|MPI4PY)_\w+|OPENSSL_ia32cap|LD_PRELOAD|PYTHONHASHSEED|TZ"
 )
+# A prefix counts only if no model would choose it. SSH is also sea surface height, and LSF large-scale forcing.
 _OF_THIS_MACHINE = re.compile(
     # The shell and the login
-    r"_|SHLVL|(OLD)?PWD|TE?MP(DIR)?|HOST(NAME)?|MAIL|BASH_ENV|ENV|(?i:(https?|ftp|all|no|rsync)_proxy)"
-    r"|(WAYLAND_)?DISPLAY|XAUTHORITY|WINDOWID|TMUX(_PANE)?|STY|KRB5CCNAME|XDG_(RUNTIME_DIR|SEAT|VTNR|SESSION_\w+)"
-    r"|(SSH|DBUS|GPG|X509|VSCODE)_\w+"
-    # A queue's allocation, and the node's devices
-    r"|(SLURMD?|SBATCH|SRUN|PBS|LSB|LSF|SGE|FLUX|ALPS|PALS)_\w+|\w+_VISIBLE_DEVICES"
+    r"_|SHLVL|(OLD)?PWD|TMPDIR|HOSTNAME|BASH_ENV|(?i:(https?|ftp|all|no|rsync)_proxy)"
+    r"|WAYLAND_DISPLAY|XAUTHORITY|WINDOWID|TMUX(_PANE)?|KRB5CCNAME|XDG_(RUNTIME_DIR|SEAT|VTNR|SESSION_\w+)"
+    r"|SSH_(AUTH_(SOCK|INFO_\d+)|AGENT_\w+|CLIENT|CONNECTION|TTY|ASKPASS\w*|ORIGINAL_COMMAND|USER_AUTH|TUNNEL)"
+    r"|GPG_(TTY|AGENT_INFO)|(DBUS|X509|VSCODE)_\w+"
+    # A queue's allocation, and the node's devices. The index in a queue's array says which work to do, so it goes.
+    r"|(SLURM(?!_ARRAY_TASK_)D?|SBATCH|SRUN)_\w+|\w+_VISIBLE_DEVICES"
+    r"|PBS_(O_\w+|JOB(ID|NAME|DIR|COOKIE)|NODE(FILE|NUM)|ENVIRONMENT|QUEUE|SERVER|DEFAULT|TASKNUM|MOMPORT|VNODENUM|NP"
+    r"|NUM_(NODES|PPN)|(GPU|MIC)FILE|WALLTIME|VERSION|ACCOUNT|ARRAY_ID|CONF_FILE|EXEC|HOME)"
+    r"|LSB_(JOB(?!INDEX)\w+|DJOB_\w+|(MCPU_)?HOSTS|QUEUE|SUB_\w+|EXEC_\w+|BATCH_JID|\w*HOSTFILE|BIND_\w+|\w*_RSRCREQ"
+    r"|(ACCT_|OUTPUT|ERROR|CHK)FILE\w*|OUTDIR|INTERACTIVE|MAX_NUM_PROCESSORS|UNIXGROUP\w*|TRAPSIGS|PROJECT_NAME)"
+    r"|LSF_((ENV|BIN|LIB|SERVER|LOG)DIR|VERSION|EAUTH_\w+|INVOKE_CMD|LIM_API_NTRIES|JOB_TIMESTAMP_VALUE)"
+    r"|SGE_(O_\w+|ROOT|CELL|ARCH|BINARY_PATH|CLUSTER_NAME|CWD_PATH|JOB_SPOOL_DIR|STD\w+_PATH|\w+_PORT|ACCOUNT|BINDING)"
+    r"|FLUX_(URI|JOB_(ID\w*|SIZE|NNODES|TMPDIR|CC)|TASK_(RANK|LOCAL_ID)|KVS_NAMESPACE|PMI_\w+|ENCLOSING_ID"
+    r"|(CONNECTOR|EXEC|MODULE)_PATH|TERMINUS_SESSION|PROXY_REMOTE)|ALPS_(APP|LLI)_\w+"
+    r"|PALS_(APID|APINFO|(LOCAL_)?RANKID|LOCAL_SIZE|NODEID|DEPTH|SPOOL_DIR|FD|TRANSFER|PPN|PMI|NRANKS|CPU_BIND)"
     # The launcher, MPI and the network, for which Towline stands in
-    r"|(PMI|PMIX|HYDRA|HYDI|FI|UCX|PSM[23]?|HWLOC|MPIR|MPICH|I_MPI|OMPI|PRTE|TOWLINE)_\w+|MPI_LOCAL\w+"
+    r"|(PMIX|HYDI|UCX|PSM[23]|HWLOC|MPIR|MPICH|I_MPI|OMPI|PRTE|TOWLINE)_\w+|MPI_LOCAL\w+|PSM_(DEVICES|SHAREDCONTEXTS\w*)"
+    r"|PMI_(FD|PORT|ID|(LOCAL_)?(RANK|SIZE)|JOBID|DEBUG|SPAWNED|SUBVERSION|VERSION|KVSNAME|HOSTNAME|TOTALVIEW"
+    r"|UNIVERSE_SIZE|CONTROL_\w+|SHARED_SECRET|CRAY_\w+|NO_\w+|MMAP_SYNC_WAIT_TIME)"
+    r"|HYDRA_(BOOTSTRAP\w*|LAUNCHER\w*|HOST_FILE|IFACE|RMK|DEMUX|ENV|DEBUG|TOPO\w+|BINDING|MAPPING|MEMBIND|PROXY_\w+"
+    r"|CONTROL_FD|NAMESERVER|CONFIG_FILE)"
+    r"|FI_(PROVIDER\w*|HOOK|HMEM\w*|FORK_UNSAFE|UNIVERSE_SIZE|(LOG|MR|OFI|CXI|EFA|GNI|MLX|OPX|PSM\d?|SHM|SOCKETS|TCP|UCX"
+    r"|UDP|VERBS)_\w+)"
     # The loader and the C library
-    r"|LD_(?!LIBRARY_PATH$|PRELOAD$)\w+|GLIBC_\w+|LOCPATH|GCONV_PATH"
+    r"|LD_(AUDIT|BIND_NO[TW]|DEBUG(_OUTPUT)?|DYNAMIC_WEAK|HWCAP_MASK|ORIGIN_PATH|POINTER_GUARD|PROFILE(_OUTPUT)?|RUN_PATH"
+    r"|SHOW_AUXV|TRACE_\w+|USE_LOAD_BIAS|VERBOSE|WARN|ASSUME_KERNEL|PREFER_MAP_32BIT_EXEC|LIBRARY_PATH_\w+|PRELOAD_\w+)"
+    r"|GLIBC_TUNABLES|LOCPATH|GCONV_PATH"
 )
+# Logins set these too, and so do models. Each stays behind only with the kind of value that a login gives it.
+_SET_BY_LOGINS: dict[str, Callable[[str], object]] = {
+    **dict.fromkeys(("TMP", "TEMP", "TEMPDIR"), lambda value: value.startswith("/") and os.path.isdir(value)),
+    "ENV": lambda value: value.startswith("/") and os.path.isfile(value),
+    "HOST": lambda value: value.partition(".")[0] == os.uname().nodename.partition(".")[0],
+    "MAIL": re.compile(r"/var/(spool/)?mail\b").match,
+    "DISPLAY": re.compile(r".*:\d+(\.\d+)?").fullmatch,
+    "STY": re.compile(r"\d+\.\D").match,
+}
 # These lead to this machine's commands and Python, so they stay behind if the job is to use a site's.
 _PATHS = re.compile(r"(LD_LIBRARY_)?PATH|HOME|USER|LOGNAME|SHELL|PYTHON(PATH|HOME|USERBASE)|VIRTUAL_ENV|_*CONDA_\w+")
 _SECRET_NAME = re.compile(
@@ -49,6 +78,7 @@ _SECRET_VALUE = re.compile(
     r"|\b(gh[pousr]_|github_pat_|glpat-|xox[a-z]-|[sr]k[-_]|hf_|pypi-|AIza)[\w-]{20}|\bA[KS]IA[A-Z0-9]{16}\b"
     r"|\beyJ[\w-]{8,}\.[\w-]{8,}\."  # a JSON web token
 )
+_TOO_PLAIN_FOR_A_SECRET = re.compile(r"[-+]?(\d{1,3}|\d{0,3}\.\d{1,3})|(?i:true|false|yes|no|on|off)")
 _ASSIGNMENT = re.compile(r"""\b(\w{1,80}) ?[=:] ?["']?([^\s"'$`]{8,})""")
 _ONE_WORD = re.compile(r"[A-Za-z0-9+_-][A-Za-z0-9+/_-]{23,}=*")
 _HEXADECIMAL = re.compile(r"(?=.*[a-f])[0-9a-f]{32,}", re.IGNORECASE)
@@ -61,6 +91,8 @@ _LIMITS = (
 
 
 def looks_secret(name: str, value: str) -> bool:
+    if _TOO_PLAIN_FOR_A_SECRET.fullmatch(value):
+        return False
     return bool(_SECRET_NAME.search(name) or _SECRET_VALUE.search(value)) or _looks_random(value)
 
 
@@ -81,11 +113,15 @@ def _looks_random(value: str) -> bool:
     return len(_CHANGE_OF_KIND.findall(value)) > len(value) / 4
 
 
+def _is_of_this_machine(name: str, value: str) -> bool:
+    return bool(_SET_BY_LOGINS[name](value) if name in _SET_BY_LOGINS else _OF_THIS_MACHINE.fullmatch(name))
+
+
 class Shell:
     """The submitting process's environment, sorted once for all members of an array."""
 
     def __init__(self) -> None:
-        portable = {name: value for name, value in os.environ.items() if not _OF_THIS_MACHINE.fullmatch(name)}
+        portable = {name: value for name, value in os.environ.items() if not _is_of_this_machine(name, value)}
         if tools := preloaded(portable.pop("LD_PRELOAD", "")):
             portable["LD_PRELOAD"] = ":".join(tools)
         self.secrets = frozenset(name for name, value in portable.items() if looks_secret(name, value))
@@ -93,6 +129,7 @@ class Shell:
         self.tuning = {name: v for name, v in sorted(self.env.items()) if _TUNING.fullmatch(name) and v.isprintable()}
         self.umask = _umask()
         self._modules_in = functools.cache(_modules_in)
+        self._secrets_in_inputs = functools.cache(self._find_secrets_in_inputs)
 
     def settings(self, *, with_paths: bool) -> bytes:
         """The content of a bundle's SETTINGS_FILE."""
@@ -105,19 +142,32 @@ class Shell:
         )
         return msgspec.msgpack.encode(settings)
 
-    def refuse_secrets(self, code: Collection[Path], given: Collection[str]) -> None:
-        """Refuses a job whose code names a variable that looks like a secret, so that the user decides about it.
+    def notes(self) -> dict[str, Path | bytes]:
+        """The bundle's SUBMITTER_FILE."""
+        submitter = Submitter(withheld=sorted(map(os.fsencode, self.secrets)))
+        return {SUBMITTER_FILE: msgspec.msgpack.encode(submitter)}
 
-        Sending the secret would leak it, and holding it back would change what the program does.
+    def refuse_secrets(
+        self, code: Collection[Path], inputs: Path, texts: Sequence[str], given: Collection[str]
+    ) -> None:
+        """Refuses a job that names a variable which looks like a secret, so that the user decides about it.
+
+        Sending the secret would leak it, and holding it back would change what the program does. `inputs` is the input
+        directory, and `texts` are the job's commands.
         """
-        folders = {path.parent for path in code if path.suffix == ".py"} if self.secrets else ()
-        for path in sorted({*code, *(module for folder in folders for module in self._modules_in(folder))}):
-            for name in sorted(_named_in(path, path.stat().st_mtime_ns, self.secrets.difference(given))):
-                raise Refusal(
-                    f"{path} names the variable {name}, which is set and looks like a secret. A job's variables are "
-                    f"stored and sent to other sites. Pass it with --env {name}, or leave it out with --env {name}= "
-                    "or `unset`"
-                )
+        if not (secrets := self.secrets.difference(given)):
+            return
+        folders = {path.parent for path in code if path.suffix == ".py"}
+        paths = sorted({*code, *(module for folder in folders for module in self._modules_in(folder))})
+        uses = [(str(path), _named_in(path, path.stat().st_mtime_ns, secrets)) for path in paths]
+        uses += [("the job's command", _words_among(secrets, os.fsencode("\n".join(texts))))]
+        for user, names in (*uses, *self._secrets_in_inputs(inputs)):
+            for name in sorted(names & secrets):
+                raise Refusal(f"{user} names the variable {name}, {withheld_remedy(name)}")
+
+    def _find_secrets_in_inputs(self, directory: Path) -> list[tuple[str, frozenset[str]]]:
+        found = ((str(path), _words_among(self.secrets, text)) for path, text in text_inputs(directory))
+        return [(path, names) for path, names in found if names]
 
 
 def _modules_in(folder: Path) -> list[Path]:
@@ -141,7 +191,11 @@ def _named_in(path: Path, mtime_ns: int, names: frozenset[str]) -> frozenset[str
     if not names or not path.stat().st_size:
         return frozenset()
     with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
-        present = [name for name in names if data.find(os.fsencode(name)) >= 0]
         if data[:4] == ELF_MAGIC:
-            return frozenset(present)
-        return frozenset(name for name in present if re.search(rb"\b%s\b" % re.escape(os.fsencode(name)), data))
+            return frozenset(name for name in names if data.find(os.fsencode(name)) >= 0)
+        return _words_among(names, data)
+
+
+def _words_among(names: Collection[str], text: bytes | mmap.mmap) -> frozenset[str]:
+    present = (name for name in names if text.find(os.fsencode(name)) >= 0)
+    return frozenset(name for name in present if re.search(rb"\b%s\b" % re.escape(os.fsencode(name)), text))

@@ -3,11 +3,12 @@
 It is a file of the job's bundle, so an array stores it once and no status shows it. The first release wrote none.
 """
 
-from towline.protocol.base import Versioned
+from towline.protocol.base import Record, Versioned
 from towline.protocol.versions import decode_versioned
 
 SETTINGS_VERSION = 1
 SETTINGS_FILE = "settings.msgpack"
+SUBMITTER_FILE = "submitter.msgpack"
 
 
 class ProcessSettings(Versioned):
@@ -18,3 +19,16 @@ class ProcessSettings(Versioned):
 
 def decode_settings(data: bytes) -> ProcessSettings:
     return decode_versioned("the record of the job's settings", data, ProcessSettings, SETTINGS_VERSION)
+
+
+class Submitter(Record):
+    """What the processes do not inherit, but may ask for. It is no part of the id by which a repeat is recognised."""
+
+    withheld: list[bytes] = []  # the names of the variables that stayed behind as secrets
+
+
+def withheld_remedy(name: str) -> str:
+    return (
+        "which is set and looks like a secret. A job's variables are stored and sent to other sites. Pass it with "
+        f"--env {name}, or leave it out with --env {name}= or `unset`"
+    )

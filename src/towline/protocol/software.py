@@ -3,7 +3,7 @@
     root/PATH       what the submitter had at /PATH. The job's processes find it at that path.
     glibc/N/        a loader with its C library        locale/NAME      the submitter's locales
     software.json   a `Software`                       survey.msgpack   a `Survey`
-    stdin           input for rank 0                   settings.msgpack see settings.py
+    stdin           input for rank 0                   settings.msgpack and submitter.msgpack: see settings.py
 
 The first release wrote bin/NAME and lib/NAME, and a `FirstSoftware` if the job brought its own glibc.
 """

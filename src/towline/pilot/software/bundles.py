@@ -14,9 +14,11 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
+import msgspec
+
 from towline.host.tasks import Tasks, for_each
 from towline.protocol.base import Digest
-from towline.protocol.settings import SETTINGS_FILE, ProcessSettings, decode_settings
+from towline.protocol.settings import SETTINGS_FILE, SUBMITTER_FILE, ProcessSettings, Submitter, decode_settings
 from towline.protocol.software import COPIES, SOFTWARE_FILE, FirstSoftware, Software, decode_software
 from towline.store.api import Data, Reader
 from towline.store.tree import Directory, Entry, Extent, File, HardLink, Symlink, cut_extent, decode_tree
@@ -59,6 +61,11 @@ def read_settings(bundle: Path | None) -> ProcessSettings | None:
     if bundle and (bundle / SETTINGS_FILE).exists():
         return decode_settings((bundle / SETTINGS_FILE).read_bytes())
     return None
+
+
+def read_submitter(bundle: Path) -> Submitter:
+    path = bundle / SUBMITTER_FILE
+    return msgspec.msgpack.decode(path.read_bytes(), type=Submitter) if path.exists() else Submitter()
 
 
 class _Contents:

@@ -5,6 +5,7 @@ A question is words that each end in a zero byte: a kind, a key, and then
     path      a `Use`; "1" from a program of the job's own; the path
     dlopen    the name; the calling library; the program; "1" if it is the loader's argument; a `Caller`
     unloaded  a library that the answer to a dlopen named, and that could not be opened
+    variable  the name of one that stayed behind as a secret, and that the process has asked for
     exec      the real path; the mapped path; the path as given; argv[0]; a `Caller`
 
 An answer that cannot change is also left under its key in the run directory, where the next process finds it without
@@ -22,15 +23,18 @@ from pathlib import Path
 from towline.host.tasks import Tasks, for_each
 from towline.net.sockets import short_path
 from towline.pilot.contracts import NodeContext
-from towline.pilot.software.bundles import BundleFiles, read_settings, read_software
+from towline.pilot.software.bundles import BundleFiles, read_settings, read_software, read_submitter
 from towline.pilot.software.first_release import FirstStarter
 from towline.pilot.software.left_behind import CannotShow, LeftBehind, Misled
 from towline.pilot.software.starting import SHARED_LINKS, Caller, Start, Starter
 from towline.pilot.software.view import Found, JobFiles, Use, View
 from towline.protocol.jobs import WRITABLE_VARIABLE
+from towline.protocol.settings import withheld_remedy
 from towline.protocol.software import COPIES, ICONV_LINK, SOFTWARE_VERSION, FirstSoftware, Software
 
 _SOCKET_NAME, _ANSWERS, _ALL_PATHS = "software.sock", "answers", "all-paths"
+_WITHHELD, _WITHHELD_BYTES = "withheld", 4000  # a link, whose text native/image/account.c reads
+_PROBED_BY_LIBRARIES = b"AWS_"  # NetCDF and HDF5 ask for these as they start, whatever the job does
 _MAX_QUESTION_BYTES = 1 << 18
 _MOST_KEPT = {"path": 200_000, "exec": 4_000}
 _AS_IT_IS, _IN_COPIES, _ERROR = "=", "+", "!"
@@ -89,6 +93,12 @@ class JobSoftware:
             self._always_restored.append(COPIES + software.iconv_modules)
         if left_behind.is_surveyed:
             (context.run_dir / _ALL_PATHS).touch()
+        self._note_withheld(read_submitter(bundle).withheld)
+
+    def _note_withheld(self, names: Iterable[bytes]) -> None:
+        given = set(map(os.fsencode, self._context.launch.spec.env))
+        if watched := [name for name in names if name not in given and not name.startswith(_PROBED_BY_LIBRARIES)]:
+            os.symlink(b"=".join([b"", *watched, b""])[:_WITHHELD_BYTES], self._context.run_dir / _WITHHELD)
 
     async def close(self) -> None:
         if self._socket.fileno() >= 0:
@@ -155,6 +165,8 @@ class JobSoftware:
                 if len(os.fsencode(answer := "\0".join(names))) >= _DLOPEN_ANSWER_BYTES and names[1:]:
                     raise Misled(names[1])
                 return answer
+            case ["variable", _, name]:
+                raise CannotShow(f"the program asked for the variable {name}, {withheld_remedy(name)}.")
             case ["unloaded", _, name]:
                 raise Misled(name)
             case ["exec", key, real, path, name, argv0, cwd, library_path, preload]:
