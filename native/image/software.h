@@ -23,6 +23,10 @@ void set_up_identity(int argc, char **argv, char **env);
 /* submitter.c */
 void set_up_submitters_paths(void);
 
+/* library_paths.c */
+void note_first_libraries(void);
+void note_later_libraries(void);
+
 /* dlopen.c */
 void set_up_dlopen(const char *library_path);
 

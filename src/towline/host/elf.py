@@ -4,12 +4,13 @@ A node reads hundreds of libraries as a job starts. pyelftools takes 10 ms for e
 """
 
 import functools
+import itertools
 import mmap
 import os
 import re
 import struct
 import subprocess
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,12 +19,18 @@ X86_64 = 62
 # glibc travels whole or not at all, and a process finds it beside its loader.
 GLIBC = re.compile(r"ld-linux.*|lib(c|m|mvec|dl|rt|pthread|util|resolv|anl|nss_\w+)\.so\.\d+")
 SYSTEM_LIBRARY_DIRS = ("/lib/x86_64-linux-gnu", "/usr/lib/x86_64-linux-gnu", "/lib64", "/usr/lib64", "/lib", "/usr/lib")
+TUNED_BUILDS = "glibc-hwcaps"  # in each directory, the loader tries the builds below this for the processor first
+_LEVELS = {
+    "x86-64-v2": "cx16 popcnt pni sse4_1 sse4_2 ssse3",
+    "x86-64-v3": "avx avx2 bmi1 bmi2 f16c fma abm movbe",
+    "x86-64-v4": "avx512f avx512bw avx512cd avx512dq avx512vl",
+}
 
 _HEADER, _SEGMENT, _TAG = struct.Struct("<4xB11xHH12xQ14xHH"), struct.Struct("<I4xQQ8xQ"), struct.Struct("<qQ")
 _CLASS_64, _ET_DYN = 2, 3
 _PT_LOAD, _PT_DYNAMIC, _PT_INTERP = 1, 2, 3
 _DT_NEEDED, _DT_STRTAB, _DT_RPATH, _DT_RUNPATH, _DT_FLAGS_1, _DF_1_PIE = 1, 5, 15, 29, 0x6FFFFFFB, 0x8000000
-_DT_STRSZ = 10
+_DT_STRSZ, _DT_SONAME = 10, 14
 _ORIGIN = re.compile(r"\$(ORIGIN\b|\{ORIGIN\})")
 _CACHE_LINE = re.compile(r"^\s+(\S+) \(libc6,x86-64(?:, OS ABI[^)]*)?\) => (/.*)$", re.MULTILINE)
 
@@ -37,6 +44,7 @@ class Linkage:
     rpath: tuple[str, ...] = ()  # DT_RPATH, which is searched before the library path, also for its libraries' needs
     runpath: tuple[str, ...] = ()  # DT_RUNPATH, which is searched after it
     opens_libraries: bool = False  # it calls dlopen
+    soname: str = ""
 
     @property
     def has_fixed_rpath(self) -> bool:
@@ -82,6 +90,11 @@ def system_places(name: str) -> Iterator[str]:
     if cached := system_libraries().get(name):
         yield cached
     yield from (f"{directory}/{name}" for directory in SYSTEM_LIBRARY_DIRS)
+
+
+def tuned_levels(cpu_flags: Collection[str]) -> list[str]:
+    """The directories below TUNED_BUILDS that the loader tries on such a processor, in its order."""
+    return list(itertools.takewhile(lambda level: set(_LEVELS[level].split()).issubset(cpu_flags), _LEVELS))[::-1]
 
 
 def is_elf(path: Path) -> bool:
@@ -142,4 +155,5 @@ def parse_linkage(data: mmap.mmap | bytes) -> Linkage:
     is_library = kind == _ET_DYN and not loader and not tags.get(_DT_FLAGS_1, [0])[0] & _DF_1_PIE
     end = places[0] + tags.get(_DT_STRSZ, [0])[0]
     opens = any(data.find(name, places[0], end) >= 0 for name in (b"dlopen\0", b"dlmopen\0"))
-    return Linkage(machine, loader, is_library, tuple(texts(_DT_NEEDED)), () if runpath else rpath, runpath, opens)
+    needed, soname = tuple(texts(_DT_NEEDED)), "".join(texts(_DT_SONAME))
+    return Linkage(machine, loader, is_library, needed, () if runpath else rpath, runpath, opens, soname)

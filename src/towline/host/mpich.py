@@ -14,7 +14,10 @@ MPICH_NAMES = re.compile(r"libmpi(ch)?(_(gnu|intel|cray|aocc|amd|nvidia|pgi)(_\d
 
 @functools.cache
 def library_dirs() -> tuple[Path, ...]:
-    """Where a program finds libmpich.so.12, libmpi.so.12, and the libraries that came with that."""
+    """Where a program finds libmpich.so.12, libmpi.so.12, and the libraries that came with that.
+
+    The second is the `lib` of the prefix in which Towline is installed. It may hold any other library too.
+    """
     for file in importlib.metadata.files("mpich") or ():
         if file.name == LIBMPI:
             wheel = Path(file.locate()).parent.resolve()
@@ -22,7 +25,16 @@ def library_dirs() -> tuple[Path, ...]:
     raise FileNotFoundError(f"the Python package mpich is installed without {LIBMPI}")
 
 
+@functools.cache
+def own_libraries() -> dict[str, Path]:
+    """By name. The wheel's libmpi.so is left out, as it is a script for the linker."""
+    abi, wheel, below = library_dirs()
+    recorded = (file for file in importlib.metadata.files("mpich") or () if ".so." in file.name)
+    in_prefix = (wheel / file.name for file in recorded if Path(file.locate()).parent.resolve() == wheel)
+    return {path.name: path for path in (*below.glob("*"), *in_prefix, *abi.glob("*")) if path.is_file()}
+
+
 def supplied(name: str) -> Path | None:
     """Towline's own library of that name."""
-    names = (name, LIBMPI) if MPICH_NAMES.fullmatch(name) else (name,)
-    return next((path for each in names for directory in library_dirs() if (path := directory / each).is_file()), None)
+    ours = own_libraries()
+    return ours.get(name) or (ours[LIBMPI] if MPICH_NAMES.fullmatch(name) else None)

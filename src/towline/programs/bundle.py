@@ -84,7 +84,9 @@ class Bundle:
         if self._comes_anyway(part.path):
             part = self._installations.without_files(part)
         self._parts.add(part)
-        self.add_needs(self._installations.needs_of(part, self.library_path))
+        self._add_all(self._installations.tuned_builds(part))
+        for name, found in self._installations.needs_of(part, self.library_path):
+            self.add_needs({name: found})
 
     def _comes_anyway(self, path: str) -> bool:
         return f"{path}/".startswith(self._inside)
@@ -95,6 +97,7 @@ class Bundle:
             if not self._comes_anyway(part.path):
                 self._libraries.setdefault(name, found.path)
                 self._parts.add(part)
+                self._add_all(self._installations.tuned_builds(part))
 
     def add_file(self, path: Path) -> str:
         """Returns its name in the bundle."""

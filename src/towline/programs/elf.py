@@ -120,4 +120,5 @@ def linkage(path: Path) -> Linkage:
 def library_path(directory: Path, env: Mapping[str, str], open_mpi: str | None) -> LibraryPath:
     """The job's LD_LIBRARY_PATH and then the submitter's, as they read in `directory`."""
     search = [env.get("LD_LIBRARY_PATH", ""), os.environ.get("LD_LIBRARY_PATH", "")]
-    return LibraryPath(tuple(str(directory / entry) for text in search for entry in text.split(":") if entry), open_mpi)
+    entries = (entry for text in search if text for entry in text.split(":"))  # an empty one means `directory`
+    return LibraryPath(tuple(str(directory / entry) for entry in entries), open_mpi)

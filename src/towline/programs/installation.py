@@ -11,7 +11,7 @@ import re
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
-from towline.host.elf import GLIBC, SYSTEM_LIBRARY_DIRS, X86_64, Linkage, Loaded, read_linkage
+from towline.host.elf import GLIBC, SYSTEM_LIBRARY_DIRS, TUNED_BUILDS, X86_64, Linkage, Loaded, read_linkage
 from towline.host.mpich import MPICH_NAMES
 from towline.programs import mentions, parts
 from towline.programs.elf import LIBRARY_NAME, LibraryPath, find_library, follow_needs
@@ -54,6 +54,7 @@ class Installations:
         self.draws_text = functools.cache(lambda part: any(map(_DRAWS_TEXT.search, part.libraries)))
         self.around = functools.cache(self._around)
         self.needs_of = functools.cache(self._needs_of)
+        self.tuned_builds = functools.cache(self._tuned_builds)
         self.mentions_in = functools.cache(lambda path: mentions.in_binary(path, self._variables))
         self._plugins_in = functools.cache(self._find_plugins)
         self._named = functools.cache(self._find_named)
@@ -96,18 +97,31 @@ class Installations:
         part = parts.directory(directory, LIBRARY_DIRECTORY_BYTES, _is_library)
         return part if part and part.libraries else None
 
-    def _needs_of(self, part: Part, library_path: LibraryPath) -> dict[str, Loaded]:
-        """The libraries that the part's libraries need, by name. A need that is not met on this machine is left out."""
-        needs: dict[str, Loaded] = {}
+    def _needs_of(self, part: Part, library_path: LibraryPath) -> list[tuple[str, Loaded]]:
+        """The libraries that the part's libraries need, with their names. Two of one name may both be needed.
+
+        A need that is not met on this machine is left out.
+        """
+        needs: dict[tuple[str, str], Loaded] = {}
+        searched: set[tuple[str, ...]] = set()
         for path in part.libraries:
             try:
-                linkage = read_linkage(path)
+                library = Loaded(path, read_linkage(path))
             except (OSError, ValueError):  # such as a linker script
                 continue
-            if linkage.machine == X86_64 and not all(map(needs.__contains__, filter(_travels, linkage.needed))):
-                binary = follow_needs(Loaded(path, linkage), library_path)
-                needs = {name: found for name, found in binary.libraries.items() if _travels(name)} | needs
-        return needs
+            directories = list(map(os.path.normpath, library.search_path(())))
+            searches = {(name, *directories) for name in filter(_travels, library.linkage.needed)}
+            if library.linkage.machine == X86_64 and not searches <= searched:
+                searched |= searches
+                for name, found in follow_needs(library, library_path).libraries.items():
+                    if _travels(name):
+                        needs.setdefault((name, os.path.normpath(found.path)), found)
+        return [(name, found) for (name, _), found in needs.items()]
+
+    def _tuned_builds(self, part: Part) -> list[Part]:
+        """The builds of its libraries for later processors. A node chooses among them by the job's baseline."""
+        directories = sorted(set(map(os.path.dirname, part.libraries)))
+        return list(filter(None, (self.data(f"{directory}/{TUNED_BUILDS}") for directory in directories)))
 
     def named_by(
         self, named: Mentions, user: Loaded | None, directory: Path, library_path: LibraryPath, env: Mapping[str, str]

@@ -5,6 +5,7 @@ that the survey does not cover, a node never assumes that a file was absent.
 """
 
 import contextlib
+import functools
 import itertools
 import os
 import re
@@ -124,7 +125,9 @@ def survey(inputs: Collection[Path], searched: Iterable[str], trees: Iterable[st
 
     The job may look in `searched` and anywhere below `trees`. It has all of `inputs` and `whole`.
     """
-    library_dirs = sorted({os.path.realpath(os.path.dirname(path)) for path in system_libraries().values()})
+    real_path = functools.cache(os.path.realpath)
+    cached = {name: real_path(os.path.dirname(path)) for name, path in system_libraries().items()}
+    library_dirs = sorted(set(cached.values()))
     surveyor, known = _Surveyor(), {*whole, *map(str, inputs)}
     home = os.path.realpath(os.path.expanduser("~"))
     parents = sorted({str(path.parent) for path in inputs})
@@ -140,5 +143,10 @@ def survey(inputs: Collection[Path], searched: Iterable[str], trees: Iterable[st
     surveyor.spread((start for start in starts if start.count("/") > 1 or start == home != "/"), known, MOST_NEARBY)
     surveyor.spread(_SYSTEM_TREES, known, MOST_OF_THE_SYSTEM)
     surveyor.add_archived_locales()
-    listings = dict(sorted(surveyor.listings.items()))
-    return msgspec.msgpack.encode(Survey(listings=listings, library_dirs=list(map(os.fsencode, library_dirs))))
+    return msgspec.msgpack.encode(
+        Survey(
+            listings=dict(sorted(surveyor.listings.items())),
+            library_dirs=list(map(os.fsencode, library_dirs)),
+            cached_libraries={name_hash(name): library_dirs.index(directory) for name, directory in cached.items()},
+        )
+    )

@@ -11,7 +11,7 @@ import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
-from towline.host.mpich import LIBMPI, library_dirs, supplied
+from towline.host.mpich import LIBMPI, library_dirs, own_libraries, supplied
 from towline.host.native import NATIVE_DIR
 from towline.programs.elf import OPEN_MPI, Binary
 from towline.protocol.base import Refusal
@@ -44,7 +44,7 @@ def _missing(binary: Binary, mpi: Mpi, preloads: Sequence[str]) -> dict[str, str
     directories = [str(binary.libc.parent)] if binary.libc else []
     if binary.uses_mpi and not first:
         ours = [
-            path for directory in library_dirs()[1:] for path in directory.glob("*.so.*") if "_abi" not in path.name
+            path for name, path in own_libraries().items() if path.parent != library_dirs()[0] and "_abi" not in name
         ]
         ours += [library_dirs()[0] / "libmpich.so.12", *[NATIVE_DIR / "abi" / "libtowline-intel.so"] * (mpi == "intel")]
         links |= {path.name: path for path in ours} | {

@@ -78,7 +78,7 @@ class Software(Record):
     whole: list[str] = []
     left_behind: list[str] = []  # the tree has an empty file in the place of each
     listable: list[str] = []  # directories that were brought in part, and whose listing may show only that part
-    libraries: dict[str, str] = {}  # where the job's libraries were found, by name
+    libraries: dict[str, str] = {}  # by name, where the first program that needs each library finds it
     wrappers: dict[str, str] = {}  # scripts such as pyenv's that choose a Python, and the one that each chose
     imposed: list[str] = []  # names in `libraries` that are used whatever a search would find
     iconv_modules: str = ""  # a directory whose files glibc loads unseen, so that they are fetched together
@@ -99,6 +99,7 @@ class Survey(Record):
 
     listings: dict[bytes, Listing]  # by the hash of each directory's path
     library_dirs: list[bytes] = []  # those that the loader's cache leads to
+    cached_libraries: dict[bytes, int] = {}  # by the hash of its name, the index of each library's directory in those
 
 
 def name_hash(name: str) -> bytes:

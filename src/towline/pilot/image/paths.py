@@ -11,7 +11,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Protocol
 
-from towline.host.mpich import library_dirs
+from towline.host.mpich import library_dirs, own_libraries
 from towline.host.native import NATIVE_DIR
 from towline.pilot.image.layout import RUN_DIR
 from towline.pilot.image.records import CannotRestore, Place
@@ -64,15 +64,14 @@ class StablePaths:
     def __init__(self, run_dir: Path, roots: Mapping[str, Path]) -> None:
         targets = {"native": NATIVE_DIR, **{f"root-{name}": path for name, path in roots.items()}}
         self._trees = {str(run_dir): RUN_DIR} | {str(path): f"{RUN_DIR}/{name}" for name, path in targets.items()}
-        # Only MPICH's directories themselves. Below them may lie Python's packages, which are the site's affair.
-        libraries = {f"lib{number}": path for number, path in enumerate(library_dirs())}
-        self._libraries = {str(path): f"{RUN_DIR}/{name}" for name, path in libraries.items()}
-        for name, path in (targets | libraries).items():
+        abi, prefix, below = library_dirs()
+        self._libraries = {str(path): f"{RUN_DIR}/lib{number}" for number, path in enumerate(library_dirs())}
+        (run_dir / "lib1").mkdir()  # not the prefix's own folder, whose other libraries would replace the job's
+        targets |= {f"lib1/{path.name}": path for path in (below, *own_libraries().values()) if path.parent == prefix}
+        for name, path in (targets | {"lib0": abi, "lib2": below}).items():
             (run_dir / name).symlink_to(path.absolute())
 
     def of_path(self, path: str) -> str:
-        if path in self._libraries:
-            return self._libraries[path]
         for directory, stable in self._trees.items():
             if f"{path}/".startswith(f"{directory}/"):
                 return stable + path[len(directory) :]
@@ -80,6 +79,10 @@ class StablePaths:
 
     def of_environment(self, env: Mapping[str, str], pinned: Mapping[str, str]) -> dict[str, str]:
         """Every descendant gets `pinned` and Towline's libraries, whatever it is given (native/image/environment.c)."""
+        if "LD_LIBRARY_PATH" in env:  # Towline's entries come first, and the job's own may name the same folders again
+            ours = dict(self._libraries)
+            entries = (ours.pop(entry, entry) for entry in env["LD_LIBRARY_PATH"].split(":"))
+            env = {**env, "LD_LIBRARY_PATH": ":".join(entries)}
         env = {name: ":".join(map(self.of_path, value.split(":"))) for name, value in env.items()}
         pins = dict(pinned)
         for name in ("LD_PRELOAD", "LD_LIBRARY_PATH"):

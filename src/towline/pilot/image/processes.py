@@ -130,6 +130,8 @@ class Processes:
         file = self._stable.of_executable(executable, cwd)
         start = await self._software.start(executable, file, argv[0], cwd, env)
         file, argv = start.file, [*start.words, *argv[1:]]
+        if start.env.get("LD_LIBRARY_PATH") == "":  # a script that adds to it must find it as empty as it was
+            env.pop("LD_LIBRARY_PATH", None)
         env |= {name: value for name, value in start.env.items() if value}
         pid, ending = await self._rank_parent.spawn(file, argv, env, cwd, _fds(stdio), settings=self._settings)
         flags = baseline.flags_in_use(self._context.launch.cpu_flags)

@@ -39,7 +39,8 @@ def build_environment(
         env.pop("TZ", None)
         submitters = {os.fsdecode(name): os.fsdecode(value) for name, value in settings.env.items()}
         for name in submitters.keys() & env.keys() & {"PATH", "LD_LIBRARY_PATH"}:  # the site's commands come last
-            submitters[name] = ":".join(dict.fromkeys(f"{submitters[name]}:{env[name]}".split(":")))
+            both = _search_path(submitters[name], *env[name].split(":"))  # an empty entry means the current directory
+            submitters[name] = ":".join(dict.fromkeys(both.split(":")))
         env |= submitters
     # Left unset, the number of threads would follow the node, and with it the program's rounding.
     env["OMP_NUM_THREADS"] = str(spec.cores_per_rank if rank is None else spec.size_at(rank).cores)

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import msgspec
 
-from towline.host.elf import SYSTEM_LIBRARY_DIRS
+from towline.host.elf import SYSTEM_LIBRARY_DIRS, system_places
 from towline.protocol.software import (
     MACHINES_PATH,
     NAME_HASH_BYTES,
@@ -90,11 +90,15 @@ class LeftBehind:
     def _survey(self) -> Survey:
         return msgspec.msgpack.decode(self._file.read_bytes(), type=Survey)
 
-    @functools.cached_property
-    def library_dirs(self) -> list[str]:
-        """Where the submitter's loader looked last."""
-        cached = map(os.fsdecode, self._survey.library_dirs if self.is_surveyed else ())
-        return list(dict.fromkeys((*SYSTEM_LIBRARY_DIRS, *cached)))
+    def system_places(self, name: str, found_at: str | None) -> list[str]:
+        """Where the submitter's loader looked for a library last. One of the job's programs has it at `found_at`."""
+        if not self.is_surveyed:
+            return list(dict.fromkeys(system_places(name)))
+        directories, cache = list(map(os.fsdecode, self._survey.library_dirs)), self._survey.cached_libraries
+        first = [directories[cache[key]]] if (key := name_hash(name)) in cache else []
+        if not cache and found_at and os.path.dirname(found_at) in directories:  # an older survey lacks the cache
+            first = [os.path.dirname(found_at)]
+        return [f"{directory}/{name}" for directory in dict.fromkeys((*first, *SYSTEM_LIBRARY_DIRS, *directories))]
 
     def _stored(self, directory: str) -> Listing | None:
         return self._survey.listings.get(name_hash(directory)) if self.is_surveyed else None

@@ -4,15 +4,14 @@ The loader opens files by itself, unseen. So before it runs, all that it will lo
 where that lies: by a search path, and through a directory of links for whatever a path cannot express.
 """
 
-import contextlib
 import dataclasses
 import filecmp
+import itertools
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from pathlib import Path
 
-from towline.host.elf import GLIBC, X86_64, Linkage, Loaded, read_linkage, system_places
+from towline.host.elf import GLIBC, TUNED_BUILDS, X86_64, Linkage, Loaded, read_linkage, system_places
 from towline.host.mpich import supplied
 from towline.host.tasks import together
 from towline.pilot.software.left_behind import Was
@@ -41,10 +40,14 @@ class Search:
     library_path: list[str]
     cwd: str
     own: bool
+    tuned_levels: Sequence[str]
     libraries: dict[str, Library] = field(default_factory=dict)
+    by_path: dict[str, Library] = field(default_factory=dict)  # needed by a path, which the loader would open unseen
+    unfound: list[str] = field(default_factory=list)  # names that are left to the loader
     # Libraries that Towline supplies or imposes, whatever a run path says.
     replaced: set[str] = field(default_factory=set)
     looked_in_job: bool = False  # the search looked in the job's directory, so its result may change
+    _has_tuned_builds: dict[str, bool] = field(default_factory=dict)
 
     def must_ignore_rpath(self, user: Loaded) -> bool:
         """Whether the file's DT_RPATH, which the loader tries first, could lead to a site's or a replaced library."""
@@ -64,10 +67,26 @@ class Search:
             wanted = {name: user for user in reversed(users) for name in user.linkage.needed if name not in seen}
             names = dict.fromkeys(name for user in users for name in user.linkage.needed if name in wanted)
             seen.update(names)
-            found = filter(None, await together(self.find(name, wanted[name]) for name in names if "/" not in name))
-            level = {library.name: library for library in found}
-            self.libraries |= level
-            users = [library.loaded for library in level.values()]
+            found = await together(self.find(name, wanted[name]) for name in names)
+            for name, library in zip(names, found, strict=True):
+                if library:
+                    (self.by_path if "/" in name else self.libraries)[name] = library
+                elif "/" not in name and not GLIBC.fullmatch(name) and name not in self.replaced:
+                    self.unfound.append(name)
+            users = [library.loaded for library in found if library]
+
+    def left_to_loader(self) -> list[Library]:
+        """The site's own libraries, which the loader finds if nothing comes before them."""
+        return list(filter(None, map(sites_library, self.unfound)))
+
+    def _with_tuned_builds(self, paths: Iterable[str]) -> Iterator[str]:
+        for path in paths:
+            directory, name = os.path.split(path)
+            if (below := f"{directory}/{TUNED_BUILDS}") not in self._has_tuned_builds:
+                self._has_tuned_builds[below] = self.view.exists(self.view.peek(below, own=self.own)[0])
+            if self._has_tuned_builds[below]:
+                yield from (f"{below}/{level}/{name}" for level in self.tuned_levels)
+            yield path
 
     async def find(self, name: str, user: Loaded) -> Library | None:
         """Finds one library for `user`. Returns None to leave the search to the loader. Raises NotBrought."""
@@ -84,10 +103,10 @@ class Search:
             self.replaced.add(name)
             return await self._try(name, self.software.libraries[name], user)
         searched = [os.path.join(self.cwd, directory, name) for directory in user.search_path(self.library_path)]
-        known = [self.software.libraries[name]] if name in self.software.libraries else []
-        system = [f"{directory}/{name}" for directory in self.view.left_behind.library_dirs]
+        elsewhere = self.software.libraries.get(name)
+        system = list(self._with_tuned_builds(self.view.left_behind.system_places(name, elsewhere)))
         at_site, missed = [], []
-        for path in (*searched, *known, *system):
+        for path in itertools.chain(self._with_tuned_builds(searched), system):
             found, _ = self.view.peek(path, own=self.own)
             self.looked_in_job |= found.where == "job"
             if found.where != "site":
@@ -99,7 +118,9 @@ class Search:
                 at_site += [path] if path not in system else []
             elif was is not Was.NOTHING:
                 missed.append((found.shown, was))
-        for path in at_site:
+        # It may be another program's private build, so it serves only where the submitter's loader would find none.
+        others = [elsewhere] if elsewhere and not any(map(self._submitter_had, system)) else []
+        for path in (*others, *at_site):
             if library := await self._try(name, path, user):
                 return library
         if missed and not any(map(os.path.exists, system_places(name))):
@@ -107,6 +128,11 @@ class Search:
                 return await dataclasses.replace(self, own=True).find(name, user)
             self.view.left_behind.judge_missing(*missed[0])
         return None
+
+    def _submitter_had(self, path: str) -> bool:
+        if not self.view.left_behind.is_surveyed:
+            return os.path.exists(path)
+        return self.view.was(self.view.peek(path)[0].shown, own=True) is Was.FILE
 
     async def _try(self, name: str, path: str, user: Loaded) -> Library | None:
         view = self.view
@@ -132,13 +158,6 @@ class Search:
         return Library(name, Loaded(shown, linkage, user), found, file, is_beside and file.endswith(f"/{name}"))
 
 
-def link_all(directory: Path, libraries: Sequence[Library]) -> None:
-    directory.mkdir(exist_ok=True)
-    for library in libraries:
-        link = directory / library.name
-        with contextlib.suppress(FileNotFoundError):
-            if os.readlink(link) == library.found.real:
-                continue
-        draft = directory.with_name(f"{directory.name}.draft")
-        draft.symlink_to(library.found.real)
-        draft.rename(link)
+def sites_library(name: str) -> Library | None:
+    path = next(filter(os.path.isfile, system_places(name)), None)
+    return Library(name, NO_FILE, Found("site", path, os.path.realpath(path)), path) if path else None

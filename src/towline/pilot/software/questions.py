@@ -4,7 +4,7 @@ A question is words that each end in a zero byte: a kind, a key, and then
 
     path      a `Use`; "1" from a program of the job's own; the path
     dlopen    the name; the calling library; the program; "1" if it is the loader's argument; a `Caller`
-    unloaded  a library that the answer to a dlopen named, and that could not be opened
+    unloaded  a stub that the answer to a dlopen named, and that a process below level 2 could not open
     variable  the name of one that stayed behind as a secret, and that the process has asked for
     exec      the real path; the mapped path; the path as given; argv[0]; a `Caller`
 
@@ -26,7 +26,8 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.software.bundles import BundleFiles, read_settings, read_software, read_submitter
 from towline.pilot.software.first_release import FirstStarter
 from towline.pilot.software.left_behind import CannotShow, LeftBehind, Misled
-from towline.pilot.software.starting import SHARED_LINKS, Caller, Start, Starter
+from towline.pilot.software.links import SHARED_LINKS
+from towline.pilot.software.starting import Caller, Start, Starter
 from towline.pilot.software.view import Found, JobFiles, Use, View
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.settings import withheld_remedy
@@ -39,7 +40,6 @@ _MAX_QUESTION_BYTES = 1 << 18
 _MOST_KEPT = {"path": 200_000, "exec": 4_000}
 _AS_IT_IS, _IN_COPIES, _ERROR = "=", "+", "!"
 _RESTORED_AT_ONCE = 16
-_DLOPEN_ANSWER_BYTES = 4096
 _PROGRAMS_ERRORS = (errno.EACCES, errno.ELOOP, errno.ENAMETOOLONG, errno.ENOTDIR)  # any other is this node's fault
 
 
@@ -81,9 +81,7 @@ class JobSoftware:
         named = filter(None, context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":"))
         sites_own = [*map(os.path.normpath, named), *map(str, (context.run_dir, context.data_dir, context.cache_dir))]
         self._view = View(software, self._files, job, left_behind, roots=roots, sites_own=sites_own, stable=stable)
-        self._starter = Starter(
-            software, self._view, bundle, context.run_dir, uses_mpich=not context.launch.spec.mpi.startswith("openmpi")
-        )
+        self._starter = Starter(software, self._view, bundle, context.run_dir, context.launch)
         self.library_dirs = [context.run_dir / SHARED_LINKS]
         (context.run_dir / _ANSWERS).mkdir()
         job.follow_raw_calls(self._find_for_raw_call, [bytes(bundle / loader) for loader in software.loaders.values()])
@@ -162,9 +160,7 @@ class JobSoftware:
                     return name
                 caller = Caller(cwd, library_path)
                 names = await self._starter.open_library(name, user, program, caller, via_loader=bool(via_loader))
-                if len(os.fsencode(answer := "\0".join(names))) >= _DLOPEN_ANSWER_BYTES and names[1:]:
-                    raise Misled(names[1])
-                return answer
+                return "\0".join(names)
             case ["variable", _, name]:
                 raise CannotShow(f"the program asked for the variable {name}, {withheld_remedy(name)}.")
             case ["unloaded", _, name]:

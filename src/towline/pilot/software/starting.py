@@ -12,20 +12,24 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from towline.host.elf import ELF_MAGIC, SYSTEM_LIBRARY_DIRS, Loaded, read_linkage
-from towline.host.mpich import MPICH_NAMES
+from towline.host.cpu import cpu_flags
+from towline.host.elf import ELF_MAGIC, SYSTEM_LIBRARY_DIRS, Loaded, read_linkage, tuned_levels
+from towline.host.mpich import LIBMPI, MPICH_NAMES, own_libraries
 from towline.pilot.software.left_behind import Misled
-from towline.pilot.software.libraries import NO_FILE, Library, Search, link_all
+from towline.pilot.software.libraries import NO_FILE, Library, Search, sites_library
+from towline.pilot.software.links import SHARED_LINKS, Links, folder_for
 from towline.pilot.software.plain_commands import is_plain_command, without_mpi
 from towline.pilot.software.view import Found, View
-from towline.protocol.software import RUN_PATH, Software, name_hash
+from towline.protocol.orders import Launch
+from towline.protocol.software import RUN_PATH, Software
 
 PROGRAM_VARIABLE = "TOWLINE_PROGRAM"  # the path of a program of the job's own
 COMMAND_VARIABLE = "TOWLINE_COMMAND"  # the name that `ps` is to show, for one that starts as the loader's argument
-SHARED_LINKS = "libraries"  # in the run directory, and on every process's LD_LIBRARY_PATH
 FIRST_LINE = re.compile(r"#![ \t]*([^\s\0]+)[ \t]*([^\n\0]*?)[ \t]*(?:\n|\Z)")
 FIRST_LINE_BYTES = 256  # as in the kernel
 _MOST_INTERPRETERS = 4
+_BESIDE_GLIBC = ("libgcc_s.so.1",)
+_NOWHERE = f"{RUN_PATH}/not-found"
 _LONGEST_SEARCH_PATH = 6000  # so that an answer fits a process's buffer
 _TOWLINES = (f"{RUN_PATH}/native", f"{RUN_PATH}/lib")
 
@@ -48,28 +52,22 @@ class Caller:
 
     @property
     def own_library_path(self) -> list[str]:
-        """The entries of LD_LIBRARY_PATH, without Towline's own directories."""
-        return [each for each in _entries(self.library_path) if not each.startswith(_TOWLINES)]
+        """The entries of LD_LIBRARY_PATH, without Towline's own directories. An empty one means `cwd`."""
+        entries = re.split("[:;]", self.library_path) if self.library_path else []
+        return [each for each in entries if not each.startswith(_TOWLINES)]
 
 
 def _entries(text: str, separators: str = "[:;]") -> list[str]:
     return [entry for entry in re.split(separators, text) if entry]
 
 
-def _needed_first(libraries: Sequence[Library], search: Search) -> list[Library]:
-    """Sorts the libraries so that each follows every library that it needs, directly or not."""
-    ordered, seen = [], set[str]()
-
-    def visit(name: str) -> None:
-        if name not in seen and (library := search.libraries.get(name)):
-            seen.add(name)
-            for needed in library.loaded.linkage.needed:
-                visit(needed)
-            ordered.append(library)
-
-    for each in libraries:
-        visit(each.name)
-    return [library for library in ordered if library in libraries]
+def _is_an_mpich(library: Library | None, name: str) -> bool:
+    """Whether it is an MPICH under a name of its own, such as libmpi.so. It cannot work beside Towline's."""
+    if not library:
+        return name == "libmpich.so"
+    with contextlib.suppress(OSError, ValueError):
+        return bool(MPICH_NAMES.fullmatch(read_linkage(library.found.real).soname))
+    return False
 
 
 def _those_that_mislead(users: dict[Loaded, str], search: Search) -> list[str]:
@@ -84,18 +82,22 @@ def _those_that_mislead(users: dict[Loaded, str], search: Search) -> list[str]:
 
 
 class Starter:
-    def __init__(self, software: Software, view: View, bundle: Path, run_dir: Path, *, uses_mpich: bool) -> None:
-        self._uses_mpich = uses_mpich
+    def __init__(self, software: Software, view: View, bundle: Path, run_dir: Path, launch: Launch) -> None:
+        self._uses_mpich = not launch.spec.mpi.startswith("openmpi")
+        self._tuned_levels = tuned_levels(launch.cpu_flags or cpu_flags())
+        # Below level 2, a process would take the folder of a link for that of its library.
+        self._reads_links = launch.level >= 2
         self._software, self._view, self._run_dir = software, view, run_dir
         self._bundle = view.stable(str(bundle))
-        (run_dir / SHARED_LINKS).mkdir()
+        self._links = Links(run_dir)
 
     def _search(self, caller: Caller, *, own: bool) -> Search:
-        entries = list(map(self._view.shown, caller.own_library_path))
-        return Search(self._view, self._software, self._uses_mpich, entries, self._view.shown(caller.cwd), own)
+        view, cwd = self._view, self._view.shown(caller.cwd)
+        entries = [view.shown(entry or ".") for entry in caller.own_library_path]
+        return Search(view, self._software, self._uses_mpich, entries, cwd, own, self._tuned_levels)
 
     def _links_of(self, program: str, caller: Caller) -> str:
-        return "libraries-" + name_hash("\0".join([program, *caller.own_library_path])).hex()
+        return folder_for(program, *filter(None, caller.own_library_path))
 
     async def start(self, real: str, path: str, name: str, argv0: str, caller: Caller) -> Start:
         """`name` is the path as the process gave it, `path` what that was mapped to, and `real` where this leads."""
@@ -180,20 +182,22 @@ class Starter:
         """The search path comes last: native/image/identity.c may write argv[0] over it."""
         libraries = list(search.libraries.values())
         directories = self._directories_of(libraries)
-        linked = [library for library in libraries if not self._is_first_in(directories, library)]
-        links = self._links_of(program.path, caller)
-        link_all(self._run_dir / links, linked)
+        links, chosen = self._links_of(program.path, caller), [*libraries, *search.left_to_loader()]
+        taken = self._links.taken(links, chosen)
+        linked = [each for each in libraries if each not in taken and not self._is_first_in(directories, each)]
+        self._links.share(links, (each for each in chosen if each not in taken), linked)
+        private = [f"{RUN_PATH}/{self._links.private(taken)}"] if taken else []
         for directory in glibc:  # each further directory that the loader tries costs it 20 system calls
             with contextlib.suppress(FileExistsError):
                 (self._run_dir / links / "libc.so.6").symlink_to(f"{directory}/libc.so.6")
         entries = _entries(caller.library_path)
         towlines = [each for each in entries if each.startswith(_TOWLINES) and each != f"{RUN_PATH}/{SHARED_LINKS}"]
         sites = caller.own_library_path
-        path = [f"{RUN_PATH}/{links}", *glibc, *towlines, *directories]
+        path = [*private, f"{RUN_PATH}/{links}", *glibc, *towlines, *directories]
         path += sites if len(":".join(sites)) < _LONGEST_SEARCH_PATH else []
-        users = {program: ""} | {
-            each.loaded: f"{RUN_PATH}/{links}/{each.name}" if each in linked else each.file for each in libraries
-        }
+        names = {each.name: f"{RUN_PATH}/{links}/{each.name}" for each in linked}
+        names |= {each.name: f"{private[0]}/{each.name}" for each in taken}
+        users = {program: ""} | {each.loaded: names.get(each.name, each.file) for each in libraries}
         fixed = [name for user, name in users.items() if search.must_ignore_rpath(user)]
         if len(":".join(fixed)) > _LONGEST_SEARCH_PATH // 2:
             fixed = _those_that_mislead(users, search)
@@ -215,6 +219,8 @@ class Starter:
         return directories
 
     def _is_first_in(self, directories: dict[str, str], library: Library) -> bool:
+        if library.name in _BESIDE_GLIBC or library.name in own_libraries():  # those folders are searched before these
+            return False
         for directory, shown in directories.items():
             if f"{directory}/{library.name}" == library.file:
                 return True
@@ -223,31 +229,48 @@ class Starter:
         return False
 
     async def open_library(self, name: str, user: str, program: str, caller: Caller, *, via_loader: bool) -> list[str]:
-        """The name to give dlopen, and then libraries to open before it, lest a DT_RPATH lead to the site's.
+        """The name to give dlopen, and then a stub to open in its place if the loader would miss what it needs.
 
         `user` is the library that calls it, or empty for the program.
         """
         search = self._search(caller, own=bool(program))
+        folder = self._links_of(program, caller) if via_loader else SHARED_LINKS
         loaded = NO_FILE
         for path in filter(None, (program, user)):
             loaded = await self._already_loaded(os.path.join(search.cwd, path), loaded)
-        if not (library := await search.find(name, loaded)):
+        library = await search.find(name, loaded)
+        if self._uses_mpich and name not in search.replaced and _is_an_mpich(library or sites_library(name), name):
+            return [LIBMPI]
+        if not library:
+            if "/" not in name and self._links.has_link(folder, name):  # it leads to another process's library
+                return [sites.file if (sites := sites_library(name)) else f"{_NOWHERE}/{name}"]
             return [self._view.stable(self._view.peek(name, own=search.own)[0].real) if name.startswith("/") else name]
         await search.add_needs([library.loaded])
-        hidden = await asyncio.to_thread(list, filter(search.is_hidden_by_rpath, search.libraries.values()))
-        linked = {each.loaded: each for each in hidden}
+        chosen, linked = [*search.libraries.values(), *search.left_to_loader()], self._to_link(library, search)
+        by_path = [each for each in search.by_path.values() if each.found.where != "site" and each.name[0] == "/"]
+        is_hidden = await asyncio.to_thread(any, map(search.is_hidden_by_rpath, search.libraries.values()))
+        is_for_all_programs = self._reads_links and not via_loader  # a link there would reach each of them
+        if is_hidden or by_path or self._links.taken(folder, chosen) or (is_for_all_programs and linked):
+            return [library.file, self._links.stub(library, [*chosen, *by_path])]
+        self._links.share(folder, () if is_for_all_programs else chosen, linked)
+        return [library.file]
+
+    def _to_link(self, target: Library, search: Search) -> list[Library]:
+        """The needs of a library that the loader might not find by itself.
+
+        That may be one that lies beside its user: the loader never looks again in a folder that it has found missing,
+        as the bundle's are until a file in them is fetched.
+        """
+        linked: dict[Loaded, Library] = {}
         for each in search.libraries.values():
-            is_found = each.is_beside_its_user or (each.found.where == "site" and library.found.where == "site")
-            if not is_found or each.loaded.needed_by in linked:
+            is_found = each.found.where == target.found.where == "site"
+            if not (is_found or (each.is_beside_its_user and not self._reads_links)) or each.loaded.needed_by in linked:
                 linked[each.loaded] = each
-        links = self._links_of(program, caller) if via_loader else SHARED_LINKS
-        link_all(self._run_dir / links, list(linked.values()))
-        return [library.file, *(each.name for each in _needed_first(hidden, search))]
+        return list(linked.values())
 
     async def _already_loaded(self, path: str, needed_by: Loaded) -> Loaded:
         """Reads a file that the process has loaded, because its run paths apply to the libraries that it opens."""
-        if path.startswith(f"{RUN_PATH}/libraries"):
-            path = os.path.realpath(self._run_dir / path.removeprefix(f"{RUN_PATH}/"))
+        path = self._links.target_of(path)
         found, links = self._view.peek(path)
         try:
             await self._view.bring_for_loader(found, links)
