@@ -346,6 +346,21 @@ async def test_a_set_is_passed_over_if_a_rank_with_no_marker_has_gone_on_to_the_
     assert watched.verdicts == [True, False, True, True]
 
 
+async def test_a_set_is_passed_over_if_the_folder_of_a_share_has_been_renamed(watched):
+    a, b = await watched.start(2, restart_marker="*/done", markers_per_rank=1)
+    await a.shell("mkdir a; echo 1 > a/done; mv a old")
+    await b.shell("mkdir b; echo 1 > b/done")
+    assert watched.verdicts == [False]
+
+
+async def test_a_marker_is_seen_through_a_link_inside_the_directory_even_a_new_one(job, watched):
+    (job.inputs / "1/restart").mkdir(parents=True)
+    (job.inputs / "RESTART").symlink_to("1/restart")
+    (a,) = await watched.start(1, restart_marker="RESTART/done")
+    await a.shell("echo > RESTART/done; mkdir 2; ln -sfn 2 RESTART; echo > RESTART/done; echo > 1/restart/done")
+    assert watched.verdicts == [True, True]
+
+
 def test_a_job_whose_pilots_all_end_before_its_marker_is_closed_says_so():
     scene = Scene()
     job = scene.submit(steps=5000, own_restarts=True)

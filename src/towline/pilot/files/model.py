@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
-from towline.pilot.files.changes import Created, Linked, NameChange, Removed, Resized, Touched, Wrote
+from towline.pilot.files.changes import Created, Linked, NameChange, Removed, Renamed, Resized, Touched, Wrote
 from towline.pilot.files.spans import END, Spans
 from towline.protocol.base import Digest
 
@@ -106,6 +106,7 @@ class Model:
     def __init__(self) -> None:
         self.inodes = {ROOT: Inode(ROOT, stat.S_IFDIR | 0o700, 0, 0, 0, 0)}
         self.restricted: set[int] = set()  # those whose mode keeps their owner from reading, writing or searching
+        self.rerouted: set[int] = set()  # links and directories whose names have changed, until `LinkedNames` looks
         self.latest_ns = 0  # of all changes
         self.views: list[View] = []
         self.on_discarding: Callable[[Inode], None] | None = None  # before a file is emptied, or loses its last name
@@ -133,6 +134,9 @@ class Model:
 
     def change_names(self, change: NameChange) -> None:
         time_ns = change.time_ns
+        mode = change.mode if isinstance(change, Created) else self.inodes[change.id].mode
+        if stat.S_ISLNK(mode) or (stat.S_ISDIR(mode) and isinstance(change, Renamed)):
+            self.rerouted.add(change.id)
         if isinstance(change, Created):
             self._create(change)
         elif isinstance(change, Removed):
@@ -244,6 +248,7 @@ class Model:
     def _forget(self, inode: Inode) -> None:
         del self.inodes[inode.id]
         self.restricted.discard(inode.id)
+        self.rerouted.discard(inode.id)
 
 
 def _require(ids_are_distinct: bool) -> None:

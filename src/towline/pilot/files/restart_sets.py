@@ -17,6 +17,7 @@ from towline.pilot.files.changes import Change, Created, Linked, Renamed, Resize
 from towline.pilot.files.errors import readable
 from towline.pilot.files.model import Model
 from towline.protocol.jobs import JobSpec
+from towline.store.tree import is_within
 
 
 def without_numbers(path: bytes) -> bytes:
@@ -81,6 +82,11 @@ class Shares:
             replaced := self._model.inodes[change.new_parent].children.get(change.new_name)
         ):
             self._harm(replaced)
+        if isinstance(change, Renamed) and stat.S_ISDIR(self._model.inodes[change.id].mode):
+            folder = self._model.path(change.id)
+            for file_id in self._sealed_bytes.keys() & self._model.inodes.keys():
+                if is_within(self._model.path(file_id), folder):
+                    self._harm(file_id)
         if isinstance(change, Wrote) and change.id in self._empty_markers:
             self._fail(
                 f"the restart marker {readable(self._model.path(change.id))} was closed while empty and then written"
