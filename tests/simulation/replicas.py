@@ -1,6 +1,7 @@
 """The real coordinators, around a model of the control store that elects whom it likes."""
 
 import asyncio
+import math
 from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING
 
@@ -34,6 +35,8 @@ class ControlStore:
 
 class Term:
     """Its holder learns that it is over only by asking."""
+
+    limit_bytes = math.inf
 
     def __init__(self, world: "World", holder: "Replica", number: int) -> None:
         self._world, self._holder, self._host, self.number = world, holder, holder.host, number

@@ -103,11 +103,11 @@ class Replica:
             records = await term.load()
             deployment = self._network.deployment
             lone = len(deployment.coordinators) == 1
-            state = Coordinator(
-                deployment, term.number, records, now_s(), time.time(), self._plan_after_s, mirrored=lone
-            )
+            given = (deployment, term.number, records, now_s(), time.time(), self._plan_after_s)
+            # In a thread, since the other replicas would depose a leader that does not answer while it loads.
+            state = await asyncio.to_thread(Coordinator, *given, mirrored=lone, limit_bytes=term.limit_bytes)
             log.info("leading", extra={"term": term.number, "records": len(records), "load_s": now_s() - began_s})
-            del records
+            del records, given
             self._leader = Leader(self._network, term, state, began_s)
             self._problem = ""
             await self._leader.run()

@@ -4,6 +4,7 @@ The rest of the scheduler counts such a job in cores, as if each were a rank: it
 its `cores_per_rank` is 1. Only here is it known which cores must be on one node, and how much memory goes with them.
 """
 
+import functools
 import itertools
 import math
 from collections.abc import Iterable, Sequence
@@ -56,6 +57,11 @@ def described(programs: Sequence[ProgramSize], ranks: Sequence[int]) -> Packed:
 
 def usable_slots(programs: Sequence[ProgramSize], node: Space) -> int:
     """How many of the job's cores to count on such a node, so that enough are asked for. 0 if some rank cannot fit."""
+    return _usable_slots(tuple(programs), node)
+
+
+@functools.lru_cache(maxsize=1024)  # the members of an array all ask the same
+def _usable_slots(programs: tuple[ProgramSize, ...], node: Space) -> int:
     if any(each.cores > node.slots or (each.memory_bytes or 0) > node.memory_bytes for each in programs):
         return 0
     slots, memory_bytes = _totals(programs)

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import sys
+import time
 from pathlib import Path
 
 import uvloop
@@ -35,6 +36,11 @@ async def main():
             await term.commit({key: value and value.encode() for key, value in changes.items()})
         elif verb == "fill":
             await term.commit({f"bulk/{number}": b"x" * size for number in range(count)})
+        elif verb == "work":
+            until_s = time.monotonic() + count
+            while time.monotonic() < until_s:
+                pass
+            await term.confirm()
         elif verb == "load":
             return {
                 key: value.decode() if len(value) < 100 else len(value) for key, value in (await term.load()).items()

@@ -24,6 +24,10 @@ class Term(Protocol):
     def number(self) -> int:
         """Stored before the term began, and higher than that of every earlier term."""
 
+    @property
+    def limit_bytes(self) -> float:
+        """The size of the records beyond which no further job may be accepted."""
+
     async def load(self) -> dict[str, bytes]:
         """Every record, with the effect of every commit of earlier terms that succeeded or ever will."""
 

@@ -189,7 +189,7 @@ class MirroredTerm:
         distrust: _Distrust,
         wait_s: float,
     ) -> None:
-        self.number, self.confirm = local.number, local.confirm
+        self.number, self.limit_bytes, self.confirm = local.number, local.limit_bytes, local.confirm
         self._local, self._wait_s = local, wait_s
         self._first = self._lineage = first = current.lineage
         self._checksum, self._distrust = current.checksum, distrust

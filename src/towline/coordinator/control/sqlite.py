@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import fcntl
 import logging
+import math
 import os
 import sqlite3
 from collections.abc import Callable
@@ -87,6 +88,8 @@ class SqliteStore:
 
 
 class SqliteTerm:
+    limit_bytes = math.inf
+
     def __init__(self, store: SqliteStore, number: int) -> None:
         self.number = number
         self._store = store

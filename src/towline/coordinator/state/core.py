@@ -7,6 +7,7 @@ committed; only the committed statuses may be read sooner. The driver gives each
 records.
 """
 
+import math
 from collections.abc import Mapping
 
 from towline.coordinator.state.agents import Agents
@@ -53,13 +54,14 @@ class Coordinator:
         plan_after_s: float = 0.0,
         *,
         mirrored: bool = False,
+        limit_bytes: float = math.inf,
     ) -> None:
         """`now_s` must be read after the term began, since earlier leaders' leases are counted from it.
 
         With `mirrored`, the driver also calls `replicated`.
         """
         scheduler = Scheduler(deployment.sites, deployment.links, deployment.timing, f"t{term}-", deployment.shares)
-        self.tables = Tables(records)
+        self.tables = Tables(records, limit_bytes)
         follow_step_back(self.tables, unix_s)
         self.context = context = Context(deployment, term, self.tables, scheduler, now_s, unix_s)
         context.is_mirrored = mirrored

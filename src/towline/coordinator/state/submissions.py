@@ -70,6 +70,7 @@ class Submissions:
                 raise Refusal(reason, "never_fits")
         if len(context.tables.jobs) + len(specs) > MAX_JOBS:
             raise Refusal(f"a deployment keeps at most {MAX_JOBS:,} jobs; remove some that have ended", "full")
+        context.tables.require_room_for([*specs, *(spec for each in self._pending.values() for spec in each.specs)])
 
     def known(self, user: str, key: str) -> list[JobId] | None:
         submission = self._context.tables.submissions.get(submission_name(user, key))

@@ -1,6 +1,7 @@
 """The stored records, as tables in memory that remember what has changed since the last commit."""
 
-from collections.abc import Mapping
+import math
+from collections.abc import Iterable, Mapping
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -24,6 +25,8 @@ from towline.protocol.timeline import RunSpan
 from towline.protocol.versions import check_version
 
 META_KEY = "meta"
+_RECORD_OVERHEAD_BYTES = 64
+_NEW_JOB_BYTES = 1000  # all its records but the spec
 
 T = TypeVar("T")
 
@@ -49,7 +52,7 @@ class Table(dict[str, T], Generic[T]):
 
 
 class Tables:
-    def __init__(self, records: Mapping[str, bytes]) -> None:
+    def __init__(self, records: Mapping[str, bytes], limit_bytes: float = math.inf) -> None:
         self.meta = read_meta(records)
         self.meta.version = RECORDS_VERSION  # from the first commit on, so no older release drops the fields it lacks
         self.jobs = Table("job", Job)
@@ -71,6 +74,8 @@ class Tables:
             table.name: table for table in vars(self).values() if isinstance(table, Table)
         }
         self._stored_meta = records.get(META_KEY)
+        self._limit_bytes, self._size_bytes, self._sizes = limit_bytes, 0, dict[str, int]()
+        self._measure(records)
         # Shorter keys first puts job ids in their numeric order.
         for key in sorted(records, key=lambda key: (len(key), key)):
             name, _, row = key.partition("/")
@@ -90,7 +95,27 @@ class Tables:
         if changes or encode(self.meta) != self._stored_meta:
             self.meta.revision, self.meta.committed_at = self.meta.revision + 1, unix_s
             changes[META_KEY] = self._stored_meta = encode(self.meta)
+        self._measure(changes)
         return changes
+
+    def _measure(self, changes: Mapping[str, bytes | None]) -> None:
+        for key, value in changes.items() if self._limit_bytes < math.inf else ():
+            self._size_bytes -= self._sizes.pop(key, 0)
+            if value is not None:
+                self._sizes[key] = len(key) + len(value) + _RECORD_OVERHEAD_BYTES
+                self._size_bytes += self._sizes[key]
+
+    def require_room_for(self, specs: Iterable[JobSpec]) -> None:
+        if self._limit_bytes == math.inf:
+            return
+        needed_bytes = sum(len(encode(spec)) + _NEW_JOB_BYTES for spec in specs)
+        if self._size_bytes + needed_bytes > self._limit_bytes:
+            raise Refusal(
+                f"the coordinators have no room for these jobs: their records take {self._size_bytes >> 20} of "
+                f"{self._limit_bytes // 2**20:.0f} MiB, and need {-(-needed_bytes >> 20)} more. Remove jobs that have "
+                "ended. If the coordinators run under `ulimit -v`, a higher limit gives more room",
+                "full",
+            )
 
 
 def read_meta(records: Mapping[str, bytes | None]) -> Meta:

@@ -5,6 +5,7 @@ large write under `s/`. `pair` names two replicas while they are the only member
 """
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple, TypeVar
 
@@ -25,6 +26,7 @@ _PAIR = b"pair"
 _STAGED, _STAGED_END = b"s/", b"s0"
 _PAGE_RECORDS = 1000
 _PAGE_LIMIT_S = 30.0
+_UPKEEP_LIMIT_S = 300.0
 _RETRY_EVERY_S = 0.05
 _CHANNEL_OPTIONS = {
     "grpc.max_receive_message_length": -1,
@@ -78,6 +80,12 @@ class Contents(NamedTuple):
 class Health(NamedTuple):
     has_leader: bool = False
     is_leader: bool = False
+
+
+class Size(NamedTuple):
+    file_bytes: int
+    used_bytes: int
+    has_alarm: bool  # some member has reached its quota
 
 
 def _encode_head(position: Position) -> bytes:
@@ -158,6 +166,26 @@ class Etcd:
         status = await self._call(self._maintenance.Status, pb.StatusRequest())
         return Health(status.leader != 0, status.leader == status.header.member_id)
 
+    async def size(self) -> Size:
+        status = await self._call(self._maintenance.Status, pb.StatusRequest())
+        return Size(status.dbSize, status.dbSizeInUse, any("NOSPACE" in error for error in status.errors))
+
+    async def drop_history(self) -> None:
+        """Of every member."""
+        revision = (await self._call(self._kv.Range, pb.RangeRequest(key=_HEAD))).header.revision
+        with contextlib.suppress(EtcdError):  # another member may have been first
+            await self._call(self._kv.Compact, pb.CompactionRequest(revision=revision, physical=True), _UPKEEP_LIMIT_S)
+
+    async def shrink_file(self) -> None:
+        await self._call(self._maintenance.Defragment, pb.DefragmentRequest(), _UPKEEP_LIMIT_S)
+
+    async def clear_alarms(self) -> None:
+        """A member that still has no room raises its own again."""
+        for raised in (await self._call(self._maintenance.Alarm, pb.AlarmRequest(action=pb.AlarmRequest.GET))).alarms:
+            if raised.alarm == pb.NOSPACE:
+                request = pb.AlarmRequest(action=pb.AlarmRequest.DEACTIVATE, memberID=raised.memberID, alarm=pb.NOSPACE)
+                await self._call(self._maintenance.Alarm, request)
+
     async def head(self) -> Position | None:
         """Reads the head as a quorum has it at some instant after the call."""
         found = (await self._call(self._kv.Range, pb.RangeRequest(key=_HEAD))).kvs
@@ -194,8 +222,9 @@ class Etcd:
         )
         return bool((await self._call(self._kv.Txn, request, limit_s)).succeeded)
 
-    async def staged(self, number: int) -> Changes | None:
-        found = (await self._call(self._kv.Range, pb.RangeRequest(key=b"%s%d" % (_STAGED, number)), _PAGE_LIMIT_S)).kvs
+    async def staged(self, number: int, revision: int = 0) -> Changes | None:
+        request = pb.RangeRequest(key=b"%s%d" % (_STAGED, number), revision=revision)
+        found = (await self._call(self._kv.Range, request, _PAGE_LIMIT_S)).kvs
         return msgspec.msgpack.decode(found[0].value, type=dict[str, bytes | None]) if found else None
 
     async def barrier(self, limit_s: float = CALL_LIMIT_S) -> bool:
@@ -207,13 +236,21 @@ class Etcd:
         return True
 
     async def contents(self) -> Contents:
-        """The head and the records at one instant, as this member's own disk has them. Raises EtcdDamage."""
+        """The head and the records at one instant, as this member's own disk has them. Raises EtcdDamage.
+
+        A half-applied write is finished in memory, so that a disk can be read out even if it takes no write.
+        """
         answer = await self._call(self._kv.Range, pb.RangeRequest(key=_HEAD))
         position = self._read_head(answer.kvs[0].value) if answer.kvs else Position()
-        if position.staged:
-            raise EtcdError("a large write is half applied")
         records = await self._records(answer.header.revision)
-        checksum = RunningChecksum(records)
+        for number in range(position.staged):
+            for key, value in (await self.staged(number, answer.header.revision) or {}).items():
+                if value is None:
+                    records.pop(key, None)
+                else:
+                    records[key] = value
+        position = msgspec.structs.replace(position, staged=0)
+        checksum = await asyncio.to_thread(RunningChecksum, records)  # or the peers would take this replica for gone
         if position.checksum is not msgspec.UNSET and position.with_checksum(checksum) != position:
             self.damage = "the control store's records do not match their checksum"
             raise EtcdDamage(self.damage)

@@ -27,7 +27,8 @@ from msgspec.structs import replace
 from towline.coordinator.control.etcd.admission import CATCH_UP_LIMIT_S, Admission, majority, member_name, peer_url
 from towline.coordinator.control.etcd.client import Etcd, EtcdError, Health, Position
 from towline.coordinator.control.etcd.peers import POLL_EVERY_S, Admit, MemberStatus, Peer, Promote
-from towline.coordinator.control.etcd.process import Peering, running_etcd
+from towline.coordinator.control.etcd.process import Peering, quota_bytes, running_etcd
+from towline.coordinator.control.etcd.room import keep_room
 from towline.coordinator.control.etcd.salvage import MEMBER, ReplicaDisk, Salvage
 from towline.coordinator.control.etcd.writes import split
 from towline.host.clock import now_s
@@ -212,7 +213,8 @@ class Member:
         """Returns why the member must stop."""
         self.etcd, self.admission = etcd, Admission(etcd, self._deployment)
         led_at_s = now_s()
-        chores = [asyncio.create_task(chore) for chore in (self._pair_off(etcd, self.admission), _keep_checking(etcd))]
+        works = (self._pair_off(etcd, self.admission), _keep_checking(etcd), keep_room(etcd, quota_bytes()))
+        chores = [asyncio.create_task(work) for work in works]
         try:
             while etcd.is_alive:
                 if etcd.damage:

@@ -32,6 +32,8 @@ class MemberStatus(Record):
     is_firsthand: bool = False  # while waiting: that member ran in this very process, so the disk is no older copy
     misses: list[int] = []  # while voting: the replicas that it takes to be gone for long
     leads_etcd: bool = False
+    quota_bytes: int | None = None  # of its member
+    busy_s: float = 0.0  # the longest that its own work has lately kept it from answering
     leads: bool = False  # it holds a term
     hears_leader: bool = False  # another replica has just told this one that it leads
 
@@ -70,6 +72,11 @@ class Peer:
     def status(self) -> MemberStatus | None:
         """None while it is out of reach."""
         return self._status if now_s() - self._heard_at_s < ANSWER_LIMIT_S else None
+
+    @property
+    def may_be_busy(self) -> bool:
+        """Whether it is silent, though its process may be there."""
+        return self.status is None and not self._refuses
 
     @property
     def is_gone(self) -> bool:

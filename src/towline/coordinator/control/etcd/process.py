@@ -58,7 +58,7 @@ def etcd_version() -> tuple[int, ...]:
     return tuple(map(int, found.groups()))
 
 
-def _quota_bytes() -> int:
+def quota_bytes() -> int:
     """etcd maps its whole quota, and a login node may limit a process's address space."""
     limit_bytes, _ = resource.getrlimit(resource.RLIMIT_AS)
     return _QUOTA_BYTES if limit_bytes == resource.RLIM_INFINITY else min(_QUOTA_BYTES, limit_bytes // 8)
@@ -110,7 +110,7 @@ async def running_etcd(directory: Path, data: str, peering: Peering | None) -> A
         "advertise-client-urls": f"unix://{_CLIENT_SOCKET}",
         "max-txn-ops": PART_KEYS + 8,
         "max-request-bytes": 2 * PART_BYTES,
-        "quota-backend-bytes": _quota_bytes(),
+        "quota-backend-bytes": quota_bytes(),
         "snapshot-count": 5000,
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "1m",

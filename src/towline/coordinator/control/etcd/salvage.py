@@ -20,7 +20,6 @@ from blake3 import blake3
 
 from towline.coordinator.control.etcd.client import EtcdError, Position
 from towline.coordinator.control.etcd.process import running_etcd, was_only_a_learner
-from towline.coordinator.control.etcd.writes import settled_head
 from towline.host.disk import replace_file, sync_directory
 from towline.protocol.versions import check_version
 
@@ -93,7 +92,7 @@ class ReplicaDisk:
             raise EtcdError("its log is missing")
         async with running_etcd(self.directory, _UNREAD, None) as etcd:
             try:
-                await etcd.retry(lambda: settled_head(etcd), _READ_LIMIT_S)
+                await etcd.retry(etcd.head, _READ_LIMIT_S)
             except EtcdError:
                 if was_only_a_learner(self.directory):
                     return Salvage()  # no write was acknowledged on the strength of this disk

@@ -2,6 +2,7 @@
 
 Safety rests on etcd alone: a term begins with a compare-and-swap of the head. Who tries, and when, rests on what the
 replicas tell each other, so a busy disk causes no election, and a leader whose process has died is missed at once.
+A leader that is silent because of its own work is deposed too, but the others then wait longer for its successor.
 """
 
 import asyncio
@@ -10,6 +11,8 @@ import fcntl
 import logging
 import os
 import secrets
+import time
+from collections import deque
 
 from msgspec.structs import replace
 
@@ -17,8 +20,9 @@ from towline.coordinator.control.api import ControlStore
 from towline.coordinator.control.etcd.admission import majority
 from towline.coordinator.control.etcd.client import Etcd, EtcdError, Position
 from towline.coordinator.control.etcd.member import Member
-from towline.coordinator.control.etcd.peers import POLL_EVERY_S, Admit, Consent, GetStanding, Promote
-from towline.coordinator.control.etcd.process import find_etcd
+from towline.coordinator.control.etcd.peers import ANSWER_LIMIT_S, POLL_EVERY_S, Admit, Consent, GetStanding, Promote
+from towline.coordinator.control.etcd.process import find_etcd, quota_bytes
+from towline.coordinator.control.etcd.room import RECORDS_SHARE
 from towline.coordinator.control.etcd.term import EtcdTerm
 from towline.coordinator.control.etcd.writes import settled_head, write
 from towline.host.clock import now_s
@@ -32,6 +36,8 @@ from towline.protocol.identity import Identity
 
 _GIVE_WAY_S = 0.5  # others wait for the replica beside etcd's leader, whose commits take one round trip fewer
 _APPLICANT_SILENCE_S = 3.0
+_REMEMBER_BUSY_S = 600.0
+_LEAST_SHARE_OF_A_CORE = 0.25
 _Request = GetStanding | Consent | Admit | Promote
 
 log = logging.getLogger(__name__)
@@ -45,6 +51,7 @@ class EtcdStore:
         self._member = Member(network, index, self._directory)
         self._term: EtcdTerm | None = None
         self._claiming = False
+        self._busy_spells: deque[tuple[float, float]] = deque(maxlen=100)  # when each ended, and its length
         self._tasks: list[asyncio.Task[None]] = []
         self._stack = contextlib.ExitStack()
 
@@ -57,7 +64,7 @@ class EtcdStore:
         except BlockingIOError:
             raise Refusal(f"another coordinator is using {self._directory}") from None
         self._stack.enter_context(await self._network.listen(str(self._config.etcd_client), self._serve))
-        runs = (self._member.run(), *(peer.watch() for peer in self._member.peers))
+        runs = (self._member.run(), self._note_busy_spells(), *(peer.watch() for peer in self._member.peers))
         self._tasks = [asyncio.create_task(run) for run in runs]
 
     async def close(self) -> None:
@@ -65,6 +72,30 @@ class EtcdStore:
             await self._term.resign()
         await cancel_all(self._tasks)
         self._stack.close()
+
+    async def _note_busy_spells(self) -> None:
+        """Only time with work in it counts, so that a replica which was frozen does not slow later failovers."""
+        while True:
+            began_s, worked_s = now_s(), time.process_time()
+            await asyncio.sleep(POLL_EVERY_S)
+            length_s = min(now_s() - began_s, (time.process_time() - worked_s) / _LEAST_SHARE_OF_A_CORE)
+            if length_s > ANSWER_LIMIT_S:
+                self._busy_spells.append((now_s(), length_s))
+
+    @property
+    def _busy_s(self) -> float:
+        return max((length_s for at_s, length_s in self._busy_spells if now_s() < at_s + _REMEMBER_BUSY_S), default=0.0)
+
+    def _wait_before_claim_s(self) -> float:
+        """A silent leader may have the same work to do that has kept another replica busy."""
+        peers = self._member.peers
+        busy_s = max([self._busy_s, *(peer.status.busy_s for peer in peers if peer.status)])
+        give_way_s = 0.0 if self._member.status.leads_etcd else _GIVE_WAY_S * (2 + self._index / 2)
+        return give_way_s + 2 * busy_s * any(peer.may_be_busy for peer in peers)
+
+    def _limit_bytes(self) -> float:
+        theirs = (peer.status.quota_bytes for peer in self._member.peers if peer.status)
+        return RECORDS_SHARE * min([quota_bytes(), *filter(None, theirs)])
 
     async def _serve(self, link: Link) -> None:
         if link.peer.role != "coordinator" or link.peer.name not in [str(peer.index) for peer in self._member.peers]:
@@ -75,7 +106,13 @@ class EtcdStore:
         if isinstance(request, GetStanding):
             leads = self._claiming or bool(self._term and self._term.holds)
             hears_leader = any(peer.status and peer.status.leads for peer in self._member.peers)
-            return replace(self._member.status, leads=leads, hears_leader=hears_leader)
+            return replace(
+                self._member.status,
+                leads=leads,
+                hears_leader=hears_leader,
+                quota_bytes=quota_bytes(),
+                busy_s=self._busy_s,
+            )
         if isinstance(request, Consent):
             return self._member.consent(request.wait_id)
         return self._change_members(channel, request)
@@ -106,10 +143,10 @@ class EtcdStore:
                     task.result()
             if self._someone_leads() or not (etcd := self._member.etcd):
                 vacant_since_s = now_s()
-            elif self._member.status.leads_etcd or now_s() - vacant_since_s > _GIVE_WAY_S * (2 + self._index / 2):
+            elif now_s() - vacant_since_s >= self._wait_before_claim_s():
                 with contextlib.suppress(EtcdError):
                     if position := await self._claim(etcd, above):
-                        self._term = EtcdTerm(etcd, position)
+                        self._term = EtcdTerm(etcd, position, self._limit_bytes())
                         return self._term
                     vacant_since_s = now_s()
 

@@ -18,8 +18,8 @@ T = TypeVar("T")
 
 
 class EtcdTerm:
-    def __init__(self, etcd: Etcd, position: Position) -> None:
-        self._etcd, self._position = etcd, position
+    def __init__(self, etcd: Etcd, position: Position, limit_bytes: float) -> None:
+        self._etcd, self._position, self.limit_bytes = etcd, position, limit_bytes
         self._checksum: RunningChecksum | None = None
         self._end: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         self._watcher = asyncio.create_task(self._watch())
