@@ -4,6 +4,7 @@ import asyncio
 import os
 import re
 import sys
+import time
 from pathlib import Path
 
 import click
@@ -14,10 +15,12 @@ from towline.cli.common import connect, note, site_names
 from towline.client.session import default_home
 from towline.deploy.leftovers import settle_pilots
 from towline.host import supervisor
+from towline.host.disk import replace_file
 from towline.host.home import Home
 from towline.protocol.identity import Identity
 
 _LAST_FIRST_PORT = 65000  # a site also uses the next few ports
+_LOOK_EVERY_S = 0.2
 _site = click.argument("site", shell_complete=site_names)
 _directory = click.argument("directory", type=click.Path(file_okay=False, path_type=Path), metavar="DIR")
 
@@ -109,10 +112,19 @@ def revoke(name: str | None) -> None:
 @click.command()
 @click.option("--site", "sites", multiple=True, metavar="NAME", help="Only this site's. Repeatable.")
 @click.option("--foreground", is_flag=True, help="Do not return, as for a service manager.")
-def up(sites: tuple[str, ...], foreground: bool) -> None:
+@click.option("--resume", is_flag=True, help="Also after `down --stay`.")
+def up(sites: tuple[str, ...], foreground: bool, resume: bool) -> None:
     """Start the daemons whose addresses are on this host. Does nothing if they run."""
     home = Home(default_home())
     chosen = deploy.services_here(home, sites)
+    marker = supervisor.stay_down_marker(home)
+    if resume and marker.exists():
+        marker.unlink()
+        time.sleep(10 * _LOOK_EVERY_S)  # a service manager's `up` goes first, if one waits
+    if foreground and marker.exists():  # a service manager gives up on a command that keeps exiting
+        note("waiting for `towline up --resume`")
+        while marker.exists():
+            time.sleep(_LOOK_EVERY_S)
     if supervisor.running_pid(home):
         return note("the daemons already run. After an edit, restart them: towline down, then towline up")
     if foreground:
@@ -122,9 +134,13 @@ def up(sites: tuple[str, ...], foreground: bool) -> None:
 
 
 @click.command()
-def down() -> None:
+@click.option("--stay", is_flag=True, help="Until `up --resume`, even if cron or systemd runs `up`. For a backup.")
+def down(stay: bool) -> None:
     """Stop this host's daemons. Jobs are kept, and go on after `up`."""
     home = Home(default_home())
+    if stay:
+        home.make_private("run")
+        replace_file(supervisor.stay_down_marker(home), b"")
     was_running = supervisor.stop(home)
     left = settle_pilots(home)
     note("the daemons have stopped" if was_running else "no daemons of this deployment run on this host")

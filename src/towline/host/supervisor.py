@@ -47,6 +47,11 @@ def keep_marker(home: Home) -> Path:
     return home.path / "keep"
 
 
+def stay_down_marker(home: Home) -> Path:
+    """While this file exists, nothing starts this host's daemons."""
+    return home.path / "run" / f"stay-down-{socket.gethostname()}"
+
+
 def running_pid(home: Home) -> int | None:
     with contextlib.suppress(FileNotFoundError), _pid_file(home).open() as file:
         try:
@@ -67,6 +72,8 @@ def start(
 
     `pilot` is a command to start once beside the daemons. Its agent finds it, so a job need not wait for one.
     """
+    if stay_down_marker(home).exists():
+        raise Refusal("the daemons were stopped with `towline down --stay`: start them with `towline up --resume`")
     options = ["--temporary"] * temporary + (["--pilot", *pilot] if pilot else [])
     with open(log_file(home), "ab") as log:
         return subprocess.Popen(

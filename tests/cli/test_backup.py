@@ -1,0 +1,60 @@
+"""The steps of "Backup" and "Restoring" in docs/operations.md."""
+
+import shutil
+import subprocess
+
+import boto3
+
+from tests.store.test_s3 import endpoint  # noqa: F401
+from tests.support.command import TOWLINE
+from towline.host.home import Home
+from towline.host.supervisor import running_pid
+
+
+def test_after_down_stay_nothing_but_resume_starts_the_daemons(towline):
+    towline("init")
+    towline("up")
+    towline("down", "--stay")
+    assert "up --resume" in towline("up", status=1).stderr
+    with subprocess.Popen([TOWLINE, "up", "--foreground"], env=towline.env, stderr=subprocess.PIPE) as unit:
+        try:
+            assert b"up --resume" in unit.stderr.readline()
+            assert not running_pid(Home(towline.home))
+            towline("up", "--resume")
+            towline("sites")
+        finally:
+            unit.terminate()
+
+
+def test_a_backup_of_a_store_in_s3_brings_back_a_job_that_was_removed(endpoint, towline, tmp_path):  # noqa: F811
+    bucket = boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="backed-up")
+    towline("init")
+    home = Home(towline.home)
+    ((name, site),) = home.deployment.sites.items()
+    site.stores[0].s3_url, site.stores[0].s3_endpoint = "s3://backed-up/towline", endpoint
+    home.save(home.deployment)
+    paths = [home.resolve(each.path) for each in (*home.deployment.coordinators, *site.stores)]
+    objects = bucket.objects.filter(Prefix=f"towline/store-{name}-0/")
+    towline("up")
+    towline("submit", "-n", 1, "--", "sh", "-c", "seq 300000 > result")
+    towline("wait", 1)
+
+    towline("down", "--stay")
+    copies = [shutil.copytree(path, tmp_path / f"copy-{number}") for number, path in enumerate(paths)]
+    copied = {item.key: item.get()["Body"].read() for item in objects.all()}
+    towline("up", "--resume")
+    towline("remove", 1)
+
+    towline("down", "--stay")
+    objects.delete()  # as the next collection would
+    for path, copy in zip(paths, copies, strict=True):
+        shutil.rmtree(path)
+        shutil.copytree(copy, path)
+    for key, body in copied.items():
+        bucket.put_object(Key=key, Body=body)
+    towline("up", "--resume")
+    status = [TOWLINE, "status"]  # which is answered only once the agent has had its say
+    subprocess.run(status, env=towline.env, capture_output=True)
+    towline("accept-loss")
+    towline("fetch", 1, tmp_path / "out")
+    assert (tmp_path / "out" / "result").read_text().split()[-1] == "300000"
