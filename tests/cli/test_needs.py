@@ -81,6 +81,26 @@ def test_each_member_continues_from_its_own_in_a_job_file_and_from_python(user, 
         assert [row.project for row in client.usage()] == ["", "tides"]
 
 
+def test_a_filled_template_stays_and_equal_files_of_two_jobs_are_one(user, tmp_path):
+    (tmp_path / "data.in").write_text("{member}\n")
+    sources = ",".join(
+        submit(user, "echo same > grid; echo spinup > data; echo {member} > o{member}", "--array", "1-2")
+    )
+    options = "--array", "7", "--template", "../data.in:data", "--input-from", f"{sources}:*"
+    assert output_of(user, "cat data grid o1 o2", *options) == "7\nsame\n1\n2\n"
+
+
+def test_the_last_job_of_a_chain_brings_what_the_earlier_one_changed(user):
+    (user.cwd / "restart").write_text("day 0\n")
+    (user.cwd / "namelist").write_text("as sent\n")
+    [model] = submit(user, "echo day 30 > restart")
+    output_of(user, "cp restart mean", "--input-from", f"{model}:*")
+    (user.cwd / "namelist").write_text("edited since\n")
+    assert "restart.yours" in user("fetch", "last", ".").stderr
+    expected = {"restart": "day 30\n", "mean": "day 30\n", "restart.yours": "day 0\n", "namelist": "edited since\n"}
+    assert {path.name: path.read_text() for path in user.cwd.iterdir()} == expected
+
+
 def test_files_are_taken_from_behind_a_link_and_put_behind_one(user, tmp_path):
     (tmp_path / "scratch").mkdir()
     (user.cwd / "out").symlink_to("../scratch")

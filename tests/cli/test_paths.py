@@ -1,6 +1,8 @@
 """A job sees the submitter's paths as the submitter does, and its results overwrite nothing of the user's."""
 
+import asyncio
 import os
+import signal
 import stat
 import subprocess
 from pathlib import Path
@@ -9,6 +11,8 @@ import pytest
 
 from tests.support.command import TOWLINE, Command
 from tests.support.lab import wait_until
+from towline.client import Client
+from towline.client.session import Session
 
 
 @pytest.fixture
@@ -256,6 +260,51 @@ def test_earlier_results_do_not_pile_up(user):
     for member, job in enumerate(submit(user, "echo $RANDOM > out", "--array", "1-3"), 1):
         user("fetch", job, f"results/{member}")
     assert sorted(files_in(user.cwd)) == [f"results/{member}/out" for member in "123"]
+
+
+def test_a_members_folder_does_not_depend_on_the_jobs_that_are_fetched_with_it(user, tmp_path):
+    out, table = tmp_path / "out", tmp_path / "table.csv"
+    table.write_text("member,dt\n1,10\n2,20\n")
+    ids = submit(user, "echo {dt} > dt", "--parameters", table)
+    user("fetch", *ids, out)
+    table.write_text("member,dt\n1,10\n2,25\n")
+    [again], [plain] = submit(user, "echo {dt} > dt", "--parameters", table, "--array", 2), submit(user, "echo 0 > dt")
+    assert f"job {again} is in {out}/2" in user("fetch", again, out).stderr
+    assert files_in(out) == {"1/dt": "10", "2/dt": "25"}
+    assert f"job {plain} is in {out}/job-{plain}" in user("fetch", *ids, again, plain, out).stderr
+    assert files_in(out) == {"1/dt": "10", "2/dt": "25", f"job-{ids[1]}/dt": "20", f"job-{plain}/dt": "0"}
+    run(user, "echo {dt} > dt", "--parameters", table, "--array", 2, "--output", tmp_path / "by/{dt}")
+    assert files_in(tmp_path / "by") == {"25/2/dt": "25"}
+
+
+def test_a_job_that_is_resumed_adds_only_its_new_lines(user):
+    prepare(user, "echo head > log")
+    script = "trap 'go=1' USR1; echo 1 >> log; until [ $go ]; do sleep 0.1; done; echo 2 >> log"
+    [job] = user("submit", "-n", 1, "--", "bash", "-c", script).stdout.split()
+    with Client(user.home) as client:
+        wait_until(lambda: b"".join(client.cat(job, "log")) == b"head\n1\n", what="the first line")
+        client.checkpoint([job])
+        client.cancel([job])
+        user("fetch", job, ".")
+        [resumed] = client.rerun([job], from_checkpoint=True)
+        wait_until(lambda: client.status(resumed).state == "running", what="the job to resume")
+        client.signal([resumed], signal.SIGUSR1)
+    user("wait", resumed)
+    user("fetch", resumed, ".")
+    assert files_in(user.cwd) == {"log": "head\n1\n2"}
+
+
+def test_a_fetch_takes_the_newer_checkpoint_if_the_one_that_it_knew_is_gone(user, tmp_path, monkeypatch):
+    script = "for ((i = 0; ; i++)); do echo $i > step; sleep 0.1; done"
+    [job] = user("submit", "-n", 1, "--", "bash", "-c", script).stdout.split()
+    with Client(user.home) as client:
+        wait_until(lambda: client.status(job).state == "running", what="the job to start")
+        stale, *_, newest = (client.checkpoint([job])[0] for _ in range(4))
+        answers, ask = [stale], Session.job
+        monkeypatch.setattr(Session, "job", lambda *given: asyncio.sleep(0, answers.pop()) if answers else ask(*given))
+        assert client.fetch(job, tmp_path / "out").snapshot.root == newest.snapshot.root
+        client.cancel([job])
+    assert not answers and (tmp_path / "out/step").exists()
 
 
 def test_a_log_that_the_caller_holds_open_keeps_every_line(user):

@@ -19,11 +19,6 @@ from towline.store.tree_in import TreeUploader
 from towline.store.tree_patterns import Patterns
 
 
-@pytest.fixture(autouse=True)
-def state(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-
-
 class Store(MemoryStore):
     sent_bytes, fails_after_bytes = 0, float("inf")
 
@@ -169,7 +164,7 @@ async def test_an_append_that_breaks_off_repeats_and_loses_no_line(tmp_path, mon
         raise error
 
     with monkeypatch.context() as patch, pytest.raises((Killed, Refusal)):
-        patch.setattr(commit, "_append", break_off)
+        patch.setattr(commit, "append", break_off)
         await fetch()
     append(table, after)
     await fetch()
@@ -188,22 +183,24 @@ async def test_fetching_after_run_or_after_another_job_repeats_no_line(tmp_path)
     assert contents(tmp_path / "in") == {"table": b"head\nline\nline\n"}
 
 
-@pytest.mark.parametrize("is_edited", [False, True])
-async def test_an_edit_just_after_a_write_in_place_was_killed_is_kept(tmp_path, monkeypatch, is_edited):
+@pytest.mark.parametrize("edit", [b"", b"new nld MY!", b"new nld old", b"old new new"])
+async def test_an_edit_just_after_a_write_in_place_was_killed_is_kept(tmp_path, monkeypatch, edit):
     table = tmp_path / "in/table"
     fetch = await submitted(Store(), table.parent, b"old old old", b"new ", b"new new", appended=False)
 
     def break_off(*_):
-        table.write_bytes(b"new nld old")
+        table.write_bytes(b"new old old")
         raise Killed
 
     with monkeypatch.context() as patch, pytest.raises(Killed):
         patch.setattr(commit, "_change_in_place", break_off)
         await fetch()
-    if is_edited:
-        table.write_bytes(b"new nld MY!")
+    inode = table.stat().st_ino
+    if edit:
+        table.write_bytes(edit)
     await fetch()
-    assert contents(table.parent) == {"table": b"new new new"} | ({"table.yours": b"new nld MY!"} if is_edited else {})
+    assert contents(table.parent) == {"table": b"new new new"} | ({"table.yours": edit} if edit else {})
+    assert (table.stat().st_ino == inode) == (not edit)
 
 
 def edit_unseen(path, text):

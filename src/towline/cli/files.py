@@ -10,7 +10,9 @@ from pathlib import Path
 import click
 
 from towline.cli.common import connect, harmless, job_ids, json_option, note, print_json, progress_bar
+from towline.client.download import Fetched
 from towline.client.looking import committed_name
+from towline.client.places import places_in
 from towline.protocol.base import JobId
 
 
@@ -23,20 +25,20 @@ def fetch(ids: list[JobId], directory: Path, include: tuple[str, ...], exclude: 
     """Write a job's working directory to DIR. Only what DIR lacks is sent.
 
     For a job that still runs, it is that of the last checkpoint. Several jobs get a folder each, named after the
-    member, or after the id if members do not tell them apart.
+    member, or after the id of a job that is in no array. A job that cannot have that name gets job-ID.
     """
     with connect() as client:
-        jobs = {job.id: job for job in client.jobs(ids)}.values()
-        by_member = len({job.member for job in jobs} - {None}) == len(jobs)
-        places = {job.id: directory / str(job.member if by_member else job.id) for job in jobs}
-        places = places if len(jobs) > 1 else dict.fromkeys(places, directory)
+        places = places_in(directory, list({job.id: job for job in client.jobs(ids)}.values()))
         with progress_bar("Fetching") as progress:
             fetched = client.fetch_all(places, progress, include=include, exclude=exclude)
     for job in fetched.jobs:
         if job.state != "completed":
             what = committed_name(job)
             note(f"job {job.id} {'' if job.state == 'failed' else 'is '}{job.state}: {places[job.id]} holds {what}")
-    note_set_aside(fetched.set_aside)
+    for id, place in places.items():
+        if place != directory and (len(places) == 1 or not place.name.isdecimal()):
+            note(f"job {id} is in {place}")
+    note_fetched(fetched)
     if include and not fetched.written_files + fetched.present_files:
         note(f"no new file matches {' or '.join(include)}")
     else:
@@ -87,6 +89,12 @@ def cat(job: JobId, path: str, follow: bool) -> None:
 
 def _shown(name: str) -> str:
     return os.fsencode(name).decode(errors="backslashreplace")
+
+
+def note_fetched(fetched: Fetched) -> None:
+    note_set_aside(fetched.set_aside)
+    for text in fetched.notes:
+        note(text)
 
 
 def note_set_aside(paths: Sequence[Path]) -> None:

@@ -22,7 +22,7 @@ from towline.cli.common import (
     progress_bar,
 )
 from towline.cli.custody import Custody
-from towline.cli.files import note_set_aside
+from towline.cli.files import note_fetched, note_set_aside
 from towline.cli.job_options import build_job, job_options
 from towline.cli.stdin import refuse_late_stdin, saved_stdin
 from towline.client import Client, Job
@@ -135,9 +135,7 @@ def _destinations(members: Sequence[Member], output: str | None) -> list[Path]:
         if len(set(paths)) < len(paths):
             raise click.UsageError("The members share one input directory, so say where results go: --output DIR")
     else:
-        pattern = output if len(members) == 1 or "{member" in output else os.path.join(output, "{member}")
-        numbers = [member.spec.member for member in members]
-        paths = [Path(fill(pattern, {} if number is None else {"member": str(number)})) for number in numbers]
+        paths = [_output_of(member, output) for member in members]
     for path in paths:
         nearest = next(each for each in (path.absolute(), *path.absolute().parents) if each.exists())
         if not (nearest.is_dir() and os.access(nearest, os.W_OK)):
@@ -145,10 +143,15 @@ def _destinations(members: Sequence[Member], output: str | None) -> list[Path]:
     return paths
 
 
+def _output_of(member: Member, output: str) -> Path:
+    """It depends on that member alone, so one that is run again by itself lands where it did."""
+    path = Path(fill(output, member.values))
+    return path if member.spec.member is None or "{member" in output else path / str(member.spec.member)
+
+
 def _bring_back(client: Client, destinations: dict[JobId, Path], *, whole: bool) -> None:
     with progress_bar("Fetching") as progress:
         if whole:
-            set_aside = client.fetch_all(destinations, progress).set_aside
-        else:
-            set_aside = [path for job, to in destinations.items() for path in client.update_inputs(job, to, progress)]
-    note_set_aside(set_aside)
+            return note_fetched(client.fetch_all(destinations, progress))
+        for job, directory in destinations.items():
+            note_set_aside(client.update_inputs(job, directory, progress, note))

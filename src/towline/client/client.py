@@ -187,12 +187,18 @@ class Client:
         """Copies what a running job has written from its node, for when the deployment cannot store it."""
         self._run(looking.copy_from_node(self._session, job, sent_from, folder))
 
-    def update_inputs(self, job: JobId, directory: Path | str, progress: Progress | None = None) -> list[Path]:
+    def update_inputs(
+        self,
+        job: JobId,
+        directory: Path | str,
+        progress: Progress | None = None,
+        on_note: looking.Tell = lambda _: None,
+    ) -> list[Path]:
         """Applies the job's changes to the directory that was submitted.
 
         A file that the user has also changed meanwhile is first renamed to NAME.yours. Those new names are returned.
         """
-        return self._run(download.update_inputs(self._session, self.status(job), Path(directory), progress))
+        return self._run(download.update_inputs(self._session, self.status(job), Path(directory), progress, on_note))
 
     def cancel(self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None) -> list[JobStatus]:
         """Returns once the jobs have ended. A running job's files and output are first saved as they stand.

@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 from towline.client.fetching.destination import Fetch, write_job
-from towline.client.fetching.record import count_if_whole, prune_records
+from towline.client.fetching.record import Owner, count_if_whole, prune_records
 from towline.client.session import Session
 from towline.host.tasks import for_each
 from towline.protocol.api import Pin
@@ -22,6 +23,8 @@ from towline.store.tree_patterns import Patterns
 
 _PIN_S = 120.0
 _JOBS_AT_ONCE = 8
+
+T = TypeVar("T")
 
 
 @contextlib.asynccontextmanager
@@ -46,6 +49,17 @@ async def open_snapshot(session: Session, job: JobStatus) -> AsyncIterator[tuple
         pinning.cancel()
 
 
+async def at_newest(session: Session, job: JobStatus, read: Callable[[JobStatus], Awaitable[T]]) -> tuple[JobStatus, T]:
+    """Calls `read`, and again with the job's new status if its checkpoint was replaced before it could be opened."""
+    while True:
+        try:
+            return job, await read(job)
+        except Refusal as refusal:
+            if refusal.code != "gone" or (newer := await session.job(job.id)).snapshot == job.snapshot:
+                raise
+            job = newer
+
+
 @dataclass
 class Fetched:
     jobs: list[JobStatus]  # each as it was when its files were read
@@ -53,6 +67,7 @@ class Fetched:
     written_files: int
     present_files: int  # files that the directory already had
     downloaded_bytes: int
+    notes: list[str]  # what else you should know
 
 
 async def fetch(
@@ -65,31 +80,45 @@ async def fetch(
     jobs, set_aside = [job for job, _ in places], []
 
     async def fetch_one(index: int) -> None:
-        if jobs[index].state not in ENDED:  # its checkpoint may have been replaced while the others were fetched
+        if jobs[index].state not in ENDED:  # it may have a newer checkpoint since the others were fetched
             jobs[index] = await session.job(jobs[index].id)
-        set_aside.extend(await _write(session, shared, jobs[index], places[index][1]))
+        jobs[index], moved = await at_newest(
+            session, jobs[index], lambda job: _write(session, shared, job, places[index][1])
+        )
+        set_aside.extend(moved)
 
     await for_each(range(len(places)), fetch_one, _JOBS_AT_ONCE)
     await asyncio.to_thread(prune_records)
-    return Fetched(jobs, set_aside, shared.written_files, shared.present_files, shared.copies.downloaded_bytes)
+    counts = shared.written_files, shared.present_files, shared.copies.downloaded_bytes
+    return Fetched(jobs, set_aside, *counts, shared.notes)
 
 
-async def update_inputs(session: Session, job: JobStatus, directory: Path, progress: Progress | None) -> list[Path]:
+async def update_inputs(
+    session: Session, job: JobStatus, directory: Path, progress: Progress | None, tell: Callable[[str], object]
+) -> list[Path]:
     """Applies the job's changes to the input directory. Returns the new names of the files that were set aside."""
-    return await _write(session, Fetch(progress, mirrors=True), job, directory) if job.snapshot else []
+    if not job.snapshot:
+        return []
+    shared = Fetch(progress, mirrors=True, may_go_on=job.checkpoint is not None)
+    _, set_aside = await at_newest(session, job, lambda job: _write(session, shared, job, directory))
+    for note in shared.notes:
+        tell(note)
+    return set_aside
 
 
 async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Path) -> list[Path]:
     """Writes the job's committed files, which are its inputs if it has no checkpoint yet."""
     if not job.inputs:
         return []
-    identity = f"{job.id} {job.submitted_at} {job.inputs.root}"
-    reader = session.store.reader(job.inputs.sites)
+    first_id, submitted_at = job.goes_on_from or (job.id, job.submitted_at)
+    identity = f"{first_id} {submitted_at} {job.inputs.root}"
+    reader, root = session.store.reader(job.inputs.sites), os.path.realpath(os.fsencode(directory))
+    owners = {job.id: Owner.JOB} if job.member is None else {str(job.member): Owner.MEMBER}
+    owner = owners.get(directory.name, Owner.UNKNOWN)
     if not job.snapshot:
         inputs = await read_tree(reader, job.inputs.root)
-        return await write_job(shared, reader, identity, inputs, inputs, directory)
+        return await write_job(shared, reader, identity, inputs, inputs, directory, owner=owner)
     version = f"{identity} {job.snapshot.root} {shared.patterns.include} {shared.patterns.exclude}"
-    root = os.path.realpath(os.fsencode(directory))
     if not shared.mirrors and (count := await asyncio.to_thread(count_if_whole, root, version)) is not None:
         # The trees are not downloaded, since for many small files they are a large part of the data.
         shared.present_files += count
@@ -98,4 +127,4 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
         output = await read_tree(output_reader, snapshot.files)
         # The first release's trees do not say which directory was submitted, so a fetch has no use for their inputs.
         inputs = await read_tree(reader, job.inputs.root) if output.paths or shared.mirrors else Tree([])
-        return await write_job(shared, output_reader, identity, inputs, output, directory, version, reader)
+        return await write_job(shared, output_reader, identity, inputs, output, directory, version, reader, owner)

@@ -37,6 +37,7 @@ class Member:
     bundle: dict[str, Path | bytes]
     named: Path | None = None  # the directory as the user named it, perhaps through links
     filled: Filled = field(default_factory=dict)
+    values: Values = field(default_factory=dict)  # its row of the table, and its number
     needs: Needs | None = None  # `spec` gets the ids when the coordinator has been asked
     asked_for: Sequence[str] = ()  # the real paths of `--bring`
 
@@ -58,6 +59,7 @@ def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
         try:
             planned.append(_member(job, number, parameters, machine, scope, templates, is_judged_here))
             member, values = planned[-1][0], _values(number, parameters)
+            member.values = values
             member.asked_for = [os.path.realpath(fill(path, values)) for path in job.bring]
             total_bytes = check_size(member.spec, total_bytes)
             member.needs = Needs(job.needs, job.input_from, values) if job.needs or job.input_from else None

@@ -1,4 +1,7 @@
-"""Stores the inputs of a job that takes files from other jobs' outputs. It reads and writes trees, and no content."""
+"""Stores the inputs of a job that takes files from other jobs' outputs.
+
+It reads content only to compare two jobs' files for one path.
+"""
 
 import asyncio
 import contextlib
@@ -18,6 +21,7 @@ from towline.protocol.store import Hold
 from towline.store.api import StoreError
 from towline.store.client import StoreClient
 from towline.store.tree import put_tree, read_tree
+from towline.store.tree_content import StoredContent
 from towline.store.tree_join import Join
 from towline.store.tree_namespace import Namespace
 
@@ -55,11 +59,14 @@ class Gathering:
 
     async def _gather(self, store: StoreClient, order: GatherInputs) -> Stored:
         join = await asyncio.to_thread(Join, await read_tree(store.reader(order.inputs.sites), order.inputs.root))
+        holders = dict.fromkeys(tuple(source.output.sites) for source in order.sources)
+        content = StoredContent([store.reader(sites) for sites in holders])
         for start in range(0, len(order.sources), _OUTPUTS_AHEAD):
             sources = order.sources[start : start + _OUTPUTS_AHEAD]
             outputs = await together(self._output(store, source.output) for source in sources)
             for source, output in zip(sources, outputs, strict=True):
                 await asyncio.to_thread(join.add, f"job {source.job}", output, source.pattern, source.directory)
+                await join.compare(content)
         site = (await store.answering_first(order.sites))[0]
         writer = store.writer(site, Hold.of_upload(order.hold))
         root = await put_tree(writer, await asyncio.to_thread(join.tree))

@@ -184,6 +184,8 @@ class JobStatus(Record):
     slowdown: float | None = None  # while it spans sites: how many times as long its steps are measured to take
     lead: Endpoint | None = None  # the proxy to ask for live output, while there is one
     starting_lead: Endpoint | None = None  # the proxy that is to be `lead`, until the job is known to run
+    # If it resumes another job's checkpoint: the id of the first job in that line, and when that was submitted.
+    goes_on_from: tuple[JobId, float] | None = None
 
 
 class StoryLine(Record):

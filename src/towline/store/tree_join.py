@@ -1,4 +1,4 @@
-"""Adds files of other jobs' outputs to a job's inputs. Only the trees are read: the new one names the same chunks."""
+"""Adds files of other jobs' outputs to a job's inputs. The new tree names the same chunks, so no content is copied."""
 
 import os
 
@@ -6,6 +6,7 @@ import msgspec
 
 from towline.protocol.base import Refusal
 from towline.store.tree import Directory, File, Symlink, Tree, parents_of
+from towline.store.tree_content import StoredContent
 from towline.store.tree_namespace import Named, Namespace
 from towline.store.tree_patterns import Patterns
 from towline.store.tree_scan import MAX_ENTRIES
@@ -15,11 +16,16 @@ class Join:
     def __init__(self, inputs: Tree) -> None:
         self._joined = Namespace(inputs)
         paths = enumerate(self._joined.entries)
-        self._supplied = {path for at, path in paths if at in inputs.supplied}
+        self._filled = {path for at, path in paths if at in inputs.supplied}  # from templates
         self._givers: dict[bytes, str] = {}  # by path: whose file lies there
+        self._alike: set[bytes] = set()  # where that is the job's own file, which the other job had left alone
+        self._rivals: list[tuple[File, File, Refusal]] = []  # two jobs' files for one path, which may be equal
 
     def add(self, giver: str, output: Namespace, pattern: str, directory: str) -> None:
-        """Raises Refusal, with a reason for the job to fail. A file takes the place of the job's own of that path."""
+        """Raises Refusal, with a reason for the job to fail.
+
+        A file takes the place of the job's own of that path, unless that is a filled template.
+        """
         patterns, has_matched = Patterns([pattern]), False
         top = b"" if directory == "." else os.fsencode(directory) + b"/"
         for count, (path, entry) in enumerate(output.walk()):
@@ -31,10 +37,18 @@ class Join:
         if not has_matched:
             raise Refusal(f"no file in the output of {giver} matches {pattern}")
 
+    async def compare(self, content: StoredContent) -> None:
+        """Raises Refusal if two jobs have given different files the same path."""
+        while self._rivals:
+            one, other, refusal = self._rivals.pop()
+            if not await content.are_equal(one, other):
+                raise refusal
+
     def tree(self) -> Tree:
         tree, directory = self._joined.to_tree(), self._joined.directory
-        paths = (os.path.join(directory, entry.path) for entry in tree.entries)
-        tree.supplied = [at for at, path in enumerate(paths) if path in self._givers or path in self._supplied]
+        paths = [os.path.join(directory, entry.path) for entry in tree.entries]
+        tree.given = [at for at, path in enumerate(paths) if path in self._givers and path not in self._alike]
+        tree.supplied = sorted(tree.given + [at for at, path in enumerate(paths) if path in self._filled])
         return tree
 
     def _put(self, giver: str, path: bytes, entry: Named) -> None:
@@ -46,11 +60,23 @@ class Join:
         there = joined.entries.get(real)
         if isinstance(there, Directory):
             raise Refusal(f"{_shown(path)} is a file in the output of {giver}, and a directory among its inputs")
-        if self._givers.setdefault(real, giver) != giver and there and not _has_same_content(there, entry):
-            raise Refusal(
+        if real in self._filled:
+            return
+        if self._givers.get(real, giver) != giver and there:
+            refusal = Refusal(
                 f"{self._givers[real]} and {giver} each give it a different {_shown(path)}. Give each a folder of its"
                 " own, by a directory such as members/{from}"
             )
+            if isinstance(there, File) and isinstance(entry, File):
+                self._rivals.append((there, entry, refusal))
+            elif not _looks_the_same(there, entry):
+                raise refusal
+            return
+        if there and _looks_the_same(there, entry) and (real in self._alike or real not in self._givers):
+            self._alike.add(real)
+        else:
+            self._alike.discard(real)
+        self._givers[real] = giver
         joined.put(real, msgspec.structs.replace(entry))  # a copy, or two of one file would become hard links
 
     def _make_directory(self, giver: str, path: bytes, like: Directory) -> bytes:
@@ -69,9 +95,9 @@ class Join:
         return real
 
 
-def _has_same_content(one: Named, other: Named) -> bool:
+def _looks_the_same(one: Named, other: Named) -> bool:
     if isinstance(one, File) and isinstance(other, File):
-        return (one.size_bytes, one.extents) == (other.size_bytes, other.extents)
+        return (one.size_bytes, one.mtime_ns, one.mode) == (other.size_bytes, other.mtime_ns, other.mode)
     return isinstance(one, Symlink) and isinstance(other, Symlink) and one.target == other.target
 
 

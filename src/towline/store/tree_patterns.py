@@ -59,7 +59,8 @@ class Patterns:
     def __bool__(self) -> bool:
         return bool(self.include or self.exclude)
 
+    def excludes(self, path: bytes) -> bool:
+        return bool(self._excluded and self._excluded.match(path + b"/"))
+
     def choose(self, path: bytes) -> bool:
-        if self._excluded and self._excluded.match(path + b"/"):
-            return False
-        return not self._included or bool(self._included.match(path + b"/"))
+        return not self.excludes(path) and (not self._included or bool(self._included.match(path + b"/")))

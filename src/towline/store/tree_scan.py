@@ -13,7 +13,7 @@ from towline.protocol.base import Refusal
 from towline.store.tree import MAX_LINKS, SubmitterPaths, is_within, parents_of
 
 MAX_ENTRIES = 2_000_000
-DRAFT_NAME = re.compile(rb"\.towline-[0-9a-f]{16}")  # what a fetch that was killed leaves behind
+DRAFT_NAME = re.compile(rb"\.towline-[0-9a-f]{16}(-[0-9a-f]{8})?")  # what a fetch that was killed leaves behind
 
 _KERNELS = (b"/dev/", b"/proc/", b"/sys/")
 _REFUSED = {stat.S_IFIFO: "a named pipe", stat.S_IFBLK: "a device", stat.S_IFCHR: "a device"}

@@ -3,82 +3,132 @@
 import asyncio
 import contextlib
 import errno
-import itertools
 import mmap
 import os
-from bisect import bisect_left, bisect_right
+import stat
+from bisect import bisect_left
 from collections.abc import Sequence
 
-from towline.client.fetching.record import Appending, Record, Written, is_as
-from towline.client.fetching.transfer import opened
-from towline.protocol.base import Digest
-from towline.store.api import MAX_CHUNK_BYTES, Data, Reader, StoreError, digest_of
-from towline.store.tree import Extent, File, cut_extent
+from blake3 import blake3
 
-_CHUNKS_KEPT = 4
+from towline.client.fetching.ledger import Piece
+from towline.client.fetching.plan import changed_ranges
+from towline.client.fetching.record import Changing, Record, Written, is_as
+from towline.client.fetching.transfer import opened
+from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError, digest_of
+from towline.store.tree import File
+from towline.store.tree_content import StoredContent, extents_within, ranges_of
+
+
+def fingerprint(real: bytes, file: File, *, is_fresh: bool = False) -> str:
+    """A hash of what lies at `real`, which is laid out as `file`. Empty if it cannot be read.
+
+    It lets a later fetch compare the file when no store has this version any more. If the file `is_fresh` from the
+    store, the names of its full chunks stand for their content.
+    """
+    with contextlib.suppress(OSError), opened(real, os.O_RDONLY | os.O_NONBLOCK) as fd:
+        hashed = blake3()
+        for start, end in ranges_of(file.size_bytes, file):
+            if extents := extents_within(file, start, end):
+                is_named = is_fresh and end - start == MAX_CHUNK_BYTES
+                hashed.update((extents[0].chunk if is_named else digest_of(os.pread(fd, end - start, start))).encode())
+            elif not (is_fresh or _is_zeros(fd, start, end)):
+                hashed.update(b"a hole has been filled")
+        return hashed.hexdigest(16)
+    return ""
 
 
 class Contents:
     """Compares files with stored versions. A whole chunk is checked by its hash, and a part is read from the store."""
 
     def __init__(self, readers: Sequence[Reader]) -> None:
-        self._readers = readers
-        self._chunks: dict[Digest, Data] = {}  # the oldest first
+        self._stored = StoredContent(readers)
 
-    async def is_made_of(self, real: bytes, *versions: File) -> bool:
-        """Whether each byte of the file equals the byte at that offset in one of the versions. False if unknown."""
-        with contextlib.suppress(OSError, StoreError), opened(real, os.O_RDONLY | os.O_NONBLOCK) as fd:
-            size, sizes = os.fstat(fd).st_size, [version.size_bytes for version in versions]
-            extents = [extent for version in versions for extent in version.extents]
-            edges = {0, size, *(e.offset for e in extents), *(e.offset + e.length for e in extents)}
-            for start, end in itertools.pairwise(sorted(edge for edge in edges if edge <= size)):
-                if not await self._matches(fd, start, end, [_extent_at(version, start) for version in versions]):
-                    return False
-            return min(sizes) <= size <= max(sizes)
+    async def edited(self, files: list[File], record: Record) -> list[bytes]:
+        """Those of the files that have other content here, though they have the same size and time."""
+        written = {file.path: each for file in files if (each := record.written.get(file.path)) and each.entry is file}
+        hashed = [file for file in files if file.path in written and written[file.path].fingerprint]
+        prints = await asyncio.to_thread(lambda: {file.path: fingerprint(file.path, file) for file in hashed})
+        return [file.path for file in files if not await self._is_intact(file, written.get(file.path), prints)]
+
+    async def _is_intact(self, file: File, written: Written | None, prints: dict[bytes, str]) -> bool:
+        if written and prints.get(file.path):
+            return prints[file.path] == written.fingerprint
+        with contextlib.suppress(OSError, StoreError):
+            return await self._common_bytes(file.path, file) == file.size_bytes
+        with contextlib.suppress(OSError):  # it cannot be compared, but programs cannot set this time
+            return written is not None and written.ctime_ns == os.lstat(file.path).st_ctime_ns
         return False
 
-    async def _matches(self, fd: int, start: int, end: int, extents: list[Extent | None]) -> bool:
-        """Whether each byte of the range equals the byte at that offset in one of the extents. None is a hole."""
-        if not any(extents):
-            return await asyncio.to_thread(_is_zeros, fd, start, end)
-        data = await asyncio.to_thread(os.pread, fd, end - start, start)
-        digest = await asyncio.to_thread(digest_of, data)
-        if any(
-            extent and extent.chunk == digest and extent.offset - extent.chunk_offset == start for extent in extents
-        ):
-            return True
-        expected = [await self._read(extent, start, end) if extent else bytes(end - start) for extent in extents]
-        return data in expected or all(byte in others for byte, *others in zip(data, *expected, strict=False))
+    async def begins_with(self, real: bytes, file: File) -> bool:
+        """False if that is unknown."""
+        with contextlib.suppress(OSError, StoreError):
+            return await self._common_bytes(real, file) == file.size_bytes
+        return False
 
-    async def _read(self, extent: Extent, start: int, end: int) -> bytes:
-        for reader in self._readers:
-            if extent.chunk not in self._chunks:
-                with contextlib.suppress(StoreError):
-                    self._chunks[extent.chunk] = await reader.get(extent.chunk)
-        if (chunk := self._chunks.get(extent.chunk)) is None:
-            raise StoreError("the store no longer has that version")
-        if len(self._chunks) > _CHUNKS_KEPT:
-            del self._chunks[next(iter(self._chunks))]
-        return bytes(cut_extent(memoryview(chunk), extent)[start - extent.offset : end - extent.offset])
+    async def still_has(self, file: File, pieces: list[Piece]) -> bool:
+        """Whether this stored version has the lines that an earlier one had."""
+        for piece in pieces:
+            hashed = blake3()
+            for start in range(piece.start, piece.end, MAX_CHUNK_BYTES):
+                hashed.update(await self._stored.read(file, start, min(start + MAX_CHUNK_BYTES, piece.end)))
+            if hashed.hexdigest(16) != piece.digest:
+                return False
+        return True
+
+    async def _common_bytes(self, real: bytes, file: File) -> int:
+        """How far the file here begins as the stored one does. Within a hole, the answer is the hole's start."""
+        with opened(real, os.O_RDONLY | os.O_NONBLOCK) as fd:
+            size = min(os.fstat(fd).st_size, file.size_bytes)
+            for start, end in ranges_of(size, file):
+                if not (extents := extents_within(file, start, end)):
+                    if not await asyncio.to_thread(_is_zeros, fd, start, end):
+                        return start
+                    continue
+                data = await asyncio.to_thread(os.pread, fd, end - start, start)
+                if await asyncio.to_thread(digest_of, data) == extents[0].chunk and not extents[0].chunk_offset:
+                    continue
+                if data != (stored := await self._stored.read(file, start, end)):
+                    return start + common_length(data, stored)
+            return size
 
     async def settle(self, record: Record) -> None:
-        """Notes how far a fetch that was killed had got with the files that it changed."""
-        await asyncio.to_thread(settle_appends, record)
-        for old, new in record.being_changed:
+        """Notes how far a fetch that was killed had got with the files whose sizes and times do not show it."""
+        for real, written in record.being_rewritten.items():
             with contextlib.suppress(OSError):
-                status, known = os.lstat(real := old.path), record.written.get(old.path)
+                status, file = os.lstat(real), written.entry
+                assert isinstance(file, File)
+                if is_as(file, written.mtime_ns, status, real) and await self.begins_with(real, file):
+                    file.mode, record.written[real] = stat.S_IMODE(status.st_mode), written
+                    written.fingerprint = await asyncio.to_thread(fingerprint, real, file)
+        for changing in record.being_changed:
+            with contextlib.suppress(OSError, StoreError):
+                status, known = os.lstat(real := changing.old.path), record.written.get(changing.old.path)
                 is_whole = known and is_as(known.entry, known.mtime_ns, status, real)
-                if not is_whole and status.st_mtime_ns != old.mtime_ns and await self.is_made_of(real, old, new):
-                    half_written = File(real, 0, 0, status.st_size)
-                    record.written[real] = Written(half_written, "", status.st_mtime_ns, ctime_ns=status.st_ctime_ns)
-        record.being_changed = []
+                if is_whole or status.st_mtime_ns == changing.old.mtime_ns or not stat.S_ISREG(status.st_mode):
+                    continue
+                if torn := await self._as_left(changing, status):
+                    written = Written(torn, changing.job, status.st_mtime_ns, origin=changing.origin)
+                    written.is_rewritten = not changing.appends
+                    written.fingerprint = await asyncio.to_thread(fingerprint, real, torn)
+                    record.written[real] = written
+        record.being_rewritten, record.being_changed = {}, []
+
+    async def _as_left(self, changing: Changing, status: os.stat_result) -> File | None:
+        """Describes the file, if it is the new version up to where a write can have stopped, and the old from there."""
+        old, new, size = changing.old, changing.new, status.st_size
+        common = await self._common_bytes(old.path, new)
+        edges = [edge for changed in changed_ranges(new, old) for edge in changed if edge <= common]
+        tear = common if common == new.size_bytes else max([common - common % mmap.PAGESIZE, *edges])
+        if not (size == tear == new.size_bytes or size == max(old.size_bytes, tear)):
+            return None
+        extents = extents_within(new, 0, tear) + extents_within(old, tear, size)
+        torn = File(old.path, stat.S_IMODE(status.st_mode), status.st_mtime_ns, size, extents)
+        return torn if await self._common_bytes(old.path, torn) == size else None
 
 
-def _extent_at(file: File, offset: int) -> Extent | None:
-    index = bisect_right(file.extents, offset, key=lambda extent: extent.offset) - 1
-    return (
-        file.extents[index] if index >= 0 and offset < file.extents[index].offset + file.extents[index].length else None
-    )
+def common_length(one: bytes, other: bytes) -> int:
+    return bisect_left(range(len(one)), True, key=lambda at: not other.startswith(one[: at + 1]))
 
 
 def _is_zeros(fd: int, start: int, end: int) -> bool:
@@ -91,33 +141,3 @@ def _is_zeros(fd: int, start: int, end: int) -> bool:
     except OSError as error:
         return error.errno == errno.ENXIO  # no data follows
     return True
-
-
-def settle_appends(record: Record) -> None:
-    """Notes how much of each interrupted append was written. Call it before the drafts are removed."""
-    for appending in record.being_appended:
-        with contextlib.suppress(OSError, ValueError):  # a file has gone, or is empty
-            done_bytes = _appended_bytes(appending)
-            record.appended.setdefault(appending.real, {})[appending.job] = appending.start + done_bytes
-    record.being_appended = []
-
-
-def _appended_bytes(appending: Appending) -> int:
-    """How many of the job's bytes the file has. Others may have appended lines before or after the job's."""
-    if not os.path.lexists(appending.draft):  # the draft has been renamed to the file
-        return appending.end - appending.start
-    with _mapped(appending.draft) as draft, _mapped(appending.real) as file:
-        lines, size = draft[appending.start :], appending.size_before
-        if file.find(lines, size) >= 0:
-            return len(lines)
-        found = file[size : size + len(lines)]
-        common = lines[: bisect_left(range(len(found)), True, key=lambda at: not lines.startswith(found[: at + 1]))]
-        if size + len(common) == len(file):
-            return len(common)
-        whole_pages = len(common) - (size + len(common)) % mmap.PAGESIZE  # a killed write ends at a page boundary
-        return max(common.rfind(b"\n") + 1, whole_pages)
-
-
-def _mapped(real: bytes) -> mmap.mmap:
-    with opened(real, os.O_RDONLY | os.O_NONBLOCK) as fd:
-        return mmap.mmap(fd, 0, prot=mmap.PROT_READ)

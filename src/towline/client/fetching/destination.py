@@ -2,30 +2,35 @@
 
 import asyncio
 import os
+import stat
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
 
+from towline.client.fetching.choice import narrowed
 from towline.client.fetching.commit import Commit
-from towline.client.fetching.contents import Contents, settle_appends
+from towline.client.fetching.contents import Contents
+from towline.client.fetching.folders import close_opened
 from towline.client.fetching.plan import Plan, Planner, Way
 from towline.client.fetching.record import (
-    Appending,
+    Changing,
+    Owner,
     Record,
     Written,
     drop_record,
     has_record,
+    is_as,
     load_record,
     save_record,
     taking_turns,
 )
 from towline.client.fetching.transfer import LocalCopies, Transfer, naming
-from towline.client.fetching.view import View, chosen
+from towline.client.fetching.view import View
 from towline.host.tasks import uninterrupted
 from towline.protocol.base import Refusal
 from towline.store.api import Reader
-from towline.store.tree import Directory, Progress, Symlink, Tree
+from towline.store.tree import Directory, File, Progress, Symlink, Tree, is_within
 from towline.store.tree_patterns import Patterns
 
 _ATTEMPTS = 5
@@ -38,9 +43,11 @@ class Fetch:
     progress: Progress | None = None
     # Apply all of the job's changes, removals too, and do not restore files that the user has removed.
     mirrors: bool = False
+    may_go_on: bool = False  # the job can be resumed, so even after mirroring another fetch of it may follow
     results: set[bytes] = field(default_factory=set)  # the real paths of the directories that the fetch fills
     patterns: Patterns = field(default_factory=Patterns)
     copies: LocalCopies = field(default_factory=LocalCopies)
+    notes: list[str] = field(default_factory=list)  # for the user
     done_bytes: int = 0
     total_bytes: int = 0
     written_files: int = 0
@@ -61,50 +68,80 @@ async def write_job(
     directory: Path,
     version: str = "",
     inputs_reader: Reader | None = None,
+    owner: Owner = Owner.UNKNOWN,
 ) -> list[Path]:
     """Writes the job's files, and returns the new names of the user's files that were in the way.
 
-    `job` identifies the job uniquely. `version` identifies this snapshot of it, with the patterns that chose the files.
+    `job` identifies the job, and all that go on from its checkpoints. `version` identifies this snapshot, with the
+    patterns that chose the files.
     """
     root = os.path.realpath(os.fsencode(directory))
     with naming(root):
         os.makedirs(root, exist_ok=True)
     async with taking_turns(root):
-        attempts, edited, contents = 0, set[bytes](), Contents([*filter(None, [inputs_reader]), reader])
+        attempts, contents = 0, Contents([*filter(None, [inputs_reader]), reader])
+        edited, diverged = set[bytes](), set[bytes]()
         while True:
             await contents.settle(record := await asyncio.to_thread(load_record, root))
-            planner, plan = await asyncio.to_thread(_plan, fetch, job, inputs, output, record, edited)
-            trusted = await asyncio.to_thread(planner.taken_on_trust, plan)
-            if changed := [file.path for file in trusted if not await contents.is_made_of(file.path, file)]:
-                edited.update(changed)
+            close_opened(record)
+            record.owner = owner
+            view = await asyncio.to_thread(View, inputs, output, root, fetch.patterns)
+            planner, plan = await asyncio.to_thread(_plan, fetch, job, view, record, edited, diverged)
+            if not await _is_borne_out(planner, plan, contents):
                 continue
             try:
-                return await _attempt(fetch, reader, planner, plan, version)
+                set_aside = await _attempt(fetch, reader, planner, plan, version)
             except Refusal as refusal:
                 if refusal.code != "changed_meanwhile" or (attempts := attempts + 1) == _ATTEMPTS:
                     raise
+            else:
+                fetch.notes += _notes_on_links(view, planner, plan) if planner.updates else []
+                return set_aside
 
 
 def _plan(
-    fetch: Fetch, job: str, inputs: Tree, output: Tree, record: Record, edited: set[bytes]
+    fetch: Fetch, job: str, view: View, record: Record, edited: set[bytes], diverged: set[bytes]
 ) -> tuple[Planner, Plan]:
     root = record.directory
-    view = View(inputs, output, root)
     updates = fetch.mirrors or view.is_submitted_directory
     try:
         if updates:
-            sent, wanted = view.for_update()
+            sent, wanted = view.for_update(record, job)
         else:
-            results = {root, *fetch.results, *_fetched_beside(root, view)}
-            sent, wanted = {}, view.for_copy(results, file_by_file=bool(fetch.patterns.include))
+            others = {each for each in fetch.results if not is_within(root, each)}
+            sent, wanted = {}, view.for_copy({root, *fetch.results, *_fetched_beside(root, view)}, others)
         if fetch.patterns:
-            sent, wanted = chosen(sent, root, fetch.patterns), chosen(wanted, root, fetch.patterns)
-        planner = Planner(root, wanted, sent, record, job, updates, fetch.mirrors, edited)
-        if updates and inputs.paths and output.paths and inputs.paths.mode != output.paths.mode:
-            os.chmod(root, output.paths.mode)
+            wanted = narrowed(sent, wanted, root, fetch.patterns)
+        planner = Planner(root, wanted, sent, record, job, updates, fetch.mirrors, edited, diverged)
+        planner.root_modes = view.root_modes if updates else None
         return planner, planner.plan()
     except OSError as error:
         raise Refusal(f"cannot write {os.fsdecode(error.filename or root)}: {error.strerror}") from None
+
+
+async def _is_borne_out(planner: Planner, plan: Plan, contents: Contents) -> bool:
+    """Reads what the plan has taken on trust. If any of that is wrong, tells the planner, which must plan again."""
+    edited = await contents.edited(await asyncio.to_thread(planner.taken_on_trust, plan), planner.record)
+    diverged = []
+    for step in plan.files:
+        if step.adding and not await contents.still_has(step.file, step.adding.unproven):
+            diverged.append(step.names[0])
+        sent = planner.sent.get(step.names[0])
+        if step.adding and step.adding.may_be_there and sent and isinstance(sent.entry, File):
+            step.adding.may_be_there = await contents.begins_with(step.names[0], sent.entry)
+    planner.edited.update(edited)
+    planner.diverged.update(diverged)
+    return not (edited or diverged)
+
+
+def _notes_on_links(view: View, planner: Planner, plan: Plan) -> list[str]:
+    return [
+        f"{os.fsdecode(real)} is no longer a link, but the job's version. Its target {os.fsdecode(target)} was left"
+        " alone, since other members share it or it has changed"
+        for real, target in view.replaced_links.items()
+        if real in planner.wanted and (status := plan.found[real]) and stat.S_ISLNK(status.st_mode)
+        if not os.path.islink(real)
+    ]
 
 
 def _fetched_beside(root: bytes, view: View) -> list[bytes]:
@@ -116,34 +153,30 @@ def _fetched_beside(root: bytes, view: View) -> list[bytes]:
 
 
 async def _attempt(fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, version: str) -> list[Path]:
-    commit, transfer, record = Commit(planner, plan), Transfer(reader, fetch.copies, fetch.advance), planner.record
+    commit, record = Commit(planner, plan, fetch.notes), planner.record
+    transfer = Transfer(reader, fetch.copies, fetch.advance)
     fetch.total_bytes += sum(extent.length for step in plan.files for extent in step.needed)
     for file in (*plan.present, *(step.old for step in plan.files if step.old)):
         if status := plan.found[file.path]:
             fetch.copies.add(file, file.path, status.st_mtime_ns)
 
     def prepare() -> None:
+        left = record.draft_directories
+        record.draft_directories, record.whole = sorted({*left, *commit.draft_directories}), ""
+        if commit.folders.intend() or record.draft_directories:
+            save_record(record)
         commit.prepare()
         directories = {real for real, item in planner.wanted.items() if isinstance(item.entry, Directory)}
-        swept = {planner.root, *record.draft_directories, *(() if fetch.mirrors else directories)}
-        commit.remove_drafts(swept, keep_own=True)
-        record.draft_directories = sorted(commit.draft_directories)
-        record.whole = ""
-        if record.draft_directories:
-            save_record(record)
+        commit.remove_drafts({planner.root, *left, *(() if fetch.mirrors else directories)}, keep_own=True)
 
     def finish() -> None:
-        _save_intentions(record, planner.job, plan)
+        _save_intentions(planner, plan)
         commit.run()
-        record.being_written, record.being_changed, record.being_appended = {}, [], []
-        if any(step.way is not Way.NEW for step in plan.files):
-            save_record(record)
-            commit.drop_used_drafts()
-        record.draft_directories = []
+        record.being_written, record.being_rewritten, record.being_changed, record.draft_directories = {}, {}, [], []
         record.whole = version if _is_all_recorded(planner) else ""
         is_only_this_jobs = all(written.job == planner.job for written in record.written.values())
-        if fetch.mirrors and is_only_this_jobs and not record.appended:
-            # A later fetch needs no record: it finds the files equal, and no lines were appended.
+        if fetch.mirrors and is_only_this_jobs and not (fetch.may_go_on or record.appended or record.being_appended):
+            # A later fetch of this job finds the files equal. To other jobs they are now the user's.
             drop_record(planner.root)
         else:
             save_record(record)
@@ -155,17 +188,14 @@ async def _attempt(fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, v
         fetch.written_files += len(plan.files)
         fetch.present_files += len(plan.present)
         for step in plan.files:
-            if step.way is not Way.APPEND:
-                fetch.copies.add(step.file, step.names[0], record.written[step.names[0]].mtime_ns)
+            if not (written := record.written[step.names[0]]).is_merged:
+                fetch.copies.add(step.file, step.names[0], written.mtime_ns)
     except Refusal:  # such as a full disk. Other errors keep the drafts, so that a retry can reuse them
-        if record.being_appended:
-            settle_appends(record)
-            save_record(record)
-        commit.remove_drafts(commit.draft_directories, keep_own=False)
+        commit.remove_drafts(commit.draft_directories | set(record.draft_directories), keep_own=False)
         raise
     finally:
         transfer.done.set()
-        commit.relock()
+        close_opened(record)
     return commit.set_aside
 
 
@@ -183,24 +213,19 @@ def _is_all_recorded(planner: Planner) -> bool:
     return not planner.updates
 
 
-def _size_of(real: bytes) -> int:
-    return os.lstat(real).st_size if os.path.lexists(real) else 0
-
-
-def _save_intentions(record: Record, job: str, plan: Plan) -> None:
+def _save_intentions(planner: Planner, plan: Plan) -> None:
     """Records what the commit will write, so that if it is killed the next fetch does not take that for user edits."""
-    steps = [step for step in plan.files if step.way is not Way.APPEND]
-    record.being_written = {link.path: Written(link, job, 0) for link in plan.links} | {
-        name: Written(msgspec.structs.replace(step.file, path=name), job, step.file.mtime_ns)
-        for step in steps
-        for name in step.names
-    }
-    in_place = (step for step in steps if step.way is Way.IN_PLACE and step.append_from is None)
-    record.being_changed = [(step.old, step.file) for step in in_place if step.old]
-    record.being_appended = [
-        Appending(step.names[0], job, step.draft, step.append_from, step.file.size_bytes, _size_of(step.names[0]))
+    record, job = planner.record, planner.job
+    record.being_written = {link.path: Written(link, job, 0) for link in plan.links}
+    for step in plan.files:
+        for name in step.names + step.also:
+            looks_done = (status := plan.found[name]) and is_as(step.file, step.file.mtime_ns, status, name)
+            (record.being_rewritten if looks_done else record.being_written)[name] = step.written(name, job)
+    record.being_changed = [
+        Changing(msgspec.structs.replace(step.old, path=name), step.file, job, step.origin, step.way is Way.APPEND)
         for step in plan.files
-        if step.append_from is not None
+        if step.way is not Way.NEW and step.old
+        for name in planner.names_of(step.old.path)
     ]
-    if record.being_written or record.being_appended:
+    if record.being_written or record.being_rewritten:
         save_record(record)

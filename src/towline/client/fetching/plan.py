@@ -1,5 +1,6 @@
 """Compares what a directory holds with what it is to hold, and decides what to do. It changes nothing."""
 
+import contextlib
 import enum
 import os
 import stat
@@ -9,16 +10,35 @@ from dataclasses import dataclass, field
 import msgspec
 from blake3 import blake3
 
-from towline.client.fetching.record import Record, is_as
-from towline.client.fetching.view import Item, Items
+from towline.client.fetching.ledger import VOID, Ledgers, Lines, Pending, Piece
+from towline.client.fetching.record import Record, Written, is_as
+from towline.client.fetching.view import Item, Items, Source
 from towline.protocol.base import Refusal
-from towline.store.tree import Directory, Extent, File, Symlink, parents_of
+from towline.store.tree import Directory, Extent, File, Symlink, is_within, parents_of
+from towline.store.tree_content import extents_within, ranges_of
+from towline.store.tree_scan import DRAFT_NAME
+
+_Inode = tuple[int, int]  # of this machine
 
 
 class Way(enum.Enum):
     NEW = enum.auto()  # the draft has all the content, and becomes the file
     IN_PLACE = enum.auto()  # the draft has the ranges that differ from `old`, which are copied into that inode
     APPEND = enum.auto()  # the draft has the job's lines, which follow whatever the file holds now
+
+
+@dataclass
+class Adding:
+    """Of a file that the job only appended to."""
+
+    name: bytes  # under which the ledger has it
+    sent_bytes: int  # where the job's lines begin
+    lines: Lines  # those that are here
+    start: int  # from where the draft has them
+    has_whole: bool = False  # no file is here, so the draft has all of the job's
+    changes_mode: bool = False
+    unproven: list[Piece] = field(default_factory=list)  # lines that are here, which this version may lack
+    may_be_there: bool = False  # the file has bytes that no ledger accounts for
 
 
 @dataclass
@@ -31,7 +51,17 @@ class FileStep:
     draft: bytes
     needed: list[Extent]
     old: File | None = None  # a file here whose content is known, under its real path
-    append_from: int | None = None  # where the job's new lines begin, if it only appended
+    origin: int = -1  # as in `Written`
+    adding: Adding | None = None  # with another way than APPEND, if the lines that are here are not this version's
+    is_filled: bool = False  # as in `Written`
+    also: list[bytes] = field(default_factory=list)  # the inode's other names, which see the lines that are appended
+
+    def written(self, real: bytes, job: str) -> Written:
+        """What the record is to say of one name, as far as that is known beforehand."""
+        entry, is_rewritten = msgspec.structs.replace(self.file, path=real), self.adding is None
+        return Written(
+            entry, job, entry.mtime_ns, origin=self.origin, is_rewritten=is_rewritten, is_filled=self.is_filled
+        )
 
 
 @dataclass
@@ -44,31 +74,20 @@ class Plan:
     found: dict[bytes, os.stat_result | None] = field(default_factory=dict)  # what was here when the plan was made
 
 
-def draft_name(*parts: object) -> bytes:
-    """A name that depends only on the content, so that a repeated fetch finds and reuses its drafts."""
-    return b".towline-" + blake3(msgspec.msgpack.encode(parts)).hexdigest(8).encode()
-
-
 def differing_extents(new: File, old: File) -> list[Extent]:
-    held: dict[tuple[str, int], list[Extent]] = defaultdict(list)
-    for extent in old.extents:
-        held[extent.chunk, extent.offset - extent.chunk_offset].append(extent)
-    return [
-        extent
-        for extent in new.extents
-        if not any(
-            other.offset <= extent.offset and extent.offset + extent.length <= other.offset + other.length
-            for other in held.get((extent.chunk, extent.offset - extent.chunk_offset), ())
-        )
-    ]
+    return [each for each in new.extents if extents_within(old, each.offset, each.offset + each.length) != [each]]
 
 
-def _extents_from(file: File, start: int) -> list[Extent]:
-    return [
-        Extent(extent.offset + cut, extent.length - cut, extent.chunk, extent.chunk_offset + cut)
-        for extent in file.extents
-        if (cut := max(0, start - extent.offset)) < extent.length
-    ]
+def changed_ranges(new: File, old: File) -> list[tuple[int, int]]:
+    """In order, what a change in place writes: the extents that differ, and zeros where data has become a hole."""
+    holes = [(start, end) for start, end in ranges_of(new.size_bytes, new) if not extents_within(new, start, end)]
+    changed = differing_extents(new, old) + [extent for hole in holes for extent in extents_within(old, *hole)]
+    return sorted((extent.offset, extent.offset + extent.length) for extent in changed)
+
+
+def _inode_of(status: os.stat_result | None) -> _Inode | None:
+    """None for all but a regular file."""
+    return (status.st_dev, status.st_ino) if status and stat.S_ISREG(status.st_mode) else None
 
 
 @dataclass
@@ -81,13 +100,33 @@ class Planner:
     updates: bool  # whether the destination is the directory that was submitted
     mirrors: bool  # whether to remove what the job removed, and not to restore what the user removed
     edited: set[bytes]  # files whose content has changed, though their sizes and times have not
+    diverged: set[bytes]  # files that hold lines of an earlier version of the job's, which this one lacks
+    root_modes: tuple[int, int] | None = None  # of the submitted directory itself, before and after the job
 
     def __post_init__(self) -> None:
-        self._plan = Plan()
+        self._plan, self._ledgers = Plan(), Ledgers()
         self._sent_names: dict[int, list[bytes]] = defaultdict(list)
         for real, item in self.sent.items():
             if isinstance(item.entry, File):
                 self._sent_names[item.inode].append(real)
+        self._names_here: dict[_Inode | None, list[bytes]] = defaultdict(list)
+        self._leaving: set[bytes] = set()  # the paths that are to be written or removed
+        self._taken: set[_Inode | None] = set()  # the inodes that have a step
+        self._mark = b"-" + blake3(self.root).hexdigest(4).encode()
+
+    def draft_in(self, directory: bytes, *content: object) -> bytes:
+        """The name depends on the content, so that a repeated fetch finds and reuses its drafts.
+
+        Outside the root it has a mark too, since fetches to other directories may be writing to the same target.
+        """
+        name = b"/.towline-" + blake3(msgspec.msgpack.encode(content)).hexdigest(8).encode()
+        return directory + name + (b"" if is_within(directory, self.root) else self._mark)
+
+    def drafts_in(self, directory: bytes) -> list[bytes]:
+        """Those that fetches to this root have made."""
+        marks = (self._mark, None) if is_within(directory, self.root) else (self._mark,)
+        drafts = filter(None, map(DRAFT_NAME.fullmatch, os.listdir(directory)))
+        return [directory + b"/" + draft[0] for draft in drafts if draft[1] in marks]
 
     def known(self, real: bytes, status: os.stat_result | None) -> File | Symlink | None:
         """The entry at the path, if it is unchanged since it was submitted or since a fetch wrote it."""
@@ -100,150 +139,254 @@ class Planner:
             return sent.entry if is_as(sent.entry, sent.entry.mtime_ns, status, real) else None
         return None
 
+    def known_within(self, directory: bytes) -> list[File | Symlink] | None:
+        """What the directory holds, or None if any of that is the user's, so that nothing may take its place."""
+        todo, held = [directory], []
+        while todo:
+            status = os.lstat(real := todo.pop())
+            is_sent = real in self.sent and isinstance(self.sent[real].entry, Directory)
+            if stat.S_ISDIR(status.st_mode) and (real in self.record.directories or is_sent):
+                todo += [real + b"/" + name for name in os.listdir(real) if not DRAFT_NAME.fullmatch(name)]
+            elif known := self.known(real, status):
+                held.append(known)
+            else:
+                return None
+        return held
+
+    def is_directory(self, real: bytes) -> bool:
+        status = self._plan.found[real]
+        return status is not None and stat.S_ISDIR(status.st_mode)
+
+    def names_of(self, real: bytes) -> list[bytes]:
+        """All the paths of the plan at which this regular file lies now."""
+        return self._names_here[_inode_of(self._plan.found[real])]
+
     def plan(self) -> Plan:
         plan, inodes = self._plan, defaultdict(list)
+        for real in self.wanted | self.sent:
+            self._names_here[_inode_of(self._look(real))].append(real)
+        self._find_other_names()
         for real, item in self.wanted.items():
-            self._look(real)
+            if self._is_due(item):
+                self._leaving.add(real)
             if isinstance(item.entry, File):
                 inodes[item.inode].append(item)
-            elif isinstance(item.entry, Symlink) and self._needs_link(item, item.entry):
+            elif isinstance(item.entry, Symlink) and real in self._leaving:
                 plan.links.append(item.entry)
-        for names in inodes.values():
-            self._plan_file(names)
-        for real, item in self.sent.items():
-            now, status = self.wanted.get(real), self._look(real)
-            if status and (type(now.entry) is not type(item.entry) if now else self._goes(real)):
-                plan.removals.append(real)
-        plan.removals.reverse()
+        plan.removals = [real for real in reversed(self.sent) if plan.found[real] and self._goes(real)]
+        self._leaving.update(plan.removals)
+        others = [items for items in inodes.values() if not self._plan_lines(items)]
+        for items in sorted(others, key=lambda items: items[0].inode < 0):  # an input has the first claim on its inode
+            self._plan_file(items)
         self._plan_directories()
         return plan
 
-    def _goes(self, real: bytes) -> bool:
-        """Whether to remove a path that the job removed.
+    def _find_other_names(self) -> None:
+        """Looks for hard links to the plan's files among those that earlier fetches wrote."""
+        found = self._plan.found
+        if all(not _inode_of(each) or (each and each.st_nlink == len(self.names_of(at))) for at, each in found.items()):
+            return
+        for real in sorted(self.record.written.keys() - found.keys()):
+            with contextlib.suppress(OSError):
+                inode = _inode_of(status := os.lstat(real))
+                if inode and inode in self._names_here and os.path.realpath(real) == real:
+                    found[real] = status
+                    self._names_here[inode].append(real)
 
-        It is always removed if the job replaced a directory above it with a file or a link.
+    def _goes(self, real: bytes) -> bool:
+        """Whether to remove a submitted path. One that is wanted is never just removed, but may be replaced.
+
+        It is always removed if a directory above it is being replaced with a file or a link.
         """
-        kept = (self.wanted[parent].entry for parent in parents_of(real) if parent in self.wanted)
-        return self.mirrors or not isinstance(next(kept, Directory(b"")), Directory)
+        if real in self.wanted:
+            return False
+        above = next((parent for parent in parents_of(real) if parent in self.wanted), None)
+        is_replaced = above and above in self._leaving and not isinstance(self.wanted[above].entry, Directory)
+        return self.mirrors or bool(is_replaced)
 
     def _look(self, real: bytes) -> os.stat_result | None:
         """The path's status, or None if it is missing or its parent is no real directory. Look up parents first."""
         found, parent = self._plan.found, real.rpartition(b"/")[0]
-        if real not in found:
-            try:
-                found[real] = os.lstat(real) if parent not in found or self._is_directory(parent) else None
-            except FileNotFoundError:
-                found[real] = None
+        try:
+            found[real] = os.lstat(real) if parent not in found or self.is_directory(parent) else None
+        except FileNotFoundError:
+            found[real] = None
         return found[real]
 
-    def _is_directory(self, real: bytes) -> bool:
-        status = self._plan.found[real]
-        return status is not None and stat.S_ISDIR(status.st_mode)
+    def _last_fetched(self, real: bytes) -> Written | None:
+        """What the last fetch of this job wrote at the path, whatever has become of it."""
+        written = self.record.written.get(real)
+        return written if written and written.job == self.job else None
+
+    def _is_due(self, item: Item) -> bool:
+        """Whether something else is to lie at the path than does now."""
+        entry, real, status = item.entry, item.entry.path, self._plan.found[item.entry.path]
+        if isinstance(entry, Directory) and self.is_directory(real):
+            return False
+        if isinstance(entry, Symlink) and status and is_as(entry, 0, status, real):
+            return False
+        if not self.updates:
+            return self.known(real, status) != entry
+        return not ((status or self.mirrors) and self._is_untouched(item))
 
     def _is_untouched(self, item: Item) -> bool:
         """Whether the job has done nothing there since the submission, or since it was last fetched to here."""
-        real = item.entry.path
-        if not self.updates or not (self.mirrors or self._plan.found[real]):
+        real, status = item.entry.path, self._plan.found[item.entry.path]
+        if last := self._last_fetched(real):
+            return last.entry == item.entry
+        if not status and any(map(self._last_fetched, parents_of(real))):  # it was a fetch that removed it
             return False
-        written = self.record.written.get(real)
-        return written.entry == item.entry if written and written.job == self.job else item.is_same(self.sent.get(real))
+        if item.source is Source.GIVEN:
+            return status is None
+        if item.source is Source.FILLED:  # what lies here is the template, unless another job's values were fetched
+            written = self.record.written.get(real)
+            return not (written and written.is_filled and self.known(real, status) is written.entry)
+        return item.is_same(self.sent.get(real))
 
-    def _needs_link(self, item: Item, link: Symlink) -> bool:
-        status = self._plan.found[link.path]
-        return not self._is_untouched(item) and not (status and is_as(link, 0, status, link.path))
-
-    def _plan_file(self, items: list[Item]) -> None:
-        found, first = self._plan.found, items[0]
-        items = [item for item in items if not self._is_untouched(item)]
-        if not items:
-            return
-        file, names = items[0].entry, [item.entry.path for item in items]
+    def _step(self, items: list[Item], way: Way, needed: list[Extent], old: File | None) -> FileStep:
+        file, found = items[0].entry, self._plan.found
         assert isinstance(file, File)
-        knowns = [self.known(name, found[name]) for name in names]
-        if not self.updates and all(known == item.entry for known, item in zip(knowns, items, strict=True)):
-            self._plan.present.append(file)
-            return
-        for name in names:
-            if not self.updates and self._is_directory(name) and os.listdir(name) and not self.holds_only_fetched(name):
-                raise Refusal(f"cannot write the file {os.fsdecode(name)}: a directory is there. Move it away")
-        directory = next((each for each in parents_of(names[0]) if each not in found or self._is_directory(each)), b"")
-        draft = directory + b"/" + draft_name(file)
-        start = self._appends_from(items[0])
-        if old := self._same_inode(first, names):
-            step = FileStep(file, names, Way.IN_PLACE, draft, differing_extents(file, old), old)
-            step.append_from = None if start is None else old.size_bytes
-        elif start is not None:
-            step = FileStep(file, names, Way.APPEND, draft, _extents_from(file, start), append_from=start)
-        else:
-            old = knowns[0] if isinstance(knowns[0], File) else None
-            step = FileStep(file, names, Way.NEW, draft, file.extents, old)
-            step.append_from = 0 if self.updates and first.was_only_appended_to else None
+        directory = next((each for each in parents_of(file.path) if each not in found or self.is_directory(each)), b"")
+        step = FileStep(file, [item.entry.path for item in items], way, self.draft_in(directory, file), needed, old)
+        step.is_filled = items[0].source is Source.FILLED
         self._plan.files.append(step)
+        return step
 
-    def holds_only_fetched(self, directory: bytes) -> bool:
-        """Whether the directory holds only what earlier fetches wrote, so that a file of the job may replace it."""
-        todo = [directory]
-        while todo:
-            if stat.S_ISDIR((status := os.lstat(real := todo.pop())).st_mode) and real in self.record.directories:
-                todo += [real + b"/" + name for name in os.listdir(real)]
-            elif not self.known(real, status):
-                return False
-        return True
-
-    def _same_inode(self, item: Item, names: list[bytes]) -> File | None:
-        """An earlier version of the job's file that is here, unchanged since submission or a fetch of this job."""
-        for real in sorted(self._sent_names.get(item.inode, ()), key=lambda real: real not in names):
-            sent, status = self.sent[real].entry, self._look(real)
-            if (
-                isinstance(sent, File)
-                and status
-                and is_as(sent, sent.mtime_ns, status, real)
-                and real not in self.edited
-            ):
-                return sent
-        written, status = self.record.written.get(names[0]), self._plan.found[names[0]]
-        if written and written.job == self.job and status and status.st_nlink <= len(names):
-            return (
-                written.entry
-                if self.known(names[0], status) is written.entry and isinstance(written.entry, File)
-                else None
-            )
-        return None
-
-    def _appends_from(self, item: Item) -> int | None:
-        """Where the job's own lines begin, if it only appended to a file that is here."""
-        real = item.entry.path
-        status, sent = self._plan.found[real], self.sent.get(real)
-        if not (self.updates and item.was_only_appended_to and status and stat.S_ISREG(status.st_mode)):
+    def _plan_file(self, items: list[Item]) -> FileStep | None:
+        """`items` are all the names of one of the job's files."""
+        found, due = self._plan.found, [item for item in items if item.entry.path in self._leaving]
+        file = (due or items)[0].entry
+        assert isinstance(file, File)
+        if not due:
+            self._plan.present += [] if self.updates else [file]
             return None
-        if sent.inode != item.inode if sent else item.inode >= 0:
-            return None
-        sent_bytes = sent.entry.size_bytes if sent and isinstance(sent.entry, File) else 0
-        return self.record.appended.get(real, {}).get(self.job, sent_bytes)
+        for name in (item.entry.path for item in due if not self.updates):
+            if self.is_directory(name) and os.listdir(name) and self.known_within(name) is None:
+                raise Refusal(f"cannot write the file {os.fsdecode(name)}: a directory is there. Move it away")
+        versions = self._earlier_versions(items)
+        for old, origin in versions:
+            if self._may_change(old, origin, items):
+                self._taken.add(_inode_of(found[old.path]))
+                step = self._step(due, Way.IN_PLACE, differing_extents(file, old), old)
+                step.origin = origin
+                return step
+        known = versions[0][0] if versions else self.known(file.path, found[file.path])
+        return self._step(due, Way.NEW, file.extents, known if isinstance(known, File) else None)
+
+    def _earlier_versions(self, items: list[Item]) -> list[tuple[File, int]]:
+        """The files here that may be this one as it was submitted or last fetched, each with its `origin`."""
+        inode, names, versions = items[0].inode, [item.entry.path for item in items], []
+        for real in dict.fromkeys([*names, *self._sent_names.get(inode, ())]):
+            status, last, sent = self._plan.found[real], self._last_fetched(real), self.sent.get(real)
+            if not isinstance(known := self.known(real, status), File):
+                continue
+            if last and known is last.entry:
+                is_same_file = last.origin == inode if last.origin >= 0 else real in names
+                versions += [(known, last.origin)] * is_same_file
+            elif status and sent and sent.inode == inode and isinstance(sent.entry, File):
+                versions += [(sent.entry, inode)] * is_as(sent.entry, sent.entry.mtime_ns, status, real)
+        return sorted(versions, key=lambda version: (version[1] < 0, version[0].path in self._leaving))
+
+    def _may_change(self, old: File, origin: int, items: list[Item]) -> bool:
+        """Whether the inode of `old` may become the job's file, with no harm to its other names."""
+        status, names = self._plan.found[old.path], {item.entry.path for item in items}
+        here = self.names_of(old.path)
+        if _inode_of(status) in self._taken or any(real not in names and real not in self._leaving for real in here):
+            return False
+        # A submitted file's links from elsewhere see the job's changes. A link to a fetched file is the user's backup.
+        return origin >= 0 or (status is not None and status.st_nlink == len(here))
+
+    def _plan_lines(self, items: list[Item]) -> bool:
+        """Plans a file that the job only appended to, if the lines belong after whatever its name holds here."""
+        first, found = items[0], self._plan.found
+        if not (self.updates and first.was_only_appended_to and any(i.entry.path in self._leaving for i in items)):
+            return False
+        if first.inode >= 0:
+            homes = [item for item in items if item.entry.path in self._sent_names.get(first.inode, ())]
+        else:  # of several names, only the ledger can tell which the job appended to
+            homes = [item for item in items if item.entry.path not in self.sent]
+            homes = homes if len(items) == 1 else [item for item in homes if self._lines_in(item.entry.path)]
+        by_inode: dict[_Inode | None, list[Item]] = defaultdict(list)
+        for item in homes:
+            by_inode[_inode_of(found[item.entry.path])].append(item)
+        groups = [group for inode, group in by_inode.items() if inode] or list(by_inode.values())
+        for group in groups[:1]:  # the user may have parted its names, and the others join the first
+            placed = {item.entry.path for each in groups for item in each}
+            group += [item for item in items if item.entry.path in self._leaving - placed]
+        for group in groups:
+            self._plan_append(group)
+        return bool(groups)
+
+    def _lines_in(self, real: bytes) -> Lines | None:
+        """The job's lines that the file holds. An older release kept them in the record."""
+        if (table := self._ledgers.table(real)) and self.job in table.jobs:
+            return table.jobs[self.job]
+        for each in self.record.being_appended:
+            if (each.real, each.job) == (real, self.job):
+                return Lines(each.start, pending=Pending(each.end, each.size_before))
+        end = self.record.appended.get(real, {}).get(self.job)
+        return None if end is None else Lines(end)
+
+    def _plan_append(self, items: list[Item]) -> None:
+        file, real = items[0].entry, items[0].entry.path
+        status, sent, last = self._plan.found[real], self.sent.get(real), self._last_fetched(real)
+        assert isinstance(file, File)
+        before = sent.entry if sent and isinstance(sent.entry, File) else File(real, file.mode)
+        names = [real, *self.names_of(real)] if (inode := _inode_of(status)) else [real]
+        name, lines = next(((each, lines) for each in names if (lines := self._lines_in(each))), (real, None))
+        adding = Adding(name, before.size_bytes, Lines(before.size_bytes), before.size_bytes)
+        if not (status and inode):
+            adding.has_whole = True
+            self._step(items, Way.APPEND, file.extents, None).adding = adding
+            return
+        is_cut_back = lines and not VOID < (lines.pending or lines).end <= file.size_bytes
+        if is_cut_back or real in self.diverged or (last and last.is_rewritten):
+            if step := self._plan_file(items):
+                step.adding = adding
+            return
+        earlier = last.entry if last and isinstance(last.entry, File) else before
+        if lines:
+            adding.lines, adding.start = lines, lines.end
+            adding.unproven = [
+                piece
+                for piece in lines.pieces
+                if extents_within(file, piece.start, piece.end) != extents_within(earlier, piece.start, piece.end)
+            ]
+        elif not self.mirrors and real not in self.record.appended:
+            table = self._ledgers.table(name)
+            adding.may_be_there = min(status.st_size, table.unknown_bytes if table else status.st_size) > adding.start
+        adding.changes_mode = file.mode != earlier.mode
+        known = self.known(real, status)
+        is_unmerged = last.entry is known if last else sent and is_as(before, before.mtime_ns, status, real)
+        old = known if is_unmerged and isinstance(known, File) else None
+        step = self._step(items, Way.APPEND, extents_within(file, adding.start, file.size_bytes), old)
+        step.adding, step.origin = adding, last.origin if last else max(items[0].inode, -1)
+        step.also = [each for each in self.names_of(real) if old and each not in self._leaving]
+        self._taken.add(inode)
 
     def taken_on_trust(self, plan: Plan) -> list[File]:
         """The files that the plan replaces, changes, removes or copies from, and knows only by size and time."""
-        steps, files = plan.files, []
-        entries: list[Symlink | Directory | File] = [*plan.links, *plan.directories, *plan.present]
-        paths = [*plan.removals, *(entry.path for entry in entries)]
-        paths += [name for step in steps if step.way is not Way.APPEND for name in step.names]
-        for real in dict.fromkeys([*paths, *(step.old.path for step in steps if step.old)]):
-            status, written = plan.found.get(real), self.record.written.get(real)
-            is_proven = status and written and written.ctime_ns == status.st_ctime_ns
-            if not is_proven and isinstance(known := self.known(real, status), File):
-                files.append(known)
-        return files
+        entries: list[Symlink | Directory | File] = [*plan.links, *plan.directories]
+        paths = [*plan.removals, *(entry.path for entry in entries), *(n for step in plan.files for n in step.names)]
+        knowns = [self.known(real, plan.found[real]) for real in paths]
+        for real in paths:
+            if self.is_directory(real) and real in self.wanted and not isinstance(self.wanted[real].entry, Directory):
+                knowns += self.known_within(real) or ()
+        for file in plan.present:  # these stay, so a time that programs cannot set is proof enough
+            status, written = plan.found[file.path], self.record.written[file.path]
+            knowns += [] if status and written.ctime_ns == status.st_ctime_ns else [written.entry]
+        knowns += [step.old for step in plan.files]
+        return list({file.path: file for file in knowns if isinstance(file, File)}.values())
 
     def _plan_directories(self) -> None:
         plan = self._plan
-        busy = {*plan.removals, *(link.path for link in plan.links), *(n for step in plan.files for n in step.names)}
-        busy = {path.rpartition(b"/")[0] for path in busy}
+        busy = {path.rpartition(b"/")[0] for path in self._leaving}
         for real, item in reversed(self.wanted.items()):
             if not isinstance(item.entry, Directory):
                 continue
-            sent = self.sent.get(real)
-            is_missing = not self.mirrors and not plan.found[real]
-            if real in busy or is_missing or not sent or sent.entry != item.entry:
+            sent, last = self.sent.get(real), self.record.modes.get(real)
+            is_set_otherwise = last and last.job == self.job and last.wanted != item.entry.mode
+            if real in busy or real in self._leaving or not sent or sent.entry != item.entry or is_set_otherwise:
                 plan.directories.append(item.entry)
                 busy.add(real.rpartition(b"/")[0])
         plan.directories.reverse()

@@ -1,17 +1,19 @@
 """Remembers what fetches have written to a directory. It is kept apart, so the directory holds nothing of Towline's.
 
-Losing a record loses no data: a file that no record knows counts as the user's.
+Losing a record loses no data: a file that no record knows counts as the user's. Appends are in `ledger.py`.
 """
 
 import asyncio
 import contextlib
+import enum
 import fcntl
 import os
 import random
 import stat
 import struct
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from blake3 import blake3
@@ -24,16 +26,42 @@ RECORD_VERSION = 1
 _CHECKED_FOR_PRUNING = 8
 _LOCK_POLL_S = 0.02
 
+T = TypeVar("T")
+
 
 class Written(msgspec.Struct, array_like=True):
     entry: File | Symlink  # under its real path
     job: str
     mtime_ns: int  # as the disk shows it, which may be coarser
     is_merged: bool = False  # the job's lines were appended to others, so the file is not `entry`
-    ctime_ns: int = 0  # programs cannot set this time, so the file need not be read while it is unchanged
+    ctime_ns: int = 0  # programs cannot set this time, though a write through a mapping may not move it
+    fingerprint: str = ""  # see `contents.fingerprint`
+    origin: int = -1  # if the file is the very inode that was submitted: its index among the job's inputs
+    is_rewritten: bool = False  # it was not written as a file that the job had only appended to
+    is_filled: bool = False  # it is what a template had become
+
+
+class Changing(msgspec.Struct, array_like=True):
+    """A change in place."""
+
+    old: File  # under one of its names here
+    new: File
+    job: str = ""
+    origin: int = -1
+    appends: bool = False
+
+
+class ModeSet(msgspec.Struct, array_like=True):
+    """The mode that a fetch gave a directory."""
+
+    job: str
+    wanted: int  # the job's, or -1 while the directory is being filled
+    shown: int
 
 
 class Appending(msgspec.Struct, array_like=True):
+    """An append that a release without a ledger had begun."""
+
     real: bytes
     job: str
     draft: bytes
@@ -42,17 +70,30 @@ class Appending(msgspec.Struct, array_like=True):
     size_before: int
 
 
+class Owner(enum.Enum):
+    """What the number in a folder's name stands for."""
+
+    UNKNOWN = 0
+    MEMBER = 1
+    JOB = 2
+
+
 class Record(msgspec.Struct):
     version: int
     directory: bytes
     written: dict[bytes, Written] = {}
     directories: set[bytes] = set()  # the directories that fetches have made
+    modes: dict[bytes, ModeSet] = {}
+    owner: Owner = Owner.UNKNOWN
+    # Only read, as a release without a ledger left them:
     appended: dict[bytes, dict[str, int]] = {}  # by file and job: up to which size that job's lines are in it
+    being_appended: list[Appending] = []
     # Saved before the work, for the next fetch to clear up if this one is killed:
     draft_directories: list[bytes] = []
     being_written: dict[bytes, Written] = {}
-    being_changed: list[tuple[File, File]] = []  # in place, from the first to the second
-    being_appended: list[Appending] = []
+    being_rewritten: dict[bytes, Written] = {}  # these had the new size and time already, so they must be read
+    being_changed: list[Changing] = []
+    opened: dict[bytes, int] = {}  # read-only directories that were made writable, with their modes
     # The version of a job's files that is complete here, if `written` alone can show that; otherwise empty.
     whole: str = ""
 
@@ -64,16 +105,28 @@ def is_as(entry: File | Symlink, mtime_ns: int, status: os.stat_result, real: by
     return stat.S_ISREG(status.st_mode) and (status.st_size, status.st_mtime_ns) == (entry.size_bytes, mtime_ns)
 
 
-def _folder() -> Path:
+def state_folder() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "towline", "fetched")
 
 
-def _file_of(directory: bytes) -> Path:
-    return _folder() / blake3(directory).hexdigest(16)
+def _file_of(directory: bytes, suffix: str = "") -> Path:
+    return state_folder() / (blake3(directory).hexdigest(16) + suffix)
 
 
-def _read(path: Path) -> Record:
-    return decode_versioned(str(path), path.read_bytes(), Record, RECORD_VERSION, error=invalid)
+def _read(path: Path, shape: type[T], version: int) -> T:
+    return decode_versioned(str(path), path.read_bytes(), shape, version, error=invalid)
+
+
+def read_state(directory: bytes, suffix: str, shape: type[T], version: int) -> T:
+    return _read(_file_of(directory, suffix), shape, version)
+
+
+def write_state(directory: bytes, suffix: str, state: msgspec.Struct) -> None:
+    """The caller holds the lock that guards it."""
+    state_folder().mkdir(0o700, parents=True, exist_ok=True)
+    draft = _file_of(directory, suffix + ".draft")
+    draft.write_bytes(msgspec.msgpack.encode(state))
+    draft.replace(_file_of(directory, suffix))
 
 
 @contextlib.asynccontextmanager
@@ -84,18 +137,31 @@ async def taking_turns(directory: bytes) -> AsyncIterator[None]:
     """
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(OSError):  # no place for records, or no locks there
-            _folder().mkdir(0o700, parents=True, exist_ok=True)
-            locks = stack.enter_context((_folder() / "locks").open("ab"))
-            byte = int.from_bytes(blake3(directory).digest(7))
-            while not _try_lock(locks.fileno(), byte):
+            locks = _open_locks(stack)
+            while not _lock(locks, directory, fcntl.F_OFD_SETLK):
                 await asyncio.sleep(_LOCK_POLL_S)
         yield
 
 
-def _try_lock(fd: int, byte: int) -> bool:
+@contextlib.contextmanager
+def changing_files_in(directory: bytes) -> Iterator[None]:
+    """Locks out fetches to any directory while files in this one are changed. Hold only one such lock at a time."""
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError):
+            _lock(_open_locks(stack), directory + b"\0files", fcntl.F_OFD_SETLKW)
+        yield
+
+
+def _open_locks(stack: contextlib.ExitStack) -> int:
+    state_folder().mkdir(0o700, parents=True, exist_ok=True)
+    return stack.enter_context((state_folder() / "locks").open("ab")).fileno()
+
+
+def _lock(fd: int, name: bytes, command: int) -> bool:
     """The lock belongs to the open file, so it also keeps out another client in the same process."""
+    byte = int.from_bytes(blake3(name).digest(7))
     try:
-        fcntl.fcntl(fd, fcntl.F_OFD_SETLK, struct.pack("hhqqi", fcntl.F_WRLCK, os.SEEK_SET, byte, 1, 0))
+        fcntl.fcntl(fd, command, struct.pack("hhqqi", fcntl.F_WRLCK, os.SEEK_SET, byte, 1, 0))
     except (BlockingIOError, PermissionError):
         return False
     return True
@@ -107,7 +173,7 @@ def has_record(directory: bytes) -> bool:
 
 def load_record(directory: bytes) -> Record:
     try:
-        record = _read(_file_of(directory))
+        record = read_state(directory, "", Record, RECORD_VERSION)
     except (OSError, StoreError):
         return Record(RECORD_VERSION, directory)
     for real, written in record.being_written.items():
@@ -131,10 +197,7 @@ def count_if_whole(directory: bytes, version: str) -> int | None:
 
 def save_record(record: Record) -> None:
     with contextlib.suppress(OSError):  # such as a home that is full or read-only
-        _folder().mkdir(0o700, parents=True, exist_ok=True)
-        draft = _file_of(record.directory).with_suffix(".draft")  # fetches to one directory take turns
-        draft.write_bytes(msgspec.msgpack.encode(record))
-        draft.replace(_file_of(record.directory))
+        write_state(record.directory, "", record)
 
 
 def drop_record(directory: bytes) -> None:
@@ -143,15 +206,15 @@ def drop_record(directory: bytes) -> None:
 
 
 def prune_records() -> None:
-    """Checks a few records at random, and drops those whose directory has been deleted.
+    """Checks a few records and ledgers at random, and drops those whose directory has been deleted.
 
     A directory whose nearest existing parent is empty may merely be unmounted, so its record is kept.
     """
     with contextlib.suppress(OSError):
-        files = list(_folder().iterdir())
+        files = list(state_folder().iterdir())
         for file in random.sample(files, min(len(files), _CHECKED_FOR_PRUNING)):
             with contextlib.suppress(OSError, StoreError):
-                existing = directory = _read(file).directory
+                existing = directory = _read(file, Record, RECORD_VERSION).directory
                 while not os.path.lexists(existing):
                     existing = os.path.dirname(existing)
                 if existing != directory and os.listdir(existing):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import os
+import stat
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -38,6 +39,29 @@ def opened(real: bytes, flags: int) -> Iterator[int]:
         yield fd
     finally:
         os.close(fd)
+
+
+@contextlib.contextmanager
+def opened_to_write(real: bytes, flags: int) -> Iterator[int]:
+    """Opens a file for writing even if it is read-only, since the job may have made its own copy writable."""
+    with contextlib.ExitStack() as stack:
+        if not os.access(real, os.W_OK):
+            mode = stat.S_IMODE(os.lstat(real).st_mode)
+            os.chmod(real, mode | 0o200)
+            stack.callback(os.chmod, real, mode)
+        yield stack.enter_context(opened(real, flags))
+
+
+def status_of(real: bytes) -> os.stat_result | None:
+    try:
+        return os.lstat(real)
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+
+
+def changed_meanwhile(real: bytes) -> Refusal:
+    """The fetch then plans again."""
+    return Refusal(f"{os.fsdecode(real)} changed while it was being fetched", "changed_meanwhile")
 
 
 def copy_range(source: int, start: int, to: int, offset: int, length: int) -> None:

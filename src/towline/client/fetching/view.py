@@ -2,9 +2,12 @@
 
 A job's tree has the submitter's links as they were, and their targets under absolute paths. A target is written only
 when the submitted directory is updated, and only if it is this job's alone. Any other link that leads out stays a link
-if its target here still has what the job saw. If not, the job's version takes the place of the link.
+if its target here still has what the job saw, and this fetch leaves it so. If not, the job's version takes the place of
+the link.
 """
 
+import contextlib
+import enum
 import os
 import stat
 from collections import defaultdict
@@ -13,11 +16,17 @@ from dataclasses import dataclass
 
 import msgspec
 
-from towline.client.fetching.record import is_as
+from towline.client.fetching.record import Record, is_as
 from towline.store.tree import Directory, File, HardLink, Symlink, Tree, follow_links, is_within, parents_of
 from towline.store.tree_patterns import Patterns
 
 UNREACHED = b"outside"  # the folder for what the job wrote to a target that none of its links leads to any more
+
+
+class Source(enum.Enum):
+    OWN = enum.auto()  # from the submitted directory, or the job's work
+    FILLED = enum.auto()  # from a template, with its content unchanged
+    GIVEN = enum.auto()  # from another job, and unchanged
 
 
 @dataclass
@@ -27,6 +36,7 @@ class Item:
     entry: Directory | File | Symlink
     inode: int  # from 0, the index of the same inode in the job's inputs. Below 0 if the job made it
     was_only_appended_to: bool = False
+    source: Source = Source.OWN
 
     def at(self, path: bytes) -> "Item":
         return Item(msgspec.structs.replace(self.entry, path=path), self.inode, self.was_only_appended_to)
@@ -74,52 +84,88 @@ def items_of(tree: Tree, directory: bytes, inputs: Items | None = None) -> Items
 
 
 class View:
-    def __init__(self, inputs: Tree, output: Tree, destination: bytes) -> None:
+    def __init__(self, inputs: Tree, output: Tree, destination: bytes, patterns: Patterns | None = None) -> None:
         paths = inputs.paths
         self.directory = paths.directory if paths else destination
         self.is_submitted_directory = paths is not None and paths.directory == destination
+        self.root_modes = (paths.mode, output.paths.mode) if paths and output.paths else None
         self._destination, self._paths = destination, paths
         self._targets = set(paths.targets if paths else ())
         self.before = items_of(inputs, self.directory)
         self.after = self.before if output is inputs else items_of(output, self.directory, self.before)
-        self._supplied = set(inputs.supplied)
+        self._supplied, self._given = set(inputs.supplied), set(inputs.given)
+        self._patterns = patterns or Patterns()
+        self._dropped: set[bytes] = set()  # earlier results
+        self.replaced_links: dict[bytes, bytes] = {}  # where the job's version takes a link's place: the link's target
         self._children: dict[bytes, list[bytes]] = defaultdict(list)
         for path in self.after if self._targets else ():
             self._children[path.rpartition(b"/")[0]].append(path)
 
-    def for_update(self) -> tuple[Items, Items]:
+    def for_update(self, record: Record, job: str) -> tuple[Items, Items]:
         """What the destination held at submission and what it is to hold, each with the targets that may be written."""
-        writable = {target for target in self._targets if self._may_write(target)}
+        writable = {target for target in self._targets if self._may_write(target, record, job)}
         sent, wanted = (
             {self._moved(path): item.at(self._moved(path)) for path, item in items.items() if self._is_inside(path)}
-            | {path: item for path, item in items.items() if self._target_of(path) in writable}
+            | {path: item.at(path) for path, item in items.items() if self._target_of(path) in writable}
             for items in (self.before, self.after)
         )
         # A file that was filled in from a template or taken from another job is not the file here, so never append.
-        for item in wanted.values():
+        for path, item in wanted.items():
             item.was_only_appended_to &= item.inode not in self._supplied
+            item.source = self._source_of(item, sent.get(path))
         changed = self._changed([path for path in self._outside() if self._target_of(path) not in writable])
         if changed:
             self._replace_links(wanted, changed, keep_text=True)
-        return sent, wanted
+        return {path: item for path, item in sent.items() if item.inode not in self._given}, wanted
 
-    def for_copy(self, leave_out: Collection[bytes], *, file_by_file: bool = False) -> Items:
+    def _source_of(self, item: Item, sent: Item | None) -> Source:
+        if sent is None or sent.inode not in self._supplied:
+            return Source.OWN
+        if sent.inode in self._given:
+            return Source.GIVEN if item.is_same(sent) else Source.OWN
+        now, then = item.entry, sent.entry
+        if not (isinstance(now, File) and isinstance(then, File) and item.inode == sent.inode):
+            return Source.OWN
+        return Source.FILLED if (now.size_bytes, now.extents) == (then.size_bytes, then.extents) else Source.OWN
+
+    def for_copy(self, leave_out: Collection[bytes], filled: Collection[bytes] = ()) -> Items:
         """What a destination other than the submitted directory is to hold.
 
-        Unchanged inputs in the `leave_out` directories are the results of earlier fetches, and are left out. With
-        `file_by_file`, a link to a directory becomes a directory, so that files can be chosen from it.
+        Unchanged inputs in the `leave_out` directories are the results of earlier fetches, and are left out. Other
+        jobs are being fetched to the `filled` directories.
         """
-        dropped = self._earlier_results({path for path in leave_out if not is_within(self.directory, path)})
-        self.after = {path: item for path, item in self.after.items() if path not in dropped}
-        wanted = {
+        self._dropped = self._earlier_results({path for path in leave_out if not is_within(self.directory, path)})
+        self.after = {path: item for path, item in self.after.items() if path not in self._dropped}
+        inside = {
             self._moved(path): item.at(self._moved(path)) for path, item in self.after.items() if self._is_inside(path)
         }
-        if self._paths:
-            outside = self._outside()
-            differing = {path for path in outside if path in self.before and not self._is_as_sent(path)}
-            differing.update(path for path in outside if file_by_file and path in self._children)
-            self._replace_links(wanted, self._changed(outside, differing), keep_text=False)
-        return wanted
+        if not self._paths:
+            return inside
+        outside = self._outside()
+        differing = {path for path in outside if path in self.before and not self._is_as_sent(path)}
+        differing.update(path for path in outside if any(top in filled for top in (path, *parents_of(path))))
+        # So that files can be chosen from it, a link to a directory becomes a directory.
+        differing.update(path for path in outside if self._patterns.include and path in self._children)
+        while True:
+            changed = self._changed(outside, differing)
+            self._replace_links(wanted := dict(inside), changed, keep_text=False)
+            if not (overwritten := self._overwritten(outside, wanted) - changed):
+                return wanted
+            differing |= overwritten
+
+    def _overwritten(self, outside: list[bytes], wanted: Items) -> set[bytes]:
+        """The outside paths that this very fetch changes, so that a link to one would not show the job's version."""
+        replaced = {path for path, item in wanted.items() if not isinstance(item.entry, Directory)}
+        grown = {path.rpartition(b"/")[0] for path in wanted if path not in self.after}
+        return {
+            path
+            for path in outside
+            if path in self.after
+            and (
+                (path in grown if isinstance(self.after[path].entry, Directory) else path in wanted)
+                or not replaced.isdisjoint((path, *parents_of(path)))
+            )
+        }
 
     def _is_inside(self, path: bytes) -> bool:
         return path.startswith(self.directory + b"/")
@@ -134,30 +180,28 @@ class View:
         return [path for path in self.before | self.after if not self._is_inside(path) and self._target_of(path)]
 
     def _is_as_sent(self, path: bytes) -> bool:
-        sent = self.before.get(path)
-        try:
-            status = os.lstat(path)
-        except OSError:
-            return sent is None
-        if sent is None or isinstance(sent.entry, Directory):
-            return sent is not None and stat.S_ISDIR(status.st_mode)
-        return is_as(sent.entry, sent.entry.mtime_ns, status, path)
+        return _is_here(self.before.get(path), path)
 
-    def _may_write(self, target: bytes) -> bool:
+    def _may_write(self, target: bytes, record: Record, job: str) -> bool:
         """Whether a link's target may be written.
 
-        If it has changed here, only appending is allowed: that loses nothing.
+        If anything but a fetch of this job has changed it here, only appending is allowed: that loses nothing.
         """
         assert self._paths
-        parent, item = os.path.dirname(target), self.after.get(target)
+        parent, item, written = os.path.dirname(target), self.after.get(target), record.written.get(target)
         if not self.is_submitted_directory or target in self._paths.shared_targets:
             return False
         if os.path.realpath(parent) != parent or not os.path.isdir(parent):
             return False
+        if written and written.job == job and not written.is_merged:
+            with contextlib.suppress(OSError):
+                if is_as(written.entry, written.mtime_ns, os.lstat(target), target):
+                    return True
         appends = item and item.was_only_appended_to and os.path.isfile(target) and not os.path.islink(target)
-        return bool(appends) or self._is_as_sent(target)
+        return bool(appends) or self._is_as_sent(target) or _is_here(item, target)
 
     def _earlier_results(self, tops: set[bytes]) -> set[bytes]:
+        """Those that a link of the job's leads to are not among them."""
         dropped, needed = set(), set()
         for path, item in reversed(self.after.items()):
             within = path in tops or not tops.isdisjoint(parents_of(path))
@@ -165,6 +209,16 @@ class View:
                 dropped.add(path)
             else:
                 needed.add(path.rpartition(b"/")[0])
+        todo = [path for path in self.after if path not in dropped and self._link_at(path)] if dropped else []
+        while todo:
+            way: list[bytes] = []
+            if (end := self._resolve(todo.pop(), way)) in tops:  # copying all earlier results would nest them for ever
+                continue
+            is_folder = end in self.after and isinstance(self.after[end].entry, Directory)
+            if is_folder and not tops.isdisjoint(parents_of(end)):
+                way += [path for path in dropped if is_within(path, end)]
+            todo += [path for path in way if path in dropped and self._link_at(path)]
+            dropped.difference_update(way)
         return dropped
 
     def _changed(self, outside: list[bytes], also: Collection[bytes] = ()) -> set[bytes]:
@@ -188,9 +242,15 @@ class View:
         item = self.after.get(path)
         return item.entry if item and isinstance(item.entry, Symlink) else None
 
-    def _resolve(self, path: bytes) -> bytes:
-        """Where the path led when the job ended."""
-        return follow_links(path, lambda at: link.target if (link := self._link_at(at)) else None)
+    def _resolve(self, path: bytes, way: list[bytes] | None = None) -> bytes:
+        """Where the path led when the job ended. Adds to `way` each path that it led through."""
+
+        def text_at(at: bytes) -> bytes | None:
+            if way is not None:
+                way.append(at)
+            return link.target if (link := self._link_at(at)) else None
+
+        return follow_links(path, text_at)
 
     def _stays_inside(self, path: bytes, text: bytes) -> bool:
         """Whether a link with this text leads to the same file in a copy of the directory."""
@@ -203,11 +263,22 @@ class View:
         """Puts what has `changed` in the place of the first link to it. Other links to it then lead there."""
         placed = {self.directory: self._destination}
         todo = [(self._moved(path), path) for path in self.after if self._is_inside(path) and self._link_at(path)]
-        todo.sort(key=lambda pair: self._resolve(pair[1]).count(b"/"), reverse=True)  # a directory before what it holds
+
+        def turn(real: bytes, path: bytes) -> tuple[bool, int, bool]:
+            """A link that is fetched comes first, a directory before what it holds, and a target stays where it is."""
+            end = self._resolve(path)
+            return self._patterns.excludes(real[len(self._destination) + 1 :]), end.count(b"/"), real != end
+
+        todo.sort(key=lambda pair: turn(*pair), reverse=True)
 
         def place_of(end: bytes) -> bytes | None:
             top = next((top for top in (end, *parents_of(end)) if top in placed), None)
             return None if top is None else placed[top] + end[len(top) :]
+
+        def point(real: bytes, text: bytes, mtime_ns: int) -> None:
+            wanted[real] = Item(Symlink(real, text, mtime_ns), -1)
+            if text == real:  # the destination holds the target itself, just where the link would be
+                del wanted[real]
 
         def copy(source: bytes, to: bytes) -> None:
             placed[source], pending = to, [(source, to)]
@@ -216,7 +287,7 @@ class View:
                 item = self.after[source]
                 wanted[to] = item.at(to)
                 if source not in changed:
-                    wanted[to] = Item(Symlink(to, source, item.entry.mtime_ns), -1)
+                    point(to, source, item.entry.mtime_ns)
                 elif isinstance(item.entry, Symlink):
                     copied_links.append((to, source))
                 else:
@@ -228,19 +299,23 @@ class View:
             real, path = (todo or copied_links).pop()
             link, end = self._link_at(path), self._resolve(path)
             assert link
+            if end in self._dropped:  # a folder of results
+                point(real, end, link.mtime_ns)
+                continue
             if self._stays_inside(path, link.target) or (keep_text and self._is_inside(path) and end not in changed):
                 continue
             if (place := place_of(end)) is not None:
                 text = os.path.relpath(place, os.path.dirname(real))
             elif end in changed and end in self.after:
                 copy(end, real)
+                self.replaced_links[real] = end
                 continue
             elif end in self.before and end not in self.after:  # the job removed it, but it is still here
                 del wanted[real]
                 continue
             else:
                 text = (end or b"/") if end in self.after or self._target_of(end) else link.target
-            wanted[real] = Item(Symlink(real, text, link.mtime_ns), -1)
+            point(real, text, link.mtime_ns)
         self._add_unreached(wanted, [path for path in self.after if path in changed and place_of(path) is None])
 
     def _add_unreached(self, wanted: Items, paths: list[bytes]) -> None:
@@ -255,10 +330,12 @@ class View:
                 wanted[top + path] = item.at(top + path)
 
 
-def chosen(items: Items, root: bytes, patterns: Patterns) -> Items:
-    """The items below `root` that the patterns choose, and the directories that hold them."""
-    kept: set[bytes] = set()
-    for path in reversed(items):
-        if path in kept or (is_within(path, root) and patterns.choose(path[len(root) + 1 :])):
-            kept.update((path, path.rpartition(b"/")[0]))
-    return {path: item for path, item in items.items() if path in kept}
+def _is_here(item: Item | None, path: bytes) -> bool:
+    """Whether this machine has the item at the path, as far as that shows without reading. None stands for nothing."""
+    try:
+        status = os.lstat(path)
+    except OSError:
+        return item is None
+    if item is None or isinstance(item.entry, Directory):
+        return item is not None and stat.S_ISDIR(status.st_mode)
+    return is_as(item.entry, item.entry.mtime_ns, status, path)

@@ -173,6 +173,7 @@ class Job(Record, omit_defaults=True):
     failed_saves: int = 0  # how often the work that a user was waiting to have saved was lost first
     work_lost: bool = False  # it had to end before the work that it was ending with was saved
     run_s: float = 0.0  # over all its incarnations; counted only if it has a limit
+    goes_on_from: tuple[JobId, float] | None = None  # as in `JobStatus`
     epochs_before: int = 0  # the epochs of the job whose checkpoint this job continues
     signals: list[int] = []
     signal_key: str = ""  # of the last request, which may come again

@@ -260,6 +260,7 @@ class Submissions:
         )
         job.cpu_flags, job.level, job.epochs_before = old.cpu_flags, old.level, old.epoch
         job.progress_s, job.state_bytes = old.progress_s, old.state_bytes
+        job.goes_on_from = old.goes_on_from or (old.id, old.submitted_at)
         job.signals = [NO_SIGNAL] * len(old.signals)
         self._context.narrate(job, "inherited", f"it goes on from checkpoint {job.kept[-1].number} of job {old.id}")
 

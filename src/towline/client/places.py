@@ -1,0 +1,59 @@
+"""Says in which folder of a directory of results a job's files go."""
+
+import os
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from towline.client.fetching.record import Owner, has_record, load_record
+from towline.protocol.base import JobId, Refusal
+from towline.protocol.jobs import JobStatus
+
+
+def places_in(directory: Path, jobs: Sequence[JobStatus]) -> dict[JobId, Path]:
+    """A member's folder has its number, and any other job's its id. A job that cannot have that gets `job-ID`.
+
+    So a folder never passes from a member to another member or to a plain job. A lone job goes to the directory itself,
+    unless earlier fetches have filled that with folders.
+    """
+    if len(jobs) == 1 and not _has_folders(directory, jobs[0]):
+        return {jobs[0].id: directory}
+    rivals = defaultdict(list)
+    for job in jobs:
+        rivals[job.member].append(job)
+    has_members = any(job.member is not None for job in jobs) or Owner.MEMBER in _owners_in(directory)
+    places = {}
+    for job in jobs:
+        own, apart = directory / str(job.id if job.member is None else job.member), directory / f"job-{job.id}"
+        if job.member is None:
+            is_free = _owner_of(own) is Owner.JOB or not (has_members or has_record(_real(apart)))
+        else:  # of a member that was run again, the newest job. Two arrays have no order
+            same = rivals[job.member]
+            is_free = job.id == max((each.id for each in same), key=int) and all(e.name == job.name for e in same)
+            if is_free and _owner_of(own) is Owner.JOB:
+                raise Refusal(
+                    f"{own} holds job {job.member}, so member {job.member} cannot go there. Choose another directory"
+                )
+        places[job.id] = own if is_free else apart
+    return places
+
+
+def _has_folders(directory: Path, job: JobStatus) -> bool:
+    """Whether earlier fetches have given this job, or its fellow members, folders in the directory."""
+    if has_record(_real(directory)):
+        return False
+    if job.member is None:
+        return _owner_of(directory / f"job-{job.id}") is not None or _owner_of(directory / job.id) is Owner.JOB
+    return _owner_of(directory / str(job.member)) is Owner.UNKNOWN or Owner.MEMBER in _owners_in(directory)
+
+
+def _owners_in(directory: Path) -> Iterator[Owner | None]:
+    return (_owner_of(folder) for folder in directory.glob("[0-9]*") if folder.name.isdecimal())
+
+
+def _owner_of(folder: Path) -> Owner | None:
+    return load_record(_real(folder)).owner if folder.is_dir() and has_record(_real(folder)) else None
+
+
+def _real(path: Path) -> bytes:
+    return os.path.realpath(os.fsencode(path))

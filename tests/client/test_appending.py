@@ -1,0 +1,124 @@
+"""The lines that a job only appended are added once, whatever happens to the fetch and to its records."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from tests.client.played import files_in, played, shell
+from tests.client.test_fetching_at_random import killed_at
+from towline.client.fetching import commit, record
+from towline.protocol.base import Refusal
+
+
+async def appending(top, *texts, setup="[ -e log ] || echo head > log", **options):
+    return await played(top, setup, *(f"echo {text} >> log" for text in texts), appended="log", **options)
+
+
+async def test_a_line_that_another_program_appends_during_the_commit_stays(top, monkeypatch):
+    job = await played(top, "echo head > log", "echo 1 > a; echo job >> log", appended="log")
+    put_file = commit.Commit._put_file
+    monkeypatch.setattr(
+        commit.Commit, "_put_file", lambda *given: (shell(top, "echo other >> run/log"), put_file(*given))
+    )
+    await job.fetch(mirrors=True)
+    assert files_in(job.directory) == {"a": "1", "log": "head other job"}
+
+
+@pytest.mark.parametrize("mirrors", [False, True])
+@pytest.mark.parametrize("head", ["head", ""])
+async def test_runs_in_several_directories_add_equal_lines_to_one_table_at_once(top, head, mirrors):
+    setup = "ln -s ../table log" + "; [ -e ../table ] || echo head > ../table" * bool(head)
+    jobs = [await appending(top, "done", setup=setup, directory=name, name=name) for name in "abcd"]
+    assert await asyncio.gather(*(job.fetch(mirrors=mirrors) for job in jobs)) == [[]] * 4
+    await asyncio.gather(*(job.fetch() for job in jobs))
+    assert files_in(top) == {"table": f"{head} done done done done".strip()} | {
+        f"{d}/log": "-> ../table" for d in "abcd"
+    }
+
+
+async def test_a_log_with_two_names_gets_its_lines_once(top):
+    job = await appending(top, "job", setup="echo head > log; ln log summary")
+    shell(job.directory, "echo user >> log")
+    await job.fetch()
+    await job.fetch()
+    assert files_in(job.directory) == dict.fromkeys(["log", "summary"], "head user job")
+
+
+@pytest.mark.parametrize("mirrors", [False, True])
+@pytest.mark.parametrize(
+    ("resumed", "user", "expected"),
+    [
+        ("1 2 3", "", {"log": "head 1 2 3"}),
+        ("1 2 3", "mine", {"log": "head 1 2 mine 3"}),
+        ("1 two 3", "", {"log": "head 1 two 3"}),
+        ("1", "", {"log": "head 1"}),
+        ("1 two 3", "mine", {"log": "head 1 two 3", "log.yours": "head 1 2 mine"}),
+    ],
+)
+async def test_a_resumed_job_repeats_no_line_of_the_one_that_it_goes_on_from(top, resumed, user, expected, mirrors):
+    first, second = await appending(top, "$'1\\n2'"), await appending(top, *resumed.split())
+    await first.fetch(mirrors=mirrors, may_go_on=True)
+    shell(top, f"echo {user} >> run/log" * bool(user))
+    await second.fetch()
+    await second.fetch()
+    assert files_in(top / "run") == expected
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "expected"), [("", "", "head 1 2"), ("a", "", "head a 1 2"), ("a", "b", "head a 1 2 b")]
+)
+async def test_a_lost_record_repeats_no_line(top, state, before, after, expected):
+    job = await appending(top, "1", "2")
+    shell(top, f"echo {before} >> run/log" * bool(before))
+    await job.fetch(1 if before else 0)
+    for text in (after, ""):
+        shell(top, f"echo {text} >> run/log" * bool(text))
+        shutil.rmtree(state)
+        await job.fetch()
+        assert files_in(job.directory) == {"log": expected}
+    assert "has lines of the job already" in job.notes[0]
+
+
+async def test_the_same_line_from_a_plain_run_is_not_taken_for_the_jobs(top):
+    job = await appending(top, "done")
+    shell(top, "echo done >> run/log; touch -d tomorrow run/log")
+    await job.fetch()
+    assert files_in(job.directory) == {"log": "head done done"}
+
+
+async def test_with_no_room_for_the_ledger_lines_are_added_only_if_that_shows_or_they_would_be_lost(top, state):
+    first, second = await appending(top, "1"), await appending(top, "2", name="2")
+    state.touch()
+    for _ in range(3):
+        await first.fetch()
+    with pytest.raises(
+        Refusal, match=f"lines were not added to {top}/run/log, since that cannot be recorded in {state}"
+    ):
+        await second.fetch()
+    assert files_in(top / "run") == {"log": "head 1"}
+    await second.fetch(mirrors=True)
+    assert files_in(top / "run") == {"log": "head 1 2"}
+
+
+@pytest.mark.parametrize("user", ["", "mine"])
+async def test_a_kill_at_any_call_and_removing_its_drafts_loses_and_repeats_no_line(tmp_path, user):
+    for calls in range(12):
+        top = tmp_path / str(calls) / "top"
+        job, twin = await appending(top, "line"), await appending(top, "line", name="2")
+        shell(top, f"echo {user} >> run/log" * bool(user))
+        with killed_at(calls):
+            await job.fetch()
+        shell(top, "find -name '.towline-*' -delete")
+        await twin.fetch()
+        await job.fetch()
+        assert files_in(top / "run") == {"log": " ".join(f"head {user} line line".split())}, calls
+
+
+async def test_the_lines_that_an_older_release_recorded_are_not_repeated(top):
+    job = await appending(top, "1", "2")
+    shell(job.directory, "printf 'mine\\n1\\nmore\\n' >> log")
+    root = bytes(job.directory)
+    record.save_record(record.Record(1, root, appended={root + b"/log": {job.name: len("head\n1\n")}}))
+    await job.fetch()
+    assert files_in(job.directory) == {"log": "head mine 1 more 2"}
