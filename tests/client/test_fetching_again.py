@@ -41,11 +41,12 @@ async def test_a_name_that_moves_on_to_the_next_file_leaves_the_last_alone(top):
 
 
 async def test_an_input_that_is_rotated_after_a_fetch_keeps_its_inode_under_its_new_name(top):
-    job = await played(top, "echo spinup > r; ln r ../witness", "chmod 600 r", "mv r old; echo final > r")
+    job = await played(top, "echo spinup > r", "chmod 600 r", "mv r old; echo final > r")
+    inode = (top / "run/r").stat().st_ino
     await job.fetch(0)
     await job.fetch(1)
-    assert files_in(top) == {"run/old": "spinup", "run/r": "final", "witness": "spinup"}
-    assert (top / "witness").samefile(top / "run/old")
+    assert files_in(top) == {"run/old": "spinup", "run/r": "final"}
+    assert (top / "run/old").stat().st_ino == inode
 
 
 @pytest.mark.parametrize("mirrors", [False, True])
