@@ -86,3 +86,17 @@ async def test_a_cut_puts_only_what_was_printed_since_the_last(tmp_path, monkeyp
     os.close(stdout)
     os.close(stderr)
     output.close()
+
+
+async def test_the_tail_of_stderr_reaches_back_across_restores(tmp_path):
+    store, saved = MemoryStore(), []
+    for epoch, text in enumerate([b"CFL violated\n", b"", b"tidying up\n"]):
+        output = Output(tmp_path / str(epoch), store, pytest.fail)
+        await output.start([0], saved)
+        stdout, stderr = output.open_pipes(0)
+        os.write(stderr, text)
+        tail, saved = output.stderr_tail(0), [await output.freeze().store(store)]
+        os.close(stdout)
+        os.close(stderr)
+        output.close()
+    assert tail == "CFL violated\ntidying up"

@@ -6,6 +6,7 @@ from tests.promises.workload import LINKED_LOG, own_input
 
 # A signal is owed to a rank that made this many steps later than this time after it was taken. No lease is that long.
 _DELIVERY_STEPS, _DELIVERY_S = 5, 6.0
+_REPEAT_FACTOR = 1.05  # a repeated signal comes this much later than it first did
 
 
 def coupled_breaches(record, submission):
@@ -34,10 +35,18 @@ def coupled_breaches(record, submission):
 
 
 def owed_signals(record, job, process):
-    """Only this process's own steps count, since a restored one has to be sent the signal again."""
+    """Only this process's own steps count, since a restored one has to be sent the signal again.
+
+    It gets that no sooner than an earlier life did, and later signals wait behind it.
+    """
     steps_s = [note.at_s for note in process.notes if note.kind == "p"]
+    inherited = process.history()[: process.inherited]
+    lives = record.notes(job).processes.values()
+    cut_s = inherited[-1].at_s if inherited else min(each.born_s for each in lives)
+    got_s = [note.at_s for each in lives for note in each.notes if note.kind == "u" and note.at_s < process.born_s]
+    repeated_s = process.born_s + _REPEAT_FACTOR * max(0.0, max(got_s, default=cut_s) - cut_s)
     return Counter(
         taken.number
         for taken in record.all("signal taken", job)
-        if sum(at_s > max(taken.at_s, process.born_s) + _DELIVERY_S for at_s in steps_s) >= _DELIVERY_STEPS
+        if sum(at_s > max(taken.at_s, repeated_s) + _DELIVERY_S for at_s in steps_s) >= _DELIVERY_STEPS
     )

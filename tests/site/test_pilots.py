@@ -1,6 +1,9 @@
 """The agent and its queue: no fault of the queue's loses a pilot, doubles one, or causes a flood."""
 
+import pytest
+
 from tests.support.agent_rig import POLL_S, RUN, TIMING, Rig
+from towline.protocol.deployment import SiteConfig
 from towline.protocol.orders import Broken
 from towline.protocol.pilot import RELEASED, Release, Warned
 from towline.protocol.providers import Listed
@@ -264,3 +267,22 @@ def test_a_silence_is_reported_within_a_lease_and_so_is_its_end():
     rig.beating.add(("p", 0))
     rig.advance(TIMING.lease_s / 2)
     assert rig.pilots["p"].silent_for_s is None
+
+
+@pytest.mark.parametrize("limit", [{"max_pilots": 1}, {"max_queued_pilots": 1}, {"overlap_nodes": 0}])
+def test_a_released_pilot_counts_against_the_limits_until_the_queue_has_let_go_of_it(limit):
+    rig = Rig()
+    rig.state.requests.limits = SiteConfig(node_limit=1, **limit)
+    rig.order(request("old"))
+    rig.advance(POLL_S)
+    rig.order(request("new"))
+    rig.advance(1)
+    assert rig.submitted == ["old"]
+    still_there = rig.queue["old"]
+    rig.order(ReleasePilot(id="old"))
+    for _ in range(20):
+        rig.queue["old"] = still_there
+        rig.advance(0.1)
+    assert rig.submitted == ["old"]
+    rig.advance(POLL_S)
+    assert rig.submitted == ["old", "new"]

@@ -11,6 +11,7 @@ from msgspec import field
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, PilotId, Record
 from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.levels import FIRST_LEVEL
+from towline.protocol.snapshot import Phase
 from towline.protocol.transfers import Urgency
 
 NO_SIGNAL = 0  # takes the place, in a list of signals, of one that is no longer to be delivered
@@ -27,6 +28,14 @@ class Assignment(Record):
     fast_address: str | None = None  # as in NodeInfo
 
 
+class Signal(Message):
+    """For the lead: every signal that the job's user has sent. It passes on those that the ranks have not had."""
+
+    incarnation: Incarnation
+    numbers: list[int]
+    times_s: list[float] = []  # of the first so many: how long the ranks must have run before they get each again
+
+
 class Launch(Message):
     """Sent to every node in `nodes`; the first one leads. No rank runs until all nodes are ready."""
 
@@ -41,6 +50,7 @@ class Launch(Message):
     level: int = FIRST_LEVEL  # the job's, fixed at its first launch
     coordinator_level: int = FIRST_LEVEL
     early: str = ""  # the name of the EarlyLaunch whose work it takes over
+    signals: Signal | None = None  # an order of its own could come before the lead is there, or after a short job's end
 
 
 class EarlyLaunch(Message):
@@ -81,13 +91,6 @@ class Halt(Message):
     """For the lead: kill the ranks, and store the files and output as they stand. Answered with Halted or Exited."""
 
     incarnation: Incarnation
-
-
-class Signal(Message):
-    """For the lead: every signal that the job's user has sent. It passes on those that the ranks have not had."""
-
-    incarnation: Incarnation
-    numbers: list[int]
 
 
 class Stop(Message):
@@ -179,10 +182,13 @@ class Halted(Message):
 
 
 class Signalled(Message):
-    """From the lead: the ranks have had this many of the job's signals."""
+    """From the lead: the ranks have had this many of the job's signals. Also sent as each phase begins."""
 
     incarnation: Incarnation
     count: int
+    phase: Phase = "ranks"
+    times_s: dict[int, float] = {}  # by their place in the list: how long the ranks had run when they got each
+    missed: list[int] = []  # the places of those that came while no rank ran
 
 
 class Broken(Message):

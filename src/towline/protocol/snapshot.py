@@ -15,6 +15,7 @@ class Stream(Record):
     size_bytes: int = 0
     chunks: list[Digest] = []
     chunk_bytes: list[int] = []  # the size of each
+    tail: bytes = b""  # of stderr: its last bytes, for the reason of a failure after a restore
 
 
 class RankOutput(Record):
@@ -32,6 +33,7 @@ class Snapshot(Record):
     parts: dict[str, list[Digest]] = {}  # what only a restore reads, by the name of the part that wrote it
     phase: Phase = "ranks"  # what was running
     signals: int = 0  # how many of the user's signals the processes have had
+    ran_s: float = 0.0  # since the `ranks` phase began, by a clock that goes on from the cut as the ranks' own does
 
 
 class Follow(Message):

@@ -28,6 +28,7 @@ class Pilots:
         self.ended: dict[PilotId, Pilot] = {}
         self.links: dict[int, NodeKey] = {}
         self.wants_poll = False
+        self.leaving: dict[PilotId, Pilot] = {}  # they have ended, but the queue may still count them
         self._timing, self._do, self._on_change = timing, do, on_change
         self._to_cancel: dict[PilotId, Pilot] = {}
 
@@ -176,7 +177,7 @@ class Pilots:
         for link in pilot.links:
             self._do(Send(link, Release()))
         if pilot.submission != "due" and (end != "refused" or pilot.listed):
-            self._to_cancel[pilot.id] = pilot
+            self._to_cancel[pilot.id] = self.leaving[pilot.id] = pilot
             self._cancel_when_clean(pilot, now_s)
         self._on_change(pilot)
 
@@ -187,7 +188,13 @@ class Pilots:
 
     def still_listed(self, pilot: Pilot) -> None:
         """The queue still holds a pilot that has ended."""
-        self._to_cancel[pilot.id] = pilot
+        self._to_cancel[pilot.id] = self.leaving[pilot.id] = pilot
+
+    def note_listing(self, listed: set[PilotId], asked_at_s: float) -> None:
+        """`listed`: those that the queue still held when it was asked."""
+        for id, pilot in list(self.leaving.items()):
+            if id not in listed and id not in self._to_cancel and pilot.submitted_at_s < asked_at_s:
+                del self.leaving[id]
 
     def excuse_silence(self, now_s: float) -> None:
         """Restarts every node's silence, because it was the agent that was not listening."""

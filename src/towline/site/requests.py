@@ -7,11 +7,12 @@
   have not found the pilot by name.
 - An accepted pilot that no poll ever shows may be hidden. It is given up only after a wait that doubles each time.
 - Each refusal, failure or pilot that dies at birth doubles a pause on submitting; a pilot that runs ends the pause.
+- A pilot that has ended counts against the site's limits until the queue has let go of it, so a submission may wait.
 """
 
 from collections.abc import Callable
 
-from towline.protocol.deployment import Timing
+from towline.protocol.deployment import SiteConfig, Timing
 from towline.protocol.providers import Listed, PilotRequest
 from towline.site.events import Instruction, Poll, PollResult, Submit, SubmitResult
 from towline.site.pilot import Pilot
@@ -25,6 +26,7 @@ _POLLS_LATER = 6  # and how much less often while nothing changes
 class Requests:
     def __init__(self, pilots: Pilots, timing: Timing, poll_s: float, do: Callable[[Instruction], None]) -> None:
         self.has_polled = self.backs_off = False
+        self.limits: SiteConfig | None = None
         self._calm_gap_s, self._last_listed = poll_s, set[tuple[str, object]]()
         self._pilots, self._timing, self._poll_s, self._do = pilots, timing, poll_s, do
         self._due: dict[str, Pilot] = {}
@@ -52,11 +54,27 @@ class Requests:
         if not self.has_polled or self._poll_problem or now_s < self._paused_until_s:
             return
         while self._due and self._under_way < (1 if self._pause_s else MAX_SUBMITS_AT_ONCE):
-            pilot = self._due.pop(next(iter(self._due)))
+            pilot = next(iter(self._due.values()))
             if pilot.state == "queued" and pilot.submission == "due" and not pilot.nodes:
+                if self._would_exceed_limits(pilot):
+                    recent_s = now_s - self._timing.patience_s
+                    self._pilots.wants_poll |= any(each.since_s > recent_s for each in self._pilots.leaving.values())
+                    return
                 pilot.submission = "under_way"
                 self._under_way += 1
                 self._do(Submit(pilot.request))
+            del self._due[pilot.id]
+
+    def _would_exceed_limits(self, pilot: Pilot) -> bool:
+        """The scheduler keeps to them too, but does not count a pilot that it releases or empties."""
+        if (limits := self.limits) is None:
+            return False
+        live = (each for each in self._pilots.live.values() if each.submission != "due")
+        held = [pilot, *live, *self._pilots.leaving.values()]
+        if limits.overlap_nodes == 0 and sum(each.request.nodes for each in held) > limits.node_limit:
+            return True
+        queued = sum(each.starting_at_s is None and not each.nodes for each in held)
+        return len(held) > limits.max_pilots or queued > (limits.max_queued_pilots or queued)
 
     def submitted(self, result: SubmitResult, now_s: float) -> None:
         self._under_way -= 1
@@ -89,6 +107,7 @@ class Requests:
         self._poll_problem, self.has_polled = None, True
         # A name can be listed twice after a repeated submission; the liveliest entry speaks for it.
         listing = {each.id: each for each in sorted(result.pilots, key=_liveliness)}
+        self._pilots.note_listing({id for id, each in listing.items() if each.state != "ended"}, self._polled_at_s)
         for listed in listing.values():
             self._found(listed, now_s)
         for pilot in list(self._pilots.live.values()):

@@ -22,9 +22,17 @@ def slots_by_site(run: Run, spec: JobSpec) -> dict[str, int]:
     return slots
 
 
+def held_until_at(context: Context, run: Run) -> float:
+    """Until when it is known to have had a pilot. The coordinator may have heard of their ends much later."""
+    past, unseen = context.tables.past_pilots, context.unseen_pilots
+    ends_at = (past[pilot].ended_at if pilot in past else unseen.get(pilot) for pilot in run.pilots)
+    return max(run.placed_at, min(context.unix_s, max(at or context.unix_s for at in ends_at)))
+
+
 def _shares(context: Context, job: Job, run: Run) -> Iterator[tuple[str, int, float]]:
     """The slot-seconds that it has held until now, at each site and on each day since 1970."""
-    start_at, end_at, slots_at = run.placed_at, context.unix_s, slots_by_site(run, context.tables.specs[job.id])
+    start_at, end_at = run.placed_at, held_until_at(context, run)
+    slots_at = slots_by_site(run, context.tables.specs[job.id])
     for day in range(int(start_at // _DAY_S), int(end_at // _DAY_S) + 1):
         held_s = min(end_at, (day + 1) * _DAY_S) - max(start_at, day * _DAY_S)
         for site, slots in slots_at.items() if held_s > 0 else ():

@@ -169,6 +169,8 @@ class Checkpoints:
             if active.cut_problem != report.reason:
                 self._context.narrate(job, "cut failed", report.reason)
             active.cut_problem = report.reason
+            if report.no_room:
+                run.lacked_bytes = active.profile.state_bytes if active.profile else job.state_bytes
             self._context.save(job)
 
     def save_newest(self, job: Job, urgency: Urgency = Urgency.RESTART) -> None:
@@ -284,7 +286,7 @@ class Checkpoints:
         status = CheckpointStatus(number=number, epoch=job.epoch, sites=sites)
         job.checkpoints = [*job.checkpoints[1 - MAX_HISTORY :], status]
         context.promise(job.id)
-        job.strikes = job.excuses = job.setbacks = 0
+        job.strikes = job.excuses = job.setbacks = job.roomless_runs = job.awaited_bytes = 0
         run.counted_cut = candidate.cut
         if candidate.answers(job.wanted_cut):
             job.wanted_cut = 0

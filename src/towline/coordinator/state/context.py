@@ -4,7 +4,7 @@ from towline.coordinator.state.instructions import Batch, Instruction, Log, Send
 from towline.coordinator.state.records import Job, Site
 from towline.coordinator.state.story import append_line
 from towline.coordinator.state.tables import Tables
-from towline.protocol.base import JobId
+from towline.protocol.base import JobId, PilotId
 from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import StoryLine
 from towline.scheduler.core import Scheduler
@@ -30,6 +30,8 @@ class Context:
         self.due: dict[JobId, None] = {}  # jobs to look at before the batch is sealed
         self.garbage_marks = 0  # grows whenever stored data stops being needed
         self.sequence = 0
+        # The running pilots that this leader has had no word of, with the last time at which they surely lived.
+        self.unseen_pilots: dict[PilotId, float] = {}
         self.changed_in: dict[JobId, int] = {}  # the sequence number of each job's last change
         self._changed_jobs: dict[JobId, None] = {}
         self._promised_jobs: set[JobId] = set()

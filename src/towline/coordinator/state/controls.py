@@ -32,6 +32,9 @@ class Controls:
                 self._saves.want(job)
 
     def release(self, job: Job, user: str) -> None:
+        if job.awaited_bytes:
+            job.awaited_bytes = 0
+            self._context.save(job)
         if job.held_by and not job.outcome:
             job.held_by = None
             self._context.promise(job.id)

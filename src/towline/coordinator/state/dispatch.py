@@ -2,11 +2,11 @@
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.early_launches import EarlyLaunches
-from towline.coordinator.state.launches import launch_of
+from towline.coordinator.state.launches import launch_of, signal_order
 from towline.coordinator.state.records import Job, Run
 from towline.coordinator.state.replication import Replication
 from towline.protocol.levels import FIRST_LEVEL
-from towline.protocol.orders import Halt, Launch, Signal, Stop, TakeCut, Unpark
+from towline.protocol.orders import Halt, Launch, Stop, TakeCut, Unpark
 
 
 class Dispatch:
@@ -27,7 +27,7 @@ class Dispatch:
         if job.halting and run.pilot_level > FIRST_LEVEL:
             return context.order(lead_site, Halt(incarnation=incarnation))
         if len(job.signals) > run.signalled:
-            context.order(lead_site, Signal(incarnation=incarnation, numbers=job.signals))
+            context.order(lead_site, signal_order(job, incarnation))
         if run.unpark_cut:
             context.order(lead_site, Unpark(incarnation=incarnation, cut=run.unpark_cut))
         if run.asked_cut > run.answered_cut:

@@ -7,7 +7,7 @@ from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.tables import Tables
 from towline.protocol.base import Incarnation
 from towline.protocol.levels import LEVEL
-from towline.protocol.orders import Assignment, Launch
+from towline.protocol.orders import Assignment, Launch, Signal
 from towline.scheduler.events import Share
 
 
@@ -28,6 +28,10 @@ def assignments(tables: Tables, shares: Sequence[Share]) -> list[Assignment]:
     return nodes
 
 
+def signal_order(job: Job, incarnation: Incarnation) -> Signal:
+    return Signal(incarnation=incarnation, numbers=job.signals, times_s=job.signal_times_s)
+
+
 def launch_of(
     tables: Tables, replication: Replication, job: Job, incarnation: Incarnation, nodes: list[Assignment]
 ) -> Launch:
@@ -42,4 +46,5 @@ def launch_of(
         cpu_flags=job.cpu_flags,
         level=job.level,
         coordinator_level=LEVEL,
+        signals=signal_order(job, incarnation) if job.signals else None,
     )

@@ -1,5 +1,6 @@
 """Moves each job along: takes the reports about it and the scheduler's orders for it, and says when it may run."""
 
+from towline.coordinator.state import roomless
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
@@ -144,10 +145,11 @@ class Lifecycle:
                 self.checkpoints.failed(job, run, report)
             case orders.Exited():
                 self.outcomes.exited(job, run, report)
+                self.signals.exited(job, run)
             case orders.Halted():
                 self.outcomes.halted(job, run, report)
             case orders.Signalled():
-                self.signals.delivered(job, run, report.count)
+                self.signals.delivered(job, run, report)
             case orders.Broken():
                 if report.cause == "data" and run.is_live:
                     for _, root in self._needs(job):
@@ -194,12 +196,14 @@ class Lifecycle:
                     self._advance(job)
                 else:
                     self.outcomes.forget(name)
+                    self._throttles.forget(name)
 
     def _advance(self, job: Job) -> None:
         context = self._context
         self.controls.advance(job)
         vacated = self.runs.advance(job)
         if vacated and job.run and job.outcome is None:
+            roomless.note_run(context, self._replication, job, job.run)
             if reason := self.outcomes.vacated(job, job.run):
                 self.halts.begin(job, "failed", reason)
             if (failures := _failures_in_a_row(job)) > FREE_FALSE_STARTS:
@@ -214,9 +218,9 @@ class Lifecycle:
             for what, root in self._needs(job):
                 if self._replication.is_lost(root):
                     self.outcomes.end(job, "failed", f"every copy of {what} has been destroyed; submit it again")
-        self._throttles.advance(job)
         self.runs.early.advance(job)
         self.dependencies.advance(job)
+        self._throttles.advance(job)
         self._announce_obstacle(job)
         if vacated:
             context.tell(events.JobVacated(job=job.id))
@@ -236,7 +240,7 @@ class Lifecycle:
             self._saves.settle(job)
             self._context.save(job)
             if self.runs.place(job, plan):
-                return
+                return self.signals.restart(job)
         self.runs.early.call_off(job)
         self._announce_obstacle(job)
         self._context.tell(events.JobVacated(job=job.id))
@@ -262,6 +266,7 @@ class Lifecycle:
             or self.dependencies.obstacle(job)
             or self._throttles.obstacle(job)
             or self._epochs.obstacle(job)
+            or roomless.obstacle(self._context, self._replication, job)
         ):
             return reason
         if self.checkpoints.is_awaited(job):

@@ -4,6 +4,7 @@ A job that is merely unlucky must not fail. So lost time is measured against the
 its pilots can give, and a run that was cut short by chance counts for a tenth of one that met its wall limit.
 """
 
+from towline.coordinator.state.accounts import held_until_at
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Job, Run
 
@@ -23,8 +24,9 @@ def missing_marker(context: Context, job: Job, run: Run) -> str | None:
         return None
     pilots = filter(None, (context.tables.pilots.get(id) or context.tables.past_pilots.get(id) for id in run.pilots))
     deadline_at = min((pilot.deadline_at for pilot in pilots if pilot.deadline_at), default=float("inf"))
-    ran_s = max(0.0, min(context.unix_s, deadline_at) - run.started_at)
-    met_wall_limit = deadline_at - context.unix_s <= max(ran_s / 20, context.timing.lease_s)
+    ended_at = held_until_at(context, run)
+    ran_s = max(0.0, min(ended_at, deadline_at) - run.started_at)
+    met_wall_limit = deadline_at - ended_at <= max(ran_s / 20, context.timing.lease_s)
     job.unsaved_s += ran_s if met_wall_limit else BY_CHANCE * ran_s
     job.longest_unsaved_s = max(job.longest_unsaved_s, ran_s)
     if job.unsaved_s <= MOST_RUNS * job.longest_unsaved_s:

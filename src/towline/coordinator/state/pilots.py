@@ -22,7 +22,10 @@ class Pilots:
         self._pilots = context.tables.pilots
         self._ordered_s: dict[PilotId, float] = {}  # the pilots with an order outstanding
         self._missing_s = missing_s  # the pilots that their agent's hello left out
+        self._began_at = context.unix_s
         for pilot in self._pilots.values():
+            if pilot.started_at is not None:
+                context.unseen_pilots[pilot.news.id] = context.tables.meta.committed_at + context.timing.lease_s
             if pilot.site not in context.deployment.sites or not context.deployment.sites[pilot.site].agents:
                 self._missing_s[pilot.news.id] = context.now_s
             elif not pilot.released:
@@ -72,6 +75,7 @@ class Pilots:
             self.update(site, news)
         else:
             self._missing_s.pop(news.id, None)
+            context.unseen_pilots.pop(news.id, None)
             if self._take_in(pilot, news):
                 self._pilots.put(news.id, pilot)
             if not pilot.released:
@@ -126,7 +130,7 @@ class Pilots:
         self._missing_s.pop(news.id, None)
         self._note_launch(pilot, news)
         pilot.news = msgspec.structs.replace(news, nodes=[])
-        pilot.ended_at = context.unix_s
+        pilot.ended_at = self._ended_at(pilot, news)
         past.put(news.id, pilot)
         if len(past) > MAX_PAST_PILOTS:
             for name in sorted(past, key=lambda name: past[name].ended_at or 0.0)[: MAX_PAST_PILOTS // 20]:
@@ -139,6 +143,16 @@ class Pilots:
                 site.granted_slot_s += slot_s
                 site.used_slot_hours += slot_s / 3600
         self._on_end(pilot)
+
+    def _ended_at(self, pilot: Pilot, news: PilotNews) -> float:
+        """The news may be late. An agent that was down with the coordinator knows only when it found the pilot gone."""
+        context, lease_s = self._context, self._context.timing.lease_s
+        ended_at, seen_at = context.unix_s - news.age_s, context.unseen_pilots.pop(news.id, None)
+        if seen_at is not None and news.end != "expired" and ended_at > self._began_at - lease_s:
+            ended_at = min(ended_at, seen_at)
+        if pilot.deadline_at is not None:
+            ended_at = min(ended_at, pilot.deadline_at + lease_s)
+        return max(ended_at, pilot.started_at or pilot.requested_at)
 
     def _send_order(self, pilot: Pilot) -> None:
         name = pilot.news.id

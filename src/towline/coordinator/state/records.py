@@ -7,6 +7,7 @@ from towline.protocol.jobs import CheckpointStatus, IncarnationStatus
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.orders import Assignment
 from towline.protocol.site import PilotNews
+from towline.protocol.snapshot import Phase
 from towline.protocol.store import DiskAge
 from towline.protocol.transfers import Urgency
 
@@ -66,6 +67,8 @@ class Run(Record, omit_defaults=True):
     stored_root: Digest | None = None  # later cuts may name its chunks without writing them again
     stored_sites: list[str] = []
     signalled: int = 0  # how many of the job's signals its ranks are known to have had
+    step: Phase = "ranks"  # what its lead has last begun
+    lacked_bytes: int | None = None  # a cut or its output has found no room: about how much it needs, or 0
     counted_at: list[float] = []
     slowdown: float = 1.0  # of its steps, if it spans sites
     useful_until_at: float = 0.0
@@ -176,6 +179,9 @@ class Job(Record, omit_defaults=True):
     goes_on_from: tuple[JobId, float] | None = None  # as in `JobStatus`
     epochs_before: int = 0  # the epochs of the job whose checkpoint this job continues
     signals: list[int] = []
+    signal_times_s: list[float] = []  # of the first so many: how long the ranks had run when they first got each
+    roomless_runs: int = 0  # this and `awaited_bytes` count since the last checkpoint, as `roomless.py` says
+    awaited_bytes: int = 0
     signal_key: str = ""  # of the last request, which may come again
 
     @property

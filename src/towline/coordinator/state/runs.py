@@ -8,7 +8,7 @@
 
 from dataclasses import dataclass, field
 
-from towline.coordinator.state.accounts import charge, slots_by_site
+from towline.coordinator.state.accounts import charge, held_until_at, slots_by_site
 from towline.coordinator.state.agents import Agents, Fences
 from towline.coordinator.state.context import Context, Stopwatch
 from towline.coordinator.state.dispatch import Dispatch
@@ -91,12 +91,11 @@ class Runs:
         if job.run is None and not job.epochs_before:
             job.cpu_flags, job.level = order.cpu_flags, LEVEL
         resume, job.wanted_cut = job.kept[-1] if job.kept else None, 0
-        epoch = next_epoch(context.tables, job)
+        epoch, step = next_epoch(context.tables, job), job.run.step if job.run else "ranks"
         run = job.run = Run(incarnation=Incarnation(job.id, epoch), nodes=nodes, placed_at=context.unix_s)
         run.resume, run.pilot_level, run.on_loan = resume.root if resume else None, LEVEL, order.on_loan
+        run.step = step
         run.early = self.early.conclude(job, run)
-        if resume is None or context.tables.specs[job.id].checkpoint == "files":
-            job.signals = []  # the signals were meant for processes that no longer exist
         status = IncarnationStatus(epoch=job.epoch, sites=run.sites, resumed_from=resume.number if resume else None)
         job.incarnations = [*job.incarnations[1 - MAX_HISTORY :], status]
         where = ", ".join(f"{ranks} at {site}" for site, ranks in run.sites.items())
@@ -148,7 +147,7 @@ class Runs:
             run.started_at = run.useful_until_at = self._context.unix_s
             job.false_starts = 0
             self._context.narrate(job, "started", "all ranks run")
-            if job.halting:
+            if job.halting or job.signals:
                 self.send_soon(job)
             self._context.tell(events.JobStarted(job=job.id, launch_s=launch_s))
 
@@ -156,6 +155,9 @@ class Runs:
         active, reason = self.active.get(job.id), report.reason
         if active:
             active.awaits_room = report.for_room
+            if report.for_room and active.run.lacked_bytes is None:
+                active.run.lacked_bytes = 0
+                self._context.save(job)
         if active and reason and reason.startswith(CANNOT_STORE) and not active.has_exited:
             active.has_exited = True
             self._context.tell(events.JobExited(job=job.id))
@@ -303,7 +305,7 @@ class Runs:
         job.false_starts += run.started_at is None
         context.save(job)
         spans = context.tables.spans
-        spans.put(f"{job.id}/{job.epoch}", span_of(run, context.unix_s))
+        spans.put(f"{job.id}/{job.epoch}", span_of(run, held_until_at(context, run)))
         if len(spans) > MAX_SPANS:
             for key in sorted(spans, key=lambda key: spans[key].start_s)[: MAX_SPANS // 20]:
                 spans.drop(key)

@@ -2,6 +2,10 @@
 
 The job's record lists them all, and each checkpoint says how many its processes have had. So a signal reaches the
 program once, even if it is sent during a move, or a restart takes the program back to before it came.
+
+The record also keeps how long the ranks had run when they first got each signal. After a restart they get it no sooner,
+since they may not have their handlers yet, and would take several for one. A signal that reaches no rank is named in
+the job's story.
 """
 
 import signal
@@ -12,6 +16,7 @@ from towline.coordinator.state.runs import Runs
 from towline.protocol.api import SendSignal
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.levels import FIRST_LEVEL
+from towline.protocol.orders import NO_SIGNAL, Signalled
 
 MAX_SIGNALS = 10_000  # to one job
 _MAX_KEY_CHARS = 64
@@ -35,13 +40,39 @@ class Signals:
                     self._runs.send_soon(job)
         return [job.id for job in jobs]
 
-    def delivered(self, job: Job, run: Run, count: int) -> None:
-        if count > run.signalled:
-            run.signalled = count
-            self._context.save(job)
+    def delivered(self, job: Job, run: Run, report: Signalled) -> None:
+        if report.count < run.signalled or (report.count, report.phase) == (run.signalled, run.step):
+            return
+        run.signalled, run.step = report.count, report.phase
+        for index in range(len(job.signal_times_s), min(report.count, len(job.signals))):
+            job.signal_times_s = [*job.signal_times_s, report.times_s.get(index, 0.0)]
+            if index in report.missed:
+                self._give_up(job, index, "its ranks were not running")
+        self._context.save(job)
+
+    def restart(self, job: Job) -> None:
+        """For a job that has just been placed. New processes get only the signals that have a time."""
+        assert job.run
+        is_from_files = self._context.tables.specs[job.id].checkpoint == "files"
+        for index in range(len(job.signals)) if is_from_files or not job.run.resume else ():
+            if is_from_files or not any(job.signal_times_s[index : index + 1]):
+                self._give_up(job, index, "the processes that it was meant for are gone")
+        if is_from_files:
+            job.signals, job.signal_times_s = [], []
+
+    def exited(self, job: Job, run: Run) -> None:
+        for index in range(run.signalled, len(job.signals)) if job.ending and job.ending.failure is None else ():
+            self._give_up(job, index, "the program ended first")
+
+    def _give_up(self, job: Job, index: int, why: str) -> None:
+        if (number := job.signals[index]) != NO_SIGNAL:
+            job.signals = [*job.signals[:index], NO_SIGNAL, *job.signals[index + 1 :]]
+            self._context.narrate(job, "not signalled", f"{signal.Signals(number).name} is not passed on: {why}")
 
     def _has_processes(self, job: Job) -> bool:
         if job.outcome or job.halting or job.ending or job.run is None or job.run.pilot_level == FIRST_LEVEL:
+            return False
+        if job.run.step != "ranks":
             return False
         is_imaged = self._context.tables.specs[job.id].checkpoint == "process" and bool(job.kept or job.candidates)
         return job.run.phase == "running" or is_imaged

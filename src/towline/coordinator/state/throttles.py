@@ -1,48 +1,68 @@
 """Lets only so many members of an array run at once, as `--array 1-300%20` asks.
 
-A member keeps its turn through moves and restarts, and gives it up when it ends or is held. The scheduler sees the
-others as blocked, so it requests no pilots for them.
+The turns follow from the records alone, so a new leader gives the same ones. Members that hold slots have one. Those
+left go to the members that could run: by priority, then to those that have run, and then in order. The scheduler sees
+the others as blocked, so it requests no pilots for them.
 """
 
+import bisect
 from dataclasses import dataclass, field
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Job
 from towline.protocol.base import JobId
 
+_Place = tuple[bool, int, bool, int]  # the lowest goes first, and it ends with the job's number
+
 
 @dataclass
 class _Array:
-    running: set[JobId] = field(default_factory=set)
-    waiting: dict[JobId, None] = field(default_factory=dict)  # in order
+    submission: str
+    limit: int
+    line: list[_Place] = field(default_factory=list)  # sorted
 
 
 class Throttles:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._arrays: dict[str, _Array] = {}  # by submission
+        self._places: dict[JobId, tuple[_Array, _Place]] = {}
         for job in context.tables.jobs.values():
-            has_turn = job.holds_slots or (job.run and not (job.outcome or job.held_by))
-            if has_turn and context.tables.specs[job.id].members_at_once:
-                self._arrays.setdefault(job.submission, _Array()).running.add(job.id)
+            self.advance(job)
 
     def advance(self, job: Job) -> None:
-        if not (limit := self._context.tables.specs[job.id].members_at_once):
+        spec = self._context.tables.specs[job.id]
+        if not spec.members_at_once:
             return
-        array = self._arrays.setdefault(job.submission, _Array())
-        if (job.outcome or job.held_by) and not job.holds_slots:
-            array.running.discard(job.id)
-            array.waiting.pop(job.id, None)
-        elif job.id not in array.running:
-            array.waiting[job.id] = None
-        while array.waiting and len(array.running) < limit:
-            del array.waiting[first := next(iter(array.waiting))]
-            array.running.add(first)
-            self._context.due[first] = None
-        if not (array.running or array.waiting):
-            del self._arrays[job.submission]
+        if not job.holds_slots and (job.outcome or job.halting or job.held_by or spec.waits):
+            return self.forget(job.id)
+        priority = spec.priority if job.priority is None else job.priority
+        place = not job.holds_slots, -priority, job.run is None, int(job.id)
+        if job.id in self._places and self._places[job.id][1] == place:
+            return
+        self.forget(job.id)
+        array = self._arrays.setdefault(job.submission, _Array(job.submission, spec.members_at_once))
+        self._places[job.id] = array, place
+        bisect.insort(array.line, place)
+        self._wake_at_limit(array)
+
+    def forget(self, name: JobId) -> None:
+        if name in self._places:
+            array, place = self._places.pop(name)
+            del array.line[bisect.bisect_left(array.line, place)]
+            self._wake_at_limit(array)
+            if not array.line:
+                del self._arrays[array.submission]
+
+    def _wake_at_limit(self, array: _Array) -> None:
+        """One change moves the others by one place, so only these two can have won or lost a turn."""
+        for place in array.line[array.limit - 1 : array.limit + 1]:
+            self._context.due[str(place[-1])] = None
 
     def obstacle(self, job: Job) -> str | None:
-        if (array := self._arrays.get(job.submission)) and job.id in array.waiting:
-            return f"its array runs {self._context.tables.specs[job.id].members_at_once} at a time"
-        return None
+        if job.id not in self._places or job.holds_slots:
+            return None
+        array, place = self._places[job.id]
+        return (
+            f"its array runs {array.limit} at a time" if bisect.bisect_left(array.line, place) >= array.limit else None
+        )

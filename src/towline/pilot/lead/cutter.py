@@ -39,6 +39,7 @@ class Capture:
     final: bool
     pause_s: float
     signals: int
+    ran_s: float
     steps: Stopwatch
 
 
@@ -58,6 +59,7 @@ class Cutter:
         self._attempt = 0
         self._turn = asyncio.Lock()
         self._phase: Phase = "before"
+        self._ranks_began_s: float | None = None  # as if they had never been restarted
         self._whole_owed = False
         self._written_at: set[str] = set()  # by the cuts that the next may build on
 
@@ -70,6 +72,12 @@ class Cutter:
         async with self._turn:
             self._phase = phase
             await self._gang.ask_all(gang.Begin(phase=phase))
+            if phase == "ranks":
+                self._ranks_began_s = now_s() - self._gang.own.ran_s
+
+    @property
+    def ran_s(self) -> float:
+        return 0.0 if self._ranks_began_s is None else now_s() - self._ranks_began_s
 
     async def signal_next(self, number: int) -> None:
         """Signals all ranks. No cut falls in between, so a restore knows whether the signal must be sent again."""
@@ -128,10 +136,10 @@ class Cutter:
         steps.note("settle")
         await self._gang.ask_all(gang.Freeze(attempt=attempt, stay_parked=stay_parked))
         steps.note("freeze")
-        pause_s = now_s() - started_s
+        pause_s, ran_s = now_s() - started_s, self.ran_s
         if not stay_parked:
             await self._gang.ask_all(gang.Thaw(attempt=attempt))
-        return Capture(attempt, self._phase, final, pause_s, self._gang.own.signals, steps)
+        return Capture(attempt, self._phase, final, pause_s, self._gang.own.signals, ran_s, steps)
 
     async def store(
         self,
@@ -172,6 +180,7 @@ class Cutter:
             parts={} if capture.final else parts,
             phase=capture.phase,
             signals=capture.signals,
+            ran_s=0.0 if capture.final else capture.ran_s,
         )
         manifests = [snapshot.files, *snapshot.output, *itertools.chain(*snapshot.parts.values())]
         root = await writer.put_manifest(msgspec.msgpack.encode(snapshot), manifests=manifests)

@@ -17,6 +17,7 @@ from towline.pilot.lead.checkpoints import Checkpoints
 from towline.pilot.lead.cutter import Cutter
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.profile import profile_of
+from towline.pilot.lead.signals import Signals
 from towline.pilot.lead.success import check_success
 from towline.pilot.node.incarnation import NodeIncarnation
 from towline.protocol import gang
@@ -31,7 +32,6 @@ from towline.protocol.orders import (
     LeadOrder,
     Report,
     Signal,
-    Signalled,
     Stalled,
     Started,
 )
@@ -66,7 +66,7 @@ class Lead:
         self._failure: Failure | None = None
         self._launched_s = now_s()
         self._halt_ordered = self._has_begun = False
-        self._signals: list[int] = []
+        self._signals = Signals(own, self._cutter, self._changes, report)
         self._connected_by_s = 0.0
         self._tasks = Tasks(own.crash)
         self._while_running = Tasks(own.crash)
@@ -86,8 +86,7 @@ class Lead:
                 if not self._has_begun:
                     self._report(Halted(incarnation=self._incarnation, root=None, sites=[]))
             case Signal():
-                self._signals = max(self._signals, order.numbers, key=len)
-                self._report(Signalled(incarnation=self._incarnation, count=self._gang.own.signals))
+                self._signals.order(order)
             case _:
                 self._checkpoints.order(order)
         self._changes.notify()
@@ -138,10 +137,11 @@ class Lead:
             self._connected_by_s = math.inf
             await self._cutter.begin(phase)
             self._connected_by_s = now_s() + _CONNECTING_S
+            self._signals.began(phase)
             if phase == first:
                 self._report(Started(incarnation=self._incarnation, launch_s=now_s() - self._launched_s))
                 self._while_running.start(self._serve_cuts())
-                self._while_running.start(self._pass_on_signals())
+                self._while_running.start(self._signals.pass_on())
             if phase != first or not self._launch.resume:
                 self._checkpoints.plan_trials()
             if phase == "ranks":
@@ -162,13 +162,6 @@ class Lead:
 
         await self._changes.until(lambda: has_ended() or self._halt_ordered)
         return has_ended()
-
-    async def _pass_on_signals(self) -> None:
-        own = self._gang.own
-        while True:
-            await self._changes.until(lambda: len(self._signals) > own.signals)
-            await self._cutter.signal_next(self._signals[own.signals])
-            self._report(Signalled(incarnation=self._incarnation, count=own.signals))
 
     async def _serve_cuts(self) -> None:
         if self._spec.restart_marker:

@@ -52,6 +52,7 @@ class NodeIncarnation:
         self._phase: Phase = "before"
         self._restored = False
         self.signals = 0  # how many of the user's signals the processes have had
+        self.ran_s = 0.0  # for how long the ranks had run, if they are restored
         self._begun: dict[Phase, asyncio.Task[None]] = {}
         self._watchers = Tasks(self.crash)
         self._lead_channel: Channel | None = None
@@ -216,6 +217,7 @@ class NodeIncarnation:
             with self.files.all_readable():
                 await self._rank_processes.load(self._phase, snapshot.parts[IMAGES])
             self._restored, self.signals = True, snapshot.signals
+            self.ran_s = snapshot.ran_s
         self._reader.chunks.clear()
         self._steps.note("processes")
         await self._changes.until(lambda: context.page.leased)

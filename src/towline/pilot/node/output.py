@@ -68,9 +68,13 @@ class Spool:
         return search.feed(b"")
 
     def tail(self) -> str:
-        start = max(0, self.size_bytes - self._restored.size_bytes - TAIL_BYTES)
-        lines = self._read_spool(start, TAIL_BYTES).decode(errors="replace").rstrip().splitlines()
+        lines = self.bytes_before(self.size_bytes).decode(errors="replace").rstrip().splitlines()
         return "\n".join(lines[-TAIL_LINES:])
+
+    def bytes_before(self, size_bytes: int) -> bytes:
+        end = size_bytes - self._restored.size_bytes
+        start = max(0, end - TAIL_BYTES)
+        return (self._restored.tail + self._read_spool(start, end - start))[-TAIL_BYTES:]
 
     async def store(self, size_bytes: int, writer: Writer) -> Stream:
         """A last chunk that is not full is put again each time, so that many cuts do not leave many crumbs."""
@@ -102,6 +106,7 @@ class FrozenOutput:
             for spool, size_bytes in marks:
                 streams[spool] = await spool.store(size_bytes, writer)
             stdout, stderr = (streams[spool] for spool, _ in marks)
+            stderr.tail = marks[1][0].bytes_before(stderr.size_bytes)
             outputs.append(RankOutput(rank=rank, stdout=stdout, stderr=stderr))
         chunks = [chunk for stream in streams.values() for chunk in stream.chunks]
         manifest = await writer.put_manifest(msgspec.msgpack.encode(outputs), chunks)

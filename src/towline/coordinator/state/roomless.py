@@ -1,0 +1,37 @@
+"""Keeps a job off the pilots once it has used up several with no room in the stores to save anything.
+
+It waits until enough sites have more room. Its size is only a guess, so each further try in vain asks for more.
+"""
+
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.records import Job, Run
+from towline.coordinator.state.replication import Replication
+from towline.store.api import MAX_CHUNK_BYTES
+
+MOST_RUNS = 3
+
+
+def note_run(context: Context, replication: Replication, job: Job, run: Run) -> None:
+    """For an incarnation that has just gone."""
+    if run.lacked_bytes is None or job.candidates or job.ending or run.counted_cut:
+        return
+    job.roomless_runs += 1
+    if job.roomless_runs >= MOST_RUNS:
+        more_bytes = _room_bytes(context, replication) + MAX_CHUNK_BYTES
+        job.awaited_bytes = max(run.lacked_bytes, more_bytes, job.awaited_bytes * 3 // 2)
+
+
+def obstacle(context: Context, replication: Replication, job: Job) -> str | None:
+    if not job.awaited_bytes or _room_bytes(context, replication) >= job.awaited_bytes:
+        return None
+    return (
+        f"it has run {job.roomless_runs} times with no room to save its work, and waits for "
+        f"{job.awaited_bytes / 1e6:,.0f} MB at each site that keeps a copy: raise `quota_bytes`, add a server, or "
+        f"`towline remove` ended jobs. `towline release {job.id}` tries again as it is"
+    )
+
+
+def _room_bytes(context: Context, replication: Replication) -> int:
+    """What could be stored with all its copies."""
+    free_bytes = sorted((each.usage.free_bytes for each in replication.storage.values()), reverse=True)
+    return min(free_bytes[: context.deployment.copies], default=0)

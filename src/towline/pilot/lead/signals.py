@@ -1,0 +1,54 @@
+"""Passes the user's signals on to the ranks, each once, and after a restart no sooner than they first got it."""
+
+import asyncio
+from collections.abc import Callable
+
+from towline.host.tasks import Wakeup
+from towline.pilot.lead.cutter import Cutter
+from towline.pilot.node.incarnation import NodeIncarnation
+from towline.protocol.orders import NO_SIGNAL, Report, Signal, Signalled
+from towline.protocol.snapshot import Phase
+
+# The work before a signal may take a little longer this time: so many seconds, and this share of it.
+_LATER_S, _LATER_SHARE = 0.25, 0.05
+
+
+class Signals:
+    def __init__(self, own: NodeIncarnation, cutter: Cutter, changes: Wakeup, report: Callable[[Report], None]) -> None:
+        self._own, self._cutter, self._changes, self._report = own, cutter, changes, report
+        launch = own.context.launch
+        self._order = launch.signals or Signal(incarnation=launch.incarnation, numbers=[])
+        self._phase: Phase | None = None
+        self._times_s: dict[int, float] = {}
+        self._missed: list[int] = []
+
+    def order(self, order: Signal) -> None:
+        self._order = max(order, self._order, key=lambda each: len(each.numbers))
+        self._tell()
+
+    def began(self, phase: Phase) -> None:
+        self._phase = phase
+        self._tell()
+        self._changes.notify()
+
+    def _tell(self) -> None:
+        if self._phase:
+            report = Signalled(incarnation=self._own.context.launch.incarnation, count=self._own.signals)
+            report.phase, report.times_s, report.missed = self._phase, dict(self._times_s), list(self._missed)
+            self._report(report)
+
+    async def pass_on(self) -> None:
+        own = self._own
+        while True:
+            await self._changes.until(lambda: len(self._order.numbers) > own.signals)
+            index = own.signals
+            number, first_s = self._order.numbers[index], sum(self._order.times_s[index : index + 1])
+            if first_s and number != NO_SIGNAL:
+                await self._changes.until(lambda: self._phase != "before")
+                due_s = first_s + _LATER_S + _LATER_SHARE * max(0.0, first_s - own.ran_s)
+                await asyncio.sleep(max(0.0, due_s - self._cutter.ran_s))
+            if self._phase != "ranks":
+                self._missed.append(index)
+            await self._cutter.signal_next(number if self._phase == "ranks" else NO_SIGNAL)
+            self._times_s[index] = self._cutter.ran_s
+            self._tell()

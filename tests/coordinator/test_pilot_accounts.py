@@ -1,0 +1,37 @@
+"""Pilots and jobs are billed for as long as they are really there, and no job uses pilots up in vain."""
+
+import pytest
+
+from tests.support.scene import Scene
+from towline.protocol import api
+
+
+@pytest.mark.parametrize("agent_too", [False, True])
+def test_an_outage_of_the_coordinator_is_not_billed_after_the_pilot_has_gone(agent_too):
+    scene = Scene("ab", compute="b")
+    job = scene.submit(ranks=2, steps=10_000)
+    scene.until_checkpoints(job, 1)
+    scene.faults.strike("coordinator_crash", "a", 100)
+    if agent_too:
+        scene.faults.strike("agent_crash", "b", 200)
+    scene.kill_pilots()
+    alive_s = scene.kernel.now_s
+    scene.until(lambda: scene.record(job).epoch > 1, step_s=0.5)
+    (billed,) = scene.ask(api.GetAccounts())
+    first = scene.ask(api.GetPilots(include_ended=True))[0]
+    assert billed.slot_hours * 3600 / 2 < alive_s + 25 and first.ended_at - first.started_at < alive_s + 25
+
+
+def test_a_job_that_finds_no_room_on_three_pilots_waits_for_room_without_slots():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(ranks=1, steps=3, checkpoint_every_s=1000)
+    for site in "ab":
+        scene.faults.strike("storage_full", site, 250)
+    for epoch in (1, 2, 3):
+        scene.until(lambda: scene.record(job).epoch == epoch and scene.record(job).run.lacked_bytes == 0)  # noqa: B023
+        scene.kill_pilots()
+    scene.wait(60)
+    status = scene.status(job)
+    assert (status.state, len(status.incarnations)) == ("queued", 3) and "no room to save its work" in status.reason
+    scene.settle()
+    assert scene.status(job).state == "completed"

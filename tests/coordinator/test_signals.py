@@ -1,0 +1,74 @@
+"""A user's signals reach the ranks once, and after a restart as far into their run as they first did."""
+
+import signal
+
+import pytest
+
+from tests.simulation.rank_processes import RankProcesses
+from tests.support.scene import Scene
+from towline.protocol import api
+
+
+@pytest.fixture
+def scene(monkeypatch):
+    """Notes the epoch and the step of each delivery."""
+    scene = Scene("ab", compute="b")
+    scene.got = []
+
+    def note(processes, number):
+        scene.got.append((scene.gangs[-1].launch.incarnation.epoch, scene.gangs[-1].steps))
+
+    monkeypatch.setattr(RankProcesses, "signal_ranks", note, raising=False)
+    return scene
+
+
+def send(scene, job):
+    return scene.ask(api.SendSignal(key=f"at {scene.kernel.now_s}", ids=[job], number=signal.SIGUSR1))
+
+
+def until_step(scene, step):
+    scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= step)
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_signals_that_a_restart_undoes_come_again_at_about_the_same_steps(scene, has_checkpoint):
+    job = scene.submit(ranks=1, steps=100, checkpoint_every_s=1000)
+    until_step(scene, 10)
+    if has_checkpoint:
+        scene.ask(api.Steer(action="checkpoint", ids=[job]))
+        scene.until_checkpoints(job, 1)
+    for step in (40, 60):
+        until_step(scene, step)
+        assert send(scene, job) == [job]
+    until_step(scene, 70)
+    scene.kill_pilots()
+    scene.settle()
+    assert [epoch for epoch, _ in scene.got] == [1, 1, 2, 2]
+    for (_, first), (_, again) in zip(scene.got, scene.got[2:], strict=False):
+        assert abs(again - first) < 10
+
+
+def test_a_signal_to_a_held_job_comes_with_its_launch(scene):
+    job = scene.submit(ranks=1, steps=30, checkpoint_every_s=1000)
+    until_step(scene, 25)
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.until(lambda: not scene.record(job).holds_slots)
+    assert send(scene, job) == [job]
+    scene.ask(api.Steer(action="release", ids=[job]))
+    scene.settle()
+    assert len(scene.got) == 1
+
+
+def test_a_job_in_its_before_step_takes_no_signal(scene):
+    job = scene.submit(ranks=1, before=True)
+    scene.until(lambda: scene.record(job).run and scene.record(job).run.phase == "running", step_s=0.002)
+    assert send(scene, job) == []
+
+
+def test_the_story_names_a_signal_that_is_not_passed_on(scene):
+    job = scene.submit(ranks=1, own_restarts=True)
+    until_step(scene, 10)
+    send(scene, job)
+    scene.kill_pilots()
+    scene.settle()
+    assert "SIGUSR1 is not passed on: the processes that it was meant for are gone" in scene.story(job)
