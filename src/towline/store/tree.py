@@ -91,10 +91,10 @@ class Tree(msgspec.Struct):
     paths: SubmitterPaths | None = None
     # In inputs only: the indexes of files that came from a template or another job, not from the directory.
     supplied: list[int] = []
-    given: list[int] = []  # those of them that came from another job
     # In a job's output only:
     origins: list[int] = []  # for each entry, the index of the same inode in the job's inputs, or -1
     rewritten: list[int] = []  # indexes of the files that the job renamed, began afresh, or did not just append to
+    given: list[int] = []  # in inputs only: those of `supplied` that came from another job
 
     @property
     def inside(self) -> list[Entry]:
