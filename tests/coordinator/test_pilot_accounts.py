@@ -8,7 +8,7 @@ from towline.protocol import api
 
 @pytest.mark.parametrize("agent_too", [False, True])
 def test_an_outage_of_the_coordinator_is_not_billed_after_the_pilot_has_gone(agent_too):
-    scene = Scene("ab", compute="b")
+    scene = Scene("ab", compute="b", budget_slot_hours=2 * 100 / 3600)
     job = scene.submit(ranks=2, steps=10_000)
     scene.until_checkpoints(job, 1)
     scene.faults.strike("coordinator_crash", "a", 100)

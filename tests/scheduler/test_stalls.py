@@ -6,6 +6,7 @@ import pytest
 
 from tests.support.scheduling import Bench, ended, only, site
 from towline.protocol.deployment import SiteConfig, StoreConfig
+from towline.protocol.jobs import ProgramSize
 from towline.protocol.orders import Profile
 from towline.scheduler import events
 from towline.scheduler.instructions import CutJob, PlaceJob, RefuseJob, ReleasePilot, RequestPilot, StopJob
@@ -232,3 +233,17 @@ def test_a_job_whose_cut_is_at_a_silent_site_does_not_wait_for_it_a_second_time(
     assert only(StopJob, bench.tell(bench.running("a", "y")))
     bench.scheduler.tell(bench.now_s, events.JobVacated(job="1"))
     assert start(bench, bench.scheduler.decide(bench.now_s)) == ["1"]
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_ranks_that_were_cut_from_whole_nodes_fit_those_nodes(seed):
+    draw = random.Random(seed)
+    nodes, slots, cores = draw.randint(2, 5), draw.randint(7, 16), []
+    for _ in range(nodes):
+        ends = sorted(draw.sample(range(2, slots - 1), 2))
+        cores += [ends[0], ends[1] - ends[0], slots - ends[1]]
+    sizes = [ProgramSize(cores.count(each), each, None) for each in sorted(set(cores))]
+    bench = Bench(a=site(slots_per_node=slots, node_limit=nodes))
+    (placed,) = only(PlaceJob, bench.grant(bench.submit("1", nodes * slots, sizes=sizes)))
+    assert sorted(rank for share in placed.shares for rank in share.ranks) == list(range(len(cores)))
+    assert all(sum(sorted(cores)[rank] for rank in share.ranks) == slots for share in placed.shares)

@@ -43,7 +43,10 @@ class EventHandlers:
     def _enter_for_site(self, site: Site, event: events.Event) -> None:
         match event:
             case events.PilotChanged():
+                spent_slot_s = site.spent_slot_s
                 self._pilot_changed(site, event.news, outdated=event.outdated)
+                if event.charged_slot_s is not None:
+                    site.spent_slot_s = spent_slot_s + event.charged_slot_s
             case events.SiteChanged():
                 was_reachable = site.reachable
                 site.reachable, site.drained, site.problem = event.reachable, event.drained, event.problem

@@ -176,6 +176,7 @@ class PilotChanged(Record):
     site: str
     news: PilotNews
     outdated: bool = False  # it runs an older release: its jobs run on, and it takes no others
+    charged_slot_s: float | None = None  # of a pilot that has ended, which may have been long before this news
 
 
 class SiteChanged(Record):

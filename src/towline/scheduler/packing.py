@@ -4,13 +4,16 @@ The rest of the scheduler counts such a job in cores, as if each were a rank: it
 its `cores_per_rank` is 1. Only here is it known which cores must be on one node, and how much memory goes with them.
 """
 
+import bisect
 import functools
 import itertools
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from towline.protocol.jobs import ProgramSize
+
+MOST_TRIES = 20_000  # of ways to fill a node, in one search
 
 
 class Space(NamedTuple):
@@ -32,11 +35,14 @@ def pack(programs: Sequence[ProgramSize], spaces: Sequence[Space]) -> list[Packe
     """Packs ranks into spaces in order, with a result for each. If not all fit, it packs the most cores.
 
     The largest ranks go first. Those that need much memory may leave their node's cores unused, unless they are spread.
+    If that leaves some over, other ways are searched.
     """
     best = _fill(programs, spaces, 1)
     for spread_over in dict.fromkeys((_fewest_spaces(programs, spaces), len(spaces))):
         if spread_over > 1:
             best = max(best, _fill(programs, spaces, spread_over), key=lambda each: (slots_of(each), -len(each)))
+    if slots_of(best) < _totals(programs)[0]:
+        return list(_search(tuple(programs), tuple(spaces))) or best
     return best
 
 
@@ -66,14 +72,17 @@ def _usable_slots(programs: tuple[ProgramSize, ...], node: Space) -> int:
         return 0
     slots, memory_bytes = _totals(programs)
     nodes = len(pack(programs, [node] * sum(each.ranks for each in programs)))
+    least = _fewest_spaces(programs, [node] * nodes)
+    nodes = least + bisect.bisect_left(range(least, nodes), True, key=lambda count: fits(programs, [node] * count))
     if nodes > 1:
         return min(node.slots, (slots - 1) // (nodes - 1))
     return int(min(node.slots, slots * node.memory_bytes / memory_bytes if memory_bytes else math.inf))
 
 
-def _totals(programs: Sequence[ProgramSize]) -> tuple[int, int]:
-    slots = sum(each.ranks * each.cores for each in programs)
-    return slots, sum(each.ranks * (each.memory_bytes or 0) for each in programs)
+def _totals(programs: Sequence[ProgramSize], counts: Sequence[int] = ()) -> tuple[int, int]:
+    """The cores and memory of so many ranks of each program, or else of all."""
+    pairs = list(zip(programs, counts or [each.ranks for each in programs], strict=True))
+    return sum(n * each.cores for each, n in pairs), sum(n * (each.memory_bytes or 0) for each, n in pairs)
 
 
 def _fewest_spaces(programs: Sequence[ProgramSize], spaces: Sequence[Space]) -> int:
@@ -109,3 +118,54 @@ def _fill(programs: Sequence[ProgramSize], spaces: Sequence[Space], spread_over:
             memory_bytes += count * (program.memory_bytes or 0)
         packed.append(Packed(sorted(ranks), slots, memory_bytes))
     return packed
+
+
+@functools.lru_cache(maxsize=256)
+def _search(programs: tuple[ProgramSize, ...], spaces: tuple[Space, ...]) -> tuple[Packed, ...]:
+    """Fills one space after another, and goes back when the rest cannot hold what is left. Empty if it finds no way."""
+    slots_from = [*itertools.accumulate(max(space.slots, 0) for space in reversed(spaces))][::-1] + [0]
+    bytes_from = [*itertools.accumulate(max(space.memory_bytes, 0) for space in reversed(spaces))][::-1] + [0]
+    seen: set[tuple[int, tuple[int, ...]]] = set()
+    path: list[tuple[int, ...]] = []  # how many ranks of each program are left before each space
+    ways = [iter([tuple(program.ranks for program in programs)])]
+    for _ in range(MOST_TRIES):
+        if (left := next(ways[-1], None)) is None:
+            if not path:
+                break
+            del ways[-1], path[-1]
+            continue
+        if not any(left):
+            return tuple(_taken(programs, *pair) for pair in itertools.pairwise([*path, left]))
+        index, (slots, memory_bytes) = len(path), _totals(programs, left)
+        if slots <= slots_from[index] and memory_bytes <= bytes_from[index] and (index, left) not in seen:
+            seen.add((index, left))
+            path.append(left)
+            ways.append(_leftovers(programs, left, spaces[index]))
+    return ()
+
+
+def _leftovers(programs: Sequence[ProgramSize], left: tuple[int, ...], space: Space) -> Iterator[tuple[int, ...]]:
+    """What each way to fill the space leaves. The last program takes all the room that the others leave."""
+
+    def most(index: int, free: Space) -> int:
+        program = programs[index]
+        is_limited = program.memory_bytes and free.memory_bytes < math.inf
+        by_memory = int(free.memory_bytes // (program.memory_bytes or 1)) if is_limited else left[index]
+        return max(0, min(left[index], free.slots // program.cores, by_memory))
+
+    begun: list[tuple[tuple[int, ...], Space]] = [((), space)]
+    while begun:
+        rest, free = begun.pop()
+        program, largest = programs[index := len(rest)], most(len(rest), free)
+        if index == len(programs) - 1:
+            yield (*rest, left[index] - largest)
+            continue
+        for count in range(largest + 1):
+            smaller = Space(free.slots - count * program.cores, free.memory_bytes - count * (program.memory_bytes or 0))
+            begun.append(((*rest, left[index] - count), smaller))
+
+
+def _taken(programs: Sequence[ProgramSize], before: tuple[int, ...], after: tuple[int, ...]) -> Packed:
+    ends = itertools.accumulate(program.ranks for program in programs)
+    ranges = (range(end - more, end - fewer) for end, more, fewer in zip(ends, before, after, strict=True))
+    return described(programs, list(itertools.chain(*ranges)))

@@ -136,9 +136,10 @@ class Pilots:
             for name in sorted(past, key=lambda name: past[name].ended_at or 0.0)[: MAX_PAST_PILOTS // 20]:
                 past.drop(name)
         if pilot.site in context.deployment.sites:
+            slot_s = pilot.granted_slot_s(pilot.ended_at)
             if not pilot.released:
-                self._tell_scheduler(pilot.site, news)
-            if slot_s := pilot.granted_slot_s(pilot.ended_at):
+                context.tell(PilotChanged(site=pilot.site, news=news, charged_slot_s=slot_s))
+            if slot_s:
                 site = context.edit_site(pilot.site)
                 site.granted_slot_s += slot_s
                 site.used_slot_hours += slot_s / 3600
