@@ -247,3 +247,12 @@ def test_ranks_that_were_cut_from_whole_nodes_fit_those_nodes(seed):
     (placed,) = only(PlaceJob, bench.grant(bench.submit("1", nodes * slots, sizes=sizes)))
     assert sorted(rank for share in placed.shares for rank in share.ranks) == list(range(len(cores)))
     assert all(sum(sorted(cores)[rank] for rank in share.ranks) == slots for share in placed.shares)
+
+
+def test_a_job_at_a_silent_site_waits_no_longer_than_its_uncopied_work_would_take():
+    bench = Bench(a=site(), b=site())
+    bench.tell(bench.running("b", "x"))
+    start(bench, bench.submit("1", 1))
+    bench.wait(200)
+    bench.tell(bench.running("a", "y"), events.SiteChanged(site="b", reachable=False))
+    assert not only(StopJob, bench.wait(190)) and only(StopJob, bench.wait(60))

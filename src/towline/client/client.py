@@ -110,7 +110,13 @@ class Client:
 
     def jobs(self, ids: Sequence[JobId] = ()) -> list[JobStatus]:
         """Returns the jobs' statuses. With no ids, it returns every job that the caller may see."""
-        return self._call(api.GetJobs(ids=listed(ids)), list[JobStatus])
+        if named := listed(ids):
+            return self._call(api.GetJobs(ids=named), list[JobStatus])
+        jobs, after = list[JobStatus](), 0
+        # An older coordinator knows no pages, and gives all the jobs each time.
+        while page := [job for job in self._call(api.GetJobs(after=after), list[JobStatus]) if int(job.id) > after]:
+            jobs, after = jobs + page, max(int(job.id) for job in page)
+        return jobs
 
     def watch(self, ids: Sequence[JobId]) -> Iterator[list[JobStatus]]:
         """Yields the jobs now and after each change, until all have ended."""

@@ -58,6 +58,7 @@ class GetJobs(Message):
     ids: list[JobId] = []
     missing_ok: bool = False  # leave out what matches no job, and do not refuse it
     as_names: bool = False  # every word is a name, even a number or `last`; implies `missing_ok`
+    after: int | None = None  # with no ids: only a page of the jobs above this number, in order; the last is empty
 
 
 class AwaitChange(Message):

@@ -46,7 +46,9 @@ class EventHandlers:
                 spent_slot_s = site.spent_slot_s
                 self._pilot_changed(site, event.news, outdated=event.outdated)
                 if event.charged_slot_s is not None:
-                    site.spent_slot_s = spent_slot_s + event.charged_slot_s
+                    guessed_slot_s, site.spent_slot_s = site.spent_slot_s, spent_slot_s + event.charged_slot_s
+                    lease_slot_s = self._state.timing.lease_s * site.config.slots_per_node * event.news.node_count
+                    site.over_budget &= guessed_slot_s - site.spent_slot_s < lease_slot_s  # else it is judged afresh
             case events.SiteChanged():
                 was_reachable = site.reachable
                 site.reachable, site.drained, site.problem = event.reachable, event.drained, event.problem

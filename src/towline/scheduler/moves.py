@@ -84,9 +84,7 @@ def is_stranded(state: State, job: Job) -> bool:
     if job.gang is None or job.phase == "stopping":
         return False
     silent_s = max((state.now_s - site.silent_since_s for site in job.gang.sites if not site.reachable), default=-1.0)
-    patience_s = state.timing.patience_s
-    uncopied_s = job.done_s(state.now_s) - job.cuts.saved_s
-    return silent_s >= max(min(max(patience_s, 3 * uncopied_s), 20 * patience_s), uncopied_s)
+    return silent_s >= max(state.timing.patience_s, job.done_s(state.now_s) - job.cuts.saved_s)
 
 
 def _leave_silent_site(state: State, job: Job, site: Site) -> None:

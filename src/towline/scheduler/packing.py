@@ -123,8 +123,8 @@ def _fill(programs: Sequence[ProgramSize], spaces: Sequence[Space], spread_over:
 @functools.lru_cache(maxsize=256)
 def _search(programs: tuple[ProgramSize, ...], spaces: tuple[Space, ...]) -> tuple[Packed, ...]:
     """Fills one space after another, and goes back when the rest cannot hold what is left. Empty if it finds no way."""
-    slots_from = [*itertools.accumulate(max(space.slots, 0) for space in reversed(spaces))][::-1] + [0]
-    bytes_from = [*itertools.accumulate(max(space.memory_bytes, 0) for space in reversed(spaces))][::-1] + [0]
+    slots_from = [*itertools.accumulate((max(each.slots, 0) for each in reversed(spaces)), initial=0)][::-1]
+    bytes_from = [*itertools.accumulate((max(each.memory_bytes, 0) for each in reversed(spaces)), initial=0)][::-1]
     seen: set[tuple[int, tuple[int, ...]]] = set()
     path: list[tuple[int, ...]] = []  # how many ranks of each program are left before each space
     ways = [iter([tuple(program.ranks for program in programs)])]

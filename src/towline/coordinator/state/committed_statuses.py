@@ -10,6 +10,7 @@ is withheld until it is replicated, and the job is shown as it was before.
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from towline.coordinator.state.agents import CLOCK_DRIFT
@@ -24,6 +25,7 @@ from towline.protocol.jobs import JobStatus
 
 READ_LEASE_S = 0.5  # about as long as a large state takes to load, which it overlaps
 FIRST_SILENCE_S = READ_LEASE_S * CLOCK_DRIFT
+PAGE_BYTES = 8 << 20
 WITHHELD = "its newest state is not shown until the store of another site has recorded it"
 
 
@@ -129,6 +131,16 @@ class CommittedStatuses:
             return self._views.status(jobs[name]) if is_settled else self._statuses[name]
 
         return [status(name) for name in names]
+
+    def page(self, who: Identity, after: int) -> list[JobStatus]:
+        """All of a user's statuses may be more than a message holds."""
+        page, size_bytes = [], 0
+        for number in sorted(number for number in map(int, self.find(who, [])) if number > after):
+            if size_bytes > PAGE_BYTES:
+                break
+            page += self.statuses([str(number)])
+            size_bytes += len(msgpack.encode(page[-1]))
+        return page
 
     def changed_since(self, names: list[JobId], cursor: str) -> list[JobId]:
         term, _, sequence = cursor.partition(":")

@@ -23,6 +23,7 @@ class Pilots:
         self._ordered_s: dict[PilotId, float] = {}  # the pilots with an order outstanding
         self._missing_s = missing_s  # the pilots that their agent's hello left out
         self._began_at = context.unix_s
+        self._listed_s: dict[PilotId, float] = {}  # since when their agents have called the unseen pilots running
         for pilot in self._pilots.values():
             if pilot.started_at is not None:
                 context.unseen_pilots[pilot.news.id] = context.tables.meta.committed_at + context.timing.lease_s
@@ -75,7 +76,8 @@ class Pilots:
             self.update(site, news)
         else:
             self._missing_s.pop(news.id, None)
-            context.unseen_pilots.pop(news.id, None)
+            if news.id in context.unseen_pilots:
+                self._listed_s.setdefault(news.id, context.now_s)
             if self._take_in(pilot, news):
                 self._pilots.put(news.id, pilot)
             if not pilot.released:
@@ -87,6 +89,12 @@ class Pilots:
         for name, ordered_s in list(self._ordered_s.items()):
             if context.now_s >= ordered_s + context.repeat_s:
                 self._send_order(self._pilots[name])
+        for name, listed_s in list(self._listed_s.items()):
+            # A restarted agent goes by its memory, until it has missed the pilot's proxies.
+            is_heard = name in self._pilots and self._pilots[name].news.silent_for_s is None
+            if name not in self._pilots or (is_heard and context.now_s > listed_s + context.timing.lease_s):
+                context.unseen_pilots.pop(name, None)
+                del self._listed_s[name]
         for name, missing_s in list(self._missing_s.items()):
             # Proxies that live look for an agent every second. Only the queue can tell of a pilot that has none.
             has_proxies = self._pilots[name].started_at is not None

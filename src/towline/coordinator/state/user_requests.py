@@ -77,6 +77,8 @@ class UserRequests:
             case api.GetJobs() if request.missing_ok or request.as_names:
                 found = self.committed_statuses.find_any(who, request.ids, as_names=request.as_names)
                 return self.committed_statuses.statuses(found)
+            case api.GetJobs(ids=[], after=int(after)):
+                return self.committed_statuses.page(who, after)
             case api.GetJobs():
                 return self.committed_statuses.statuses(self.committed_statuses.find(who, request.ids))
             case api.AwaitChange():

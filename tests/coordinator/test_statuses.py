@@ -1,7 +1,11 @@
-"""A promise is shown once it is replicated, even while a newer one is not."""
+"""A promise is shown once it is replicated, even while a newer one is not, and any number of jobs can be listed."""
 
 from types import SimpleNamespace
 
+from tests.simulation.users import User, Wish
+from tests.support.scene import Scene
+from towline.client import Client
+from towline.coordinator.state import committed_statuses
 from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.instructions import Batch
 from towline.protocol.jobs import JobStatus
@@ -18,3 +22,18 @@ def test_a_slow_witness_does_not_keep_a_job_at_a_status_from_before_a_request():
         statuses.publish(Batch({}, revision, [], revision, {"1": status}, promised_jobs=list(promised)))
         statuses.release(1)
     assert statuses.release(2) == ["1"] and statuses.statuses(["1"])[0].saving and statuses.withholds("1")
+
+
+def test_all_jobs_are_listed_a_page_at_a_time(monkeypatch):
+    monkeypatch.setattr(committed_statuses, "PAGE_BYTES", 1000)
+    scene = Scene()
+    scene.users.append(user := User(scene, "ada", [Wish(1, 3)] * 12))
+    scene.until(lambda: user.jobs)
+    pages = []
+
+    def call(request, _):
+        pages.append(scene.ask(request))
+        return pages[-1]
+
+    assert [job.id for job in Client.jobs(SimpleNamespace(_call=call))] == user.jobs
+    assert 1 < max(map(len, pages)) < 6
