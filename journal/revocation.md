@@ -14,7 +14,7 @@ It is an X.509 CRL because etcd's peer port reads that, and nothing else. Handsh
 and the coordinators dial every daemon, and an agent hangs up on its proxies, which join again.
 
 The first list a restored authority signs could bring an old credential back, since the highest number wins. So `revoke` first shakes hands
-with the coordinators.
+with the coordinators. [That was not enough](bugs/revoke-from-restored-home-does-nothing.md).
 
 Still open to the holder: a daemon that has met nobody who knows, and a connection that etcd has already accepted.
 

@@ -90,6 +90,17 @@ def test_run_says_so_and_ends_when_its_embedded_deployment_is_stopped(towline):
     assert "has been stopped" in said and "towline cancel 2" in said
 
 
+def test_down_has_the_jobs_on_local_pilots_checkpointed_first(towline, tmp_path):
+    script = f"echo once >> {tmp_path}/starts; echo started; until [ -e {tmp_path}/go ]; do sleep 0.1; done"
+    towline("submit", "-n", 1, "--env", f"TOWLINE_WRITABLE={tmp_path}", "--", "sh", "-c", script)
+    wait_until((tmp_path / "starts").exists)
+    towline("down")
+    towline("up")
+    (tmp_path / "go").touch()
+    towline("wait", 1)
+    assert (tmp_path / "starts").read_text() == "once\n"
+
+
 def test_down_ends_a_pilot_that_an_earlier_supervisor_left(towline):
     towline("submit", "-n", 1, "--", "true")
     towline("wait", 1)

@@ -110,6 +110,11 @@ def test_an_agent_or_a_store_of_another_deployment_is_refused_and_halts_nothing(
     assert jobs(state) == ["1"]
 
 
+def test_records_say_from_their_first_commit_that_the_first_version_cannot_keep_them():
+    state = Coordinator(past(3)[0], 1, {META_KEY: encode(Meta(version=1))}, 0.0, 0.0)
+    assert read_meta(state.seal().changes).version > 1
+
+
 @pytest.mark.parametrize(("held", "replicated"), [("control.sqlite", True), ("etcd", False)])
 def test_a_coordinator_does_not_start_beside_records_of_the_other_kind(tmp_path, held, replicated):
     (tmp_path / held).touch()

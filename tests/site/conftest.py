@@ -49,10 +49,10 @@ def fake_queue(tmp_path):
     """The environment in which the commands of `fake_queue.py` work."""
     directory = tmp_path / "queue"
     directory.mkdir()
-    for command in ("qsub", "qselect", "qstat", "qdel", "pbsdsh", "submit", "show", "cancel", "clear"):
+    for command in ("qsub", "qselect", "qstat", "qdel", "qsig", "pbsdsh", "submit", "show", "cancel", "clear"):
         script = Path(__file__).with_name("fake_queue.py")
         (directory / command).write_text(f'#!/bin/sh\nexec "{sys.executable}" -S "{script}" {command} "$@"\n')
         (directory / command).chmod(0o700)
-    env = {"FAKE_QUEUE": str(directory), "PATH": f"{directory}:{os.defpath}"}
+    env = {"FAKE_QUEUE": str(directory), "HOME": str(directory), "PATH": f"{directory}:{os.defpath}"}
     yield env
     subprocess.run([directory / "clear"], env=env, check=True)

@@ -31,6 +31,8 @@ def jobs():
 def start(command, name, nodes, output, **facts):
     with open(output, "ab") as log:
         env = {key: os.environ[key] for key in ("PATH", "HOME", "FAKE_QUEUE") if key in os.environ}
+        env |= {"PBS_JOBNAME": name, "BASH_ENV": str(QUEUE / "profile")}
+        (QUEUE / "profile").write_text(f"PATH={QUEUE}:$PATH\n")
         process = subprocess.Popen(command, stdout=log, stderr=log, env=env, start_new_session=True)
     job = {"name": name, "nodes": nodes, "session": process.pid, "state": "R", **facts}
     (QUEUE / f"{process.pid}.draft").write_text(json.dumps(job))
@@ -38,10 +40,16 @@ def start(command, name, nodes, output, **facts):
     return f"{process.pid}.server"
 
 
+def send(job, signum):
+    """To the job's own session, and to that of each task that pbsdsh has started."""
+    for session in (job["session"], *(int(file.suffix[1:]) for file in QUEUE.glob(f"{job['name']}.task.*"))):
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(session, signum)
+
+
 def end(job):
     for signum in (signal.SIGCONT, signal.SIGTERM, signal.SIGKILL):
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(job["session"], signum)
+        send(job, signum)
         time.sleep(KILL_DELAY_S * (signum == signal.SIGTERM))
 
 
@@ -50,14 +58,16 @@ def qsub(arguments):
     parser.add_argument("-l", action="append")
     for flag in "SmjoAqrN":
         parser.add_argument(f"-{flag}")
+    parser.add_argument("command", nargs="*")
     args = parser.parse_args(arguments)
     if args.q not in (None, "workq"):
         sys.exit("qsub: Unknown queue")
     resources = dict(each.split("=", 1) for each in args.l)
-    script = QUEUE / f"{args.N}.script"
-    script.write_text(f"PATH={QUEUE}:$PATH\n{sys.stdin.read()}")
+    if not args.command:  # a script runs as the child of a shell
+        (script := QUEUE / f"{args.N}.script").write_text(sys.stdin.read())
+        args.command = [args.S, "-c", f"bash {script}; exit"]
     nodes = int(resources["select"].split(":")[0])
-    print(start([args.S, str(script)], args.N, nodes, args.o, resources=resources, rerunnable=args.r))
+    print(start(args.command, args.N, nodes, args.o, resources=resources, rerunnable=args.r))
 
 
 def qselect(arguments):
@@ -68,19 +78,20 @@ def qselect(arguments):
 def qstat(arguments):
     assert arguments[:3] == ["-f", "-F", "json"]
     known, shown = jobs(), {}
-    for id in arguments[3:]:
+    for id in (asked := arguments[3 : 4 if (QUEUE / "only-the-first").exists() else None]):
         if job := known.get(id):
             shown[id] = {
                 "Job_Name": job["name"],
                 "job_state": job["state"],
                 "Resource_List": {"nodect": job["nodes"], **job.get("resources", {})},
                 "resources_used": {"walltime": "00:00:07"},
+                "comment": job.get("comment", ""),
                 "Variable_List": job.get("variables", {}),
             }
         else:
             print(f"qstat: Unknown Job Id {id}", file=sys.stderr)
     print(json.dumps({"pbs_version": "23.06", "Jobs": shown}, indent=4).replace("\\\\", "\\"))  # as qstat misquotes
-    sys.exit(153 * (len(shown) < len(arguments[3:])))
+    sys.exit(153 * (len(shown) < len(asked)))
 
 
 def qdel(arguments):
@@ -90,7 +101,14 @@ def qdel(arguments):
 
 def pbsdsh(arguments):
     assert arguments[0] == "-n" and arguments[2] == "--"
-    sys.exit(subprocess.run(arguments[3:], env={"HOME": os.environ.get("HOME", "/")}).returncode)
+    task = subprocess.Popen(arguments[3:], env={"HOME": os.environ.get("HOME", "/")}, start_new_session=True)
+    (QUEUE / f"{os.environ['PBS_JOBNAME']}.task.{task.pid}").touch()
+    signal.signal(signal.SIGTERM, lambda *_: (task.terminate(), os._exit(1)))
+    sys.exit(task.wait())
+
+
+def qsig(arguments):
+    send(jobs()[arguments[2]], signal.Signals[arguments[1]])
 
 
 def submit(_):
@@ -113,7 +131,7 @@ def cancel(_):
 def clear(_):
     for job in jobs().values():
         if "session" in job:
-            os.killpg(job["session"], signal.SIGKILL)
+            send(job, signal.SIGKILL)
 
 
 if __name__ == "__main__":

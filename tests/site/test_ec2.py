@@ -17,6 +17,7 @@ import time
 
 import boto3
 import pytest
+from botocore.parsers import ResponseParserError
 from botocore.stub import Stubber
 from moto.ec2.exceptions import EC2ClientError
 from moto.ec2.models.instances import InstanceBackend
@@ -200,6 +201,19 @@ async def test_a_shortage_tries_the_next_type_and_an_outage_is_no_refusal(cloud,
         with pytest.raises(QueueError) as raised:
             await provider.submit(PilotRequest(id="p", nodes=1))
         assert not isinstance(raised.value, QueueRefusal)
+
+
+async def test_a_reply_that_is_not_xml_is_an_outage_and_calls_take_none_of_the_agents_threads(cloud, describe):
+    provider, threads = open_provider(describe(cloud.config()), "here"), []
+
+    def garble(**_):
+        threads.append(threading.current_thread().name)
+        raise ResponseParserError("Unable to parse response: 503 Service Unavailable")
+
+    provider._client.meta.events.register("before-call", garble)
+    with pytest.raises(QueueError, match="503 Service Unavailable"):
+        await provider.poll()
+    assert [name[:3] for name in threads] == ["ec2"]
 
 
 def test_workers_that_never_boot_stay_within_the_budget(cloud, describe, start_daemons, tmp_path):

@@ -13,7 +13,7 @@ import click.shell_completion
 from towline import deploy
 from towline.cli.common import connect, note, site_names
 from towline.client.session import default_home
-from towline.deploy.leftovers import settle_pilots
+from towline.deploy.leftovers import settle_pilots, vacate_local_pilots
 from towline.host import supervisor
 from towline.host.disk import replace_file
 from towline.host.home import Home
@@ -141,6 +141,9 @@ def down(stay: bool) -> None:
     if stay:
         home.make_private("run")
         replace_file(supervisor.stay_down_marker(home), b"")
+    waiting = "waiting for the jobs that run on this host to be checkpointed"
+    if supervisor.running_pid(home) and not vacate_local_pilots(home, lambda: note(waiting)):
+        note("not every job could be checkpointed in time. Those go on from their newest checkpoint")
     was_running = supervisor.stop(home)
     left = settle_pilots(home)
     note("the daemons have stopped" if was_running else "no daemons of this deployment run on this host")

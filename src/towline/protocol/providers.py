@@ -1,10 +1,13 @@
 """Settings of the providers, through which an agent requests and releases pilots, and what a provider reports."""
 
+import signal
 from typing import Annotated, Literal
 
 import msgspec
 
 from towline.protocol.base import PilotId, Record
+
+VACATE_SIGNAL = signal.SIGUSR2  # tells a local pilot that the daemons stop within `patience_s`
 
 Seconds = Annotated[float, msgspec.Meta(gt=0)]
 

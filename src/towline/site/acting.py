@@ -31,6 +31,14 @@ _REDIAL_S = 0.05
 _MAX_CANCELS_AT_ONCE = 8
 
 
+def _describe(error: Exception) -> str:
+    """Whatever a provider raises is a problem of the queue's. Running jobs need the agent, and not the queue."""
+    if isinstance(error, QueueError | OSError):
+        return str(error) or "it timed out"
+    log.error("the provider has failed", exc_info=error)
+    return f"{type(error).__name__}: {error}"[:500]
+
+
 class ActingAgent:
     def __init__(
         self,
@@ -234,8 +242,8 @@ class ActingAgent:
         try:
             async with asyncio.timeout(self._queue_timeout_s):
                 await self._provider.submit(submit.request)
-        except (QueueError, OSError) as error:
-            result.error, result.refused = str(error) or "it timed out", isinstance(error, QueueRefusal)
+        except Exception as error:
+            result.error, result.refused = _describe(error), isinstance(error, QueueRefusal)
         self._handle(result)
 
     async def _poll(self) -> None:
@@ -244,16 +252,16 @@ class ActingAgent:
                 result = ev.PollResult(
                     await self._provider.poll(), is_certain=isinstance(self._provider, LocalProvider)
                 )
-        except (QueueError, OSError) as error:
-            result = ev.PollResult([], str(error) or "it timed out")
+        except Exception as error:
+            result = ev.PollResult([], _describe(error))
         self._handle(result)
 
     async def _cancel(self, pilot: str) -> None:
         try:
             async with self._cancel_turns, asyncio.timeout(self._queue_timeout_s):
                 await self._provider.cancel(pilot)
-        except (QueueError, OSError) as error:
-            log.warning("could not cancel the pilot yet: %r", error, extra={"pilot": pilot})
+        except Exception as error:
+            log.warning("could not cancel the pilot yet: %s", _describe(error), extra={"pilot": pilot})
         finally:
             self._cancelling.discard(pilot)
 

@@ -15,6 +15,7 @@ import uvloop
 from towline.host.clock import now_s
 from towline.host.cpu import can_mask_cpuid, cpu_flags
 from towline.host.daemon import exit_now, raise_file_limit
+from towline.host.heap import fit_address_space_limit
 from towline.host.home import Home
 from towline.host.log import log_to_stderr
 from towline.host.resources import IN_MEMORY, core_count, file_system, memory_limit_bytes
@@ -30,7 +31,7 @@ from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.deployment import SiteConfig
 from towline.protocol.identity import Identity
 from towline.protocol.levels import LEVEL
-from towline.protocol.providers import BatchSettings
+from towline.protocol.providers import VACATE_SIGNAL, BatchSettings, LocalConfig
 from towline.protocol.site import UNMASKED, NodeInfo
 from towline.store.client import StoreClient
 
@@ -65,6 +66,16 @@ def _warn_on_signals(site: SiteConfig, proxy: Proxy) -> None:
     loop.add_signal_handler(signal.SIGUSR1, proxy.warn, site.notice_s)
 
 
+def _vacate_on_signal(proxy: Proxy, notice_s: float) -> None:
+    """See `LocalProvider.give_notice`."""
+
+    def begin() -> None:
+        vacating = asyncio.ensure_future(proxy.vacate(notice_s))
+        vacating.add_done_callback(lambda _: signal.signal(VACATE_SIGNAL, signal.SIG_IGN))
+
+    asyncio.get_running_loop().add_signal_handler(VACATE_SIGNAL, begin)
+
+
 async def serve(args: argparse.Namespace) -> None:
     home = Home(args.home)
     site = home.deployment.sites.get(args.site)
@@ -89,6 +100,8 @@ async def serve(args: argparse.Namespace) -> None:
         proxy = Proxy(network, node_resources, args.pilot, args.node, _process_started_s())
         loop = asyncio.get_running_loop()
         _warn_on_signals(site, proxy)
+        if isinstance(site.provider, LocalConfig):
+            _vacate_on_signal(proxy, home.deployment.timing.patience_s)
         loop.add_signal_handler(signal.SIGINT, proxy.end, "it was interrupted")
         address = _listen_address(site, args.listen, node_resources.memory_dir)
         listener = stack.enter_context(await network.listen(address, proxy.answer))
@@ -115,6 +128,7 @@ def main() -> None:
     args = parser.parse_args()
     log_to_stderr()
     raise_file_limit()
+    fit_address_space_limit()
     gc.freeze()  # the collection after each incarnation then has little to walk
     try:
         uvloop.run(serve(args))

@@ -13,11 +13,12 @@ import itertools
 import shlex
 import tarfile
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 import boto3
 import botocore.config
-from botocore.exceptions import BotoCoreError, ClientError
+from botocore.exceptions import ClientError
 
 from towline.host.clock import now_s
 from towline.net import sockets
@@ -34,6 +35,9 @@ _LIVE_STATES = ["pending", "running", "stopping", "stopped"]
 _TRY_ANOTHER = {"InsufficientInstanceCapacity", "InsufficientCapacity", "SpotMaxPriceTooLow", "Unsupported"}
 _TRY_ANOTHER |= {"InsufficientFreeAddressesInSubnet", "MaxSpotInstanceCountExceeded", "UnfulfillableCapacity"}
 T = TypeVar("T")
+
+# Calls to a silent API must not take the threads that the agent needs to save its state, for which launches wait.
+_threads = ThreadPoolExecutor(32, "ec2")
 
 
 class Ec2Provider:
@@ -190,6 +194,8 @@ HOME=$PWD "${{become[@]}}" {shlex.join(watcher)}{listen} -- {proxy}
 
 async def _in_thread(call: Callable[[], T]) -> T:
     try:
-        return await asyncio.to_thread(call)
-    except (BotoCoreError, ClientError) as error:
-        raise QueueError(str(error)) from None
+        return await asyncio.get_running_loop().run_in_executor(_threads, call)
+    except QueueError:
+        raise
+    except Exception as error:  # not all of botocore's errors have a common base
+        raise QueueError(" ".join(str(error).split())[:500]) from None

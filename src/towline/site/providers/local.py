@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import resource
 import select
 import signal
 import subprocess
@@ -13,7 +14,7 @@ from pathlib import Path
 from towline.host.clock import now_s
 from towline.host.descriptors import pidfd_open, pidfd_send_signal
 from towline.protocol.base import PilotId
-from towline.protocol.providers import Listed, PilotRequest
+from towline.protocol.providers import VACATE_SIGNAL, Listed, PilotRequest
 from towline.site.providers.base import QueueRefusal, Site
 
 _EXIT_WAIT_S = 2.0
@@ -21,6 +22,7 @@ _EXIT_WAIT_S = 2.0
 
 @dataclass
 class _Proxy:
+    pid: int
     pidfd: int  # unlike a pid, it can never come to mean another process
     child: subprocess.Popen[bytes] | None = None
 
@@ -29,6 +31,14 @@ class _Proxy:
         watch = select.poll()
         watch.register(self.pidfd, select.POLLIN)
         return not watch.poll(0)
+
+    @property
+    def may_have_work(self) -> bool:
+        """A proxy catches VACATE_SIGNAL until it has had that signal and has nothing left to save."""
+        with contextlib.suppress(OSError):
+            caught = Path(f"/proc/{self.pid}/status").read_text().partition("SigCgt:")[2].split()[0]
+            return bool(int(caught, 16) >> (VACATE_SIGNAL - 1) & 1) and self.alive
+        return False
 
     def signal(self, signum: int) -> None:
         with contextlib.suppress(ProcessLookupError):
@@ -46,6 +56,13 @@ class _Pilot:
     deadline_s: float | None = None
 
 
+def _lift_soft_limit(pid: int) -> None:
+    """A limit on address space that suits the daemons is too low for most jobs."""
+    _, hard = resource.getrlimit(resource.RLIMIT_AS)
+    with contextlib.suppress(ProcessLookupError):
+        resource.prlimit(pid, resource.RLIMIT_AS, (hard, hard))
+
+
 class LocalProvider:
     def __init__(self, site: Site) -> None:
         self._site = site
@@ -61,7 +78,7 @@ class LocalProvider:
                 pid = int(entry.name)
                 # A proxy leads its own session, which tells it from a child that it has forked.
                 if words[1 : 1 + len(ours)] == ours and os.getsid(pid) == pid and entry.stat().st_uid == os.getuid():
-                    proxy = _Proxy(pidfd_open(pid))
+                    proxy = _Proxy(pid, pidfd_open(pid))
                     pilots.setdefault(os.fsdecode(words[1 + len(ours)]), _Pilot()).proxies.append(proxy)
         return pilots
 
@@ -83,7 +100,8 @@ class LocalProvider:
                     cwd="/",
                     start_new_session=True,
                 )
-                pilot.proxies.append(_Proxy(pidfd_open(child.pid), child))
+                _lift_soft_limit(child.pid)
+                pilot.proxies.append(_Proxy(child.pid, pidfd_open(child.pid), child))
 
     async def poll(self) -> list[Listed]:
         return [self._describe(id, pilot) for id, pilot in self._pilots.items()]
@@ -96,6 +114,18 @@ class LocalProvider:
         if not nodes or not all(proxy.alive for proxy in pilot.proxies):
             return Listed(id=id, state="ended", nodes=nodes, end="lost", detail=f"a proxy exited; see {self._log}")
         return Listed(id=id, state="running", nodes=nodes, ends_in_s=left_s)
+
+    def give_notice(self) -> None:
+        """Has the jobs on all pilots checkpointed and stopped, as before a preemption."""
+        for proxy in self._with_work():
+            proxy.signal(VACATE_SIGNAL)
+
+    @property
+    def is_vacated(self) -> bool:
+        return not self._with_work()
+
+    def _with_work(self) -> list[_Proxy]:
+        return [proxy for pilot in self._pilots.values() for proxy in pilot.proxies if proxy.may_have_work]
 
     async def cancel(self, pilot: PilotId) -> None:
         proxies = self._pilots.pop(pilot, _Pilot()).proxies

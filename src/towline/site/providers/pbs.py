@@ -1,11 +1,15 @@
 """Pilots as jobs of PBS Professional or OpenPBS.
 
 Finished jobs are not listed, since history is off by default: a pilot that has ended vanishes, and leaves its output.
+
+A notice reaches every process in the job's sessions, and the job ends with its top process. So the batch script is that
+process itself, with no login shell above it. pbsdsh has a session apart, since it would die of the notice or repeat it.
 """
 
 import getpass
 import math
 import os
+import re
 import shlex
 
 import msgspec
@@ -17,6 +21,8 @@ from towline.site.providers.base import QueueError, QueueRefusal, Site
 
 _JOBS_PER_QSTAT = 500
 _JOB_HAS_GONE = ("Unknown Job Id", "Job has finished")
+_JOB_NUMBER = re.compile(r"(?<!\S)\d+")  # commands differ in how much of the server's name they add
+_HOPELESS = ("Can Never Run", "job held, too many failed attempts")
 
 
 class _Resources(msgspec.Struct):
@@ -36,6 +42,10 @@ class _Report(msgspec.Struct):
     jobs: dict[str, _Job] = msgspec.field(name="Jobs", default_factory=dict)
 
 
+def _read(text: str) -> dict[str, _Job]:
+    return msgspec.json.decode(text.strip() or "{}", type=_Report).jobs
+
+
 class PbsProvider:
     def __init__(self, site: Site, config: PbsConfig) -> None:
         self._site, self._config, self._files = site, config, shell.PilotFiles(site)
@@ -46,10 +56,11 @@ class PbsProvider:
     async def submit(self, request: PilotRequest) -> None:
         # pbsdsh gives each task a fresh environment, so every node runs the set-up lines itself.
         script = self._files.write_script(request.id, shell.node_script(self._site, self._config, request.id))
-        start = f'for ((n = 0; n < {request.nodes}; n++)); do pbsdsh -n "$n" -- {shlex.quote(str(script))} "$n" & done'
-        batch = shell.batch_script(self._site, start)
+        task = f'setsid pbsdsh -n "$n" -- {shlex.quote(str(script))} "$n"'
+        start = f"for ((n = 0; n < {request.nodes}; n++)); do {task} & done"
+        batch = self._files.write_script(request.id, shell.batch_script(self._site, start), shell.BATCH_SCRIPT)
         try:
-            (await shell.run(["qsub", *self._options(request)], self._env, batch)).check_submission()
+            (await shell.run(["qsub", *self._options(request), "--", str(batch)], self._env)).check_submission()
         except QueueRefusal:
             self._files.remove_script(request.id)
             raise
@@ -71,16 +82,22 @@ class PbsProvider:
         return [*options, *config.options, "-r", "n", "-N", self._site.queue_name(request.id)]
 
     async def poll(self) -> list[Listed]:
-        # PBS delivers a job's output only once the job has ended.
+        # By default PBS delivers a job's output only once the job has ended.
         have_ended = [id for id in self._submitted if self._files.has_log(id)]
         own = await self._select()
         self._foreign &= set(own)
         ids, listing = [id for id in own if id not in self._foreign], []
         for start in range(0, len(ids), _JOBS_PER_QSTAT):
             listing += await self._describe(ids[start : start + _JOBS_PER_QSTAT])
-        for id in set(have_ended).intersection(self._submitted).difference(listed.id for listed in listing):
-            nodes = self._submitted.pop(id)
-            listing.append(Listed(id=id, state="ended", nodes=nodes, detail=self._files.last_words(id)))
+        for id in set(self._submitted).difference(listed.id for listed in listing):
+            is_there = await self._select("-N", self._site.queue_name(id))
+            if not (nodes := self._submitted.get(id)):
+                continue
+            if is_there:
+                listing.append(Listed(id=id, state="queued", nodes=nodes, detail="qstat does not describe it"))
+            elif id in have_ended:
+                del self._submitted[id]
+                listing.append(Listed(id=id, state="ended", nodes=nodes, detail=self._files.last_words(id)))
         return listing
 
     async def _select(self, *options: str) -> list[str]:
@@ -90,7 +107,7 @@ class PbsProvider:
         done = await shell.run(["qstat", "-f", "-F", "json", *ids], self._env)
         _check_but_for_gone_jobs(done)
         try:
-            return self.parse(done.stdout)
+            listing = self.parse(done.stdout)
         except (msgspec.DecodeError, RecursionError) as error:
             # qstat does not escape all that a job's environment may hold, and one such job spoils the whole reply.
             if len(ids) > 1:
@@ -99,10 +116,16 @@ class PbsProvider:
                 raise QueueError(f"cannot read what qstat says of job {ids[0]}: {error}") from None
             self._foreign.add(ids[0])
             return []
+        # Some releases of OpenPBS describe only the first job that is named.
+        answered = set(_JOB_NUMBER.findall(f"{' '.join(_read(done.stdout))} {done.stderr}"))
+        for id in ids if len(ids) > 1 else ():
+            if answered.isdisjoint(_JOB_NUMBER.findall(id)):
+                listing += await self._describe([id])
+        return listing
 
     def parse(self, text: str) -> list[Listed]:
         listing = []
-        for job_id, job in msgspec.json.decode(text.strip() or "{}", type=_Report).jobs.items():
+        for job_id, job in _read(text).items():
             if (id := self._site.pilot_named(str(job.name))) is None:
                 self._foreign.add(job_id)
                 continue
@@ -117,6 +140,8 @@ class PbsProvider:
                 listed.state, listed.end, listed.detail = "ended", "preempted", "PBS has suspended it"
             elif job.state in ("F", "X"):
                 listed.state, listed.detail = "ended", "PBS says that it has finished"
+            elif str(job.comment).startswith(_HOPELESS):
+                listed.state, listed.end, listed.detail = "ended", "refused", f"PBS says: {str(job.comment)[:200]}"
             else:
                 listed.detail = str(job.comment)[:200]
             listing.append(listed)

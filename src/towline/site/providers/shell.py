@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import re
 import shlex
@@ -19,6 +20,7 @@ from towline.protocol.providers import BatchSettings, ScriptSettings
 from towline.site.providers.base import QueueError, QueueRefusal, Site
 
 MAX_OUTPUT_BYTES = 64 << 20
+_NODE_SCRIPT, BATCH_SCRIPT = ".sh", ".batch"
 _KEEP_LOGS_S = 7 * 86400
 # After an error with these words the request may still have been accepted, so it does not count as refused.
 _IN_DOUBT = re.compile(r"timed? ?out|connect|to contact|communicat|socket|temporarily|zero bytes|end of file", re.I)
@@ -77,7 +79,26 @@ async def run(command: list[str], env: Mapping[str, str], stdin: str = "") -> Fi
 def setup_lines(settings: ScriptSettings) -> str:
     """A login profile may have reset the PATH on which the provider's `env` finds the queue's commands."""
     path = settings.env.get("PATH") if isinstance(settings, BatchSettings) else None
-    return "\n".join([*([f'PATH={shlex.quote(path)}:"$PATH"'] if path else []), "set -e", *settings.setup, "set +e"])
+    checked = _checked("\n".join(settings.setup))
+    return "\n".join([*([f'PATH={shlex.quote(path)}:"$PATH"'] if path else []), "set -e", *checked, "set +e"])
+
+
+@functools.cache
+def _checked(setup: str) -> list[str]:
+    """Follows each command by a test of its status, since `set -e` overlooks `a && b` when `a` fails.
+
+    A command may take several lines, and only bash can tell where it ends.
+    """
+    lines, command = [], ""
+    for line in setup.split("\n") if setup else ():
+        lines.append(line)
+        command += f"{line}\n"
+        parsed = subprocess.run(["/bin/bash", "-n"], input=f"{{ :\n{command}}}".encode(), capture_output=True, env={})
+        if parsed.returncode == 0:
+            complaint = shlex.quote(f"this set-up line failed: {command.strip()[:100]}")
+            lines.append(f"[ $? = 0 ] || {{ echo {complaint} >&2; exit 1; }}")
+            command = ""
+    return lines
 
 
 def proxy_line(site: Site, settings: ScriptSettings, pilot: PilotId, node_word: str, home: str | None = None) -> str:
@@ -126,15 +147,16 @@ class PilotFiles:
                     if time.time() - file.stat().st_mtime > _KEEP_LOGS_S:
                         file.unlink()
 
-    def write_script(self, pilot: PilotId, text: str) -> Path:
+    def write_script(self, pilot: PilotId, text: str, suffix: str = _NODE_SCRIPT) -> Path:
         self.prepare()
-        script = self.log(pilot).with_suffix(".sh")
+        script = self.log(pilot).with_suffix(suffix)
         script.write_text(text)
         script.chmod(0o700)
         return script
 
     def remove_script(self, pilot: PilotId) -> None:
-        self.log(pilot).with_suffix(".sh").unlink(missing_ok=True)
+        for suffix in (_NODE_SCRIPT, BATCH_SCRIPT):
+            self.log(pilot).with_suffix(suffix).unlink(missing_ok=True)
 
     def has_log(self, pilot: PilotId) -> bool:
         return self.log(pilot).exists()

@@ -5,6 +5,7 @@ stands in the queue. Any other is reported as refused, with Slurm's reason.
 """
 
 import asyncio
+import logging
 import math
 import os
 import re
@@ -32,13 +33,24 @@ _ENDED: dict[str, Literal["expired", "preempted", "lost"]] = {
 _FORMAT = "%j|%T|%D|%L|%r"
 _HOPELESS = re.compile(
     r"Partition(Config|TimeLimit|NodeLimit)|(QOS|Assoc)M\w*Per(Job|JobLimit|Node)|.*Reserved for maintenance.*"
-    r"|BadConstraints|Invalid(Account|QOS)|(Account|QOS)NotAllowed"
+    r"|BadConstraints|Invalid(Account|QOS)|(Account|QOS)NotAllowed|QOSMin\w+"
+    r"|Reservation(Invalid|Deleted| .* was deleted)"
 )
+_OF_ONE_PARTITION = re.compile(r"Partition\w+|BadConstraints|(Account|QOS)NotAllowed")
+_USER_LIMIT = re.compile(r"QOSMax\w+PerUser(Limit)?")
+_STALE_REASON_S = 90.0  # a reason may outlast its cause until Slurm's next full pass
+_LIMIT_LASTS_S = 86400.0
+# `--mem=0` grants all that Slurm counts on a node. Where it counts none, that is 1 MB.
+_LEAST_NODE_MEMORY = r"""$(scontrol --all -o show node "$SLURM_JOB_NODELIST" | tr ' ' '\n' | awk -F= '
+$1 == "RealMemory" { mb[++n] = $2 }  $1 == "MemSpecLimit" { mb[n] -= $2 }
+END { for (i in mb) if (!least || mb[i] < least) least = mb[i]; print (least > 1 ? least : 0) }')"""
 _SHORTEST_WALL_S = 600
 _NEW_REASON_WITHIN_S = 150.0  # Slurm looks at a pending job again every minute or two
 # A user's own defaults for these commands could hide pilots, submit a pilot as an array, or wait for ever.
 _PERSONAL = ("SQUEUE_", "SCANCEL_", "SINFO_", "SCONTROL_", "SRUN_", "SBATCH_WAIT", "SBATCH_ARRAY", "SBATCH_CLUSTERS")
 _OF_THE_CLUSTER = ("SLURM_CONF", "SLURM_CLUSTERS", "SLURM_JWT")
+
+log = logging.getLogger(__name__)
 
 
 def environment(config: SlurmConfig) -> dict[str, str]:
@@ -62,14 +74,16 @@ def _option(config: SlurmConfig, name: str, letter: str) -> str | None:
 
 async def limits(config: SlurmConfig) -> Limits:
     env = environment(config)
-    return await read_limits(env, _option(config, "partition", "p") or config.partition or env.get("SBATCH_PARTITION"))
+    partition = _option(config, "partition", "p") or config.partition or env.get("SBATCH_PARTITION")
+    return await read_limits(env, partition, _option(config, "qos", "q") or config.qos or env.get("SBATCH_QOS"))
 
 
 class SlurmProvider:
     def __init__(self, site: Site, config: SlurmConfig) -> None:
         self._site, self._config, self._files = site, config, shell.PilotFiles(site)
         self._env = environment(config)
-        self._longest_s = math.inf  # the longest wall time that Slurm has been seen to allow
+        self._wall_limit_s, self._wall_limit_until_s = math.inf, 0.0
+        self._over_limit_since_s: dict[PilotId, float] = {}
         self._shortened_at_s: dict[PilotId, float] = {}
 
     async def check_limits(self) -> LimitsCheck:
@@ -113,7 +127,9 @@ class SlurmProvider:
         each_node = f"--nodes={request.nodes} --ntasks={request.nodes} --ntasks-per-node=1"
         cores = f"--cpus-per-task={self._site.config.slots_per_node} --cpu-bind=none --mem=0"  # 0: all the memory
         srun = f"srun {each_node} {cores} --mpi=none --export=ALL /bin/bash -c {shlex.quote(f'exec {proxy}')}"
-        start = f"""export TOWLINE_MEMORY_MB=${{SLURM_MEM_PER_NODE:-$((SLURM_MEM_PER_CPU * SLURM_CPUS_ON_NODE))}}
+        granted_mb = "${SLURM_MEM_PER_NODE:-$((SLURM_MEM_PER_CPU * SLURM_CPUS_ON_NODE))}"
+        wants_all = re.search(r"(^| )--mem[= ]0[KMGT]?( |$)", " ".join(self._config.options))
+        start = f"""export TOWLINE_MEMORY_MB={_LEAST_NODE_MEMORY if wants_all else granted_mb}
 unset SLURM_CLUSTERS SLURM_MEM_PER_CPU SLURM_MEM_PER_NODE
 export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of memory, to report it
 {srun} &"""
@@ -121,39 +137,65 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
 
     async def poll(self) -> list[Listed]:
         options = [f"--user={os.getuid()}", "--all", "--states=all", "--noheader", "--noconvert", f"--format={_FORMAT}"]
-        listing = self.parse((await shell.run(["squeue", *options], self._env)).check())
+        listing = self.parse(text := (await shell.run(["squeue", *options], self._env)).check())
+        is_idle = not any(f"|{state}|" in text for state in (*_RUNNING, "CONFIGURING", "SUSPENDED"))
+        self._over_limit_since_s = {
+            each.id: self._over_limit_since_s.get(each.id, now_s())
+            for each in listing
+            if is_idle and _USER_LIMIT.fullmatch(each.detail)
+        }
         for listed in listing:
+            # With none of the user's jobs running, the pilot is over that limit by itself.
+            is_over_limit = now_s() - self._over_limit_since_s.get(listed.id, math.inf) > _STALE_REASON_S
+            is_stuck = listed.state == "queued" and (is_over_limit or _HOPELESS.fullmatch(listed.detail))
             if listed.detail.endswith(("FAILED", "COMPLETED")):
                 listed.detail += f"; {self._files.last_words(listed.id)}"
-            elif (
-                listed.state == "queued"
-                and _HOPELESS.fullmatch(listed.detail)
-                and listed.id not in self._shortened_at_s
-            ):
-                await self._mend(listed)
+            elif is_stuck and listed.id not in self._shortened_at_s:
+                self._shortened_at_s[listed.id] = now_s()
+                try:
+                    await self._mend(listed)
+                except QueueError as error:
+                    log.warning("cannot tell whether pilot %s can ever start: %s", listed.id, error)
         self._shortened_at_s = {
             id: at_s for id, at_s in self._shortened_at_s.items() if at_s > now_s() - _NEW_REASON_WITHIN_S
         }
         return listing
 
+    @property
+    def _longest_s(self) -> float:
+        """The longest wall time that Slurm has lately been seen to allow."""
+        return self._wall_limit_s if now_s() < self._wall_limit_until_s else math.inf
+
+    def _note_longest(self, wall_s: float) -> None:
+        self._wall_limit_s, self._wall_limit_until_s = min(self._longest_s, wall_s), now_s() + _LIMIT_LASTS_S
+
     async def _mend(self, listed: Listed) -> None:
-        """Shortens the pilot if that is what it needs, and otherwise marks it as refused."""
+        """Shortens the pilot if that is what it needs, and marks it as refused if no partition will ever take it."""
         own = ["squeue", "--noheader", "--all", f"--user={os.getuid()}", f"--name={self._site.queue_name(listed.id)}"]
-        job, _, asked = (await shell.run([*own, "--format=%i %l"], self._env)).check().strip().partition(" ")
-        reason, asked_s, change = listed.detail, shell.parse_clock_s(asked) or 0.0, None
-        if reason.startswith("Partition"):  # at first Slurm says PartitionConfig, whichever limit it is
-            allowed = await limits(self._config)
-            self._longest_s = min(self._longest_s, allowed.wall_s or math.inf)
-            listed.most_nodes = allowed.nodes_per_job if listed.nodes > allowed.nodes_per_job else None
+        if len(words := (await shell.run([*own, "--format=%i %l %P"], self._env)).check().split()) < 3:
+            return  # it has just left the queue
+        job, asked_s, names = words[0], shell.parse_clock_s(words[1]) or 0.0, words[2].split(",")
+        reason, change = listed.detail, None
+        # At first Slurm says PartitionConfig, whichever limit it is. Of several partitions, it speaks of only one.
+        has_choice, is_partitions = len(names) > 1, reason.startswith("Partition")
+        partitions = [await read_limits(self._env, name) for name in names] if has_choice or is_partitions else []
+        walls_s = [each.wall_s or math.inf for each in partitions if listed.nodes <= each.nodes_per_job]
+        is_local = _OF_ONE_PARTITION.fullmatch(reason) or (
+            reason.startswith("QOS") and any(each.has_own_qos for each in partitions)
+        )
+        if has_choice and is_local and asked_s <= max(walls_s, default=-1):
+            return
+        if is_partitions:
+            self._note_longest(max(walls_s or [each.wall_s or math.inf for each in partitions]))
+            listed.most_nodes = None if walls_s else max(each.nodes_per_job for each in partitions)
         elif "MaxWallDuration" in reason and asked_s >= 2 * _SHORTEST_WALL_S:
-            self._longest_s = min(self._longest_s, asked_s / 2)
-        elif "PerJob" in reason and listed.nodes > 1:
+            self._note_longest(asked_s / 2)
+        elif ("PerJob" in reason or "PerUser" in reason) and listed.nodes > 1:
             listed.most_nodes = listed.nodes // 2
         if "maintenance" in reason:  # a maintenance passes, so it sets no lasting limit
             change = f"TimeMin={math.ceil(min(asked_s, 6 * _SHORTEST_WALL_S) / 60)}"
         elif asked_s > self._longest_s and not listed.most_nodes:
             change = f"TimeLimit={max(1, int(self._longest_s // 60))}"
-        self._shortened_at_s[listed.id] = now_s()
         # Some centres allow no edits. The pilot is then refused, and the next request is shorter.
         is_mended = change and not (await shell.run(["scontrol", "update", f"JobId={job}", change], self._env)).status
         if not is_mended and "maintenance" not in reason:
@@ -172,6 +214,9 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
             state, _, time_left, reason = fields
             if state in _ENDED:
                 listed = Listed(id=id, state="ended", nodes=nodes, end=_ENDED[state], detail=f"Slurm says {state}")
+            elif state == "RESV_DEL_HOLD":
+                detail = "Slurm can never start it: its reservation has ended"
+                listed = Listed(id=id, state="ended", nodes=nodes, end="refused", detail=detail)
             elif state in _RUNNING:
                 listed = Listed(id=id, state="running", nodes=nodes, ends_in_s=shell.parse_clock_s(time_left))
             else:

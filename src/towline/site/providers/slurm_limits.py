@@ -19,11 +19,12 @@ class Limits:
     nodes_per_job: int
     wall_s: float | None
     kill_wait_s: int
-    grace_s: int  # from the first signal of a preemption
+    grace_s: int | None  # from the first signal of a preemption; None if it is a QOS's that cannot be read
     grace_signal_is_term: bool
+    has_own_qos: bool = False
 
 
-async def read_limits(env: Mapping[str, str], partition: str | None) -> Limits:
+async def read_limits(env: Mapping[str, str], partition: str | None, qos: str | None = None) -> Limits:
     """The limits of the first partition in the list `partition`, or else of the default partition."""
 
     async def ask(*command: str) -> str:
@@ -31,7 +32,7 @@ async def read_limits(env: Mapping[str, str], partition: str | None) -> Limits:
 
     partitions = [
         dict(re.findall(r"(\w+)=(\S*)", line))
-        for line in (await ask("scontrol", "-o", "show", "partition")).splitlines()
+        for line in (await ask("scontrol", "--all", "-o", "show", "partition")).splitlines()
     ]
     name = partition and partition.split(",")[0]
     found = next(
@@ -48,6 +49,9 @@ async def read_limits(env: Mapping[str, str], partition: str | None) -> Limits:
     if not (cores and kill_wait and (nodes := shell.parse_count(found.get("TotalNodes", "")))):
         raise QueueError(f"cannot read the limits of the partition {found['PartitionName']}")
     is_preemptible = found.get("PreemptMode", "OFF") != "OFF"
+    grace_s: int | None = (shell.parse_count(found.get("GraceTime", "")) or 0) if is_preemptible else 0
+    if is_preemptible and "preempt/qos" in config:
+        grace_s = await _grace_of_qos_s(env, qos) if qos else None
     return Limits(
         partition=found["PartitionName"],
         cores_per_node=min(cores),
@@ -55,9 +59,19 @@ async def read_limits(env: Mapping[str, str], partition: str | None) -> Limits:
         nodes_per_job=min(nodes, shell.parse_count(found.get("MaxNodes", "")) or nodes),
         wall_s=shell.parse_clock_s(found.get("MaxTime", "")),
         kill_wait_s=int(kill_wait[1]),
-        grace_s=(shell.parse_count(found.get("GraceTime", "")) or 0) if is_preemptible else 0,
+        grace_s=grace_s,
         grace_signal_is_term="send_user_signal" not in config,
+        has_own_qos=found.get("QoS", "N/A") != "N/A",
     )
+
+
+async def _grace_of_qos_s(env: Mapping[str, str], qos: str) -> int | None:
+    try:
+        said = await shell.run(["sacctmgr", "-nP", "show", "qos", f"name={qos}", "format=gracetime"], env)
+        grace_s = shell.parse_clock_s(said.check().strip())
+    except QueueError:
+        return None
+    return None if grace_s is None else int(grace_s)
 
 
 def compare(site: SiteConfig, provider: SlurmConfig, limits: Limits) -> LimitsCheck:
@@ -72,7 +86,7 @@ def compare(site: SiteConfig, provider: SlurmConfig, limits: Limits) -> LimitsCh
         edits["wall_limit_s"] = int(limits.wall_s)
     if site.kill_after_term_s != limits.kill_wait_s:
         edits["kill_after_term_s"] = limits.kill_wait_s
-    if site.notice_s != limits.grace_s:
+    if limits.grace_s not in (None, site.notice_s):
         edits["notice_s"] = limits.grace_s
     remedies = [f"{key} = {value}" for key, value in edits.items()]
     if limits.grace_s and limits.grace_signal_is_term and provider.notice_signal != "TERM":
