@@ -7,6 +7,8 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from tests.simulation.agents import SETTINGS, Agent
+from tests.simulation.links import Network
 from tests.support.scene import ADMIN, Scene
 from tests.support.stores import Stores
 from towline.coordinator.__main__ import refuse_other_kind
@@ -20,9 +22,12 @@ from towline.coordinator.state.tables import META_KEY, encode, read_meta
 from towline.net.credentials import issue
 from towline.protocol import api
 from towline.protocol.base import Refusal
+from towline.protocol.deployment import AgentConfig
 from towline.protocol.identity import Identity
-from towline.protocol.site import SiteHello
+from towline.protocol.site import REPLACED, SiteHello
 from towline.protocol.store import RecordsId, Usage
+from towline.site.acting import ActingAgent
+from towline.site.saved_state import SavedState
 from towline.store.admin import StoreAdmin
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
@@ -113,6 +118,59 @@ def test_an_agent_or_a_store_of_another_deployment_is_refused_and_halts_nothing(
 def test_records_say_from_their_first_commit_that_the_first_version_cannot_keep_them():
     state = Coordinator(past(3)[0], 1, {META_KEY: encode(Meta(version=1))}, 0.0, 0.0)
     assert read_meta(state.seal().changes).version > 1
+
+
+@LAYOUTS
+def test_a_second_restore_of_one_backup_skips_what_the_first_has_used(replicas):
+    _, backup, agent = past(replicas)
+    term, metas = 1, []
+    for _ in range(3):
+        state = lead(replicas, backup)
+        for site in "bc":
+            with pytest.raises(Refusal, match="out of date"):
+                greet(state, site, highest_promise=agent.highest_promise, highest_term=term)
+        state.ask(ADMIN, api.AcceptLoss())
+        metas.append(state.tables.meta)
+        term = state.tables.meta.skipped_terms + 1
+    assert [meta.next_job for meta in metas] == [1_000_002, 2_000_002, 3_000_002]
+    assert all(len({getattr(meta, name) for meta in metas}) == 3 for name in ("skipped_epochs", "promised"))
+
+
+def test_an_agent_whose_address_is_not_listed_acts_only_while_no_listed_one_does():
+    state = lead(3, past(3)[1])
+    assert greet(state, "b", address="old-host:1").has_rival
+    assert greet(state, "b", address="agent").has_rival
+    with pytest.raises(Refusal, match="lists another agent for b than old-host:1"):
+        greet(state, "b", address="old-host:1")
+    state.agent_left("b")
+    greet(state, "b", address="old-host:1")
+    assert not greet(state, "c", address="agent").has_rival
+
+
+def test_a_replaced_agent_that_wakes_stops_acting_and_harms_no_job():
+    scene = Scene(compute="b")
+    job = scene.submit(steps=400)
+    scene.until_checkpoints(job, 1)
+    old, listed = Agent(scene, "b", 0), scene.deployment.sites["b"]
+    old_sites = scene.deployment.sites | {"b": replace(listed, agents=[AgentConfig(address="old", path="")])}
+    ends = []
+
+    async def wake():
+        network = Network(scene, old.host, Identity("agent", "0", "b"))
+        network.deployment = replace(scene.deployment, sites=old_sites)
+        acting = ActingAgent(network, scene.queues["b"], SETTINGS, SavedState(), do_nothing, may_greet)
+        ends.extend(await asyncio.gather(acting.failure, return_exceptions=True))
+        acting.close()
+
+    async def do_nothing(_):
+        pass
+
+    async def may_greet():
+        return True
+
+    old.host.start(wake)
+    scene.settle()
+    assert [error.code for error in ends] == [REPLACED] and scene.record(job).epoch == 1
 
 
 @pytest.mark.parametrize(("held", "replicated"), [("control.sqlite", True), ("etcd", False)])

@@ -52,6 +52,9 @@ class PilotNews(Record):
     detail: str = ""
 
 
+REPLACED = "replaced"  # the code with which an agent is refused if another has taken its place
+
+
 class SiteHello(Message):
     """-> Welcome. Holds the agent's whole state: a pilot that is not listed is unknown to it."""
 
@@ -65,11 +68,13 @@ class SiteHello(Message):
     heard_all: bool = False  # every proxy of every pilot that it or the queue knows of has joined
     records_id: str = ""  # of any SiteLease that it has had
     was_leased: bool = False  # this process has a lease that has not run out, so `highest_promise` is recent
+    address: str = ""  # at which it listens
 
 
 class Welcome(Record):
     term: int
     longest_lease_s: float = 0.0  # that may have been granted to an earlier agent, whose `lease_s` may have differed
+    has_rival: bool = False  # an agent on another host may have been leased to under the same name
 
 
 class RenewLease(Message):

@@ -17,7 +17,7 @@ from towline.net.network import Network
 from towline.protocol.base import Refusal
 from towline.protocol.pilot import Join, NodeLease, Redeploy
 from towline.protocol.providers import BatchSettings, ProviderSettings
-from towline.protocol.site import RenewLease, SiteHello, SiteLease, SiteNews, SiteOrders, Welcome
+from towline.protocol.site import REPLACED, RenewLease, SiteHello, SiteLease, SiteNews, SiteOrders, Welcome
 from towline.site import events as ev
 from towline.site.providers.base import Provider, QueueError, QueueRefusal
 from towline.site.providers.local import LocalProvider
@@ -56,6 +56,7 @@ class ActingAgent:
         self._state.requests.backs_off = isinstance(settings, BatchSettings)
         self._network, self._provider, self._queue_timeout_s = network, provider, settings.timeout_s
         self._save, self._may_greet = save, may_greet
+        self._address = deployment.sites[site].agents[int(network.identity.name)].address
         self._lease_s = deployment.timing.lease_s
         self._loop = asyncio.get_running_loop()
         self._proxies: dict[int, Channel] = {}
@@ -134,7 +135,7 @@ class ActingAgent:
                 if channel := self._proxies.get(instruction.link):
                     channel.send(instruction.message)
             case ev.Greet():
-                self._hello = instruction.hello
+                self._hello = msgspec.structs.replace(instruction.hello, address=self._address)
             case ev.Tell():
                 self._log(instruction.news)
                 if self._leader:
@@ -191,6 +192,8 @@ class ActingAgent:
                     log.debug("no coordinator answers")
                 except (OSError, Refusal) as error:
                     log.warning("the coordinator turned this agent away: %s", error)
+                    if isinstance(error, Refusal) and error.code == REPLACED:
+                        raise  # or it would cancel the other agent's pilots, from which it hears nothing
                     await asyncio.sleep(self._lease_s / 10)
                 finally:
                     self._leader = None
@@ -212,7 +215,7 @@ class ActingAgent:
             leader, welcome = await find_leader(self._network, self._hello, Welcome, SiteOrders, receive)
         self._leader = leader
         log.info("joined the coordinator of term %d", welcome.term)
-        self._handle(ev.Greeting(welcome.term, welcome.longest_lease_s))
+        self._handle(ev.Greeting(welcome.term, welcome.longest_lease_s, welcome.has_rival))
         if isinstance(self._provider, SlurmProvider):
             self._spawn(self._tell_limits(leader, self._provider))
         for channel, orders in early:

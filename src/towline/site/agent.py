@@ -19,7 +19,7 @@ from towline.net.network import Network
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.pilot import Join
-from towline.protocol.site import AgentView, Watch
+from towline.protocol.site import REPLACED, AgentView, Watch
 from towline.site.acting import ActingAgent
 from towline.site.providers import open_provider
 from towline.site.saved_state import (
@@ -73,12 +73,19 @@ class Agent:
                         failure = self._acting.failure
                         await asyncio.wait([failure], timeout=self._watch_every_s if self._agents[1:] else None)
                         if failure.done() and not failure.cancelled():
-                            failure.result()
+                            self._give_way_or_raise(failure.exception())
                     else:
                         await asyncio.sleep(self._watch_every_s)
             finally:
                 pulse.cancel()
                 self._stand_by()
+
+    def _give_way_or_raise(self, error: BaseException | None) -> None:
+        if isinstance(error, Refusal) and error.code == REPLACED:
+            self._may_act_at_s = now_s() + self._network.deployment.timing.lease_s
+            self._stand_by()
+        elif error:
+            raise error
 
     async def _keep_pulse(self) -> None:
         while self._agents[1:]:

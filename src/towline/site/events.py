@@ -36,6 +36,7 @@ class Greeting:
 
     term: int
     longest_lease_s: float = 0.0
+    has_rival: bool = False
 
 
 @dataclass

@@ -109,7 +109,8 @@ class AgentState:
                 self._connected, self._welcomed, self._renewal_asked_at_s = False, False, None
             case ev.Greeting():
                 self.leases.allow_for(event.longest_lease_s)
-                self._accept_term(event.term, now_s)
+                if self._accept_term(event.term, now_s) and event.has_rival:
+                    self.leases.assume_leased(now_s)
             case ev.Renewal():
                 asked_at_s, self._renewal_asked_at_s = self._renewal_asked_at_s, None
                 if asked_at_s is not None and self._accept_term(event.lease.term, now_s):

@@ -4,7 +4,8 @@ from dataclasses import dataclass, field
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import Log
-from towline.protocol.site import LimitsCheck
+from towline.protocol.base import Refusal
+from towline.protocol.site import REPLACED, LimitsCheck
 from towline.scheduler.events import SiteChanged
 
 CLOCK_DRIFT = 1.01  # an agent's clock may run this much slower than the leader's
@@ -19,6 +20,8 @@ class Presence:
     connected: bool = False
     reachable: bool = False  # connected, and heard from within a lease
     greeted: bool = False
+    is_listed: bool = False  # the agent that greeted last has an address that is in deployment.toml
+    has_rivals: bool = False  # one with another address has greeted in this term
     problem: str | None = None
     limits: LimitsCheck | None = None
     leased_until_s: dict[str, float] = field(default_factory=dict)  # by agent
@@ -37,6 +40,18 @@ class Agents:
             presence.leased_until_s = {str(index): self._inherited_until_s for index in agents}
             stored = context.tables.sites.get(name)
             self.announce(name, stored.used_slot_hours if stored else None)
+
+    def admit(self, site: str, address: str) -> None:
+        """An agent whose address is not listed has been replaced, or else this file is the one that is out of date.
+
+        So it may act, but never in the place of one that is listed.
+        """
+        presence = self.sites[site]
+        is_listed = address in ("", *(agent.address for agent in self._context.deployment.sites[site].agents))
+        presence.has_rivals |= not is_listed
+        if not is_listed and presence.is_listed and presence.reachable:
+            raise Refusal(f"the coordinator's deployment.toml lists another agent for {site} than {address}", REPLACED)
+        presence.is_listed = is_listed
 
     def connected(self, site: str) -> None:
         self.sites[site].connected = self.sites[site].greeted = True

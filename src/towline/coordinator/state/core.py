@@ -121,13 +121,15 @@ class Coordinator:
             raise Refusal(problem, "denied")
         self._rollback.check_agent(site, hello)
         self._rollback.require_current()
+        self._agents.admit(site, hello.address)
         self._agents.connected(site)
         self._pilots.greet(site, hello.pilots)
         self._lifecycle.runs.greet(site, hello.incarnations)
         self._take_reports(agent, hello.reports)
         if all(presence.greeted for presence in self._agents.sites.values()):
             self._plan_from_s = self._no_plan_before_s
-        return Welcome(term=self.context.term, longest_lease_s=self.tables.meta.lease_s)
+        has_rival = self._agents.sites[site].has_rivals
+        return Welcome(term=self.context.term, longest_lease_s=self.tables.meta.lease_s, has_rival=has_rival)
 
     def renew(self, agent: Identity) -> SiteLease:
         self._rollback.require_current()

@@ -31,6 +31,7 @@ class Meta(Record):
     outlast_leases: bool = False  # epochs that were lost may hold leases, at any site
     id: str = ""  # see `identity.py`
     is_id_lasting: bool = False
+    lost_term: int = 0  # while they are behind: the highest term that a site has seen
     lost_id: str = ""  # while they are behind: the id of the records that the sites remember
 
 

@@ -78,10 +78,13 @@ class RollbackRecovery:
 
     def settle(self) -> None:
         """For each batch while it has not halted."""
-        if not self._may_catch_up:  # before that, the other sites may not have been started yet
-            self._listens_until_s = min(self._listens_until_s, self._context.now_s + self._context.timing.lease_s)
+        self._begin_to_listen()
         if not self._awaits_agents:
             self.identity.settle()
+
+    def _begin_to_listen(self) -> None:
+        if not self._may_catch_up:  # before that, the other sites may not have been started yet
+            self._listens_until_s = min(self._listens_until_s, self._context.now_s + self._context.timing.lease_s)
 
     def is_foreign(self, hello: SiteHello) -> bool:
         return bool(self.identity.lasting) and self.identity.differs(hello.records_id)
@@ -99,6 +102,7 @@ class RollbackRecovery:
         self._is_vouched_for |= hello.was_leased
         if hello.highest_term > self._context.term:
             self._halt(f"{site} has seen term {hello.highest_term}, and this is term {self._context.term}")
+            self._meta.lost_term = max(self._meta.lost_term, hello.highest_term)
         term, revision = hello.obeyed
         if revision > (known := self._first_revision if term < self._context.term else self._meta.revision):
             self._halt(f"{site} has obeyed revision {revision}, and they were at {known}")
@@ -125,7 +129,12 @@ class RollbackRecovery:
             self._meta.lost_id = self._meta.lost_id or remembered
 
     def recover(self) -> None:
-        if self._meta.is_harmless and self._context.replicated is not None and not self.is_in_doubt:
+        self._begin_to_listen()
+        if (
+            self._meta.is_harmless
+            and self._context.replicated is not None
+            and not (self.is_in_doubt or self._awaits_agents)
+        ):
             self._context.instruct(Log("behind", "nothing that was promised is lost; every job restarts"))
             self.accept_loss()
 
@@ -135,10 +144,13 @@ class RollbackRecovery:
         if self._may_catch_up:
             self.require_current()
         elif meta.behind is not None:
-            meta.skipped_terms = self._context.term + SKIPPED_TERMS
-            meta.skipped_epochs = max(meta.skipped_epochs, meta.epoch_floor) + SKIPPED_EPOCHS
-            meta.next_job += SKIPPED_JOBS
-            meta.revision += SKIPPED_REVISIONS
+            self.require_checked()
+            # The lost records may have accepted losses of their own, as after an earlier restore of the same backup.
+            skips = 1 + max(0, meta.lost_term // SKIPPED_TERMS - self._context.term // SKIPPED_TERMS)
+            meta.skipped_terms, meta.lost_term = self._context.term + skips * SKIPPED_TERMS, 0
+            meta.skipped_epochs = max(meta.skipped_epochs, meta.epoch_floor) + skips * SKIPPED_EPOCHS
+            meta.next_job += skips * SKIPPED_JOBS
+            meta.revision += skips * SKIPPED_REVISIONS
             meta.outlast_leases = True
             meta.promised = meta.promised if meta.is_harmless else meta.revision
             meta.behind, meta.is_harmless = None, False
