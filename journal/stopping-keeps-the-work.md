@@ -24,7 +24,8 @@ cancel was one commit: set `cancelled`, send `Stop`. Real processes showed what 
 The price is that `cancel` takes as long as storing and copying the changed files, and the slots are held until they are stored.
 
 A single time limit fits nobody: 90 s loses a large output on healthy stores, and 15 minutes is too long to wait for a site that is cut
-off. So the limit is `patience_s` while anything is known to be wrong, and ten times that otherwise.
+off. So the limit is `patience_s` while anything is known to be wrong, and ten times that otherwise. Both later came to count only time
+without progress: see [one-end-for-every-job.md](one-end-for-every-job.md).
 
 A kill can find a process in the middle of a rename, which the files library can only report as a torn state. So the ranks are parked
 first, for at most 2 s. Failed jobs gain from that too.
