@@ -11,8 +11,9 @@ import pytest
 
 from tests.support.command import TOWLINE, Command
 from tests.support.lab import wait_until
-from towline.client import Client
+from towline.client import Client, Refusal, download
 from towline.client.session import Session
+from towline.store.api import StoreError
 
 
 @pytest.fixture
@@ -305,6 +306,29 @@ def test_a_fetch_takes_the_newer_checkpoint_if_the_one_that_it_knew_is_gone(user
         assert client.fetch(job, tmp_path / "out").snapshot.root == newest.snapshot.root
         client.cancel([job])
     assert not answers and (tmp_path / "out/step").exists()
+
+
+@pytest.mark.parametrize("code", ["lost", "unreachable"])
+def test_an_output_can_be_fetched_though_the_inputs_cannot_be_read(user, tmp_path, monkeypatch, code):
+    prepare(user, "echo 1 > ../grid; ln -s ../grid grid; echo 2 > namelist")
+    [job], read_tree = submit(user, "echo 3 > result"), download.read_tree
+    with Client(user.home) as client:
+        inputs = client.status(job).inputs.root
+
+        async def read(reader, root):
+            if root == inputs:
+                raise StoreError("they are gone", code)
+            return await read_tree(reader, root)
+
+        monkeypatch.setattr(download, "read_tree", read)
+        client.fetch(job, tmp_path / "out")
+        assert files_in(tmp_path / "out") == {"grid": "1", "namelist": "2", "result": "3"}
+        if code == "unreachable":
+            with pytest.raises(Refusal, match="Try again, or fetch it to another directory"):
+                client.fetch(job, user.cwd)
+        else:
+            assert "inputs of job" in client.fetch_all({job: user.cwd}).notes[0]
+            assert files_in(user.cwd) == {"grid": "-> ../grid", "namelist": "2", "result": "3"}
 
 
 def test_a_log_that_the_caller_holds_open_keeps_every_line(user):

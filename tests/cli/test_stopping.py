@@ -114,11 +114,16 @@ def test_down_ends_a_pilot_that_an_earlier_supervisor_left(towline):
 
 def test_run_fails_with_the_remedy_when_its_temporary_disk_stays_full(towline, tmp_path):
     """One job fills the disk itself. The other leaves no room for the store's copy of its output."""
-    script = 'mount -t tmpfs -o size=100m none "$TMPDIR" && exec "$0" run -n 1 -- sh -c "head -c $1 /dev/urandom > out"'
+    script = 'mount -t tmpfs -o size=100m none "$TMPDIR" && exec "$0" run -n 1 -- sh -c "$1"'
+    (tmp_path / "scratch").mkdir()
+    (tmp_path / "table").write_text("head\n")
+    (towline.cwd / "linked").symlink_to(tmp_path / "scratch")
+    (towline.cwd / "table").symlink_to(tmp_path / "table")
     runs = []
     for size in ("150M", "70M"):
+        work = f"echo 1 > linked/scratch; echo row >> table; head -c {size} /dev/urandom > out"
         (small := tmp_path / size).mkdir()
-        command, env = ["unshare", "--mount", "sh", "-c", script, TOWLINE, size], {**towline.env, "TMPDIR": str(small)}
+        command, env = ["unshare", "--mount", "sh", "-c", script, TOWLINE, work], {**towline.env, "TMPDIR": str(small)}
         runs.append(
             subprocess.Popen(command, cwd=towline.cwd, env=env, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE)
         )
@@ -127,6 +132,8 @@ def test_run_fails_with_the_remedy_when_its_temporary_disk_stays_full(towline, t
         assert run.returncode == 1 and "Traceback" not in said
         assert "set TMPDIR to a larger one" in said or "No space left on device" in said, said
     assert 70 << 20 in [path.stat().st_size for path in towline.cwd.glob("rescued-*/out")], said
+    folder = next(path.parent for path in towline.cwd.glob("rescued-*/out") if path.stat().st_size == 70 << 20)
+    assert [(folder / name).read_text() for name in ("linked/scratch", "table")] == ["1\n", "head\nrow\n"]
 
 
 def test_a_job_whose_input_does_not_fit_the_nodes_disk_fails_with_the_cause(towline, tmp_path):

@@ -82,6 +82,11 @@ async def test_only_what_the_job_wrote_to_a_file_shows_success(rig, tmp_path):
         "mv model.log model.log.old; touch model.log.old": False,
         "echo step 1 >> model.log": False,
         "echo ABNORMAL END > model.log": False,
+        "echo FATAL 1<> model.log": False,
+        "mv model.log model.log.1; echo rotated >> model.log.1": False,
+        "ln model.log model.log.latest; echo FATAL >> model.log": False,
+        "printf 'step 1\\nNORMAL END\\n' 1<> model.log": True,
+        "printf 'step 1\\nNORMAL END\\n' > model.log.2; touch -r model.log model.log.2": True,
         "echo NORMAL END >> model.log": True,
         "printf 'step 1\\nNORMAL END\\n' > model.log": True,
         "printf 'step 100\\nNORMAL END' > model.log": True,
@@ -96,6 +101,7 @@ async def test_a_copy_of_an_old_log_shows_no_success(rig, tmp_path, rank):
     (inputs := tmp_path / "inputs").mkdir()
     for log in (inputs / "old.log", inputs / "model.log.1", tmp_path / "elsewhere.log"):
         log.write_text("step 1\nNORMAL END\n")
+    (inputs / "model.log.long").write_text("start\n" * 20 + "step 1\nNORMAL END\n")
     (inputs / "model.log.status").write_text("NORMAL END\n")
     nodes, check = await rig.add_nodes("a", "a"), SuccessCheck(text="NORMAL END", file="model.log*")
     model = "printf 'step 1\\nNORMAL END\\n' > model.log"
@@ -106,6 +112,10 @@ async def test_a_copy_of_an_old_log_shows_no_success(rig, tmp_path, rank):
         "sed -i s/x/y/ model.log.1": False,
         f"cat {tmp_path}/elsewhere.log > model.log": False,
         "cp old.log model.log; echo NORMAL END >> model.log": True,
+        "tail -n 2 model.log.long > model.log; echo FATAL >> model.log": False,
+        "sed -i 1d model.log.long": False,
+        "tail -n 2 model.log.long > model.log; echo step 1 >> model.log; echo NORMAL END >> model.log": True,
+        f"grep END model.log.long; {model}": True,
         model: True,
         f"{model}; sleep 0.05; cmp old.log model.log": True,
         "grep END model.log.status; echo NORMAL END > model.log.status": True,

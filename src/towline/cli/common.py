@@ -3,13 +3,14 @@
 import contextlib
 import os
 import re
-import select
+import stat
 import sys
 from collections.abc import Iterable, Iterator, Sequence
 
 import click
 import msgspec
 
+from towline.cli.transcript import Transcript
 from towline.client import Client, JobStatus, Line, Restart
 from towline.client.names import expand_names, may_be_a_name
 from towline.client.session import default_home
@@ -22,6 +23,7 @@ from towline.store.tree import Progress
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 _ESCAPE_SEQUENCE = re.compile(r"\x1b\[[0-9;?]*[A-Za-z]")
+_notes_transcript: Transcript | None = None  # set while stderr is a file that takes live output too
 
 
 def connect() -> Client:
@@ -47,8 +49,12 @@ def harmless(text: str) -> str:
 
 
 def note(text: str) -> None:
+    line = f"towline: {harmless(text)}"
     with contextlib.suppress(OSError):  # a terminal that has hung up must not stop the work that is left
-        click.echo(f"towline: {harmless(text)}", err=True)
+        if _notes_transcript:
+            _notes_transcript.write("note", line.encode(sys.stderr.encoding, "backslashreplace") + b"\n")
+        else:
+            click.echo(line, err=True)
 
 
 def print_json(value: object) -> None:
@@ -104,23 +110,35 @@ def progress_bar(label: str) -> Iterator[Progress | None]:
 
 def show_live(events: Iterable[Line | Restart], *, stdout: bool, stderr_to: str | None) -> None:
     """`stderr_to` names the stream of ours that takes the program's stderr."""
+    transcripts, told = _transcripts(), set[tuple[JobId, Transcript]]()
     for event in events:
         if isinstance(event, Restart):
             resumed = event.incarnation.resumed_from
             origin = "the start" if resumed is None else f"checkpoint {resumed}"
             note(f"job {event.job} restarts from {origin} on {placement(event.incarnation.sites)}")
+            told = {each for each in told if each[0] != event.job}
         elif target := (stderr_to if event.stderr else "stdout" if stdout else None):
-            _write_all(getattr(sys, target).fileno(), event.data)
+            transcript, source = transcripts[target], (event.job, event.rank, event.stderr)
+            if event.replaces_bytes:
+                is_removed = transcript.withdraw(source, event.replaces_bytes)
+                if (event.job, transcript) not in told:
+                    told.add((event.job, transcript))
+                    _note_other_lines(event, target, is_removed=is_removed)
+            transcript.write(source, event.data)
 
 
-def _write_all(fd: int, data: bytes) -> None:
-    """Bypasses Python's buffers: a thread blocked on a slow reader would hold their lock and keep us from exiting."""
-    rest = memoryview(data)
-    while rest:
-        try:
-            rest = rest[os.write(fd, rest) :]
-        except BlockingIOError:
-            select.select([], [fd], [])
+def _transcripts() -> dict[str, Transcript]:
+    """If stdout and stderr are one file, they have one transcript, which also hears of our notes."""
+    global _notes_transcript
+    out, err = sys.stdout.fileno(), sys.stderr.fileno()
+    errors, is_file = Transcript(err), stat.S_ISREG(os.fstat(err).st_mode)
+    _notes_transcript = errors if is_file else None
+    return {"stdout": errors if is_file and os.path.sameopenfile(out, err) else Transcript(out), "stderr": errors}
+
+
+def _note_other_lines(line: Line, target: str, *, is_removed: bool) -> None:
+    what = f"They are gone from {target}" if is_removed else "They were of a discarded run, and the true ones follow"
+    note(f"since its restart, job {line.job} prints other lines than it had, first in rank {line.rank}. {what}")
 
 
 def exit_by_outcome(jobs: Sequence[JobStatus], *, delivered: bool = True) -> None:

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import uvloop
 
-from towline.client import download, looking, output, upload
+from towline.client import download, looking, output, rescue, upload
 from towline.client.job import Job
 from towline.client.members import Member, expand
 from towline.client.names import find_ids, find_jobs, listed, read_words
@@ -191,7 +191,7 @@ class Client:
 
     def rescue(self, job: JobStatus, sent_from: Path, folder: Path) -> None:
         """Copies what a running job has written from its node, for when the deployment cannot store it."""
-        self._run(looking.copy_from_node(self._session, job, sent_from, folder))
+        self._run(rescue.copy_from_node(self._session, job, sent_from, folder))
 
     def update_inputs(
         self,

@@ -17,7 +17,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.jobs import ENDED, JobStatus
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
 from towline.protocol.versions import decode_versioned
-from towline.store.api import Reader
+from towline.store.api import Reader, StoreError
 from towline.store.tree import Progress, Tree, read_tree
 from towline.store.tree_patterns import Patterns
 
@@ -125,6 +125,22 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
         return []
     async with open_snapshot(session, job) as (output_reader, snapshot):
         output = await read_tree(output_reader, snapshot.files)
-        # The first release's trees do not say which directory was submitted, so a fetch has no use for their inputs.
-        inputs = await read_tree(reader, job.inputs.root) if output.paths or shared.mirrors else Tree([])
+        try:
+            # The first release's trees do not say which directory was submitted, so a fetch has no use for the inputs.
+            inputs = await read_tree(reader, job.inputs.root) if output.paths or shared.mirrors else Tree([])
+        except StoreError as error:
+            inputs, reader = _without_inputs(shared, job, output, root, error), output_reader
         return await write_job(shared, output_reader, identity, inputs, output, directory, version, reader, owner)
+
+
+def _without_inputs(shared: Fetch, job: JobStatus, output: Tree, root: bytes, error: StoreError) -> Tree:
+    """The output holds every file. The inputs only tell the job's changes from the user's, and what can be a link."""
+    if shared.mirrors or (output.paths and output.paths.directory == root):
+        if error.code != "lost":
+            raise Refusal(
+                f"the inputs of job {job.id} cannot be read just now, so its changes cannot be told from yours:"
+                f" {error}. Try again, or fetch it to another directory",
+                error.code,
+            )
+        shared.notes.append(f"the inputs of job {job.id} are lost, so each of its files counts as one that it wrote")
+    return Tree([], output.paths)

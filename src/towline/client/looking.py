@@ -1,26 +1,28 @@
 """Lists and reads a job's files: from its lead proxy while it runs, and from what is committed otherwise."""
 
 import asyncio
-import bisect
 import contextlib
 import os
+import re
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any, Literal
 
-from towline.client.download import open_snapshot
+from towline.client.download import at_newest, open_snapshot
+from towline.client.replay import Replay
 from towline.client.session import Session
 from towline.net.channel import Channel
 from towline.protocol.base import Incarnation, JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
-from towline.protocol.looking import MAX_LISTED, MAX_READ_BYTES, FilePiece, Listed, ListFiles, ReadFile
+from towline.protocol.looking import MAX_LISTED, MAX_READ_BYTES, FilePiece, Holding, Listed, ListFiles, ReadFile
 from towline.store.api import Reader
-from towline.store.tree import Directory, File, Symlink, cut_extent, read_tree
+from towline.store.tree import Directory, File, Symlink, read_tree
+from towline.store.tree_content import StoredContent
 from towline.store.tree_namespace import Named, Namespace
 
 _ANSWER_S, _POLL_S = 30.0, 0.5
 _OVERLAP_BYTES = 256  # read again each time, to notice a file that has been written anew
+_IS_NO_LINE = re.compile(rb"[\0\r]")  # binary data or a progress bar, for whose line end it is no use waiting
 
 Tell = Callable[[str], object]
 
@@ -49,7 +51,7 @@ def committed_name(job: JobStatus) -> str:
 
 class _Committed:
     def __init__(self, job: JobStatus, reader: Reader, files: Namespace) -> None:
-        self._job, self._reader, self._files = job, reader, files
+        self.job, self._content, self._files = job, StoredContent([reader]), files
 
     def find(self, path: bytes) -> tuple[bytes, Named | None]:
         real = self._files.resolve(os.path.join(self._files.directory, path))
@@ -62,36 +64,34 @@ class _Committed:
             return [_listed(os.path.basename(path), entry)] if entry else None
         return [_listed(name, self._files.entries[real + b"/" + name]) for name in sorted(self._files.names_in(real))]
 
-    async def read(self, path: bytes, offset: int) -> FilePiece:
+    async def read(self, path: bytes, offset: int, _: Holding = "none") -> FilePiece:
         if not isinstance(file := self.find(path)[1], File):
-            raise Refusal(f"{os.fsdecode(path)} is a directory", "no_such_file") if file else _missing(self._job, path)
-        data = bytearray(max(0, min(MAX_READ_BYTES, file.size_bytes - offset)))
-        first = bisect.bisect_right(file.extents, offset, key=lambda extent: extent.offset + extent.length)
-        for extent in file.extents[
-            first : bisect.bisect_left(file.extents, offset + len(data), key=lambda e: e.offset)
-        ]:
-            piece = cut_extent(memoryview(await self._reader.get(extent.chunk)), extent)
-            start, end = max(offset, extent.offset), min(offset + len(data), extent.offset + extent.length)
-            data[start - offset : end - offset] = piece[start - extent.offset : end - extent.offset]
-        return FilePiece(data=bytes(data), size_bytes=file.size_bytes, mtime_ns=file.mtime_ns)
+            raise Refusal(f"{os.fsdecode(path)} is a directory", "no_such_file") if file else _missing(self.job, path)
+        data = await self._content.read(file, offset, offset + MAX_READ_BYTES)
+        return FilePiece(data=data, size_bytes=file.size_bytes, mtime_ns=file.mtime_ns)
 
 
 @contextlib.asynccontextmanager
 async def _committed(session: Session, job: JobStatus) -> AsyncIterator[_Committed]:
-    assert job.inputs
+    """The result has the job's new status, if its checkpoint has just been replaced."""
     async with contextlib.AsyncExitStack() as stack:
-        reader, tree = session.store.reader(job.inputs.sites), job.inputs.root
-        if job.snapshot:
-            reader, snapshot = await stack.enter_async_context(open_snapshot(session, job))
-            tree = snapshot.files
-        yield _Committed(job, reader, Namespace(await read_tree(reader, tree)))
+
+        async def opened(job: JobStatus) -> _Committed:
+            assert job.inputs
+            reader, tree = session.store.reader(job.inputs.sites), job.inputs.root
+            if job.snapshot:
+                reader, snapshot = await stack.enter_async_context(open_snapshot(session, job))
+                tree = snapshot.files
+            return _Committed(job, reader, Namespace(await read_tree(reader, tree)))
+
+        yield (await at_newest(session, job, opened))[1]
 
 
-class _Gone(Exception):
+class Gone(Exception):
     """The incarnation cannot be asked."""
 
 
-class _Live:
+class Live:
     def __init__(self, session: Session, job: JobStatus) -> None:
         self._session, self._job = session, job
         self._channel: Channel | None = None
@@ -105,19 +105,20 @@ class _Live:
             if len(page) < MAX_LISTED:
                 return listed
 
-    async def read(self, path: bytes, offset: int) -> FilePiece:
-        piece: FilePiece = await self._ask(ReadFile(incarnation=self._incarnation, path=path, offset=offset), FilePiece)
+    async def read(self, path: bytes, offset: int, holding: Holding = "none") -> FilePiece:
+        request = ReadFile(incarnation=self._incarnation, path=path, offset=offset, holding=holding)
+        piece: FilePiece = await self._ask(request, FilePiece)
         return piece
 
     async def _ask(self, request: ListFiles | ReadFile, reply: Any) -> Any:
         if self._job.lead is None or self._job.state in ENDED:
-            raise _Gone
+            raise Gone
         try:
             async with asyncio.timeout(_ANSWER_S):
                 self._channel = self._channel or Channel(await self._session.network.dial(self._job.lead, role="proxy"))
                 return await self._channel.call(request, reply)
         except (OSError, Refusal) as error:
-            raise error if isinstance(error, Refusal) and error.code == "no_such_file" else _Gone from None
+            raise error if isinstance(error, Refusal) and error.code in ("no_such_file", "changed") else Gone from None
 
     def close(self) -> None:
         if self._channel:
@@ -125,13 +126,12 @@ class _Live:
 
 
 async def list_files(session: Session, name: JobId, path: bytes, tell: Tell) -> list[FileStatus]:
-    job = await session.job(name)
-    async with _committed(session, job) as committed:
-        saved = committed.listing(path)
-    with contextlib.closing(_Live(session, job)) as live:
+    async with _committed(session, await session.job(name)) as committed:
+        job, saved = committed.job, committed.listing(path)
+    with contextlib.closing(Live(session, job)) as live:
         try:
             listed = await live.listing(path)
-        except _Gone:
+        except Gone:
             _say_what_is_shown(job, tell)
             if saved is None:
                 raise _missing(job, path) from None
@@ -141,67 +141,55 @@ async def list_files(session: Session, name: JobId, path: bytes, tell: Tell) -> 
 
 
 async def read_file(session: Session, name: JobId, path: bytes, tell: Tell) -> AsyncIterator[bytes]:
-    job = await session.job(name)
-    async with _committed(session, job) as committed:
-        with contextlib.closing(_Live(session, job)) as live:
-            source: _Live | _Committed = live
+    async with _committed(session, await session.job(name)) as committed:
+        job = committed.job
+        with contextlib.closing(Live(session, job)) as live:
+            source: Live | _Committed = live
             try:
-                piece = await live.read(path, 0)
-            except _Gone:
+                piece = await live.read(path, 0, "open")
+            except Gone:
                 _say_what_is_shown(job, tell)
                 source, piece = committed, await committed.read(path, 0)
-            saved, offset, end = committed.find(path)[1], 0, piece.size_bytes
-            if not isinstance(saved, File) or (saved.size_bytes, saved.mtime_ns) != (end, piece.mtime_ns):
+            saved = committed.find(path)[1]
+            if not isinstance(saved, File) or (saved.size_bytes, saved.mtime_ns) != (piece.size_bytes, piece.mtime_ns):
                 tell(f"{os.fsdecode(path)} has changed since {committed_name(job)}, so this has not counted yet")
-            while piece.data and offset < end:
-                yield piece.data[: end - offset]
-                if (offset := offset + len(piece.data)) < end:
-                    try:
-                        piece = await source.read(path, offset)
-                    except _Gone:
-                        raise Refusal(f"job {job.id} stopped or moved during the reading: try again") from None
+            try:
+                async for data in read_whole(source, path, piece):
+                    yield data
+            except Gone:
+                raise Refusal(f"job {job.id} stopped or moved during the reading: try again") from None
 
 
-async def copy_from_node(session: Session, job: JobStatus, sent_from: Path, folder: Path) -> None:
-    """Writes the job's files that differ from those in `sent_from`. It asks neither a coordinator nor a store."""
-    inputs, waiting = bytes(sent_from), [b"."]
-    with contextlib.closing(_Live(session, job)) as live:
-        try:
-            while waiting:
-                directory = waiting.pop()
-                for listed in await live.listing(directory):
-                    path = os.path.join(directory, os.path.basename(listed.name))
-                    if listed.kind == "directory":
-                        waiting.append(path)
-                    elif not _is_as_listed(os.path.join(inputs, path), listed):
-                        await _copy(live, path, listed, folder / os.fsdecode(path))
-        except _Gone:
-            raise Refusal(f"the node of job {job.id} does not answer") from None
-
-
-def _is_as_listed(real: bytes, listed: Listed) -> bool:
-    with contextlib.suppress(OSError):
-        status = os.lstat(real)
-        return (status.st_size, status.st_mtime_ns) == (listed.size_bytes, listed.mtime_ns)
-    return False
-
-
-async def _copy(live: _Live, path: bytes, listed: Listed, target: Path) -> None:
-    target.parent.mkdir(parents=True, exist_ok=True)
-    if listed.target:
-        return os.symlink(listed.target, target)
-    with target.open("xb") as file:
-        while file.tell() < listed.size_bytes and (data := (await live.read(path, file.tell())).data):
-            file.write(data)
+async def read_whole(source: Live | _Committed, path: bytes, first: FilePiece) -> AsyncIterator[bytes]:
+    """Yields the version of the file that `first` is the start of, or raises Refusal."""
+    piece, offset, end = first, 0, first.size_bytes
+    while piece.data:
+        yield piece.data[: end - offset]
+        if (offset := offset + len(piece.data)) >= end:
+            return
+        piece = await source.read(path, offset, "go on")
+        # An older proxy holds no file. Then only a file that has grown is taken to have kept its start.
+        if first.version is None and piece.mtime_ns != first.mtime_ns and piece.size_bytes <= end:
+            break
+    if offset < end:
+        raise Refusal(f"the job overwrote {os.fsdecode(path)} while it was being read: try again", "changed")
 
 
 class FileFollower:
-    """Yields a file from its start, and then as it grows, until the job has ended. A restart repeats nothing."""
+    """Yields a file from its start, and then as it grows, until the job has ended.
+
+    After a restart the file is read again, and shown from the first line that differs. A file that is written anew is
+    shown from its start, unless it begins with all that has been shown.
+    """
 
     def __init__(self, session: Session, path: bytes, tell: Tell) -> None:
         self._session, self._path, self._tell = session, path, tell
-        self._offset, self._overlap = 0, b""
-        self._read_in_epoch = 0  # of the last bytes that were read
+        self._replay, self._overlap = Replay(), b""
+        self._epoch: int | None = None  # in which the replay is being read
+        self._version: tuple[int, int] | None = None
+        self._is_anew = False  # it is being read again because the job has rewritten it
+        self._was_rewritten = False
+        self._ends_line = True  # whether what has been shown does
         self._has_existed = False
 
     async def follow(self, name: JobId) -> AsyncIterator[bytes]:
@@ -212,16 +200,16 @@ class FileFollower:
             )
         while True:
             epoch = job.incarnations[-1].epoch if job.incarnations else 0
-            with contextlib.closing(_Live(self._session, job)) as live, contextlib.suppress(_Gone):
+            with contextlib.closing(Live(self._session, job)) as live, contextlib.suppress(Gone):
                 while True:
                     async for data in self._news(live, epoch):
                         yield data
                     await asyncio.sleep(_POLL_S)
             if job.state in ENDED or (job.snapshot and job.snapshot != shown and not job.lead):
                 async with _committed(self._session, job) as committed:
-                    async for data in self._news(committed, epoch if job.state == "completed" else -1):
+                    async for data in self._saved_news(committed):
                         yield data
-                shown = job.snapshot
+                job, shown = committed.job, committed.job.snapshot
             if job.state in ENDED:
                 break
             await asyncio.sleep(_POLL_S)
@@ -231,29 +219,81 @@ class FileFollower:
                 self._tell(f"job {job.id} has restarted; what it writes again is not shown twice")
         if not self._has_existed:
             raise _missing(job, self._path)
+        is_whole = job.state == "completed" and committed.find(self._path)[1] is not None
+        if data := self._shown(self._replay.end() if is_whole else self._replay.take(b"", last=True)):
+            yield data
 
-    async def _news(self, source: _Live | _Committed, epoch: int) -> AsyncIterator[bytes]:
-        """Yields the bytes added since the last call.
+    def _saved_news(self, committed: _Committed) -> AsyncIterator[bytes]:
+        job = committed.job
+        if job.state == "completed" or job.partial:
+            return self._news(committed, job.incarnations[-1].epoch if job.incarnations else 0, is_final=True)
+        epoch = job.checkpoints[-1].epoch if job.checkpoints else 0
+        # A checkpoint may be older than what has been shown. Then it can only add to that.
+        is_older = self._epoch is not None and epoch <= self._epoch
+        return self._news(committed, self._epoch if is_older else epoch, only_adds=is_older)
 
-        If the bytes last read have changed within one incarnation, the file was rewritten and is shown from its start.
-        """
-        while True:
-            try:
-                piece = await source.read(self._path, self._offset - len(self._overlap))
-            except Refusal as refusal:
-                if refusal.code != "no_such_file":
-                    raise
-                return
-            self._has_existed = True
-            if epoch == self._read_in_epoch > 0 and not piece.data.startswith(self._overlap):
-                self._tell(f"{os.fsdecode(self._path)} has been written anew, and is shown from its start")
-                self._offset, self._overlap = 0, b""
+    async def _news(
+        self, source: Live | _Committed, epoch: int | None, *, is_final: bool = False, only_adds: bool = False
+    ) -> AsyncIterator[bytes]:
+        """Yields what is new since the last call."""
+        may_be_anew = is_final and self._replay.offset <= MAX_READ_BYTES  # the last change may have been missed
+        while piece := await self._read(source):
+            if epoch != self._epoch:
+                self._epoch, self._version, may_be_anew = epoch, piece.version, False
+                self._rewind(is_anew=False)
                 continue
-            if not (fresh := piece.data[len(self._overlap) :]):
+            is_replaced = piece.version not in (None, self._version)
+            if is_replaced or may_be_anew or not piece.data.startswith(self._overlap):
+                if only_adds:
+                    return
+                self._version, may_be_anew = piece.version or self._version, False
+                self._was_rewritten = self._was_rewritten or not is_final
+                self._rewind(is_anew=True)
+                continue
+            fresh = piece.data[len(self._overlap) :]
+            self._overlap, is_all = piece.data[-_OVERLAP_BYTES:], self._replay.offset + len(fresh) >= piece.size_bytes
+            data = self._replay.take(fresh)
+            if is_all and not self._is_log():
+                data += self._replay.take(b"", last=True)
+            if self._is_anew and (self._replay.take_withdrawn() or (is_all and self._replay.is_behind)):
+                self._tell(f"{os.fsdecode(self._path)} has been written anew, and is shown from its start")
+                self._replay = Replay()
+                self._rewind(is_anew=False)
+                continue
+            self._is_anew &= self._replay.is_behind
+            if data := self._shown(data):
+                yield data
+            if is_all or not fresh:
                 return
-            self._offset, self._overlap = self._offset + len(fresh), piece.data[-_OVERLAP_BYTES:]
-            self._read_in_epoch = epoch
-            yield fresh
+
+    def _is_log(self) -> bool:
+        """Then an unfinished line waits for its end, since a restart might give it another."""
+        unfinished = self._overlap.rpartition(b"\n")[2]
+        return self._replay.has_lines and not self._was_rewritten and not _IS_NO_LINE.search(unfinished)
+
+    async def _read(self, source: Live | _Committed) -> FilePiece | None:
+        try:
+            piece = await source.read(self._path, self._replay.offset - len(self._overlap))
+        except Refusal as refusal:
+            if refusal.code != "no_such_file":
+                raise
+            return None
+        self._has_existed = True
+        return piece
+
+    def _rewind(self, *, is_anew: bool) -> None:
+        self._replay.rewind()
+        self._overlap, self._is_anew = b"", is_anew
+
+    def _shown(self, data: bytes) -> bytes:
+        if self._replay.take_withdrawn():
+            self._tell(
+                f"since the restart, {os.fsdecode(self._path)} differs from what was shown. It is shown from the first"
+                " line that differs"
+            )
+            data = b"\n" * (not self._ends_line) + data
+        self._ends_line = data.endswith(b"\n") if data else self._ends_line
+        return data
 
 
 def _say_what_is_shown(job: JobStatus, tell: Tell) -> None:

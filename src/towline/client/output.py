@@ -8,7 +8,8 @@ from dataclasses import dataclass
 
 import msgspec
 
-from towline.client.download import open_snapshot
+from towline.client.download import at_newest, open_snapshot
+from towline.client.replay import Replay
 from towline.client.session import Session
 from towline.net.channel import Channel
 from towline.protocol.api import AwaitChange, Changes
@@ -19,17 +20,21 @@ from towline.store.api import Data
 
 _CHUNKS_AHEAD = 16
 _RETRY_S = 0.3
-_MAX_HELD_BYTES = 1 << 20  # an unfinished line is shown anyway once it is this long
 
 
 @dataclass(frozen=True)
 class Line:
-    """One or more whole lines from one rank; at the very end, perhaps an unfinished one."""
+    """One or more whole lines from one rank; at the very end, perhaps an unfinished one.
+
+    After a restart a rank may print other lines than it had. `replaces_bytes` then says how much of what was given for
+    this stream belongs to the discarded run, counted from its end. `data` goes on from there, and may be empty.
+    """
 
     job: JobId
     rank: int
     stderr: bool
     data: bytes
+    replaces_bytes: int = 0
 
 
 @dataclass(frozen=True)
@@ -38,44 +43,16 @@ class Restart:
     incarnation: IncarnationStatus
 
 
-class Replay:
-    """One stream of one rank. After a restart it is read again from its start, and lines already shown are skipped.
-
-    Lines are counted rather than bytes, because a replayed line that holds a timing may differ in length.
-    """
-
-    def __init__(self) -> None:
-        self.offset = 0
-        self._read = self._shown = 0, 0  # whole lines, and bytes into the next
-        self._held = b""
-
-    def rewind(self) -> None:
-        self.offset, self._read, self._held = 0, (0, 0), b""
-
-    def take(self, data: bytes, *, last: bool = False) -> bytes:
-        self.offset += len(data)
-        data = self._held + data
-        end = len(data) if last or len(data) - data.rfind(b"\n") > _MAX_HELD_BYTES else data.rfind(b"\n") + 1
-        data, self._held = data[:end], data[end:]
-        (lines, column), (shown_lines, shown_column) = self._read, self._shown
-        count = data.count(b"\n")
-        self._read = lines + count, len(data) - data.rfind(b"\n") - 1 + (0 if count else column)
-        if self._read <= self._shown:
-            return b""
-        self._shown = self._read
-        if shown_lines > lines:
-            data, column = data.split(b"\n", shown_lines - lines)[-1], 0
-        skip = max(0, shown_column - column)
-        return data[min(skip, data.find(b"\n")) if b"\n" in data else skip :]
-
-
 async def committed(
     session: Session, job: JobStatus, wanted: Callable[[int, bool, int], bool]
 ) -> AsyncGenerator[tuple[int, bool, bytes], None]:
     """Yields (rank, is stderr, bytes) in rank order, for the streams that `wanted(rank, is stderr, size)` picks."""
     if not job.snapshot:
         return
-    async with open_snapshot(session, job) as (reader, snapshot):
+    async with contextlib.AsyncExitStack() as stack:
+        _, (reader, snapshot) = await at_newest(
+            session, job, lambda job: stack.enter_async_context(open_snapshot(session, job))
+        )
         payloads = await asyncio.gather(*map(reader.get_manifest, snapshot.output))
         ranks = [rank for payload in payloads for rank in msgspec.msgpack.decode(payload, type=list[RankOutput])]
         chunks = [
@@ -179,16 +156,21 @@ class Follower:
             read_bytes[rank, stderr] += len(data)
             await self._show(rank, stderr, data[known_bytes:], last=read_bytes[rank, stderr] == sizes[rank, stderr])
         for rank, stderr in sorted(self._streams):
-            await self._show(rank, stderr, b"", last=True)
+            # The saved output of a job that did not complete may lack lines that its last incarnation did print.
+            await self._show(rank, stderr, b"", last=True, is_whole=job.state == "completed")
 
-    async def _show(self, rank: int, stderr: bool, data: bytes, *, last: bool = False) -> None:
+    async def _show(self, rank: int, stderr: bool, data: bytes, *, last: bool = False, is_whole: bool = False) -> None:
         while self._events.full():  # wait first: a cancellation after `take` would lose the lines
             await asyncio.sleep(0.005)
-        if fresh := self._streams[rank, stderr].take(data, last=last):
-            self._events.put_nowait(Line(self._id, rank, stderr, fresh))
+        stream = self._streams[rank, stderr]
+        fresh = stream.end() if is_whole else stream.take(data, last=last)
+        if (withdrawn_bytes := stream.take_withdrawn()) or fresh:
+            self._events.put_nowait(Line(self._id, rank, stderr, fresh, withdrawn_bytes))
 
 
 async def follow(session: Session, ids: Sequence[JobId]) -> AsyncIterator[Line | Restart]:
+    if not ids:
+        return
     events: asyncio.Queue[Line | Restart | None] = asyncio.Queue(64)
     followers = [asyncio.create_task(Follower(session, job, events).run()) for job in ids]
 

@@ -12,6 +12,8 @@ from towline.protocol.base import Incarnation, Message, Record
 MAX_READ_BYTES = 4 << 20
 MAX_LISTED = 10_000
 
+Holding = Literal["none", "open", "go on"]
+
 
 class Listed(Record):
     name: bytes
@@ -30,14 +32,21 @@ class ListFiles(Message):
 
 
 class ReadFile(Message):
-    """-> FilePiece, with up to MAX_READ_BYTES."""
+    """-> FilePiece, with up to MAX_READ_BYTES.
+
+    `open` holds the file for this connection, as a descriptor would, and `go on` reads that file whatever has its name
+    by then. That is refused with the code `changed` if those bytes have been overwritten since it was opened.
+    """
 
     incarnation: Incarnation
     path: bytes
     offset: Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+    holding: Holding = "none"
 
 
 class FilePiece(Record):
     data: bytes
     size_bytes: int  # of the whole file
     mtime_ns: int
+    # Within an incarnation, it changes when the file is replaced or cut short. A proxy that gives none holds no file.
+    version: tuple[int, int] | None = None

@@ -23,7 +23,7 @@ from towline.pilot.files.errors import CannotFollow, Unseen
 from towline.pilot.files.model import OUTPUT_TOPS, AtNode, Fresh, InChunk, Inode
 from towline.pilot.files.packing import Packer, Repacking
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.snapshot import PART_VERSION, History, Part
+from towline.pilot.files.snapshot import PART_VERSION, History, Part, is_input
 from towline.pilot.files.spans import END, Spans
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Writer
@@ -181,6 +181,7 @@ class FrozenFiles:
                 part.ids.append(inode.id)
                 part.entries.append(_entry(path, first_path, inode))
                 part.rewritten += [inode.id] * inode.is_rewritten
+                part.emptied += [inode.id] * (inode.was_emptied and is_input(inode.id))
                 part.history.append(History(inode.btime_ns, inode.atime_ns, inode.changed_ns))
             if read_ns := self._read_ns(inode):
                 part.read_ns[inode.id] = read_ns

@@ -45,6 +45,8 @@ def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]
     for file_id in saved.rewritten:
         if file_id in model.inodes:
             model.inodes[file_id].is_rewritten = True
+    for file_id in model.inodes.keys() & saved.emptied:
+        model.inodes[file_id].was_emptied = True
     if saved.paths:
         _nest_working_directory(replica, saved.paths.directory)
         replica.mounts.write_table()

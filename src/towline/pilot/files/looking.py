@@ -1,26 +1,45 @@
 """Shows the job's owner its files as they are now. The ranks are not stopped, and nothing is stored."""
 
+import asyncio
+import contextlib
 import heapq
 import os
 import stat
+from collections.abc import Iterator
+from typing import Any, NamedTuple
 
 from towline.pilot.files.content import Content
 from towline.pilot.files.disk import read_at
 from towline.pilot.files.errors import readable
 from towline.pilot.files.model import WORK, Inode
 from towline.pilot.files.replica import Replica
+from towline.pilot.files.spans import Spans
 from towline.protocol.base import Refusal
 from towline.protocol.looking import MAX_LISTED, MAX_READ_BYTES, FilePiece, Listed, ListFiles, ReadFile
+
+_TRIES = 5  # to read a first piece that the job keeps overwriting
+
+Caller = asyncio.Future[Any]  # done once its connection has closed
+
+
+class _Held(NamedTuple):
+    inode: Inode
+    size_bytes: int  # when it was opened
+    changed: Spans[None]  # since then
+    holding: contextlib.ExitStack
 
 
 class Looking:
     def __init__(self, replica: Replica, content: Content) -> None:
         self._replica, self._content = replica, content
+        self._held: dict[Caller, _Held] = {}
 
-    async def answer(self, request: ListFiles | ReadFile) -> list[Listed] | FilePiece:
+    async def answer(self, request: ListFiles | ReadFile, caller: Caller) -> list[Listed] | FilePiece:
+        if isinstance(request, ReadFile) and request.holding == "go on":
+            return await self._go_on(request, caller)
         inode = await self._find(request.path)
         if isinstance(request, ReadFile):
-            return await self._read(inode, request)
+            return await self._open(inode, request, caller)
         if not stat.S_ISDIR(inode.mode):
             return [_listed(os.path.basename(request.path), inode)]
         names = heapq.nsmallest(MAX_LISTED, (name for name in inode.children if name > request.after))
@@ -41,15 +60,60 @@ class Looking:
             raise Refusal(f"the job has no file {readable(path)}", "no_such_file")
         return replica.model.inodes[file_id]
 
-    async def _read(self, inode: Inode, request: ReadFile) -> FilePiece:
-        """Reads again if another node writes to the range meanwhile, since the disk may then hold a placeholder."""
-        replica, start = self._replica, request.offset
+    async def _open(self, inode: Inode, request: ReadFile, caller: Caller) -> FilePiece:
         if not stat.S_ISREG(inode.mode):
             raise Refusal(f"{readable(request.path)} is a directory", "no_such_file")
+        self._let_go(caller)
+        with contextlib.ExitStack() as holding:
+            changed = holding.enter_context(self._watching(inode))
+            for _ in range(_TRIES):
+                self._replica.drain()
+                changed.clear(0)
+                piece = await self._read(inode, request.offset)
+                if is_whole := not changed.first_within(request.offset, request.offset + len(piece.data)):
+                    break
+            if request.holding == "open" and not is_whole:
+                raise _changed(request)
+            if request.holding == "open" and len(piece.data) < piece.size_bytes:
+                self._let_go(caller)
+                self._held[caller] = _Held(inode, piece.size_bytes, changed, holding.pop_all())
+                caller.add_done_callback(self._let_go)
+        return piece
+
+    async def _go_on(self, request: ReadFile, caller: Caller) -> FilePiece:
+        if caller not in self._held or self._replica.root_fd < 0:
+            raise Refusal("the job's files are not on this node", "not_here")
+        inode, size_bytes, changed, _ = self._held[caller]
+        piece = await self._read(inode, request.offset)
+        if changed.first_within(request.offset, min(request.offset + MAX_READ_BYTES, size_bytes)):
+            raise _changed(request)
+        return piece
+
+    def _let_go(self, caller: Caller) -> None:
+        if held := self._held.pop(caller, None):
+            held.holding.close()
+            caller.remove_done_callback(self._let_go)
+
+    @contextlib.contextmanager
+    def _watching(self, inode: Inode) -> Iterator[Spans[None]]:
+        """Keeps the file even if it loses its name. Yields the ranges that change meanwhile."""
+        watched, changed = self._replica.model.watched, Spans[None]()
+        watched.setdefault(inode.id, []).append(changed)
+        try:
+            with self._replica.pinned(inode.id):
+                yield changed
+        finally:
+            watched[inode.id] = [each for each in watched[inode.id] if each is not changed]
+            if not watched[inode.id]:
+                del watched[inode.id]
+
+    async def _read(self, inode: Inode, start: int) -> FilePiece:
+        """Reads again if another node writes to the range meanwhile, since the disk may then hold a placeholder."""
+        replica = self._replica
         with replica.pinned(inode.id):
             while True:
                 replica.drain()
-                size_bytes, mtime_ns = inode.size, inode.mtime_ns
+                size_bytes, mtime_ns, version = inode.size, inode.mtime_ns, (inode.id, inode.shrinks)
                 data = bytearray(max(0, min(MAX_READ_BYTES, size_bytes - start)))
                 await self._content.bring(inode.id, start, start + len(data))
                 fd = await replica.open(inode.id, os.O_RDONLY)
@@ -59,8 +123,14 @@ class Looking:
                     continue
                 finally:
                     os.close(fd)
+                async with replica.entry(inode.id).lock:  # a write that the read has seen is in the log by then
+                    replica.drain()
                 if not (missing := replica.missing.get(inode.id)) or not missing.within(start, start + len(data)):
-                    return FilePiece(data=bytes(data), size_bytes=size_bytes, mtime_ns=mtime_ns)
+                    return FilePiece(data=bytes(data), size_bytes=size_bytes, mtime_ns=mtime_ns, version=version)
+
+
+def _changed(request: ReadFile) -> Refusal:
+    return Refusal(f"the job overwrote {readable(request.path)} while it was being read: try again", "changed")
 
 
 def _listed(name: bytes, inode: Inode) -> Listed:

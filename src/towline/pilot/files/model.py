@@ -61,6 +61,8 @@ class Inode(msgspec.Struct, gc=False):
     mode_set_ns: int = 0
     atime_set_ns: int = 0
     mtime_set_ns: int = 0
+    was_emptied: bool = False
+    shrinks: int = 0  # how often it has been cut short in this incarnation
 
     @property
     def ctime_ns(self) -> int:
@@ -109,6 +111,7 @@ class Model:
         self.rerouted: set[int] = set()  # links and directories whose names have changed, until `LinkedNames` looks
         self.latest_ns = 0  # of all changes
         self.views: list[View] = []
+        self.watched: dict[int, list[Spans[None]]] = {}  # by file: each gets the ranges that are written or cut off
         self.on_discarding: Callable[[Inode], None] | None = None  # before a file is emptied, or loses its last name
         self.on_writing: Callable[[Inode, Wrote | Resized], None] | None = None  # after any `on_discarding`
 
@@ -175,6 +178,8 @@ class Model:
     ) -> None:
         """`parts`: those of the change's range that it sets, if not all."""
         inode = self.note_modified(change.id, change.time_ns)
+        for changed in self.watched.get(change.id, ()) if self.watched else ():
+            changed.set(*((change.start, change.end) if isinstance(change, Wrote) else (change.size, END)), None)
         if isinstance(change, Wrote):
             for start, end in [(change.start, change.end)] if parts is None else parts:
                 inode.sources.set(start, end, source)
@@ -186,6 +191,8 @@ class Model:
                 self.on_discarding(inode)
             for start, end in [(change.size, END)] if parts is None else parts:
                 inode.sources.clear(start, end)
+            inode.shrinks += change.size < inode.size
+            inode.was_emptied |= not change.size
             inode.size, inode.is_rewritten = change.size, True
         if self.on_writing:
             self.on_writing(inode, change)

@@ -73,6 +73,7 @@ class Part(Versioned):
     earlier: Earlier = msgspec.field(default_factory=Earlier)
     chunk_bytes: dict[Digest, int] = {}  # the sizes of the chunks that `extents` use only in part
     cleared: list[bytes] = []  # see `cleared.py`
+    emptied: list[int] = []  # ids of inputs, as in `Inode.was_emptied`
 
 
 Listing = list[tuple[int, Entry, History]]
@@ -87,10 +88,16 @@ class SavedFiles:
     earlier: Earlier = field(default_factory=Earlier)
     chunk_bytes: dict[Digest, int] = field(default_factory=dict)  # as in `Part`
     cleared: set[bytes] = field(default_factory=set)
+    emptied: Sequence[int] = ()
 
 
 def is_input(file_id: int) -> bool:
     return file_id < _MOST_INPUTS
+
+
+def input_index(file_id: int) -> int:
+    """Of an input's entry in its tree."""
+    return file_id - _FIRST_ID
 
 
 def decode_part(payload: bytes) -> Part:
@@ -127,7 +134,9 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
         raise StoreError("invalid saved files: a node's part is missing", "invalid")
     chunk_bytes = {chunk: size for part in parts for chunk, size in part.chunk_bytes.items()}
     cleared = {path for part in parts for path in part.cleared}
-    return SavedFiles(listing, lead.paths, lead.rewritten, lead.outside, lead.earlier, chunk_bytes, cleared)
+    return SavedFiles(
+        listing, lead.paths, lead.rewritten, lead.outside, lead.earlier, chunk_bytes, cleared, lead.emptied
+    )
 
 
 def _history_of(entry: Entry) -> History:
@@ -197,6 +206,6 @@ async def merge(parts: Sequence[Digest], reader: Reader, writer: Writer) -> Dige
             entry.target = top + entry.target[len(shown_work) :] or b"."
         if saved.paths:
             tree.rewritten += [len(tree.entries)] * (file_id in rewritten)
-            tree.origins.append(file_id - _FIRST_ID if is_input(file_id) else -1)
+            tree.origins.append(input_index(file_id) if is_input(file_id) else -1)
         tree.entries.append(entry)
     return await put_tree(writer, tree)

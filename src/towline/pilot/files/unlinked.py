@@ -79,6 +79,8 @@ class Unlinked:
     async def _is_open(self, file_id: int) -> bool:
         if not self._replica.is_file(file_id):
             return False
+        if file_id in self._replica.model.watched:  # the job's owner is reading it
+            return True
         try:
             return is_open_elsewhere(self._replica.unlinked_fd, unlinked_name(file_id))
         except (PermissionError, FileNotFoundError):  # `replica.open` gets past the mode, or raises the real cause

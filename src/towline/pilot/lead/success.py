@@ -7,18 +7,17 @@ the log of an earlier run is often among the inputs, and a script may copy it.
 import asyncio
 import glob
 import os
-from collections.abc import Iterable
 from pathlib import Path
 
-from towline.pilot.files.model import Inode
-from towline.pilot.files.snapshot import is_input
+from towline.pilot.files.model import InChunk, Inode
+from towline.pilot.files.snapshot import input_index, is_input
 from towline.pilot.lead.copies import Originals
 from towline.pilot.lead.gang import Gang
 from towline.pilot.node.words import WordSearch
 from towline.protocol.gang import Failure, Search
 from towline.protocol.jobs import SuccessCheck
 from towline.store.api import Reader
-from towline.store.tree import File, HardLink, cut_extent, read_tree
+from towline.store.tree import Entry, File, HardLink, cut_extent, read_tree
 
 _READ_BYTES = 1 << 20
 
@@ -40,41 +39,49 @@ async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
     paths = [path.resolve() for path in matches if path.is_file()]
     if not paths:
         return f"no file matches {pattern}"
-    inputs = await _input_files(reader, nodes.launch.spec.inputs, files.shown_path(bytes(files.cwd.resolve())))
-    as_sent = {(file.size_bytes, file.mtime_ns) for file in inputs.values()}  # renaming an input changes neither
-    written = [path for path in paths if (path.stat().st_size, path.stat().st_mtime_ns) not in as_sent]
-    originals, is_copy = Originals(nodes, text), False
-    for path in written:
+    entries = (await read_tree(reader, nodes.launch.spec.inputs)).entries
+    inputs = _input_files(entries, files.shown_path(bytes(files.cwd.resolve())))
+    originals, is_copy, is_written = Originals(nodes, text), False, False
+    for path in paths:
         await files.materialize(path)
-        origins = _origins(path, files.inode_at(path), inputs.get(files.shown_path(bytes(path))), inputs.values())
-        start = max([sent.size_bytes for sent in origins if await _begins_with(path, sent, reader)], default=0)
-        if await asyncio.to_thread(_holds, path, [(0, start)], text):
-            if await asyncio.to_thread(_holds, path, [(0, start), *await originals.copied_to(path)], text):
+        inode, size_bytes = files.inode_at(path), path.stat().st_size
+        old = _kept_ranges(inode, entries) if inode else []
+        namesake = inputs.get(files.shown_path(bytes(path)))
+        if not old and namesake and size_bytes > namesake.size_bytes and await _begins_with(path, namesake, reader):
+            old = [(0, namesake.size_bytes)]  # a longer copy has taken the input's place
+        is_written |= not old or sum(end - start for start, end in old) < size_bytes
+        if await asyncio.to_thread(_holds, path, old, text):
+            if await asyncio.to_thread(_holds, path, [*old, *await originals.copied_to(path)], text):
                 return None
             is_copy = True
     if is_copy:
         return f"{text!r} is in {pattern} only as part of a copy of a file that the job had read"
-    if not written:
+    if not is_written:
         return f"it did not write {pattern}: that is as it was among the inputs"
     return f"{text!r} is not in {pattern}, as whole words that the job wrote"
 
 
-async def _input_files(reader: Reader, tree: str, directory: bytes) -> dict[bytes, File]:
+def _input_files(entries: list[Entry], directory: bytes) -> dict[bytes, File]:
     """The job's input files, by the absolute paths under which it sees them."""
-    entries = (await read_tree(reader, tree)).entries
     files = {entry.path: entry for entry in entries if isinstance(entry, File)}
     files |= {entry.path: files[entry.target] for entry in entries if isinstance(entry, HardLink)}
     return {os.path.join(directory, path): file for path, file in files.items()}
 
 
-def _origins(path: Path, inode: Inode | None, namesake: File | None, inputs: Iterable[File]) -> list[File]:
-    """The inputs whose bytes the file may have kept. A model that writes the same log again has kept none."""
-    size_bytes = path.stat().st_size
-    is_old = inode is not None and is_input(inode.id)
-    if namesake is None:
-        return [sent for sent in inputs if is_old and sent.size_bytes == size_bytes]  # renamed
-    is_kept = is_old and inode is not None and not inode.is_rewritten
-    return [namesake] if is_kept or size_bytes > namesake.size_bytes else []
+def _kept_ranges(inode: Inode, inputs: list[Entry]) -> list[tuple[int, int]]:
+    """Where the file is still the input that it began as, under whatever name.
+
+    A model that empties its log and writes the same again has kept none, though a cut may give it the same chunk.
+    """
+    sent = inputs[input_index(inode.id)] if is_input(inode.id) and not inode.was_emptied else None
+    if not isinstance(sent, File):
+        return []
+    return [
+        (start, end)
+        for extent in sent.extents
+        for start, end, source in inode.sources.within(extent.offset, extent.offset + extent.length)
+        if source == InChunk(extent.chunk, extent.offset - extent.chunk_offset)
+    ]
 
 
 async def _begins_with(path: Path, sent: File, reader: Reader) -> bool:

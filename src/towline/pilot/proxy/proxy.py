@@ -207,4 +207,4 @@ class Proxy:
             return await hosted.lead.follow(request)
         if not (files := getattr(hosted.on_node, "files", None)):
             raise Refusal(f"job {request.incarnation.job} is still starting", "not_here")
-        return await files.looking.answer(request)
+        return await files.looking.answer(request, channel.closed)
