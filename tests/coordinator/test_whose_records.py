@@ -173,6 +173,17 @@ def test_a_replaced_agent_that_wakes_stops_acting_and_harms_no_job():
     assert [error.code for error in ends] == [REPLACED] and scene.record(job).epoch == 1
 
 
+def test_a_request_that_waits_for_a_witness_says_which_and_how_to_end_the_wait():
+    scene = Scene("ab", compute="b", mirrored=True)
+    scene.submit()
+    scene.wait(5)
+    scene.stores.servers["b"][1].stop(100)
+    scene.replicas[0].host.crash()
+    scene.replicas[0].start()
+    with pytest.raises(Refusal, match=r"waits for store 1 at b, .* with an empty `path`"):
+        scene.ask(api.GetJobs(ids=[]))
+
+
 @pytest.mark.parametrize(("held", "replicated"), [("control.sqlite", True), ("etcd", False)])
 def test_a_coordinator_does_not_start_beside_records_of_the_other_kind(tmp_path, held, replicated):
     (tmp_path / held).touch()

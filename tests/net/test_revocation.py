@@ -124,6 +124,5 @@ def test_the_command_reaches_every_daemon_and_pilot_and_one_that_was_away(tmp_pa
         assert told.count("has not been told") == len(daemons) and "again: towline revoke" in told
         lab.heal()
         wait_until(lambda: all(daemon.listens for daemon in lab.state().daemons))
-        assert not any(knows().values())
+        wait_until(lambda: all(knows().values()))  # with no further command
         admin("revoke")
-        wait_until(lambda: all(knows().values()))

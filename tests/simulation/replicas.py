@@ -90,6 +90,8 @@ class Term:
 class Replica:
     """Also the `ControlStore` of its coordinator."""
 
+    awaited = ""
+
     def __init__(self, world: "World", index: int) -> None:
         self._world, self._config = world, world.deployment.coordinators[index]
         self._identity = Identity("coordinator", str(index), self._config.site)

@@ -12,7 +12,9 @@ from tests.store.steps import assert_readable, keeping, write
 from tests.support.stores import Stores
 from towline.host.tasks import Tasks
 from towline.protocol.jobs import Stored
+from towline.protocol.store import RecordsId
 from towline.protocol.transfers import Urgency
+from towline.store.admin import StoreAdmin
 from towline.store.api import StoreError, digest_of
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.own_packs import OwnPacks
@@ -62,6 +64,29 @@ async def test_the_bucket_alone_holds_a_sites_data(endpoint, tmp_path):
         await assert_readable(stores.client("b"), chunks)
         await admin.collect("b", keeping())
         assert [item.key for item in bucket.objects.all()] == ["towline/unrelated"]
+
+
+async def test_a_second_deployment_with_the_same_url_is_refused_and_collects_nothing(endpoint, tmp_path):
+    boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="twice")
+
+    def deployment(name):
+        stores = Stores(tmp_path / name, ("a",), servers=1)
+        (config,) = stores.home.deployment.sites["a"].stores
+        config.s3_url, config.s3_endpoint = "s3://twice/towline", endpoint
+        return stores
+
+    def admin(stores, records_id):
+        return stores.closing(StoreAdmin(stores.network("coordinator", "a"), 1, lambda: 0, lambda: records_id))
+
+    async with deployment("first") as first, deployment("second") as second:
+        stranger = admin(second, RecordsId())
+        await stranger.usage("a")
+        await admin(first, RecordsId("first", is_lasting=True)).usage("a")
+        _, chunks = await write(first.client("a"), "a")
+        with pytest.raises(StoreError, match="`s3_url` holds another deployment's data"):
+            await stranger.collect("a", keeping())
+        assert (await stranger.usage("a")).foreign_id == "first"
+        await assert_readable(first.client("a"), chunks)
 
 
 async def test_a_copy_to_a_bucket_is_a_few_objects(endpoint, tmp_path):

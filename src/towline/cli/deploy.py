@@ -13,10 +13,12 @@ import click.shell_completion
 from towline import deploy
 from towline.cli.common import connect, note, site_names
 from towline.client.session import default_home
+from towline.deploy import keep_revoking
 from towline.deploy.leftovers import settle_pilots, vacate_local_pilots
 from towline.host import supervisor
 from towline.host.disk import replace_file
 from towline.host.home import Home
+from towline.net.revocation import list_file
 from towline.protocol.identity import Identity
 
 _LAST_FIRST_PORT = 65000  # a site also uses the next few ports
@@ -105,6 +107,11 @@ def revoke(name: str | None) -> None:
             note(f"{holder} is revoked. Their jobs go on until an admin cancels them")
     for daemon, reason in missed.items():
         note(f"{daemon.name} has not been told: {reason}")
+    if list_file(home).exists() and sum(each.kind == "coordinator" for each in missed) == len(
+        home.deployment.coordinators
+    ):
+        keep_revoking.start(home)
+        note("a process on this host goes on trying until a coordinator has been told")
     if missed:
         sys.exit("towline: those learn of it from any daemon that knows. To try them again: towline revoke")
 

@@ -110,10 +110,12 @@ class Leader:
         if not await self._await_replication(self._promised, self._state.context.timing.lease_s):
             raise Refusal("it is recorded at one site only, until the store of another answers", "storage")
 
-    async def caught_up(self) -> None:
+    async def caught_up(self, awaited: Callable[[], str]) -> None:
         """Returns once the records are known to hold every promise of earlier terms."""
         if not await self._await_replication(0, self._state.context.timing.lease_s / 8):
-            raise not_leader("it cannot tell whether its disk is current until the other sites' stores answer")
+            raise not_leader(
+                awaited() or "it cannot tell whether its disk is current until the other sites' stores answer"
+            )
 
     async def _await_replication(self, promised: int, limit_s: float) -> bool:
         context = self._state.context

@@ -82,7 +82,7 @@ class Replica:
         """Answers as `protocol/api.py` says. An answer or a refusal never rests on anything uncommitted."""
         leader = self._leading()
         if not isinstance(request, api.NOT_ABOUT_JOBS):
-            await leader.caught_up()
+            await leader.caught_up(lambda: self._control.awaited)
         if isinstance(request, api.AwaitChange):
             return await _await_change(leader, who, request)
         with REQUEST_SECONDS.labels(type(request).__name__).time():
@@ -122,7 +122,7 @@ class Replica:
             waiting = (
                 "it waits for the stores that mirror its records" if lone else "another does, or there is no quorum"
             )
-            raise not_leader(self._problem if lone and self._problem else waiting)
+            raise not_leader(self._problem if lone and self._problem else self._control.awaited or waiting)
         return self._leader
 
     def _hear_agent(self, channel: Channel, message: _AgentMessage) -> object:

@@ -28,6 +28,8 @@ async def main():
     async def answer(verb, changes=None, count=0, size=0):
         if verb == "votes":
             return store._member.status.state == "voting"
+        if verb == "awaited":
+            return store.awaited
         if verb == "paired":
             return bool((etcd := store._member.etcd) and (await etcd.pair())[0])
         if term is None:

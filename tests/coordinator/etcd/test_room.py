@@ -108,3 +108,15 @@ async def test_replicas_that_each_fall_silent_with_work_as_their_term_begins_end
         pytest.fail("each leader was deposed before it had done its work")
     finally:
         await cluster.close()
+
+
+@needs_etcd
+async def test_replicas_that_cannot_start_cold_say_whom_they_wait_for(tmp_path):
+    cluster = Cluster(tmp_path / "home")
+    try:
+        await cluster.start(0, 1)
+        async with asyncio.timeout(90):
+            while "wait for coordinator-c-2, which" not in await cluster.ask(0, "awaited"):
+                await asyncio.sleep(0.05)
+    finally:
+        await cluster.close()

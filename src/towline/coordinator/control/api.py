@@ -54,6 +54,10 @@ class Term(Protocol):
 
 
 class ControlStore(Protocol):
+    @property
+    def awaited(self) -> str:
+        """For a person: the absent hosts that keep this replica from serving, and how to end the wait. Or empty."""
+
     async def campaign(self, above: int = 0) -> Term:
         """Waits until this replica leads, in a term whose number is greater than `above`. Rides out any outage."""
 

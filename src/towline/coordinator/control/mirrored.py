@@ -86,6 +86,20 @@ class MirroredStore:
         self._servers = [server for site in sites for server in self._fleet.servers(site)[:SERVERS_PER_SITE]]
         self._witnesses = [each for each in self._servers if each.site != network.identity.site] or self._servers
         self._term: MirroredTerm | None = None
+        self._surveyed: dict[Server, Lineage] | None = None  # the answers so far, during a survey
+
+    @property
+    def awaited(self) -> str:
+        if self._surveyed is not None:
+            silent = [server for server in self._servers if server not in self._surveyed]
+        else:
+            silent = self._term.unheard if self._term else []
+        if not silent:
+            return ""
+        return (
+            f"it waits for {', '.join(map(str, silent))}, which may hold newer records than its own disk. Start each, "
+            "with an empty `path` if its disk is gone for good"
+        )
 
     async def campaign(self, above: int = 0) -> Term:
         term = await self._local.campaign(above)  # so that a standby asks the mirrors only once it is its turn
@@ -149,6 +163,7 @@ class MirroredStore:
     async def _survey(self, is_new: bool, distrust: _Distrust) -> dict[Server, Lineage]:
         """Asks every mirror for its lineage. Once enough have answered, it waits only briefly for the rest."""
         found: dict[Server, Lineage] = {}
+        self._surveyed = found
         claims: dict[Server, Claim] = {}
         enough = asyncio.Event()
 
@@ -173,6 +188,7 @@ class MirroredStore:
                     log.warning("cannot tell whether this disk is current until a mirror answers: %s", silent)
             await asyncio.wait(asking, timeout=self._wait_s)
         finally:
+            self._surveyed = None
             for task in asking:
                 task.cancel()
         distrust.require_one_owner(claims)
@@ -202,6 +218,10 @@ class MirroredTerm:
         self._mirrors = {Mirror(server, first.revision): asyncio.Event() for server in servers}
         self._witnesses = [mirror for mirror in self._mirrors if mirror.server in witnesses]
         self._tasks: list[asyncio.Task[None]] = []
+
+    @property
+    def unheard(self) -> list[Server]:
+        return [witness.server for witness in self._witnesses if not witness.heard]
 
     async def begin(self) -> None:
         await self._write({})

@@ -33,6 +33,8 @@ T = TypeVar("T")
 class SqliteStore:
     """Whoever holds the lock on the directory leads, so a second coordinator on the same disk is a standby."""
 
+    awaited = ""
+
     def __init__(self, directory: Path) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         sync_directory(directory.parent)

@@ -125,7 +125,10 @@ class RollbackRecovery:
 
     def _check_id(self, who: str, remembered: str) -> None:
         if self.identity.differs(remembered) and not self.identity.lasting:
-            self._halt(f"{who} has served records with jobs, and these are not those records", is_harmless=False)
+            self._halt(
+                f"{who} belongs to other records, this deployment's lost ones or another deployment's",
+                is_harmless=False,
+            )
             self._meta.lost_id = self._meta.lost_id or remembered
 
     def recover(self) -> None:

@@ -3,18 +3,21 @@
 So is a coordinator whose records are not those that the server's data belongs to.
 """
 
+from collections.abc import Awaitable, Callable
+
 import msgspec
 
 from towline.protocol.store import Hold, Leader
 from towline.store.api import StoreError
 from towline.store.server.index import Index
 
-FOREIGN = "its `path` holds another deployment's data: give it an empty one"
+FOREIGN = "its `path` or `s3_url` holds another deployment's data: give it an empty one"
 
 
 class Fence:
-    def __init__(self, index: Index) -> None:
-        self._index = index
+    def __init__(self, index: Index, ask_bucket: Callable[[str], Awaitable[str]] | None = None) -> None:
+        """Two servers with different paths may name one bucket, so a bucket says itself whose it is."""
+        self._index, self._ask_bucket, self._buckets_id = index, ask_bucket, ""
         facts = index.facts
         self.leader = msgspec.json.decode(facts["leader"], type=Leader) if "leader" in facts else None
         self._epochs = {key.removeprefix("epoch/"): value for key, value in facts.items() if key.startswith("epoch/")}
@@ -23,11 +26,19 @@ class Fence:
     def records_id(self) -> str:
         return str(self._index.facts.get("records_id", ""))
 
+    @property
+    def owner_id(self) -> str:
+        return self._buckets_id or self.records_id
+
     def is_foreign_to(self, leader: Leader) -> bool:
+        if self._buckets_id not in ("", self.records_id, leader.records_id.value):
+            return True
         is_known = self.leader is not None and self.leader.token == leader.token  # a late request may lack the id
         return not is_known and self.records_id not in ("", leader.records_id.value)
 
     async def admit_leader(self, leader: Leader) -> None:
+        if self._ask_bucket and not self._buckets_id and not self.is_foreign_to(leader):
+            self._buckets_id = await self._ask_bucket(leader.records_id.value if leader.records_id.is_lasting else "")
         if self.is_foreign_to(leader):
             raise StoreError(FOREIGN)
         await self._admit_term(leader)

@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 import secrets
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import assert_never, cast, get_args
 
 from msgspec.structs import replace
@@ -94,12 +95,17 @@ def _authorise(peer: Identity, request: Request) -> None:
         raise StoreError(f"{peer} may write only uploads", "denied")
 
 
+def _bucket_asker(store: ChunkStore) -> Callable[[str], Awaitable[str]] | None:
+    owner = getattr(store.blobs, "owner", None)
+    return owner and functools.partial(store.table.off_loop, owner)
+
+
 class Requests:
     def __init__(self, fleet: Fleet, store: ChunkStore) -> None:
         identity = fleet.network.identity
         self._site, self._name = identity.site, f"store {identity.name} at {identity.site}"
         self._fleet, self._store = fleet, store
-        self._fence = Fence(store.index)
+        self._fence = Fence(store.index, _bucket_asker(store))
         self.mirror = MirrorFile(store.index)
         self._pacer = Pacer(fleet, self._site)
         self._own_packs = OwnPacks(store, fleet.background)
@@ -261,16 +267,14 @@ class Requests:
             case UpdateMirror() | RefillMirror():
                 return await self.mirror.answer(request)
             case GetUsage():
-                if request.leader and self._fence.is_foreign_to(request.leader):
-                    problem = f"{self._name}: {FOREIGN}"
-                    return Usage(
-                        full=True, failing=True, level=LEVEL, problem=problem, foreign_id=self._fence.records_id
-                    )
                 if request.leader:
                     with contextlib.suppress(StoreError):
                         await self._fence.admit_leader(request.leader)
                         if request.spanned is not None:
                             self._fleet.spanning.note(request.spanned)
+                if request.leader and self._fence.is_foreign_to(request.leader):
+                    problem = f"{self._name}: {FOREIGN}"
+                    return Usage(full=True, failing=True, level=LEVEL, problem=problem, foreign_id=self._fence.owner_id)
                 return await self._usage()
             case _:
                 assert_never(request)

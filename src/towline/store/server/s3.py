@@ -24,6 +24,7 @@ from towline.store.pack import place_in_name, to_pages
 from towline.store.pool import LEAST_POOLED_BYTES
 from towline.store.server.blobs import OpenPack, PackFiles, blob_name, digest_in_name
 
+_OWNER = "owner-"  # with an id after it, the name of an empty object
 _ERRNO_BY_CODE = {
     "NoSuchKey": errno.ENOENT,
     "InvalidRange": errno.ERANGE,
@@ -190,6 +191,12 @@ class S3Blobs:
 
     def adopt(self, names: Iterable[str]) -> None:
         """An object that is listed is durable."""
+
+    def owner(self, claimant: str) -> str:
+        """The id of the records that these objects belong to. If there is none, it becomes `claimant`, if given."""
+        if claimant and not self.listing(_OWNER):
+            self._put(_OWNER + claimant, b"")
+        return min(self.listing(_OWNER), default="").removeprefix(_OWNER)
 
     def free_bytes(self) -> None:
         return None

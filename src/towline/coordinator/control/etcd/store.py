@@ -55,6 +55,17 @@ class EtcdStore:
         self._tasks: list[asyncio.Task[None]] = []
         self._stack = contextlib.ExitStack()
 
+    @property
+    def awaited(self) -> str:
+        coordinators = self._network.deployment.coordinators
+        absent = [f"coordinator-{coordinators[p.index].site}-{p.index}" for p in self._member.peers if not p.status]
+        if self._member.status.state != "waiting" or not absent or self._someone_leads():
+            return ""
+        return (
+            f"the replicas were stopped, and wait for {', '.join(absent)}, which may hold the only copy of a write. "
+            "Start it, with an empty `path` if its disk is gone for good"
+        )
+
     async def start(self) -> None:
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         lock = os.open(self._directory / "lock", os.O_RDWR | os.O_CREAT, 0o600)
