@@ -356,7 +356,7 @@ BROKEN_BUILDS = {
         "whole only at",
     ),
     "counts chunks that it hashed long ago": (
-        edited(Roots, "_confirm", "max(lease_s,", "max(TRUSTED_S,"),
+        edited(Roots, "_confirm", "self._fleet.network.deployment.timing.lease_s", "TRUSTED_S"),
         a_site_rots_between_checkpoints,
         "whole only at",
     ),

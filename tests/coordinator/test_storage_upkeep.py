@@ -205,3 +205,47 @@ def test_an_upload_whose_submission_is_refused_is_not_kept():
     with pytest.raises(Refusal, match="cannot be stored at 2 sites"):
         scene.ask(api.Submit(key="refused", specs=[Wish(1, 1).spec("0" * 64)], uploaded_to="a"))
     assert not held_uploads(scene)
+
+
+@pytest.mark.parametrize("first_is_damaged", [False, True])
+def test_a_site_keeps_one_whole_copy_once_a_server_that_was_stood_in_for_is_back(first_is_damaged):
+    scene = Scene("ab", compute="b")
+    jobs = [scene.submit(ranks=4, steps=2) for _ in range(3)]
+    scene.settle()
+    first, second = scene.stores.servers["b"]
+    own = set(first.disk.chunks)
+    first.stop(5 * TIMING.patience_s)
+    scene.until(lambda: own <= second.disk.chunks.keys(), step_s=0.5)
+    if first_is_damaged:
+        scene.stores.destroy(first, list(own), silently=True)
+    scene.wait(5 * TIMING.patience_s + 40 * TIMING.lease_s)
+    walked = {each for root in scene.checker.holders() for each in scene.stores.contents[root].manifests}  # so in use
+    assert own - walked and first.disk.chunks.keys() & second.disk.chunks.keys() <= walked
+    assert all(scene.stores.is_whole(scene.record(job).output, "b") for job in jobs)
+
+
+def test_a_held_job_keeps_no_hold_for_its_dead_incarnation():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=400)
+    scene.until(lambda: scene.record(job).run and scene.record(job).run.phase == "running")
+    scene.kill_pilots()
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.until(lambda: not scene.record(job).holds_slots)
+    assert scene.find_leader(None).state.keep("b").holds, "the report of a whole cut may still come"
+    scene.wait(TIMING.patience_s + 3 * TIMING.lease_s)
+    assert not scene.find_leader(None).state.keep("b").holds
+
+
+def test_only_an_output_is_asked_to_be_hashed_afresh(monkeypatch):
+    answer, asked = stores.WatchedRequests._answer, {}
+
+    def note(service, peer, request, chunks):
+        if isinstance(request, stores.MakeDurable):
+            asked[request.root] = request.afresh
+        return answer(service, peer, request, chunks)
+
+    monkeypatch.setattr(stores.WatchedRequests, "_answer", note)
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=60, checkpoint_every_s=10)
+    scene.settle()
+    assert [root for root in asked if asked[root]] == [scene.record(job).output] and len(asked) > 2

@@ -20,7 +20,7 @@ from typing import Any
 from tests.simulation import disks, links, shared_files, stores
 from tests.simulation.kernel import Kernel
 from tests.simulation.wire import Wire
-from towline.host import disk, sqlite
+from towline.host import ballast, disk, sqlite
 from towline.net import lifeline
 from towline.protocol.store import BULK_BYTES
 from towline.store import fleet, pack, wire, writer
@@ -65,6 +65,7 @@ _STAND_INS: list[tuple[object, object]] = [
     (fleet.Fleet, stores.SparingFleet),
     (requests.Requests, stores.WatchedRequests),
     (index.connect, disks.connect),
+    (ballast.Ballast, lambda _: SimpleNamespace(commit=lambda db, transaction: transaction())),
     (sqlite.read_whole, disks.read_whole),
     (sqlite.move_aside, disks.move_aside),
     (pack.is_shared, lambda _: True),

@@ -283,3 +283,32 @@ async def test_no_statement_has_more_variables_than_an_old_sqlite_takes(tmp_path
     assert sorted(await store.table.indexed(list(chunks))) == sorted(chunks)
     assert await store.collector.sweep(store.collector.begin(), [], only_recent=True) == 11_000
     await store.close()
+
+
+async def test_an_output_is_hashed_afresh_however_lately_it_was_hashed(tmp_path):
+    async with Stores(tmp_path, servers=1, lease_s=600) as stores:
+        admin, (root, chunks) = stores.admin(), await write(stores.client("a"), "a", sizes=[200_000])
+        await admin.make_durable(root, "b", ["a"])
+        [file] = stores.blobs("b")
+        status = file.stat()
+        file.write_bytes(bytes(status.st_size))
+        os.utime(file, ns=(status.st_atime_ns, status.st_mtime_ns))
+        await admin.make_durable(root, "b", ["a"], afresh=True)
+        stores.kill("a", 0)
+        await assert_readable(stores.client("b"), chunks)
+
+
+async def test_a_server_that_cannot_write_chunks_says_so_until_it_can(tmp_path):
+    async with Stores(tmp_path, "a", servers=1) as stores:
+        admin, top = stores.admin(), stores.path("a", 0) / "chunks"
+        top.rmdir()
+        top.touch()  # the index still takes writes
+        await failure(write(stores.client("a"), "a", sizes=[200_000]))
+        usage = await admin.usage("a")
+        assert usage.full and usage.failing and "cannot write" in usage.problem
+        top.unlink()
+
+        async def is_well():
+            return not (await admin.usage("a")).problem
+
+        await eventually(is_well)

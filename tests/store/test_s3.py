@@ -1,6 +1,8 @@
+import asyncio
 import io
 import os
 import shutil
+import threading
 
 import boto3
 import pytest
@@ -172,4 +174,35 @@ async def test_what_answers_in_the_place_of_s3_is_never_believed(endpoint, tmp_p
                 await call
     faults.clear()
     assert await store.read(list(chunks)) == chunks
+    await store.close()
+
+
+@pytest.mark.parametrize("fault", ["full", "silent"])
+async def test_a_bucket_that_takes_no_writes_is_reported_until_it_does(endpoint, tmp_path, fault):
+    boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="refusing")
+    blobs, is_well = S3Blobs(f"s3://refusing/{fault}", endpoint, "store-a-0"), threading.Event()
+    refuse = page(403, b"<Error><Code>QuotaExceeded</Code><Message>full</Message></Error>")
+
+    def front(request, **_):
+        if fault == "silent":
+            is_well.wait(120)
+        return None if is_well.is_set() else refuse(request)
+
+    async def until_trouble(is_expected):
+        async with asyncio.timeout(90):
+            while True:
+                [trouble] = await asyncio.gather(store.medium.require_writable(tasks, 0.1), return_exceptions=True)
+                if bool(trouble) == is_expected:
+                    return trouble
+                await asyncio.sleep(0.1)
+
+    blobs._s3.meta.events.register("before-send", front)
+    store, tasks = ChunkStore(tmp_path, blobs, None), Tasks()
+    writing = asyncio.gather(store.write({digest_of(b"cut"): b"cut"}, None), return_exceptions=True)
+    trouble = await until_trouble(True)
+    assert "cannot write" in str(trouble) and (trouble.code == "full") == (fault == "full")
+    is_well.set()
+    await until_trouble(False)
+    await writing
+    await tasks.close()
     await store.close()

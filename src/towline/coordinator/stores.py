@@ -67,7 +67,7 @@ class StoreErrands:
         are begun at a time, and until they end their data has one copy.
         """
         make_durable = functools.partial(
-            self._admin.make_durable, order.root, order.site, order.sources, urgency=order.urgency
+            self._admin.make_durable, order.root, order.site, order.sources, urgency=order.urgency, afresh=order.afresh
         )
         if order.urgent or order.urgency == Urgency.REPAIR:
             return await make_durable(urgent=order.urgent)

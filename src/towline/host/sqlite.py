@@ -43,6 +43,11 @@ def close_to_others(path: Path) -> None:
                 log.warning("other accounts may be able to read %s: %s", each, error)
 
 
+def is_full(error: Exception) -> bool:
+    """SQLite reports a file system's quota as a failed write."""
+    return getattr(error, "sqlite_errorcode", 0) in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE)
+
+
 def is_damaged(path: Path, is_sound: Callable[[Path], bool]) -> bool:
     """True only if the check fails twice, and the file can be read whole after each time.
 

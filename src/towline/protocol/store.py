@@ -219,6 +219,7 @@ class Mark(Message):
     lasting: bool = False  # they need no further marks until the next whole sweep
     with_doubts: bool = False  # the answer also lists the chunks that it cannot read, each after a "?"
     missed_roots: Digests = []  # roots that must be kept, with a manifest that no site has
+    surplus: Digests = []  # marked already, but a server before this one in the list has a whole copy too
 
 
 class RecordsId(msgspec.Struct, frozen=True):
@@ -245,6 +246,7 @@ class MakeDurable(Message):
     root: Digest
     sources: Sites
     urgency: Urgency = Urgency.RESTART
+    afresh: bool = False  # no hash from before the request is trusted
 
 
 class CheckRoot(Message):
@@ -271,6 +273,7 @@ class MarkRoots(Message):
     tickets: dict[int, str]
     roots: list[Stored]
     lasting: list[Digest] = []
+    audit: bool = False  # it also takes the marks off second copies within the site
 
 
 class Marked(Record):

@@ -110,13 +110,14 @@ class StoreAdmin:
         *,
         urgent: bool = False,
         urgency: Urgency = Urgency.RESTART,
+        afresh: bool = False,
     ) -> int:
         """Returns, with their size in bytes, once all that `root` reaches is hash-checked and fsynced at `site`.
 
         It is also the repair. From before the call, every collection at `site` must be told to keep `root`.
         `urgent`: a person waits, so it soon fails at a silent site for which another could stand in.
         """
-        request = MakeDurable(leader=self._leader(), root=root, sources=list(sources), urgency=urgency)
+        request = MakeDurable(leader=self._leader(), root=root, sources=list(sources), urgency=urgency, afresh=afresh)
         last_resort = site in sources or len(self._fleet.search_order()) <= self._fleet.network.deployment.copies
         prompt_tries = len(self._fleet.servers(site)) - last_resort if urgent else 0
         try:
@@ -147,6 +148,7 @@ class StoreAdmin:
             tickets={server.index: ticket for server, ticket in tickets.items()},
             roots=[stored for stored in kept.roots if stored.root not in settled],
             lasting=[root for root in kept.lasting if root not in settled],
+            audit=audit,
         )
         marked: Marked = await self._ask_any(site, secrets.token_hex(4), request, Marked)
 

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from towline.coordinator.control.api import Changes, Deposed
+from towline.host.ballast import Ballast
 from towline.host.disk import sync_directory
 from towline.host.sqlite import close_to_others, create_private, is_damaged, move_aside
 from towline.protocol.versions import check_version
@@ -40,6 +41,7 @@ class SqliteStore:
         sync_directory(directory.parent)
         self._path = directory / "control.sqlite"
         close_to_others(self._path)
+        self._ballast = Ballast(self._path)
         self._lock = os.open(directory / "lock", os.O_RDWR | os.O_CREAT, 0o600)
         self._thread = ThreadPoolExecutor(1, "sqlite")
         self._database: sqlite3.Connection | None = None
@@ -68,11 +70,14 @@ class SqliteStore:
     async def transact(self, work: Callable[[sqlite3.Connection], T]) -> T:
         """Runs `work` in one transaction, off the event loop."""
 
+        def attempt(database: sqlite3.Connection) -> T:
+            with database:
+                database.execute("BEGIN IMMEDIATE")
+                return work(database)
+
         def run() -> T:
-            self._database = self._database or _open(self._path)
-            with self._database:
-                self._database.execute("BEGIN IMMEDIATE")
-                return work(self._database)
+            database = self._database = self._database or _open(self._path)
+            return self._ballast.commit(database, lambda: attempt(database))
 
         return await self._off_the_loop(run)
 

@@ -70,7 +70,7 @@ class Coordinator:
         self._agents = agents = Agents(context)
         self._replication = replication = Replication(context)
         self._traffic = Traffic(context)
-        self._retention = Retention(context, replication)
+        self._retention = Retention(context, agents, replication)
         self._maintenance = StoreMaintenance(context, replication)
         self._lifecycle = Lifecycle(context, agents, replication, self._retention, self._maintenance, self._traffic)
         self._room = Room(context, replication, self._retention, self._lifecycle)

@@ -34,6 +34,7 @@ class MakeDurable:
     sources: list[str]
     urgent: bool  # a user is waiting
     urgency: Urgency = Urgency.PERIODIC
+    afresh: bool = False  # every chunk is to be hashed again
 
 
 @dataclass(slots=True)

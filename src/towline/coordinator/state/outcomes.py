@@ -117,7 +117,7 @@ class Outcomes:
             return
         if job.id not in self._copying:
             self._copying[job.id] = self._replication.begin(
-                ending.root, ending.sources, (), lambda: context.touch(job.id)
+                ending.root, ending.sources, (), lambda: context.touch(job.id), afresh=True
             )
         copying = self._copying[job.id]
         if copying.durable:

@@ -62,6 +62,7 @@ class Copying:
     flying: dict[str, int] = field(default_factory=dict)  # tickets, by site
     tried_s: dict[str, float] = field(default_factory=dict)  # when the newest try began, by site
     failures: dict[str, tuple[float, str]] = field(default_factory=dict)  # when and why, by site
+    afresh: bool = False  # for an output, which no later checkpoint will check again
     durable: bool = False
     lost: str | None = None  # why it can never become durable
     inexplicable_since_s: float | None = None  # stuck and whole nowhere, although the stores are well
@@ -136,13 +137,14 @@ class Replication:
         on_change: Callable[[], None],
         urgent: bool = False,
         urgency: Urgency = Urgency.RESTART,
+        afresh: bool = False,
     ) -> Copying:
         """`on_change` is called when it becomes durable, lost or stuck. It must only take note."""
         sources = [site for site in sources if site in self.storage]
         copying = Copying(
             root, sources, self._targets(prefer, sources), on_change, urgent, urgency, Stopwatch(self._context)
         )
-        self.active[copying] = None
+        self.active[copying], copying.afresh = None, afresh
         self._step(copying)
         return copying
 
@@ -236,7 +238,9 @@ class Replication:
                 ticket = copying.flying[site] = context.new_ticket()
                 self._tickets[ticket], copying.tried_s[site] = (copying, site), context.now_s
                 sources = list(dict.fromkeys(copying.sources + copying.done))
-                context.instruct(MakeDurable(ticket, copying.root, site, sources, copying.urgent, copying.urgency))
+                context.instruct(
+                    MakeDurable(ticket, copying.root, site, sources, copying.urgent, copying.urgency, copying.afresh)
+                )
         self._judge(copying)
 
     def _judge(self, copying: Copying) -> None:

@@ -9,10 +9,11 @@ from collections.abc import Iterable, Iterator
 
 from blake3 import blake3
 
-from towline.coordinator.state.context import Context
+from towline.coordinator.state.agents import Agents
+from towline.coordinator.state.context import Context, Stopwatch
 from towline.coordinator.state.records import Job, Pin, Upload
 from towline.coordinator.state.replication import Replication
-from towline.protocol.base import Digest, Refusal
+from towline.protocol.base import Digest, Incarnation, Refusal
 from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.store import Hold, Keep
@@ -42,14 +43,16 @@ def counted_roots(job: Job, spec: JobSpec) -> Iterator[Digest]:
 
 
 class Retention:
-    def __init__(self, context: Context, replication: Replication) -> None:
-        self._context = context
+    def __init__(self, context: Context, agents: Agents, replication: Replication) -> None:
+        self._context, self._agents = context, agents
         self._replication = replication
         self._tables = tables = context.tables
         # Stored instants mean nothing on this clock, so each pin gets its full time again.
         self._upload_ends_s = {name: context.now_s + UPLOAD_S - each.age_s for name, each in tables.uploads.items()}
         self._used_at_s = dict.fromkeys(tables.uploads, context.now_s)  # of uploads
         self._pin_ends_s = {root: context.now_s + pin.for_s for root, pin in tables.pins.items()}
+        self._gone: dict[Incarnation, Stopwatch] = {}  # those that still have a hold
+        self._look_at_s = context.now_s
 
     def open_upload(self, user: str, name: str) -> None:
         uploads = self._tables.uploads
@@ -158,8 +161,27 @@ class Retention:
             lasting=[root for root in lasting if root not in changing],
         )
 
+    def _close_gone_runs(self) -> None:
+        """Frees the half-written cut of a job that is held or waits.
+
+        The report of a whole one may come late, so the hold ends only after `patience_s` with its sites in reach.
+        """
+        context, sites, watches = self._context, self._agents.sites, {}
+        for job in self._tables.jobs.values():
+            if (run := job.run) and run.phase == "gone" and not run.closed:
+                watch = watches[run.incarnation] = self._gone.get(run.incarnation) or Stopwatch(context)
+                is_heard = all(site not in sites or sites[site].reachable for site in run.sites)
+                if watch.unbroken(holds=is_heard) > context.timing.patience_s:
+                    run.closed = True
+                    context.garbage_marks += 1
+                    context.save(job)
+        self._gone = watches
+
     def tick(self) -> None:
         now_s = self._context.now_s
+        if now_s >= self._look_at_s:
+            self._look_at_s = now_s + self._context.timing.lease_s
+            self._close_gone_runs()
         for name in [name for name, end_s in self._upload_ends_s.items() if end_s < now_s]:
             self.close_upload(name)
             self._context.garbage_marks += 1

@@ -28,6 +28,7 @@ from towline.store.server.chunk_table import ChunkTable
 from towline.store.server.collection import Collector
 from towline.store.server.index import Change
 from towline.store.server.inspection import TRUSTED_S, Finding, Inspector
+from towline.store.server.medium import Medium
 from towline.store.server.packs import Packs
 from towline.store.server.room import Room
 from towline.store.server.verifier import Verifier
@@ -47,6 +48,7 @@ class ChunkStore:
         self.table = ChunkTable(path, blobs, suspect=suspect)
         self.index = self.table.index
         self.room = Room(self.index, blobs, quota_bytes)
+        self.medium = Medium(blobs, self.table)
         self.inspector = Inspector(blobs)
         self.packs = Packs(self)
         self.collector = Collector(self.index, self.table.delete_garbage, self.packs.sweep)
@@ -191,7 +193,8 @@ class ChunkStore:
         large = [digest for digest, data in chunks.items() if len(data) >= inline]
 
         async def write_blob(digest: Digest) -> None:
-            name, stamp = await self.table.off_loop(self.blobs.write, digest, chunks[digest])
+            with self.medium.writing():
+                name, stamp = await self.table.off_loop(self.blobs.write, digest, chunks[digest])
             rows.append(Row(digest, len(chunks[digest]), name, stamp))
 
         with self.room.reserving(sum(map(len, chunks.values()))), self.table.changing_files(large):

@@ -40,9 +40,16 @@ log = logging.getLogger(__name__)
 class Collection:
     ticket: str  # `ID`, or `ID/ID` with that of the last one, if this may build on it
     keep: set[Digest] = field(default_factory=set)  # reached from a root, or touched since it began
+    touched: set[Digest] = field(default_factory=set)
     lasting: set[Digest] = field(default_factory=set)  # here, and reached from a lasting root
     holds: set[Hold | None] = field(default_factory=set)  # used since it began, so perhaps too new to be listed
     missed_roots: set[Digest] = field(default_factory=set)
+
+    def give_up(self, surplus: Iterable[Digest]) -> None:
+        """Another server of the site keeps these. Whoever has touched one relies on this server's copy."""
+        unused = set(surplus) - self.touched
+        self.keep -= unused
+        self.lasting -= unused
 
 
 class Collector:
@@ -64,6 +71,7 @@ class Collector:
     def touch(self, digests: Sequence[Digest], hold: Hold | None) -> None:
         if self._current:
             self._current.keep.update(digests)
+            self._current.touched.update(digests)
             self._current.holds.add(hold)
 
     def begin(self) -> Collection:

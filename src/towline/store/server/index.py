@@ -25,7 +25,7 @@ from blake3 import blake3
 
 from towline.host.clock import now_s
 from towline.host.disk import sync_directory
-from towline.host.sqlite import MAX_VARIABLES, create_private, is_damaged, move_aside
+from towline.host.sqlite import MAX_VARIABLES, create_private, is_damaged, is_full, move_aside
 from towline.host.tasks import batches
 from towline.protocol.versions import check_version
 from towline.store.api import StoreError
@@ -203,8 +203,7 @@ class Index:
             raise StoreError(f"{self.path} was removed, or cannot be read")
 
     def _failure(self, error: Exception) -> StoreError:
-        # SQLite reports a file system's quota as a failed write.
-        if getattr(error, "sqlite_errorcode", 0) in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE):
+        if is_full(error):
             return StoreError(f"its disk is full, or takes no writes ({error})", "full")
         self.broken |= _may_be_damage(error)
         return StoreError(f"cannot read {self.path}: {error}")

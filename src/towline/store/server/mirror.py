@@ -7,7 +7,9 @@ import asyncio
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 
+from towline.host.ballast import Ballast
 from towline.host.disk import sync_directory
+from towline.host.sqlite import is_full
 from towline.protocol.mirror import (
     MIRROR_PAGE_BYTES,
     MirrorMark,
@@ -43,6 +45,7 @@ class MirrorFile:
 
     def __init__(self, index: Index) -> None:
         self._index, self._path = index, index.path.parent / MIRROR_FILE
+        self._ballast = Ballast(self._path)
         self._thread = ThreadPoolExecutor(1, "mirror")
         self._db: sqlite3.Connection | None = None
         self._inode = 0
@@ -63,20 +66,22 @@ class MirrorFile:
     def _transact(self, request: MirrorRequest) -> object:
         try:
             db = self._db = self._db or self._connect()
-            with db:
-                db.execute("BEGIN")
-                self._check_format(db)
-                answer = _answer(db, request)
+            answer = self._ballast.commit(db, lambda: self._answer_in(db, request))
             # An open database goes on working after its file is deleted, and would promise what no disk holds.
             if self._path.stat().st_ino != self._inode:
                 raise OSError("it has been replaced")
             return answer
         except (sqlite3.Error, OSError, UnicodeError) as error:
-            is_full = getattr(error, "sqlite_errorcode", 0) in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE)
-            if not is_full:
+            if not is_full(error):
                 self._is_suspect = True
                 self._disconnect()
-            raise StoreError(f"cannot use {self._path}: {error}", "full" if is_full else "unreachable") from None
+            raise StoreError(f"cannot use {self._path}: {error}", "full" if is_full(error) else "unreachable") from None
+
+    def _answer_in(self, db: sqlite3.Connection, request: MirrorRequest) -> object:
+        with db:
+            db.execute("BEGIN")
+            self._check_format(db)
+            return _answer(db, request)
 
     def _connect(self) -> sqlite3.Connection:
         if self._is_suspect:

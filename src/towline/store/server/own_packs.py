@@ -83,7 +83,8 @@ class OwnPack:
                 self.is_open = False
                 await self._changed.until(lambda: not self._writers)
                 if self._places or self._failure:
-                    size_bytes, stamp = await self._store.table.off_loop(self._finish)
+                    with self._store.medium.writing():
+                        size_bytes, stamp = await self._store.table.off_loop(self._finish)
                     await packs.index(self._name, self._places, size_bytes, stamp, self._hold, self._began_s)
         except StoreError as error:
             with contextlib.suppress(StoreError):  # then the next audit finds it

@@ -310,6 +310,7 @@ class Requests:
         unreadable = [digest for digest in request.digests if digest in self._store.table.unreadable]
         collection = self._store.collector.find(request.ticket)
         collection.keep.update(present, unreadable)
+        collection.give_up(request.surplus)
         collection.lasting.update([*present, *unreadable] if request.lasting else ())
         collection.missed_roots.update(request.missed_roots)
         return [*present, *(f"?{digest}" for digest in unreadable if request.with_doubts)]
@@ -338,6 +339,7 @@ class Requests:
                 await store.index.put_fact("disk", self._new_disk_identity)
             # This also tries a write, because free space does not show a file system's quota.
             await store.index.put_fact("probes", facts.get("probes", 0) + 1)
+            await store.medium.require_writable(self._fleet.background, self._fleet.network.silence_s)
         except StoreError as refusal:
             usage.full, usage.free_bytes, usage.problem = True, 0, f"{self._name}: {refusal}"
             usage.failing = refusal.code != "full"

@@ -1,10 +1,10 @@
 """Work on all that a root reaches, which one server does for its whole site.
 
-A site confirms a root only if each of its chunks has been hashed there since shortly before the site was asked: one
-lease, or for a large root as long as the scrub takes to read that much. So a chunk that has been damaged silently is
-not reused in one checkpoint after another, and inputs that many jobs share are not read again for each of their cuts.
+A site confirms a root only if each of its chunks has been hashed there since a lease before the site was asked, or for
+an output since it was asked. So a chunk that has been damaged silently is not reused in one checkpoint after another.
 """
 
+import contextlib
 import functools
 import logging
 import math
@@ -13,13 +13,12 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from towline.host.clock import now_s
 from towline.host.tasks import batches, for_each, together
 from towline.protocol.base import Digest
-from towline.protocol.store import MAX_DIGESTS, MakeDurable, Mark, Marked, MarkRoots, Pull
+from towline.protocol.store import MAX_DIGESTS, Claim, MakeDurable, Mark, Marked, MarkRoots, Pull
 from towline.store.api import Data, StoreError
 from towline.store.fleet import MAX_PROMPT_DIGESTS, Fleet
 from towline.store.manifest import Manifest, load_manifest
 from towline.store.remote import Server
 from towline.store.server.inspection import TRUSTED_S
-from towline.store.server.scrub import SCRUB_BYTES_S
 
 _MANIFESTS_AT_ONCE = 32
 _BATCHES_AT_ONCE = 4  # of manifests; each takes several round trips to another site, and a commit
@@ -106,8 +105,7 @@ class Roots:
     async def _confirm(self, digests: Sequence[Digest], request: MakeDurable, asked_at_s: float) -> int:
         """What is here already is hashed while the rest is on its way."""
         here = await self._sizes_here(digests, -math.inf)
-        lease_s = self._fleet.network.deployment.timing.lease_s
-        since_s = asked_at_s - max(lease_s, min(sum(here.values()) / SCRUB_BYTES_S, TRUSTED_S))
+        since_s = asked_at_s - (0.0 if request.afresh else self._fleet.network.deployment.timing.lease_s)
         if missing := [digest for digest in digests if digest not in here]:
             pulling = self._pull(missing, request, patient=len(digests) > MAX_PROMPT_DIGESTS)
             await together([pulling, self._sizes_here(list(here), since_s)])
@@ -154,10 +152,11 @@ class Roots:
             holders.setdefault(stored.root, set()).update(stored.sites)
         marked = Marked(servers=[], incomplete=[], unread=[])
         blind: list[StoreError] = []
+        doubled: dict[Digest, set[Server]] = {}  # with the servers that have each
 
         async def mark_all(digests: Iterable[Digest], is_lasting: bool, missed: Sequence[Digest] = ()) -> set[Digest]:
             """Returns the chunks that are at the site, and adds the unreadable ones to `doubts`."""
-            present: set[Digest] = set()
+            present: dict[Digest, Server] = {}
 
             async def mark_at(server: Server) -> None:
                 ticket = request.tickets[server.index]
@@ -165,7 +164,10 @@ class Roots:
                     for batch in batches(listed, MAX_DIGESTS):
                         mark = Mark(ticket=ticket, digests=list(batch), lasting=is_lasting, with_doubts=True)
                         for digest in await server.call(mark, list[str]):
-                            (doubts if digest.startswith("?") else present).add(digest.removeprefix("?"))
+                            if digest.startswith("?"):
+                                doubts.add(digest.removeprefix("?"))
+                            elif (other := present.setdefault(digest, server)) is not server:
+                                doubled.setdefault(digest, {other}).add(server)
                     for batch in batches(missed, MAX_DIGESTS):
                         await server.call(Mark(ticket=ticket, digests=[], missed_roots=list(batch)), list)
                 except StoreError:
@@ -173,7 +175,7 @@ class Roots:
 
             listed = list(digests)
             await for_each(list(servers), mark_at, len(servers))
-            return present
+            return set(present)
 
         def kind(root: Digest) -> tuple[bool, bool]:
             return self._is_only_cached(holders[root]), root in lasting
@@ -200,6 +202,9 @@ class Roots:
         if blind:
             marked.obstacle = str(blind[0])
             log.warning("nothing is deleted while a manifest cannot be read: %s", blind[0])
+        if request.audit and not blind and len(servers) == len(fleet.servers(self._site)):
+            with contextlib.suppress(StoreError):  # it only saves room
+                await _unmark_second_copies(doubled, request.tickets)
         marked.servers = [] if blind else [server.index for server in servers]
         return marked
 
@@ -209,6 +214,22 @@ class Roots:
         Until a root has all its copies, any site may hold the only copy of a part of it.
         """
         return self._site not in holders and len(holders) >= self._fleet.network.deployment.copies
+
+
+async def _unmark_second_copies(doubled: dict[Digest, set[Server]], tickets: dict[int, str]) -> None:
+    """A repair makes them while a server is away. The copy that stays is hashed first.
+
+    It is the one at the first server in the list, so no two collections can each give up the other's copy.
+    """
+    groups: dict[frozenset[Server], list[Digest]] = {}
+    for digest, holders in doubled.items():
+        groups.setdefault(frozenset(holders), []).append(digest)
+    for servers, digests in groups.items():
+        first, *others = sorted(servers, key=lambda server: server.index)
+        for batch in batches(digests, MAX_DIGESTS):
+            whole = await first.call(Claim(digests=list(batch), hashed_within_s=0.0), dict[Digest, int])
+            for server in others:
+                await server.call(Mark(ticket=tickets[server.index], digests=[], surplus=list(whole)), list)
 
 
 def _is_blinding(manifest: Manifest | StoreError) -> bool:
