@@ -8,7 +8,8 @@ counted. The loss of the other site then destroyed it.
 **Fix.** For an output the coordinator asks for `afresh`, and no hash from before the request counts. A checkpoint trusts a hash for one lease, whatever its size.
 
 **Cost.** Each output is read back once at each of two sites, with the inputs that it still holds. Inputs of over 1 GB that many jobs share are read once in each lease in which
-one of them counts a checkpoint, where that was held to 50 MB/s. Chunks in S3 are still left to the service's checks.
+one of them counts a checkpoint, where that was held to 50 MB/s. An output in S3 is read back too, with a request for each chunk. Checkpoints there are
+still left to the service's checks.
 
 **Test.** `test_an_output_is_hashed_afresh_however_lately_it_was_hashed` in `tests/store/test_disk_errors.py`, and `test_only_an_output_is_asked_to_be_hashed_afresh` in
 `tests/coordinator/test_storage_upkeep.py`.

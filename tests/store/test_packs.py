@@ -14,7 +14,7 @@ import pytest
 from tests.store.steps import CUT, SIZES, assert_readable, failure, keeping, write
 from tests.support.stores import Stores
 from towline.protocol.jobs import Stored
-from towline.protocol.store import FINAL_CUT, FINAL_CUT_AGAIN, HandOver, Hold, Keep, OpenPacks, PackDirectory
+from towline.protocol.store import FINAL_CUT, FINAL_CUT_AGAIN, HandOver, Hold, Keep, OpenPacks, PackDirectory, Put
 from towline.store import pack, pack_writer, pool
 from towline.store.api import MAX_CHUNK_BYTES, StoreError, digest_of
 from towline.store.fleet import Fleet
@@ -329,3 +329,21 @@ async def test_tries_to_store_an_output_take_its_room_only_once(tmp_path, server
         await stores.admin().collect("a", keeping(holds=[Hold("1", 1, 0)]))
         await store(FINAL_CUT_AGAIN)
         assert (await stores.admin().usage("a")).stored_bytes < 41 << 20
+
+
+async def test_an_older_index_never_disowns_the_packs_written_since(shared, tmp_path):
+    admin, folder = shared.admin(), shared.path("a", 0)
+    await admin.collect("a", keeping())  # by when the index has taken in the disk
+    shared.kill("a", 0)
+    shutil.copytree(folder, tmp_path / "backup", ignore=shutil.ignore_patterns("chunks"))
+    await shared.start("a", 0)
+    own, nodes = some_chunks(MAX_CHUNK_BYTES, MAX_CHUNK_BYTES, 200_000), some_chunks(200_000, 50)
+    node = await Node(shared).open()
+    await node.server.call(node.write(nodes), int)
+    await node.server.call(Put(hold=CUT), list, list(own.values()))
+    shared.kill("a", 0)
+    for file in folder.glob("index.sqlite*"):
+        file.unlink()
+    shutil.copytree(tmp_path / "backup", folder, dirs_exist_ok=True)
+    await shared.start("a", 0)
+    await assert_readable(shared.client("b"), own | nodes)

@@ -206,3 +206,14 @@ async def test_a_bucket_that_takes_no_writes_is_reported_until_it_does(endpoint,
     await writing
     await tasks.close()
     await store.close()
+
+
+async def test_a_chunk_that_is_claimed_afresh_is_read_from_the_bucket(endpoint, tmp_path):
+    boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="afresh")
+    store, methods = ChunkStore(tmp_path, S3Blobs("s3://afresh/towline", endpoint, "store-a-0"), None), []
+    await store.write({digest_of(b"output"): b"output"}, None)
+    store.blobs._s3.meta.events.register("before-send", lambda request, **_: methods.append(request.method))
+    for afresh in (False, True):
+        assert await store.claim([digest_of(b"output")], None, 0.0, afresh=afresh)
+        assert ("GET" in methods) == afresh
+    await store.close()

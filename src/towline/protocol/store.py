@@ -110,6 +110,7 @@ class Claim(Message):
     urgency: Urgency = Urgency.RESTART  # of the copy
     # A chunk that was last hashed longer ago than this is read again. With None, the server decides.
     hashed_within_s: Annotated[float, msgspec.Meta(ge=0)] | None = None
+    afresh: bool = False  # that holds in S3 too, whose own checks are otherwise trusted
 
 
 class Put(Message):

@@ -306,11 +306,12 @@ class Fleet:
         *,
         patient: bool = False,
         hashed_within_s: float | None = None,
+        afresh: bool = False,
     ) -> tuple[dict[Digest, tuple[Server, int]], list[StoreError]]:
         """Asks the servers together, until each chunk is found. Gives holders and sizes, and the failures."""
         found: dict[Digest, tuple[Server, int]] = {}
         errors: list[StoreError] = []
-        request = Claim(digests=list(digests), with_doubts=True, hashed_within_s=hashed_within_s)
+        request = Claim(digests=list(digests), with_doubts=True, hashed_within_s=hashed_within_s, afresh=afresh)
         patient = patient or len(digests) > MAX_PROMPT_DIGESTS
         waiting, enough = len(servers), asyncio.Event()
 

@@ -65,6 +65,8 @@ class ChunkStore:
         """For a chunk that was not found: why it may be here all the same."""
         if finding := self._unreadable.get(digest):
             return f"it cannot read {digest[:16]}: {finding.error}"
+        if digest in self.packs.unindexed:
+            return f"it has yet to index {self.packs.unindexed[digest]}"
         return None if self.is_sure else self.why_unsure
 
     # Reading and checking
@@ -132,10 +134,13 @@ class ChunkStore:
             self.note_copied(findings)
         return {finding.row.digest: finding.data for finding in findings if finding.data is not None}
 
-    async def sizes(self, digests: Sequence[Digest], hashed_within_s: float = math.inf) -> dict[Digest, int]:
+    async def sizes(
+        self, digests: Sequence[Digest], hashed_within_s: float = math.inf, *, afresh: bool = False
+    ) -> dict[Digest, int]:
         """Returns the sizes of the chunks that are here and look whole. Ask `doubt` about the others.
 
-        With `hashed_within_s`, it reads and hashes each that it has not hashed for that long.
+        With `hashed_within_s`, it reads and hashes each that it has not hashed for that long. Where the storage
+        checks itself, that also takes `afresh`.
         """
         sizes: dict[Digest, int] = {}
         unhashed: set[Digest] = set()
@@ -145,7 +150,7 @@ class ChunkStore:
             stamps: dict[str, str] = {}
 
             def look(row: Row) -> Finding | None:
-                is_trusted = self.inspector.is_trusted(row, since_s)
+                is_trusted = self.inspector.is_trusted(row, since_s, afresh=afresh)
                 if may_defer and not is_trusted:
                     unhashed.add(row.digest)
                     return None
@@ -162,11 +167,11 @@ class ChunkStore:
         return sizes
 
     async def claim(
-        self, digests: Sequence[Digest], hold: Hold | None, hashed_within_s: float = TRUSTED_S
+        self, digests: Sequence[Digest], hold: Hold | None, hashed_within_s: float = TRUSTED_S, *, afresh: bool = False
     ) -> dict[Digest, int]:
         """Like `sizes`, and those chunks then stay as if they had just been written."""
         self.collector.touch(digests, hold)
-        sizes = await self.sizes(digests, hashed_within_s)
+        sizes = await self.sizes(digests, hashed_within_s, afresh=afresh)
         if hold is None or not sizes:
             return sizes
         self.collector.touch(list(sizes), hold)

@@ -32,9 +32,9 @@ class Inspector:
         self._blobs = blobs
         self._hashed_at_s = dict[int, float](), dict[int, float]()  # the newer half, and the older
 
-    def is_trusted(self, row: Row, hashed_since_s: float) -> bool:
+    def is_trusted(self, row: Row, hashed_since_s: float, *, afresh: bool) -> bool:
         """Whether the copy may be relied on without being read, so long as its stamp has not changed."""
-        return not row.blob or self._blobs.checks_itself or self._last_hashed_s(row) >= hashed_since_s
+        return not row.blob or (self._blobs.checks_itself and not afresh) or self._last_hashed_s(row) >= hashed_since_s
 
     def _last_hashed_s(self, row: Row) -> float:
         key, (newer, older) = hash((row.blob, row.stamp)), self._hashed_at_s
@@ -63,7 +63,7 @@ class Inspector:
                 if len(data) != row.size:
                     return Finding(row, absent=True)
                 if not use_cache:
-                    self.note_hashed([row._replace(stamp=stamp)], began_s)
+                    self.note_hashed([row._replace(stamp=stamp or row.stamp)], began_s)
                 return Finding(row, data, stamp)
             finding = Finding(row, damaged=True)
         return finding

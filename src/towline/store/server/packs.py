@@ -4,6 +4,9 @@ Nothing in a directory is touched while its hold lasts, except a pack that its n
 when no chunk in it is needed. A file that was never handed over goes too if this process made its directory, and so
 knows that. Any other is indexed by its table, as unverified chunks, since an index may have been lost. Files that a
 node writes later are found by the next audit.
+
+The index may also be older than the disk, so a pack that it does not know may have been handed over long ago. Its
+chunks are therefore never said to be absent: the pack is indexed as soon as somebody asks for one of them.
 """
 
 import asyncio
@@ -13,7 +16,7 @@ import logging
 import secrets
 import sqlite3
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING
 
 from towline.protocol.base import Digest
@@ -45,6 +48,8 @@ class Packs:
         self._room, self._off_loop = store.room, store.table.off_loop
         self._opened: dict[str, set[str]] = {}  # this process's directories, with the packs that were handed over
         self._unknown: set[str] = set()  # directories in which a listing showed a file that is not indexed, or none
+        self.unindexed: dict[Digest, str] = {}  # the chunks of such files, by their tables
+        self._adopting = asyncio.Lock()
         self._thinned = store.table.thinned_packs
         self._taking: Counter[str] = Counter()  # packs and directories that are on their way into the index
         self._removing: set[str] = set()
@@ -142,6 +147,8 @@ class Packs:
         if hashed_at_s is not None:
             self._store.inspector.note_hashed(rows, hashed_at_s)
         await self._store.insert(rows, hold, proven=hashed_at_s is not None, also=add_pack)
+        for place in places if self.unindexed else ():
+            self.unindexed.pop(place.digest, None)
 
     async def _adopt(self, pack: str) -> bool:
         """False if it has no whole table."""
@@ -166,14 +173,30 @@ class Packs:
         unknown = [name for name in names if name not in known and hold_of(name)]
         self._unknown.update(name.partition("/")[0] for name in unknown)
         self._thinned.update(known)
-        if COVERS_DISK not in index.facts:
-            for pack in [name for name in unknown if "/" in name and name.partition("/")[0] not in self._opened]:
-                try:
+        is_new, unindexed = COVERS_DISK not in index.facts, {}
+        for pack in unknown:
+            directory, _, file = pack.partition("/")
+            if not file or directory in self._opened or pack in self._taking:
+                continue
+            try:
+                if is_new:
                     await self._adopt(pack)
-                except StoreError as error:
-                    if error.code != "newer":
-                        raise
+                else:
+                    unindexed |= {place.digest: pack for place in (await self._off_loop(self._read_table, pack))[0]}
+            except StoreError as error:
+                if error.code not in ("invalid", "newer") and (is_new or not self._store.is_sure):
+                    raise
+        self.unindexed = unindexed
+        if is_new:
             await index.note(COVERS_DISK, 1)
+
+    async def take_in(self, digests: Sequence[Digest]) -> None:
+        """Indexes the unknown packs that have any of these chunks. After an error, they stay `unindexed`."""
+        for pack in sorted({self.unindexed[digest] for digest in digests if digest in self.unindexed}):
+            async with self._adopting:
+                if any(self.unindexed.get(digest) == pack for digest in digests):
+                    with _logged_failure(pack):
+                        await self._adopt(pack)
 
     async def forget(self, packs: Iterable[str]) -> None:
         """For files that seem to be absent. They are not deleted, and are indexed again if they come back."""

@@ -197,9 +197,12 @@ class Requests:
             await self._fence.admit_hold(request.hold)
             if not request.hold.epoch:  # an upload is in use even while it brings nothing new
                 self._arrivals.note(request.hold.name)
+        if isinstance(request, Claim | Get | Mark | Pull) and self._store.packs.unindexed:
+            await self._store.packs.take_in(request.digests)
         match request:
             case Claim():
-                sizes = await self._store.claim(request.digests, request.hold, self._hashed_within_s(peer, request))
+                within_s = self._hashed_within_s(peer, request)
+                sizes = await self._store.claim(request.digests, request.hold, within_s, afresh=request.afresh)
                 self._forward(sizes, request)
                 doubts = filter(self._store.doubt, request.digests if request.with_doubts else ())
                 return dict.fromkeys(doubts, IN_DOUBT) | sizes

@@ -76,11 +76,13 @@ class Roots:
     def __init__(self, fleet: Fleet, site: str) -> None:
         self._fleet, self._site = fleet, site
 
-    async def _sizes_here(self, digests: Sequence[Digest], hashed_since_s: float) -> dict[Digest, int]:
+    async def _sizes_here(
+        self, digests: Sequence[Digest], hashed_since_s: float, afresh: bool = False
+    ) -> dict[Digest, int]:
         servers = self._fleet.responsive(self._site)
         sizes: dict[Digest, int] = {}
         for batch in batches(digests, MAX_DIGESTS):
-            found, _ = await self._fleet.locate(batch, servers, hashed_within_s=now_s() - hashed_since_s)
+            found, _ = await self._fleet.locate(batch, servers, hashed_within_s=now_s() - hashed_since_s, afresh=afresh)
             sizes.update((digest, size) for digest, (_, size) in found.items())
         return sizes
 
@@ -96,7 +98,7 @@ class Roots:
     async def _bring_here(self, digests: Sequence[Digest], request: MakeDurable, hashed_since_s: float) -> int:
         """Ends with a round that finds nothing missing, because a server may lose its disk during a long copy."""
         for _ in range(_MAX_COPY_ROUNDS):
-            sizes = await self._sizes_here(digests, hashed_since_s)
+            sizes = await self._sizes_here(digests, hashed_since_s, request.afresh)
             if not (missing := [digest for digest in digests if digest not in sizes]):
                 return sum(sizes.values())
             await self._pull(missing, request, patient=len(digests) > MAX_PROMPT_DIGESTS)
@@ -108,7 +110,7 @@ class Roots:
         since_s = asked_at_s - (0.0 if request.afresh else self._fleet.network.deployment.timing.lease_s)
         if missing := [digest for digest in digests if digest not in here]:
             pulling = self._pull(missing, request, patient=len(digests) > MAX_PROMPT_DIGESTS)
-            await together([pulling, self._sizes_here(list(here), since_s)])
+            await together([pulling, self._sizes_here(list(here), since_s, request.afresh)])
         return await self._bring_here(digests, request, since_s)
 
     async def make_durable(self, request: MakeDurable) -> int:
@@ -227,7 +229,7 @@ async def _unmark_second_copies(doubled: dict[Digest, set[Server]], tickets: dic
     for servers, digests in groups.items():
         first, *others = sorted(servers, key=lambda server: server.index)
         for batch in batches(digests, MAX_DIGESTS):
-            whole = await first.call(Claim(digests=list(batch), hashed_within_s=0.0), dict[Digest, int])
+            whole = await first.call(Claim(digests=list(batch), hashed_within_s=0.0, afresh=True), dict[Digest, int])
             for server in others:
                 await server.call(Mark(ticket=tickets[server.index], digests=[], surplus=list(whole)), list)
 

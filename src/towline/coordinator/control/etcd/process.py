@@ -133,7 +133,6 @@ async def running_etcd(directory: Path, data: str, peering: Peering | None) -> A
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
-                umask=0o077,  # its sockets ask for no credential, and the folder may be open to others
             )
         stack.push_async_callback(asyncio.to_thread, process.wait)
         stack.callback(process.kill)
