@@ -294,8 +294,7 @@ async def test_an_output_is_hashed_afresh_however_lately_it_was_hashed(tmp_path)
         file.write_bytes(bytes(status.st_size))
         os.utime(file, ns=(status.st_atime_ns, status.st_mtime_ns))
         await admin.make_durable(root, "b", ["a"], afresh=True)
-        stores.kill("a", 0)
-        await assert_readable(stores.client("b"), chunks)
+        assert [each.read_bytes() for each in stores.blobs("b")] == list(chunks.values())
 
 
 async def test_a_server_that_cannot_write_chunks_says_so_until_it_can(tmp_path):

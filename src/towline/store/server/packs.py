@@ -173,7 +173,7 @@ class Packs:
         unknown = [name for name in names if name not in known and hold_of(name)]
         self._unknown.update(name.partition("/")[0] for name in unknown)
         self._thinned.update(known)
-        is_new, unindexed = COVERS_DISK not in index.facts, {}
+        is_new, unindexed = COVERS_DISK not in index.facts, dict[Digest, str]()
         for pack in unknown:
             directory, _, file = pack.partition("/")
             if not file or directory in self._opened or pack in self._taking:
