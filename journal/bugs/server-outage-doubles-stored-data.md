@@ -11,4 +11,5 @@ collection began stays, as does one under a hold.
 
 **Limits.** The audit itself reads the manifests, so those stay twice. Doubled data ends up on the earlier server.
 
-**Test.** `test_a_site_keeps_one_whole_copy_once_a_server_that_was_stood_in_for_is_back` in `tests/coordinator/test_storage_upkeep.py`.
+**Test.** `test_an_audit_leaves_one_whole_copy_of_what_two_servers_of_a_site_have` in `tests/store/test_disk_errors.py`. I first wrote it for the simulation, whose outputs
+turned out to be nothing but manifests.

@@ -207,21 +207,13 @@ def test_an_upload_whose_submission_is_refused_is_not_kept():
     assert not held_uploads(scene)
 
 
-@pytest.mark.parametrize("first_is_damaged", [False, True])
-def test_a_site_keeps_one_whole_copy_once_a_server_that_was_stood_in_for_is_back(first_is_damaged):
+def test_nobody_is_advised_to_remove_a_whole_output_whose_inputs_are_lost():
     scene = Scene("ab", compute="b")
-    jobs = [scene.submit(ranks=4, steps=2) for _ in range(3)]
+    job = scene.submit(ranks=4, steps=2)
     scene.settle()
-    first, second = scene.stores.servers["b"]
-    own = set(first.disk.chunks)
-    first.stop(5 * TIMING.patience_s)
-    scene.until(lambda: own <= second.disk.chunks.keys(), step_s=0.5)
-    if first_is_damaged:
-        scene.stores.destroy(first, list(own), silently=True)
-    scene.wait(5 * TIMING.patience_s + 40 * TIMING.lease_s)
-    walked = {each for root in scene.checker.holders() for each in scene.stores.contents[root].manifests}  # so in use
-    assert own - walked and first.disk.chunks.keys() & second.disk.chunks.keys() <= walked
-    assert all(scene.stores.is_whole(scene.record(job).output, "b") for job in jobs)
+    scene.destroy(scene.users[0].specs[0].inputs)
+    scene.until(lambda: "older data is not deleted" in problem(scene, "a"), limit_s=1000, step_s=5)
+    assert f"job {job}, whose output is whole" in problem(scene, "a") and "towline remove" not in problem(scene, "a")
 
 
 def test_a_held_job_keeps_no_hold_for_its_dead_incarnation():

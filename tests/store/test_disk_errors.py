@@ -16,9 +16,10 @@ from towline.lab.disk_faults import DiskSwitch, flip_bits
 from towline.net.credentials import issue
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import Stored
-from towline.protocol.store import Hold
+from towline.protocol.store import Hold, Put
 from towline.store.api import StoreError, digest_of
 from towline.store.client import StoreClient
+from towline.store.fleet import Fleet
 from towline.store.server.blobs import DiskBlobs
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.daemon import make_sure
@@ -311,3 +312,19 @@ async def test_a_server_that_cannot_write_chunks_says_so_until_it_can(tmp_path):
             return not (await admin.usage("a")).problem
 
         await eventually(is_well)
+
+
+@pytest.mark.parametrize("first_is_damaged", [False, True])
+async def test_an_audit_leaves_one_whole_copy_of_what_two_servers_of_a_site_have(site, first_is_damaged):
+    admin, data, writer = site.admin(), os.urandom(200_000), site.client("a").writer("a", CUT)
+    root = await writer.put_manifest(b"", [digest_of(data)])
+    await writer.sync()
+    for server in site.closing(Fleet(site.network("proxy", "a"))).servers("a"):
+        await server.call(Put(hold=CUT), list, [data])
+    first, second = site.blobs("a")
+    if first_is_damaged:
+        status = first.stat()
+        first.write_bytes(bytes(status.st_size))
+        os.utime(first, ns=(status.st_atime_ns, status.st_mtime_ns))
+    await admin.collect("a", keeping([Stored(root=root, sites=["a"])]))
+    assert site.blobs("a") == [second if first_is_damaged else first]

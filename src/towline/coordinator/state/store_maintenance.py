@@ -191,15 +191,21 @@ class StoreMaintenance:
     def _explain_kept_garbage(self, storage: Storage, result: Collected) -> None:
         tables, missed = self._context.tables, set(result.missed)
         jobs = tables.jobs.values() if missed else ()
-        owners = [job.id for job in jobs if missed.intersection(counted_roots(job, tables.specs[job.id]))]
+        owners = [job for job in jobs if missed.intersection(counted_roots(job, tables.specs[job.id]))]
+        ruined = [job.id for job in owners if job.output is None or job.output in missed]
         storage.notices.pop("garbage", None)
         if result.obstacle:
             storage.notices["garbage"] = f"nothing is deleted while a manifest cannot be read: {result.obstacle}"
-        elif owners:
-            names = " ".join(owners[:5]) + (" ..." if len(owners) > 5 else "")
+        elif ruined:
+            names = " ".join(ruined[:5]) + (" ..." if len(ruined) > 5 else "")
             storage.notices["garbage"] = (
                 f"older data is not deleted, since no site has a manifest that may name it: `towline remove {names}` "
                 "gives that up"
+            )
+        elif owners:
+            storage.notices["garbage"] = (
+                f"older data is not deleted, since no site has the inputs or the checkpoint of job {owners[0].id}, "
+                "whose output is whole: fetch that before the job is removed"
             )
 
     def recheck(self, root: Digest) -> None:
