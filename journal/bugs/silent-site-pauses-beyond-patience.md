@@ -2,7 +2,7 @@
 
 Found by a model that ran the known bugs. With 30 s of such work and a `patience_s` of 8, it paused for 75 s beside idle sites.
 
-Open. The pause is a third of what it was, but is still longer than `patience_s` for a job with much uncopied work. Restarting after `patience_s`
+Open. The wait is shorter, but still longer than `patience_s` for a job with much uncopied work. Restarting after `patience_s`
 would throw away up to six hours of work, whose only copy is at the silent site, for an outage of 90 s. `--max-uncopied` bounds both.
 
 **Cause.** The wait was three times the uncopied work, up to 20 times `patience_s`.

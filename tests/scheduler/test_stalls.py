@@ -256,3 +256,15 @@ def test_a_job_at_a_silent_site_waits_no_longer_than_its_uncopied_work_would_tak
     bench.wait(200)
     bench.tell(bench.running("a", "y"), events.SiteChanged(site="b", reachable=False))
     assert not only(StopJob, bench.wait(190)) and only(StopJob, bench.wait(60))
+
+
+def test_a_short_jobs_first_pilot_is_asked_to_last_until_its_second_can_come():
+    bench = Bench(a=site(node_limit=2, max_queued_pilots=1, wall_limit_s=43200, queue_wait_s=5000))
+    (request,) = only(RequestPilot, bench.submit("1", 2, time_s=600))
+    assert request.wall_s > 2 * 5000
+
+
+def test_a_job_that_must_span_keeps_its_place_in_a_queue_that_is_late():
+    bench = Bench(a=site(node_limit=2, queue_wait_s=200), b=site(node_limit=2, queue_wait_s=200))
+    orders = bench.tell(bench.running("a", "x"), bench.running("b", "y")) + bench.submit("1", 3) + bench.wait(700)
+    assert {order.site for order in only(RequestPilot, orders)} == {"a", "b"} and not only(ReleasePilot, orders)

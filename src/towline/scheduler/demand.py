@@ -50,7 +50,8 @@ class Demand:
         self._measured: set[tuple[object, ...]] = set()
         self._at_their_best: set[tuple[object, ...]] = set()
         self._second_homes: list[tuple[Job, Site]] = []
-        self._earlier_homes: list[tuple[Job, Site]] = []  # a request keeps its place when another site is asked too
+        # A request keeps its place when another site is asked too. These are the ranks that its home now leaves out.
+        self._earlier_homes: list[tuple[Job, Site, int]] = []
         self._overheads: dict[tuple[object, ...], float] = {}
         self._any_silent = any(site.jobs and not site.reachable for site in self.needs)
         quickest_s = min((site.waits.long_s for site in self._sites), default=0.0)
@@ -63,9 +64,9 @@ class Demand:
             self._find_home(job)
         for job in leaving:
             self._find_stopgap(job)
-        for job, site in self._earlier_homes:
-            if site.queued and self._room(job, site) >= job.spec.ranks:
-                self._add(job, {site: job.spec.ranks})
+        for job, site, ranks in self._earlier_homes:
+            if site.queued and self._room(job, site) >= ranks:
+                self._add(job, {site: ranks})
         self._homeless.clear()
         for job, site in self._second_homes:
             self._find_second_home(job, site)
@@ -126,11 +127,12 @@ class Demand:
                 need.missing_slots = max(need.missing_slots, job.footprint(site, missing))
                 need.lacking += [job] * (missing > 0)
         self._add(job, home)
-        earlier = [(job, site) for site in job.wait.asked_at if site not in home]
+        asked = job.wait.asked_at
+        earlier = [(job, site, more) for site in asked if (more := asked[site] - home.get(site, 0)) > 0]
         self._earlier_homes += earlier
-        if fitting and not any(site.on_demand for site in home):
-            job.wait.asked_at.update(dict.fromkeys(home))
-        elif fitting and not earlier:
+        if fitting or must_span(job):
+            asked.update({site: max(home[site], asked.get(site, 0)) for site in home if not site.on_demand})
+        if fitting and not earlier and any(site.on_demand for site in home):
             self._second_homes.append((job, next(iter(home))))
 
     def _slowest_parts_first(self, job: Job, home: dict[Site, int]) -> dict[Site, int]:

@@ -119,7 +119,7 @@ class Wait:
     reserved_s: float | None = None  # from then on, smaller jobs only borrow the slots that it needs
     overdue_at_s: float = math.inf  # when its wait will have outlasted all the work that was ahead of it
     safe_until_s: float = -math.inf  # when a backfilled job is due to end, if that is in time for the reservation
-    asked_at: dict[Site, None] = field(default_factory=dict)  # where pilots were requested during this wait
+    asked_at: dict[Site, int] = field(default_factory=dict)  # for how many ranks pilots were requested in this wait
     home: Site | None = None  # the site that should serve it soonest
     slots_due_s: float = 0.0  # the wait that is expected for the pilots requested on its behalf
     backfilled: bool = False  # it was started in slots that happened to be free

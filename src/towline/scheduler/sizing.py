@@ -4,9 +4,10 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from towline.scheduler.costs import outflow_bytes_s
+from towline.scheduler.costs import outflow_bytes_s, pilots_per_gang
 from towline.scheduler.demand import Need
 from towline.scheduler.sites import Site
+from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
 
 LOSSES_PER_SPARE = 0.5  # a spare pilot pays once a gang loses this many pilots within one queue wait
@@ -76,14 +77,18 @@ def wall_time_s(state: State, site: Site) -> float | None:
     limit_s = site.config.wall_limit_s
     if limit_s is None:
         return None
-    longest_s = work_slot_s = 0.0
+    longest_s = work_slot_s = gathering_s = 0.0
     for job in state.jobs.values():
         if job.spec.time_s is None or job.left_s(state.now_s) == math.inf:
             return limit_s
         longest_s, work_slot_s = max(longest_s, job.spec.time_s), work_slot_s + job.spec.time_s * job.slots
         if WALL_MARGIN * longest_s >= limit_s:
             return limit_s
-    needed_s = WALL_MARGIN * (longest_s + work_slot_s / max(site.slot_limit, site.config.slots_per_node))
+        if site in job.per_node and (pilots := max(pilots_per_gang(job, site), 2 * must_span(job))) > 1:
+            # The first pilot of a gang must last until the others have come, perhaps one after another.
+            waits_s = [each.waits.long_s for each in (job.per_node if must_span(job) else [site])]
+            gathering_s = max(gathering_s, (pilots - 1) * max(waits_s))
+    needed_s = WALL_MARGIN * (gathering_s + longest_s + work_slot_s / max(site.slot_limit, site.config.slots_per_node))
     return min(limit_s, max(math.ceil(needed_s), SHORTEST_WALL_S))
 
 
