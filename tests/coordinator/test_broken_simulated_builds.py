@@ -28,8 +28,10 @@ from towline.pilot.node.incarnation import NodeIncarnation
 from towline.pilot.proxy.proxy import Proxy
 from towline.pilot.proxy.uplink import Uplink
 from towline.protocol.api import GetJobs
+from towline.protocol.gang import NodeStored
 from towline.protocol.jobs import Stored
 from towline.protocol.store import Keep
+from towline.store.api import StoreError
 from towline.store.server import index
 from towline.store.server.chunk_table import ChunkTable
 from towline.store.server.collection import Collector
@@ -164,6 +166,29 @@ def thaw_as_the_store_begins(seed):
     scene.until(lambda: node.host.frozen)
     (allocation,) = [each for each in scene.queues["b"].running if node in each.nodes]
     scene.queues["b"].kill(allocation, "expired", linger_s=100)
+    scene.settle()
+
+
+def a_cut_fails_after_its_pages_are_stored():
+    """They are collected before the next cut begins."""
+    scene = Scene("ab", compute="b")
+    job = scene.submit(ranks=2, steps=300, checkpoint_every_s=10)
+    scene.until(lambda: scene.gangs and scene.gangs[-1].steps)
+    (hosted,) = nodes_of(scene, job)[0]._proxy._hosted.values()
+    cutter = hosted.lead._cutter
+
+    async def fail_at_the_root(capture, request):
+        del cutter._write
+        await cutter._gang.ask_all(request, NodeStored)
+        cutter.capture = capture_late
+        raise StoreError("the root could not be written")
+
+    async def capture_late(**options):
+        await asyncio.sleep(30)
+        vars(cutter).pop("capture", None)
+        return await cutter.capture(**options)
+
+    cutter._write = fail_at_the_root
     scene.settle()
 
 
@@ -313,7 +338,7 @@ BROKEN_BUILDS = {
     ),
     "names the pages of a cut that failed": (
         edited(NodeIncarnation, "_open_cut", "self._rank_processes.processes, ", ""),
-        random_faults,
+        a_cut_fails_after_its_pages_are_stored,
         "collected|from other sites|destroyed|long after",
     ),
     "restores no messages": (

@@ -268,3 +268,11 @@ def test_a_job_that_must_span_keeps_its_place_in_a_queue_that_is_late():
     bench = Bench(a=site(node_limit=2, queue_wait_s=200), b=site(node_limit=2, queue_wait_s=200))
     orders = bench.tell(bench.running("a", "x"), bench.running("b", "y")) + bench.submit("1", 3) + bench.wait(700)
     assert {order.site for order in only(RequestPilot, orders)} == {"a", "b"} and not only(ReleasePilot, orders)
+
+
+def test_the_whole_wall_limit_is_asked_for_once_a_pilot_has_ended_before_the_rest_of_its_gang_came():
+    bench = Bench(a=site(node_limit=2, max_queued_pilots=1, wall_limit_s=43200))
+    (first,) = only(RequestPilot, bench.submit("1", 2, time_s=600))
+    (second,) = only(RequestPilot, bench.grant([first]))
+    bench.tell(ended("a", first.pilot, "expired"))
+    assert first.wall_s == 3600 and [order.wall_s for order in only(RequestPilot, bench.grant([second]))] == [43200]

@@ -56,6 +56,7 @@ class Pilot:
     silent_since_s: float = math.inf  # since when one of its proxies has been silent
     retiring: bool = False  # it takes no more jobs
     is_excess: bool = False  # it started although the node limit had no room for it
+    was_used: bool = False
     idle_since_s: float = 0.0
     gangs: dict[Gang, Job] = field(default_factory=dict)  # running or claimed
 
@@ -128,6 +129,7 @@ class Site:
         self.dry_s = 0.0  # how long no pilot has started, although the node limit had room for one
         self.blocked_at_s = -math.inf  # when a request that had waited long enough was last held by our own limit
         self.due_nodes = 0  # the smallest such request
+        self.wasted_at_s = -math.inf  # when a pilot was last given up unused, since the rest of a gang came too late
         self.overshot_at_s = -math.inf  # when its queue last started a request beyond that limit
 
         preemptions_s = (config.preemptions_per_pilot_hour or 0.0) / 3600

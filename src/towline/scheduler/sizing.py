@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from towline.scheduler.costs import outflow_bytes_s, pilots_per_gang
 from towline.scheduler.demand import Need
-from towline.scheduler.sites import Site
+from towline.scheduler.sites import DAY_S, Site
 from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
 
@@ -75,8 +75,8 @@ def tiles(state: State, site: Site, size: int, counts_at_most: int, missing: int
 def wall_time_s(state: State, site: Site) -> float | None:
     """A queue starts a short request sooner, so no more is asked for than all the work could want."""
     limit_s = site.config.wall_limit_s
-    if limit_s is None:
-        return None
+    if limit_s is None or state.now_s - site.wasted_at_s < DAY_S:
+        return limit_s
     longest_s = work_slot_s = gathering_s = 0.0
     for job in state.jobs.values():
         if job.spec.time_s is None or job.left_s(state.now_s) == math.inf:

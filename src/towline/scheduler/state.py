@@ -156,6 +156,7 @@ class State:
             site.jobs[job] = None
         for pilot in gang.pilots:
             pilot.site.job_pilots += 1
+            pilot.was_used = True
         self.refile(job)
 
     def claim(self, job: Job, claim: Claim) -> None:
@@ -224,6 +225,8 @@ class State:
         del self.pilots[pilot.id]
         self.silent.pop(pilot, None)
         site.spent_slot_s += pilot.charged_slot_s(self.now_s)
+        if pilot.nodes and not pilot.was_used and site.wanted_slots > site.running_slots:
+            site.wasted_at_s = self.now_s
         self.released[pilot.id] = None
         if len(self.released) > RELEASED_IDS_KEPT:
             del self.released[next(iter(self.released))]
