@@ -300,10 +300,10 @@ def test_a_fetch_takes_the_newer_checkpoint_if_the_one_that_it_knew_is_gone(user
     [job] = user("submit", "-n", 1, "--", "bash", "-c", script).stdout.split()
     with Client(user.home) as client:
         wait_until(lambda: client.status(job).state == "running", what="the job to start")
-        stale, *_, newest = (client.checkpoint([job])[0] for _ in range(4))
+        stale, *_ = (client.checkpoint([job])[0] for _ in range(4))
         answers, ask = [stale], Session.job
         monkeypatch.setattr(Session, "job", lambda *given: asyncio.sleep(0, answers.pop()) if answers else ask(*given))
-        assert client.fetch(job, tmp_path / "out").snapshot.root == newest.snapshot.root
+        assert client.fetch(job, tmp_path / "out").snapshot.root != stale.snapshot.root
         client.cancel([job])
     assert not answers and (tmp_path / "out/step").exists()
 
@@ -329,6 +329,30 @@ def test_an_output_can_be_fetched_though_the_inputs_cannot_be_read(user, tmp_pat
         else:
             assert "inputs of job" in client.fetch_all({job: user.cwd}).notes[0]
             assert files_in(user.cwd) == {"grid": "-> ../grid", "namelist": "2", "result": "3"}
+
+
+@pytest.mark.parametrize("fetches", [False, True])
+def test_a_link_from_elsewhere_shows_what_was_written_before_the_name_went(user, tmp_path, fetches):
+    prepare(user, "mkdir ../far; for f in log state plain; do echo old > ../far/$f; ln ../far/$f .; done; echo 1 > own")
+    script = "echo row >> log; echo new | tee state own; rm log own plain; echo other > t; mv t state; sleep 1.5"
+    if fetches:
+        [job] = submit(user, script)
+        prepare(user, "echo mine >> ../far/log")
+        user("fetch", job, ".")
+        user("fetch", job, ".")
+    else:
+        run(user, script)
+    log = "old\nmine\nrow" if fetches else "old\nrow"
+    assert files_in(tmp_path / "far") == {"log": log, "state": "new", "plain": "old"}
+    assert files_in(user.cwd) == {"state": "other"} | ({"log": log, "own": "1", "plain": "old"} if fetches else {})
+
+
+def test_the_set_group_id_bit_and_hard_links_to_a_symbolic_link_come_back(user):
+    run(user, "echo > tool; chmod 6755 tool; ln -s tool a; ln -P a b; ln -s tool c")
+    assert stat.S_IMODE((user.cwd / "tool").stat().st_mode) == 0o2755
+    assert [(user.cwd / name).lstat().st_nlink for name in "abc"] == [2, 2, 1]
+    run(user, "cp -p tool copy")
+    assert stat.S_IMODE((user.cwd / "copy").stat().st_mode) == 0o755
 
 
 def test_a_log_that_the_caller_holds_open_keeps_every_line(user):

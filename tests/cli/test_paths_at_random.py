@@ -106,9 +106,7 @@ def describe(top):
     found, first_names = {}, {}
     for path in sorted(top.rglob("*")):
         status = path.lstat()
-        if path.name.startswith("witness") and status.st_nlink == 1:
-            found[path] = "alone"  # what a job writes to a file before it removes its last name is not kept
-        elif stat.S_ISREG(status.st_mode):
+        if stat.S_ISREG(status.st_mode):
             found[path] = oct(status.st_mode), path.read_bytes(), first_names.setdefault(status.st_ino, path)
         else:
             found[path] = os.readlink(path) if path.is_symlink() else oct(status.st_mode)

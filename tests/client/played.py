@@ -17,6 +17,10 @@ def shell(directory, script):
     subprocess.run(["bash", "-ec", script], cwd=directory, check=True)
 
 
+def _content(real):
+    return Path(os.fsdecode(real)).read_bytes() if stat.S_ISREG(os.lstat(real).st_mode) else None
+
+
 class Played:
     """`top` holds the input directory, and all that its links lead to."""
 
@@ -35,7 +39,7 @@ class Played:
             status = self.hold(os.path.join(bytes(self.directory), entry.path))
             self._inputs.setdefault(status.st_ino, index)
             if isinstance(entry, File):
-                self._chunks[status.st_ino] = Path(os.fsdecode(self._real(entry.path))).read_bytes(), entry.extents
+                self._chunks[status.st_ino] = _content(self._real(entry.path)), entry.extents
         return self
 
     async def __aexit__(self, *_):
@@ -54,13 +58,12 @@ class Played:
 
     async def step(self, script, appended=""):
         """Runs it and takes a version. Each file that it changes or moves is rewritten, but those named `appended`."""
-        before = {status.st_ino: (real, status) for real, status in self._walk()}
+        before = {status.st_ino: (real, _content(real)) for real, status in self._walk()}
         shell(self.directory, script)
         spared = {(self.directory / name).stat().st_ino for name in appended.split()}
         for real, status in self._walk():
-            _, old = before.get(status.st_ino, (real, None))
-            is_changed = not old or (old.st_size, old.st_mtime_ns) != (status.st_size, status.st_mtime_ns)
-            was_at = before.get(status.st_ino, (real,))[0]
+            was_at, content = before.get(status.st_ino, (real, "it is new"))
+            is_changed = content != _content(real)
             is_moved = not os.path.lexists(was_at) or os.lstat(was_at).st_ino != status.st_ino
             if (is_changed or is_moved) and status.st_ino not in spared:
                 self.rewritten.add(status.st_ino)
@@ -96,7 +99,7 @@ class Played:
 
     async def _extents(self, real, status):
         """A file that has grown keeps its extents, and gains one."""
-        data, (old, extents) = Path(os.fsdecode(real)).read_bytes(), self._chunks.get(status.st_ino, (b"", []))
+        data, (old, extents) = _content(real), self._chunks.get(status.st_ino, (b"", []))
         start, extents = (len(old), extents) if data.startswith(old) else (0, [])
         if data[start:]:
             extents = [*extents, Extent(start, len(data) - start, await self.store.put(data[start:]))]

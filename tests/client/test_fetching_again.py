@@ -121,6 +121,14 @@ async def test_a_folder_keeps_the_mode_that_the_user_gave_it(top):
     assert [mode_of(out / name) for name in ("mine", "made", "closed")] == [0o700, 0o750, 0o700]
 
 
+async def test_a_result_that_the_user_made_private_stays_so_in_the_next_jobs_version(top):
+    first, second = await played(top, "", "echo 1 > f"), await played(top, "", "echo 2 > f", name="2")
+    await first.fetch(to=top / "out")
+    (top / "out/f").chmod(0o600)
+    await second.fetch(to=top / "out")
+    assert (files_in(top / "out"), mode_of(top / "out/f")) == ({"f": "2"}, 0o600)
+
+
 async def test_the_jobs_chmod_of_a_submitted_folder_is_made_once(top):
     job = await played(top, "mkdir -m 750 d", "chmod 755 d")
     await job.fetch()

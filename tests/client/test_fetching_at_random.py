@@ -9,6 +9,7 @@ import pytest
 
 from tests.client.played import Played, shell
 from tests.client.test_fetching import Killed
+from towline.client.fetching import commit
 
 SEEDS = range(int(os.environ.get("TOWLINE_FETCH_SEEDS", "40")))
 SETUP = """
@@ -17,7 +18,7 @@ ln a twin; ln -s ../spinup r; ln -s ../shared S; ln -s d l; ln -s ../later n
 ln b ../witness; ln ../spinup ../witness2
 """
 FOLDERS, NAMES = ["", "", "", "", "d/", "S/", "S/sub/", "l/", "c/"], ["a", "b", "c", "d", "r", "twin", "n"]
-CALLS = ("rename", "link", "unlink", "utime", "chmod", "mkdir", "write", "ftruncate", "copy_file_range", "symlink")
+CALLS = ("rename", "link", "unlink", "utime", "chmod", "mkdir", "write", "ftruncate", "symlink")
 
 
 def change(job, rng, number):
@@ -93,6 +94,7 @@ def killed_at(calls):
     with pytest.MonkeyPatch.context() as patch, contextlib.suppress(Killed, BaseExceptionGroup):
         for name in CALLS:
             patch.setattr(os, name, dying(getattr(os, name)))
+        patch.setattr(commit, "copy_range", dying(commit.copy_range))
         yield
 
 

@@ -112,6 +112,7 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
         return []
     first_id, submitted_at = job.goes_on_from or (job.id, job.submitted_at)
     identity = f"{first_id} {submitted_at} {job.inputs.root}"
+    shared.own_jobs.update([identity] if job.user == session.network.identity.name else [])
     reader, root = session.store.reader(job.inputs.sites), os.path.realpath(os.fsencode(directory))
     owners = {job.id: Owner.JOB} if job.member is None else {str(job.member): Owner.MEMBER}
     owner = owners.get(directory.name, Owner.UNKNOWN)

@@ -86,6 +86,14 @@ class SubmitterPaths(msgspec.Struct):
     links_on_the_way: list[bytes] = []
 
 
+class Nameless(msgspec.Struct, array_like=True):
+    """An input that the job changed and then removed. A hard link from elsewhere is still to show the change."""
+
+    file: File
+    origin: _Count  # its index in the job's inputs
+    is_rewritten: bool
+
+
 class Tree(msgspec.Struct):
     entries: list[Entry]
     paths: SubmitterPaths | None = None
@@ -95,6 +103,9 @@ class Tree(msgspec.Struct):
     origins: list[int] = []  # for each entry, the index of the same inode in the job's inputs, or -1
     rewritten: list[int] = []  # indexes of the files that the job renamed, began afresh, or did not just append to
     given: list[int] = []  # in inputs only: those of `supplied` that came from another job
+    # In a job's output only:
+    nameless: list[Nameless] = []
+    linked_symlinks: dict[int, int] = {}  # by index: the earlier symbolic link that is the same inode
 
     @property
     def inside(self) -> list[Entry]:
@@ -175,7 +186,10 @@ def _check(tree: Tree) -> None:
     check_tree(tree.entries, may_be_absolute=tree.paths is not None)
     if tree.paths:
         check_paths(tree.paths)
-    if len(tree.origins) not in (0, len(tree.entries)) or not all(0 <= at < len(tree.entries) for at in tree.rewritten):
+    for each in tree.nameless:
+        check_tree([each.file])
+    indexes = [*tree.rewritten, *tree.linked_symlinks, *tree.linked_symlinks.values()]
+    if len(tree.origins) not in (0, len(tree.entries)) or not all(0 <= at < len(tree.entries) for at in indexes):
         raise StoreError("invalid tree: it describes entries that it does not have", "invalid")
 
 
@@ -195,7 +209,8 @@ async def put_tree(writer: Writer, tree: Tree) -> Digest:
     """Stores the tree's manifest. The caller must have put its chunks, and must sync the writer afterwards."""
     is_small = len(tree.entries) < _IN_THREAD_FROM_ENTRIES
     payload = encode_tree(tree) if is_small else await asyncio.to_thread(encode_tree, tree)
-    chunks = {extent.chunk: None for entry in tree.entries if isinstance(entry, File) for extent in entry.extents}
+    entries = [*tree.entries, *(each.file for each in tree.nameless)]
+    chunks = {extent.chunk: None for entry in entries if isinstance(entry, File) for extent in entry.extents}
     return await writer.put_manifest(payload, chunks)
 
 

@@ -26,7 +26,7 @@ from towline.client.fetching.transfer import (
 )
 from towline.host.removal import remove_tree
 from towline.store.tree import MAX_NAME_BYTES, Directory, File, Symlink
-from towline.store.tree_out import FILE_MODE_BITS, write_all
+from towline.store.tree_out import write_all
 
 _BLOCK_BYTES = 4 << 20
 
@@ -86,24 +86,29 @@ class Commit:
         plan = self._plan
         for step in plan.files:
             self._check_unchanged(step)
+        self._put_files([step for step in plan.files if step.is_nameless])
         for real in plan.removals:
             with naming(real):
                 self._remove(real)
         for directory in plan.directories:
             with naming(directory.path):
                 self._make_directory(directory.path)
-        for holder, steps in _grouped((step for step in plan.files if not step.adding), lambda step: step.names[0]):
+        for link in plan.links:
+            with naming(link.path):
+                self._put_link(link)
+        self._put_files([step for step in plan.files if not step.is_nameless])
+        self.folders.finish()
+
+    def _put_files(self, all_steps: list[FileStep]) -> None:
+        """Appends come last, so that a refusal to make one holds nothing else back."""
+        for holder, steps in _grouped(all_steps, lambda step: None if step.adding else step.names[0]):
             with changing_files_in(holder):
                 for step in steps:
                     with naming(step.names[0]):
                         self._put_file(step)
-        for link in plan.links:
-            with naming(link.path):
-                self._put_link(link)
-        for holder, steps in _grouped(plan.files, lambda step: step.adding.name if step.adding else None):
+        for holder, steps in _grouped(all_steps, lambda step: step.adding.name if step.adding else None):
             with changing_files_in(holder):
                 self._add_lines(Appends(holder, self._planner.job, self._notes), steps)
-        self.folders.finish()
 
     def _add_lines(self, appends: Appends, steps: list[FileStep]) -> None:
         for step in steps:
@@ -185,13 +190,23 @@ class Commit:
         if inode == step.draft and self._is_equal(first, inode):
             inode = first
         else:
-            _set_attributes(inode, file, step.old if step.way is Way.IN_PLACE else None)
+            _set_attributes(inode, file, self._mode_for(step))
         if inode == step.draft and len(step.names) == 1:
             self._replace(first, inode)
         else:
             self._name(inode, step)
         for name in step.names:
             self._note(name, step, hashed)
+
+    def _mode_for(self, step: FileStep) -> int | None:
+        """None to leave it. A mode that the user gave an earlier result passes to the next, if the jobs' agree."""
+        mode, status = step.file.mode & self._planner.mode_bits, self._plan.found[step.names[0]]
+        if step.way is Way.IN_PLACE:
+            return None if step.old and step.old.mode == step.file.mode and not mode & stat.S_ISGID else mode
+        written = self._record.written.get(step.names[0])
+        earlier = written.entry if written and self._planner.known(step.names[0], status) is written.entry else None
+        is_like = status and isinstance(earlier, File) and earlier.mode == step.file.mode
+        return status.st_mode & 0o777 | mode & ~0o777 if status and is_like else mode
 
     def _put_lines(self, step: FileStep) -> None:
         assert step.adding
@@ -208,7 +223,7 @@ class Commit:
         hashed = fingerprint(real, file, is_fresh=True) if is_whole else ""
         with contextlib.suppress(PermissionError):  # another user's file, which the group may write
             if step.adding.changes_mode:
-                os.chmod(real, file.mode & FILE_MODE_BITS)
+                os.chmod(real, file.mode & self._planner.mode_bits)
             if is_whole or (has_no_others and file.size_bytes > step.adding.sent_bytes):
                 os.utime(real, ns=(file.mtime_ns, file.mtime_ns))
         self._name(real, step)
@@ -258,7 +273,12 @@ class Commit:
         draft = self._planner.draft_in(os.path.dirname(link.path), link)
         with contextlib.suppress(FileNotFoundError):
             os.unlink(draft)
-        os.symlink(link.target, draft)
+        twin = self._plan.twins.get(link.path, b"")
+        with contextlib.suppress(OSError):  # a link of its own leads to the same place
+            if twin and os.readlink(twin) == link.target:
+                os.link(twin, draft, follow_symlinks=False)
+        if not os.path.lexists(draft):
+            os.symlink(link.target, draft)
         os.utime(draft, ns=(link.mtime_ns, link.mtime_ns), follow_symlinks=False)
         self._replace(link.path, draft)
         self._record.written[link.path] = Written(link, self._planner.job, link.mtime_ns)
@@ -281,10 +301,10 @@ def _grouped(
     return groups.items()
 
 
-def _set_attributes(real: bytes, file: File, old: File | None) -> None:
+def _set_attributes(real: bytes, file: File, mode: int | None) -> None:
     with contextlib.suppress(PermissionError):  # another user's file, which the group may write
-        if not old or old.mode != file.mode:
-            os.chmod(real, file.mode & FILE_MODE_BITS)
+        if mode is not None:
+            os.chmod(real, mode)
         os.utime(real, ns=(file.mtime_ns, file.mtime_ns))
 
 

@@ -44,6 +44,7 @@ class Fetch:
     # Apply all of the job's changes, removals too, and do not restore files that the user has removed.
     mirrors: bool = False
     may_go_on: bool = False  # the job can be resumed, so even after mirroring another fetch of it may follow
+    own_jobs: set[str] = field(default_factory=set)  # those that the person who fetches has submitted
     results: set[bytes] = field(default_factory=set)  # the real paths of the directories that the fetch fills
     patterns: Patterns = field(default_factory=Patterns)
     copies: LocalCopies = field(default_factory=LocalCopies)
@@ -113,7 +114,11 @@ def _plan(
         if fetch.patterns:
             wanted = narrowed(sent, wanted, root, fetch.patterns)
         planner = Planner(root, wanted, sent, record, job, updates, fetch.mirrors, edited, diverged)
-        planner.root_modes = view.root_modes if updates else None
+        if updates:
+            planner.root_modes, planner.nameless = view.root_modes, () if fetch.patterns else view.nameless
+        # The bit would lend this user's group to a program that is, or may be a copy of, somebody else's.
+        if job in fetch.own_jobs and not view.has_set_id_input:
+            planner.mode_bits |= stat.S_ISGID
         return planner, planner.plan()
     except OSError as error:
         raise Refusal(f"cannot write {os.fsdecode(error.filename or root)}: {error.strerror}") from None
@@ -188,7 +193,7 @@ async def _attempt(fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, v
         fetch.written_files += len(plan.files)
         fetch.present_files += len(plan.present)
         for step in plan.files:
-            if not (written := record.written[step.names[0]]).is_merged:
+            if not step.is_nameless and not (written := record.written[step.names[0]]).is_merged:
                 fetch.copies.add(step.file, step.names[0], written.mtime_ns)
     except Refusal:  # such as a full disk. Other errors keep the drafts, so that a retry can reuse them
         commit.remove_drafts(commit.draft_directories | set(record.draft_directories), keep_own=False)

@@ -5,6 +5,7 @@ import enum
 import os
 import stat
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -12,10 +13,11 @@ from blake3 import blake3
 
 from towline.client.fetching.ledger import VOID, Ledgers, Lines, Pending, Piece
 from towline.client.fetching.record import Record, Written, is_as
-from towline.client.fetching.view import Item, Items, Source
+from towline.client.fetching.view import NO_INODE, Item, Items, Source
 from towline.protocol.base import Refusal
 from towline.store.tree import Directory, Extent, File, Symlink, is_within, parents_of
 from towline.store.tree_content import extents_within, ranges_of
+from towline.store.tree_out import FILE_MODE_BITS
 from towline.store.tree_scan import DRAFT_NAME
 
 _Inode = tuple[int, int]  # of this machine
@@ -54,6 +56,7 @@ class FileStep:
     origin: int = -1  # as in `Written`
     adding: Adding | None = None  # with another way than APPEND, if the lines that are here are not this version's
     is_filled: bool = False  # as in `Written`
+    is_nameless: bool = False  # the job has removed or replaced these names, so the step comes before all others
     also: list[bytes] = field(default_factory=list)  # the inode's other names, which see the lines that are appended
 
     def written(self, real: bytes, job: str) -> Written:
@@ -70,6 +73,7 @@ class Plan:
     directories: list[Directory] = field(default_factory=list)  # those in which anything happens, parents first
     files: list[FileStep] = field(default_factory=list)
     links: list[Symlink] = field(default_factory=list)
+    twins: dict[bytes, bytes] = field(default_factory=dict)  # by link: an earlier one that is the same inode in the job
     present: list[File] = field(default_factory=list)  # already here, under these paths
     found: dict[bytes, os.stat_result | None] = field(default_factory=dict)  # what was here when the plan was made
 
@@ -102,6 +106,8 @@ class Planner:
     edited: set[bytes]  # files whose content has changed, though their sizes and times have not
     diverged: set[bytes]  # files that hold lines of an earlier version of the job's, which this one lacks
     root_modes: tuple[int, int] | None = None  # of the submitted directory itself, before and after the job
+    nameless: Sequence[Item] = ()  # inputs that the job changed and then removed
+    mode_bits: int = FILE_MODE_BITS  # those that a file may get
 
     def __post_init__(self) -> None:
         self._plan, self._ledgers = Plan(), Ledgers()
@@ -162,7 +168,7 @@ class Planner:
         return self._names_here[_inode_of(self._plan.found[real])]
 
     def plan(self) -> Plan:
-        plan, inodes = self._plan, defaultdict(list)
+        plan, inodes, first_links = self._plan, defaultdict(list), dict[tuple[int, bytes], bytes]()
         for real in self.wanted | self.sent:
             self._names_here[_inode_of(self._look(real))].append(real)
         self._find_other_names()
@@ -171,10 +177,14 @@ class Planner:
                 self._leaving.add(real)
             if isinstance(item.entry, File):
                 inodes[item.inode].append(item)
-            elif isinstance(item.entry, Symlink) and real in self._leaving:
-                plan.links.append(item.entry)
+            elif isinstance(item.entry, Symlink):
+                first = first_links.setdefault((item.inode, item.entry.target), real)
+                plan.links += [item.entry] * (real in self._leaving)
+                plan.twins.update({real: first} if first != real and item.inode != NO_INODE else {})
         plan.removals = [real for real in reversed(self.sent) if plan.found[real] and self._goes(real)]
         self._leaving.update(plan.removals)
+        for item in self.nameless:
+            self._plan_nameless(item)
         others = [items for items in inodes.values() if not self._plan_lines(items)]
         for items in sorted(others, key=lambda items: items[0].inode < 0):  # an input has the first claim on its inode
             self._plan_file(items)
@@ -296,6 +306,25 @@ class Planner:
         # A submitted file's links from elsewhere see the job's changes. A link to a fetched file is the user's backup.
         return origin >= 0 or (status is not None and status.st_nlink == len(here))
 
+    def _plan_nameless(self, item: Item) -> None:
+        """Changes the submitted inode before it loses its names, if it has a hard link from elsewhere."""
+        for real in self._sent_names.get(item.inode, ()):
+            status, last = self._plan.found[real], self._last_fetched(real)
+            is_linked = status and _inode_of(status) and status.st_nlink > len(self.names_of(real))
+            if not is_linked or (last and (last.origin != item.inode or last.entry == item.at(real).entry)):
+                continue
+            items, steps = [item.at(real)], len(self._plan.files)
+            versions = self._earlier_versions(items)
+            if item.was_only_appended_to:
+                self._plan_append(items, may_replace=False)
+            elif versions and isinstance(file := items[0].entry, File) and versions[0][0].path == real:
+                self._step(items, Way.IN_PLACE, differing_extents(file, versions[0][0]), versions[0][0])
+                self._taken.add(_inode_of(status))
+            for step in self._plan.files[steps:]:
+                step.is_nameless, step.origin, step.also = True, item.inode, []
+                step.names += [name for name in self.names_of(real) if name != real]
+            return
+
     def _plan_lines(self, items: list[Item]) -> bool:
         """Plans a file that the job only appended to, if the lines belong after whatever its name holds here."""
         first, found = items[0], self._plan.found
@@ -327,7 +356,7 @@ class Planner:
         end = self.record.appended.get(real, {}).get(self.job)
         return None if end is None else Lines(end)
 
-    def _plan_append(self, items: list[Item]) -> None:
+    def _plan_append(self, items: list[Item], *, may_replace: bool = True) -> None:
         file, real = items[0].entry, items[0].entry.path
         status, sent, last = self._plan.found[real], self.sent.get(real), self._last_fetched(real)
         assert isinstance(file, File)
@@ -341,7 +370,7 @@ class Planner:
             return
         is_cut_back = lines and not VOID < (lines.pending or lines).end <= file.size_bytes
         if is_cut_back or real in self.diverged or (last and last.is_rewritten):
-            if step := self._plan_file(items):
+            if step := self._plan_file(items) if may_replace else None:
                 step.adding = adding
             return
         earlier = last.entry if last and isinstance(last.entry, File) else before

@@ -21,6 +21,8 @@ from towline.store.tree import Directory, File, HardLink, Symlink, Tree, follow_
 from towline.store.tree_patterns import Patterns
 
 UNREACHED = b"outside"  # the folder for what the job wrote to a target that none of its links leads to any more
+NO_INODE = -(2**63)  # of an item that stands for none of the job's
+_SET_ID = stat.S_ISUID | stat.S_ISGID
 
 
 class Source(enum.Enum):
@@ -77,6 +79,8 @@ def items_of(tree: Tree, directory: bytes, inputs: Items | None = None) -> Items
         elif inputs is not None:
             sent = inputs.get(path)
             inode = sent.inode if sent and sent.entry == msgspec.structs.replace(entry, path=path) else -1 - index
+        if index in tree.linked_symlinks:
+            inode = items.get(absolute(tree.entries[tree.linked_symlinks[index]].path), Item(entry, inode)).inode
         items[path] = Item(entry, inode, bool(tree.origins) and isinstance(entry, File) and index not in rewritten).at(
             path
         )
@@ -94,6 +98,12 @@ class View:
         self.before = items_of(inputs, self.directory)
         self.after = self.before if output is inputs else items_of(output, self.directory, self.before)
         self._supplied, self._given = set(inputs.supplied), set(inputs.given)
+        self.nameless = [
+            Item(each.file, each.origin, not each.is_rewritten)
+            for each in output.nameless
+            if each.origin not in self._supplied
+        ]
+        self.has_set_id_input = any(isinstance(each, File) and each.mode & _SET_ID for each in inputs.entries)
         self._patterns = patterns or Patterns()
         self._dropped: set[bytes] = set()  # earlier results
         self.replaced_links: dict[bytes, bytes] = {}  # where the job's version takes a link's place: the link's target
@@ -276,7 +286,7 @@ class View:
             return None if top is None else placed[top] + end[len(top) :]
 
         def point(real: bytes, text: bytes, mtime_ns: int) -> None:
-            wanted[real] = Item(Symlink(real, text, mtime_ns), -1)
+            wanted[real] = Item(Symlink(real, text, mtime_ns), NO_INODE)
             if text == real:  # the destination holds the target itself, just where the link would be
                 del wanted[real]
 
@@ -326,7 +336,7 @@ class View:
             item = self.after[path]
             if isinstance(item.entry, File) and not item.is_same(self.before.get(path)):
                 for parent in reversed([*parents_of(path), b""]):
-                    wanted.setdefault(top + parent, Item(Directory(top + parent, 0o755, item.entry.mtime_ns), -1))
+                    wanted.setdefault(top + parent, Item(Directory(top + parent, 0o755, item.entry.mtime_ns), NO_INODE))
                 wanted[top + path] = item.at(top + path)
 
 

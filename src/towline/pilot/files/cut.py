@@ -20,7 +20,15 @@ from towline.pilot.files.audit import audit
 from towline.pilot.files.disk import read_at, write_at
 from towline.pilot.files.earlier_versions import EarlierVersions
 from towline.pilot.files.errors import CannotFollow, Unseen
-from towline.pilot.files.model import OUTPUT_TOPS, AtNode, Fresh, InChunk, Inode
+from towline.pilot.files.model import (
+    MOST_NAMELESS_INPUT_BYTES,
+    OUTPUT_TOPS,
+    UNLINKED_TOP,
+    AtNode,
+    Fresh,
+    InChunk,
+    Inode,
+)
 from towline.pilot.files.packing import Packer, Repacking
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.snapshot import PART_VERSION, History, Part, is_input
@@ -163,7 +171,7 @@ class FrozenFiles:
         part, fresh, fingerprint = Part(PART_VERSION, b"", 0, {}), [], blake3()
         first_paths: dict[int, bytes] = {}
         for count, (path, inode) in enumerate(self._view.walk()):
-            if inode.id in self._unwanted or (self._cuts.final and b"/" in path and not path.startswith(OUTPUT_TOPS)):
+            if inode.id in self._unwanted or (self._cuts.final and not _is_for_output(path, inode)):
                 continue
             first_path = first_paths.setdefault(inode.id, path)
             data_bytes = 0
@@ -231,6 +239,12 @@ class FrozenFiles:
     def discard(self) -> None:
         self._stop_guarding()
         self._spool = None  # closed once no copy into it is under way
+
+
+def _is_for_output(path: bytes, inode: Inode) -> bool:
+    if path.startswith(UNLINKED_TOP):
+        return is_input(inode.id) and inode.size <= MOST_NAMELESS_INPUT_BYTES
+    return b"/" not in path or path.startswith(OUTPUT_TOPS)
 
 
 def _entry(path: bytes, first_path: bytes, inode: Inode) -> Entry:

@@ -14,6 +14,8 @@ WORK, SCRATCH, UNLINKED = 1, 2, 3  # a job may remove SCRATCH, and give its name
 SUBMITTER = 4  # what the input directory's links lead to, by its path on the submitter's machine (`mounts.py`)
 TOPS = {WORK: b"work", SUBMITTER: b"submitter", SCRATCH: b"scratch", UNLINKED: b"unlinked"}
 OUTPUT_TOPS = (TOPS[WORK] + b"/", TOPS[SUBMITTER] + b"/")
+UNLINKED_TOP = TOPS[UNLINKED] + b"/"
+MOST_NAMELESS_INPUT_BYTES = 32 << 20  # in all, of the inputs that are kept after the job has changed and removed them
 SCRATCH_TOP = TOPS[SCRATCH] + b"/"
 
 

@@ -9,7 +9,7 @@ import msgspec
 
 from towline.pilot.files.cleared import covered_by
 from towline.pilot.files.earlier_copies import copies_of
-from towline.pilot.files.model import SCRATCH, SUBMITTER, TOPS, WORK
+from towline.pilot.files.model import SCRATCH, SUBMITTER, TOPS, UNLINKED_TOP, WORK
 from towline.pilot.files.mounts import SHOWN_ROOT
 from towline.protocol.base import Digest, Versioned
 from towline.protocol.versions import decode_versioned
@@ -20,6 +20,7 @@ from towline.store.tree import (
     Extent,
     File,
     HardLink,
+    Nameless,
     SubmitterPaths,
     Symlink,
     Tree,
@@ -190,7 +191,12 @@ async def merge(parts: Sequence[Digest], reader: Reader, writer: Writer) -> Dige
     saved = await _get_parts(parts, reader)
     tree, rewritten, shown_work = Tree([], saved.paths), set(saved.rewritten), SHOWN_ROOT + b"/" + _WORK
     is_cleared = covered_by(saved.cleared)
-    for file_id, entry, _ in await _with_earlier_versions(saved, reader):
+    first_indexes: dict[int, int] = {}  # of the symbolic links, by id
+    for file_id, entry, history in await _with_earlier_versions(saved, reader):
+        is_changed_input = isinstance(entry, File) and is_input(file_id) and entry.mtime_ns != history.btime_ns
+        if isinstance(entry, File) and is_changed_input and saved.paths and entry.path.startswith(UNLINKED_TOP):
+            entry.path = b"nameless"
+            tree.nameless.append(Nameless(entry, input_index(file_id), file_id in rewritten))
         if isinstance(entry, File) and file_id not in rewritten and not is_input(file_id) and is_cleared(entry.path):
             rewritten.add(file_id)
         if file_id == WORK and saved.paths and isinstance(entry, Directory):
@@ -204,8 +210,11 @@ async def merge(parts: Sequence[Digest], reader: Reader, writer: Writer) -> Dige
             # That path means nothing outside the job.
             top = saved.paths.directory + b"/" if saved.paths else b"../" * entry.path.count(b"/")
             entry.target = top + entry.target[len(shown_work) :] or b"."
+        index = len(tree.entries)
+        if isinstance(entry, Symlink) and first_indexes.setdefault(file_id, index) != index:
+            tree.linked_symlinks[index] = first_indexes[file_id]
         if saved.paths:
-            tree.rewritten += [len(tree.entries)] * (file_id in rewritten)
+            tree.rewritten += [index] * (file_id in rewritten)
             tree.origins.append(input_index(file_id) if is_input(file_id) else -1)
         tree.entries.append(entry)
     return await put_tree(writer, tree)

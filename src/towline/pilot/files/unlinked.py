@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import itertools
 import os
 from collections import Counter
 from collections.abc import Callable
@@ -11,8 +12,9 @@ from towline.pilot.files.changes import Dropped
 from towline.pilot.files.disk import is_in_use, is_open_elsewhere
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import MAX_FILES
-from towline.pilot.files.model import UNLINKED, unlinked_name
+from towline.pilot.files.model import MOST_NAMELESS_INPUT_BYTES, UNLINKED, unlinked_name
 from towline.pilot.files.replica import Replica
+from towline.pilot.files.snapshot import is_input
 
 _SWEEP_EVERY_S = 0.5
 _MOST_IN_A_PAUSE = 64
@@ -67,7 +69,7 @@ class Unlinked:
         self._cutting = False
 
     async def _drop(self, files: set[int], interrupted: Callable[[], bool]) -> None:
-        for count, file_id in enumerate(files - self._dropped_here):
+        for count, file_id in enumerate(files - self._dropped_here - self._changed_inputs()):
             if count % _FILES_PER_TURN == _FILES_PER_TURN - 1:
                 await asyncio.sleep(0)
             if not await self._is_open(file_id) and not interrupted() and file_id not in self._dropped_here:
@@ -75,6 +77,13 @@ class Unlinked:
                 self.on_dropped(file_id)
                 self._replica.outbox.append(Dropped(file_id))
                 self._exchange.ring()
+
+    def _changed_inputs(self) -> set[int]:
+        """These go into the output, since the submitter may have a hard link to one. The smallest come first."""
+        inodes = [self._replica.model.inodes[file_id] for file_id in self._files() if is_input(file_id)]
+        changed = sorted((inode.size, inode.id) for inode in inodes if inode.mtime_ns != inode.btime_ns)
+        totals = itertools.accumulate(size for size, _ in changed)
+        return {each[1] for each, total in zip(changed, totals, strict=True) if total <= MOST_NAMELESS_INPUT_BYTES}
 
     async def _is_open(self, file_id: int) -> bool:
         if not self._replica.is_file(file_id):
