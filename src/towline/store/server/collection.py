@@ -100,7 +100,12 @@ class Collector:
             live = (astuple(hold) for hold in known if not has_ended(hold))
             return known, {row[0] for hold in live for row in db.execute(f"SELECT digest {_OF_HOLD}", hold)}
 
-        known, held = await self._index.change(read_holds)  # in line, so that it sees every earlier write
+        try:
+            known, held = await self._index.change(read_holds)  # in line, so that it sees every earlier write
+        except StoreError as error:
+            if error.code != "full":
+                raise
+            known, held = await self._index.change(read_holds)  # it needs no room, but may have shared a commit
         spared_to = await self._spare_for(collection.missed_roots)
         freed_bytes = 0
         async for rows in self._recent_pages() if only_recent else self._all_pages():
