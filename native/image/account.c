@@ -1,6 +1,7 @@
 /* What a process asks of its account: variables that stayed behind, and the home directory. */
 #include "software.h"
 #include <limits.h>
+#include <pwd.h>
 
 /* The variables that stayed behind as secrets, each between two equals signs. */
 static char withheld[PATH_MAX];
@@ -24,3 +25,47 @@ EXPORT char *getenv(const char *name) {
 }
 
 EXPORT char *secure_getenv(const char *name) __attribute__((alias("getenv"), nonnull, nothrow, leaf));
+
+/* The process's own account is shown with the submitter's home, which is where the job's settings are. */
+static struct passwd *with_home(struct passwd *account, const char *home) {
+    if (account && home && account->pw_uid == getuid()) account->pw_dir = (char *)home;
+    return account;
+}
+
+/* The submitter's home, followed by their account's name; or null. */
+static const char *submitter(void) {
+    static char kept[PATH_MAX];
+    static _Atomic int is_known;
+    char answer[PATH_MAX];
+    if (!is_known && shim_asks_about_all_paths()) {
+        const char *words[] = {"account", shim_executable(), 0};
+        long bytes = ask_about_software(words, NEVER_KEPT, answer, sizeof answer);
+        if (bytes > 0 && *answer == '/') memcpy(kept, answer, bytes);
+        is_known = 1;
+    }
+    return *kept ? kept : 0;
+}
+
+static int is_submitter(const char *name) {
+    const char *home = submitter();
+    return home && !strcmp(home + strlen(home) + 1, name);
+}
+
+EXPORT struct passwd *getpwuid(uid_t id) { return with_home(NEXT(getpwuid)(id), submitter()); }
+
+EXPORT struct passwd *getpwnam(const char *name) {
+    return is_submitter(name) ? getpwuid(getuid()) : with_home(NEXT(getpwnam)(name), submitter());
+}
+
+EXPORT int getpwuid_r(uid_t id, struct passwd *account, char *room, size_t bytes, struct passwd **result) {
+    int error = NEXT(getpwuid_r)(id, account, room, bytes, result);
+    if (!error) with_home(*result, submitter());
+    return error;
+}
+
+EXPORT int getpwnam_r(const char *name, struct passwd *account, char *room, size_t bytes, struct passwd **result) {
+    if (is_submitter(name)) return getpwuid_r(getuid(), account, room, bytes, result);
+    int error = NEXT(getpwnam_r)(name, account, room, bytes, result);
+    if (!error) with_home(*result, submitter());
+    return error;
+}

@@ -19,8 +19,13 @@ static const char *library_path = ""; /* the loader reads it only at the start *
 
 /* A cut may have come between an answer and the loader's use of it, and this node has fetched nothing yet. */
 static void ask_again(void) {
-    for (int i = 0; i < REMEMBERED; i++)
-        if (latest[i]) ask_about_software(latest[i]->words, NEVER_KEPT, (char[1]){0}, 1);
+    const char *words[MOST_QUESTION_WORDS];
+    for (int i = 0; i < REMEMBERED; i++) {
+        if (!latest[i]) continue;
+        memcpy(words, latest[i]->words, sizeof words);
+        words[0] = "dlopened";
+        ask_about_software(words, NEVER_KEPT, (char[1]){0}, 1);
+    }
 }
 
 /* The loader takes a file for a library that it has already loaded if their device and inode numbers are equal. It

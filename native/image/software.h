@@ -20,6 +20,9 @@ void set_up_account(void);
 int is_loaders_argument(void);
 void set_up_identity(int argc, char **argv, char **env);
 
+/* python_lister.c */
+extern TLS const char *python_lister; /* the module for which this thread opens a directory, if any */
+
 /* submitter.c */
 void set_up_submitters_paths(void);
 

@@ -32,7 +32,7 @@ long shim_copies_prefix(const char *path, long length) {
 }
 
 long shim_find(const char *path, int use, char *out, long room) {
-    const char *words[] = {"path", (char[]){'0' + use, 0}, *shim_program() ? "1" : "", path, 0};
+    const char *words[] = {"path", (char[]){'0' + use, 0}, *shim_program() ? "1" : "", path, python_lister, 0};
     long length = ask_about_software(words, KEPT_AS_LINK, out, room);
     if (length < 0) return length == -ENOENT ? 0 : length;
     if (*out == '=') return 0;

@@ -5,7 +5,7 @@ import functools
 import os
 import re
 import subprocess
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -15,7 +15,7 @@ from towline.client.placeholders import Values, fill, fill_command
 from towline.client.table import read_parameters
 from towline.client.templates import Templates
 from towline.client.units import parse_array, parse_duration, parse_size
-from towline.programs.bundle import Bundle, Contents, Scope, files_of, identify, survey_for
+from towline.programs.bundle import Bundle, Contents, Scope, files_of, identify, notes_for
 from towline.programs.instructions import compiled_for
 from towline.programs.machine import Machine
 from towline.programs.resolve import Resolver
@@ -40,6 +40,7 @@ class Member:
     values: Values = field(default_factory=dict)  # its row of the table, and its number
     needs: Needs | None = None  # `spec` gets the ids when the coordinator has been asked
     asked_for: Sequence[str] = ()  # the real paths of `--bring`
+    notes: Collection[str] = ()  # the names in `bundle` that may differ in a repeat of the submission
 
 
 def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
@@ -67,11 +68,12 @@ def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
             raise Refusal(f"member {number}: {refusal}") if planned and number is not None else refusal from None
     bundles = {contents: files_of(contents, machine.shell) for contents in {contents for _, contents in planned}}
     ids = {contents: identify(files) for contents, files in bundles.items()}
-    survey = survey_for(bundles, (member.directory for member, _ in planned))
-    for files in bundles.values():
-        files |= survey | machine.shell.notes()
+    notes = notes_for(bundles, {member.directory for member, _ in planned}, machine)
+    for contents, files in bundles.items():
+        files |= notes[contents]
     for member, contents in planned:
         member.bundle, member.spec.software_id = bundles[contents], ids[contents]
+        member.notes = notes[contents].keys()
     return [member for member, _ in planned]
 
 

@@ -20,7 +20,7 @@ from towline.protocol.api import BeginUpload, Submit, UploadPlan, Withdraw, root
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
 from towline.protocol.levels import FIRST_LEVEL
-from towline.protocol.software import KEYS_PATH, SURVEY_FILE
+from towline.protocol.software import KEYS_PATH
 from towline.protocol.store import Hold
 from towline.store.api import Data, StoreError, Writer, digest_of
 from towline.store.manifest import save_manifest
@@ -133,7 +133,7 @@ def _identify(members: Sequence[Member]) -> None:
     ids: dict[frozenset[tuple[str, Path | bytes]], str] = {}
     for member in members:
         if (bundle := frozenset(member.bundle.items())) not in ids:
-            ids[bundle] = hash_files({name: source for name, source in bundle if name != SURVEY_FILE})
+            ids[bundle] = hash_files({name: source for name, source in bundle if name not in member.notes})
         member.spec.content_id, member.spec.needs_id = ids[bundle], member.needs.id if member.needs else ""
 
 

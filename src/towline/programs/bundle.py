@@ -1,7 +1,7 @@
 """The files that travel with one job, besides its input directory. protocol/software.py has their layout."""
 
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,13 +12,17 @@ from towline.programs import glibc, mentions
 from towline.programs.elf import OPEN_MPI, OPEN_MPI_LIBRARY, Binary, find_library, follow_needs, library_path
 from towline.programs.environment import Shell
 from towline.programs.installation import NO_BINARY, Installations
+from towline.programs.machine import Machine
 from towline.programs.mpi import Evidence, MpiChoice, open_mpi_parts
+from towline.programs.named_files import describe
+from towline.programs.neighbours import neighbours
 from towline.programs.parts import Part, is_within
 from towline.programs.survey import survey
+from towline.programs.text_inputs import text_inputs
 from towline.programs.tools import preloaded
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import WRITABLE_VARIABLE, Mpi
-from towline.protocol.settings import SETTINGS_FILE
+from towline.protocol.settings import SETTINGS_FILE, SUBMITTER_FILE
 from towline.protocol.software import (
     BUNDLE_PATH,
     COPIES,
@@ -59,6 +63,7 @@ class Contents:
     loaders: tuple[tuple[str, Path], ...]  # each with its libc
     locales: frozenset[str]
     stdin: Path | None
+    command_dirs: tuple[str, ...]  # the folders on PATH from which commands travel
 
 
 class Bundle:
@@ -66,7 +71,7 @@ class Bundle:
         """`directory` is the input directory, and `env` what the job sets itself."""
         self.scope, self._installations, self._directory = scope, installations, directory
         self._inside = os.path.join(directory, "")
-        self._env = {**installations.environ, **env}
+        self.env = {**installations.environ, **env}
         self.library_path = library_path(directory, env, scope.open_mpi)
         self.mpi = MpiChoice()
         named = filter(None, env.get(WRITABLE_VARIABLE, "").split(":"))
@@ -77,6 +82,8 @@ class Bundle:
         self._loaders: dict[str, Path] = {}
         self._locales: set[str] = set()
         self.stdin: Path | None = None
+        self.asked_for_files: list[Path] = []
+        self.command_dirs: set[str] = set()
 
     def add(self, part: Part | None) -> None:
         if part is None or part in self._parts:
@@ -84,7 +91,7 @@ class Bundle:
         if self._comes_anyway(part.path):
             part = self._installations.without_files(part)
         self._parts.add(part)
-        self._add_all(self._installations.tuned_builds(part))
+        self.add_all(self._installations.tuned_builds(part))
         for name, found in self._installations.needs_of(part, self.library_path):
             self.add_needs({name: found})
 
@@ -97,7 +104,7 @@ class Bundle:
             if not self._comes_anyway(part.path):
                 self._libraries.setdefault(name, found.path)
                 self._parts.add(part)
-                self._add_all(self._installations.tuned_builds(part))
+                self.add_all(self._installations.tuned_builds(part))
 
     def add_file(self, path: Path) -> str:
         """Returns its name in the bundle."""
@@ -116,6 +123,7 @@ class Bundle:
             )
         if not path.is_dir():
             self.add_file(path)
+            self.asked_for_files.append(path)
         elif part := self._installations.directory(str(path), float("inf")):
             self.add(part)
         else:
@@ -145,7 +153,7 @@ class Bundle:
             return "mpich"
         if use.mpi.startswith("openmpi"):
             try:
-                self._add_all(open_mpi_parts(use.binary))
+                self.add_all(open_mpi_parts(use.binary))
             except Refusal:
                 if use.evidence >= Evidence.NAMED:
                     raise
@@ -156,7 +164,7 @@ class Bundle:
     def add_preloads(self) -> list[str]:
         """Returns the paths of the libraries in LD_PRELOAD."""
         found = []
-        for name in preloaded(self._env.get("LD_PRELOAD", "")):
+        for name in preloaded(self.env.get("LD_PRELOAD", "")):
             library = find_library(name, NO_BINARY, self.library_path) if "/" not in name else None
             if os.path.isfile(path := library.path if library else os.path.join(self._directory, name)):
                 self.add_needs({name: library} if library else {})
@@ -167,22 +175,22 @@ class Bundle:
     def _add_installation(self, binary: Loaded, *, is_program: bool) -> None:
         if (binary.path, is_program) not in self._binaries:
             self._binaries.add((binary.path, is_program))
-            self._add_all(self._installations.around(binary, is_program=is_program))
+            self.add_all(self._installations.around(binary, is_program=is_program))
             self._add_named(self._installations.mentions_in(binary.path), binary)
 
     def add_named_in(self, text: str) -> None:
         """Adds the files and locales that a script or a command line names."""
         self._locales.update(glibc.LOCALE_NAME.findall(text))
         if self.scope.elsewhere:
-            self._add_named(mentions.in_text(text, self._env), None)
+            self._add_named(mentions.in_text(text, self.env), None)
 
     def _add_named(self, named: mentions.Mentions, user: Loaded | None) -> None:
-        parts = self._installations.named_by(named, user, self._directory, self.library_path, self._env)
-        self._add_all(part for part in parts if not any(is_within(part.path, top) for top in self._left_to_sites))
+        parts = self._installations.named_by(named, user, self._directory, self.library_path, self.env)
+        self.add_all(part for part in parts if not any(is_within(part.path, top) for top in self._left_to_sites))
 
     def add_sites_command(self, path: Path) -> None:
         if self.scope.elsewhere:
-            self._add_all(self._installations.of_sites_command(str(path)))
+            self.add_all(self._installations.of_sites_command(str(path)))
 
     def add_sites_modules(self, paths: Iterable[str]) -> None:
         """Has the survey list those directories of a site's Python that lie outside its installation."""
@@ -195,13 +203,11 @@ class Bundle:
 
         A directory that is too large stays behind, and fails a job that uses it.
         """
-        self._add_all(filter(None, map(self._installations.data, paths)))
+        self.add_all(filter(None, map(self._installations.data, paths)))
 
     def has_locale(self) -> bool:
         """Whether the job uses a locale that a site's commands may lack."""
-        return any(
-            map(glibc.LOCALE_NAME.match, (*self._locales, self._env.get("LANG", ""), self._env.get("LC_ALL", "")))
-        )
+        return any(map(glibc.LOCALE_NAME.match, (*self._locales, self.env.get("LANG", ""), self.env.get("LC_ALL", ""))))
 
     def add_fonts(self) -> bool:
         """Adds this machine's fonts if a library of the job uses fonts. Returns whether one does."""
@@ -209,21 +215,21 @@ class Bundle:
             self.add_data(_FONTS)
         return draws_text
 
-    def _add_all(self, parts: Iterable[Part]) -> None:
+    def add_all(self, parts: Iterable[Part | None]) -> None:
         for part in parts:
             self.add(part)
 
     def finish(self) -> Contents:
         locales: Iterable[str] = ()
         if self.scope.elsewhere:
-            self._add_all(map(self._installations.file, glibc.time_zone_files(self._env)))
-            self._add_all(map(self._installations.way_to, searched_directories(self._env)))
+            self.add_all(map(self._installations.file, glibc.time_zone_files(self.env)))
+            self.add_all(map(self._installations.way_to, searched_directories(self.env)))
         if self.scope.own_system:
-            locales = {*glibc.locale_variables(self._env).values(), *self._locales}
+            locales = {*glibc.locale_variables(self.env).values(), *self._locales}
         if self.scope.own_system and self.scope.elsewhere:
             iconv = filter(None, [_iconv_directory(self._loaders.items())])
             self.add_data(
-                [*_SYSTEM_SETTINGS, *glibc.locale_data(frozenset(locales), self._env.get("LANGUAGE", "")), *iconv]
+                [*_SYSTEM_SETTINGS, *glibc.locale_data(frozenset(locales), self.env.get("LANGUAGE", "")), *iconv]
             )
         return Contents(
             self.scope,
@@ -232,6 +238,7 @@ class Bundle:
             tuple(self._loaders.items()),
             frozenset(locales),
             self.stdin,
+            tuple(filter(self.command_dirs.__contains__, map(os.path.abspath, os.get_exec_path()))),
         )
 
 
@@ -280,11 +287,13 @@ def _merge(parts: Iterable[Part]) -> Software:
     parts = list(parts)
     sources = {source for part in parts for source in part.sources}
     whole = {path for part in parts for path in part.whole}
+    left = {path for part in parts for path in part.named_but_left if whole.isdisjoint(map(str, Path(path).parents))}
+    links = {path: text for part in parts for path, text in part.links.items()}
     return Software(
         version=SOFTWARE_VERSION,
-        links={path: text for part in parts for path, text in part.links.items()},
+        links=links,
         whole=sorted(path for path in whole if whole.isdisjoint(map(str, Path(path).parents))),
-        left_behind=sorted({path for part in parts for path in part.left_behind} - sources),
+        left_behind=sorted({path for part in parts for path in part.left_behind}.union(left - links.keys()) - sources),
         wrappers={path: chosen for part in parts for path, chosen in part.wrappers.items()},
         listable=sorted({path for part in parts for path in part.listable}),
     )
@@ -304,11 +313,30 @@ def _size_and_time(path: Path) -> tuple[int, int]:
     return (0, 0) if path.is_dir() else (status.st_size, status.st_mtime_ns)
 
 
-def survey_for(contents: Iterable[Contents], inputs: Iterable[Path]) -> Files:
+def notes_for(contents: Collection[Contents], inputs: Collection[Path], machine: Machine) -> dict[Contents, Files]:
+    """What each bundle says about the rest of this machine. It may differ in a repeat of the same submission."""
+    shell, notes = machine.shell, dict[Contents, Files]()
+    surveyed = _survey_for(contents, inputs, machine)
+    for each in contents:
+        is_sites = each.scope.elsewhere and not each.scope.own_system
+        submitter = shell.notes(each.command_dirs if is_sites else (), with_home=each.scope.own_system)
+        others = neighbours(each.parts, inputs, shell.umask)
+        notes[each] = {SUBMITTER_FILE: submitter, **surveyed, **{COPIES + path: Path(path) for path in others}}
+    return notes
+
+
+def _survey_for(contents: Iterable[Contents], inputs: Collection[Path], machine: Machine) -> Files:
     """Makes a single survey for all members of an array."""
     parts = {part for each in contents if each.scope.elsewhere for part in each.parts}
     if not parts:
         return {}
     searched = {part.path if os.path.isdir(part.path) else os.path.dirname(part.path) for part in parts}
     trees = {tree for part in parts for tree in part.surveyed}
-    return {SURVEY_FILE: survey(set(inputs), searched, trees, {path for part in parts for path in part.whole})}
+    whole = {path for part in parts for path in part.whole}
+    named = machine.installations.named_paths | {
+        os.path.join(directory, path)
+        for directory in inputs
+        for _, text in text_inputs(directory)
+        for path in mentions.in_text(os.fsdecode(text), machine.shell.env).paths
+    }
+    return {SURVEY_FILE: survey(inputs, searched, trees, whole, describe(named, machine.shell.umask, whole))}

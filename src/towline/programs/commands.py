@@ -1,5 +1,7 @@
 """The commands and interpreters that a job names. They travel, since a site's may be of other versions."""
 
+import contextlib
+import dataclasses
 import os
 import re
 import stat
@@ -11,15 +13,12 @@ from towline.programs.bundle import Bundle
 from towline.programs.elf import follow_needs, is_static, linkage
 from towline.programs.machine import Machine
 from towline.programs.mpi import Evidence
+from towline.programs.python import modules_in
+from towline.programs.shell_text import ShellReader, read_script
 from towline.protocol.base import Refusal
+from towline.protocol.software import SITES_COMMAND, SYSTEM_PATH
 
-MAX_SCRIPT_BYTES = 1 << 20
 _PYTHON = re.compile(r"python(3[\d.]*)?")
-# These commands never travel: they need the rest of their installation, or belong to the site, as `srun` does.
-_OF_THE_SITE = re.compile(
-    r"(pypy|python2|ruby|julia|R|Rscript|java|node|zsh|lua|tclsh|git|ssh|scp|modulecmd|ldd|mpi\w+(\.\w+)?)[\d.]*"
-    r"|(cc|c\+\+|gcc|g\+\+|gfortran|f77|f95|clang|ld|as)(-\d+)?|s(run|batch|queue|control|info|acct|cancel)|q(sub|stat|del)"
-)
 _PERL = re.compile(r"perl[\d.]*")
 _WORD = re.compile(r"[\w.+/-]{1,255}")
 _STARTS_A_PROCESS = re.compile(r"subprocess|\b(system|[pP]open|run|call|check_\w+|exec\w*|spawn\w*)\(")
@@ -27,11 +26,6 @@ _STARTS_A_PROCESS = re.compile(r"subprocess|\b(system|[pP]open|run|call|check_\w
 
 def words_in(texts: Iterable[str]) -> set[str]:
     return {word for text in texts for word in _WORD.findall(text)}
-
-
-def read_script(path: Path) -> str:
-    with path.open("rb") as file:
-        return os.fsdecode(file.read(MAX_SCRIPT_BYTES))
 
 
 class Commands:
@@ -44,8 +38,11 @@ class Commands:
     def __init__(self, directory: Path, env: Mapping[str, str], machine: Machine, bundle: Bundle) -> None:
         self._directory, self._env, self._machine, self._bundle = directory, env, machine, bundle
         self._carried: dict[str, str | None] = {}
+        self._names: set[str] = set()  # the words that a shell would look up on PATH
+        self.reader = ShellReader(directory, bundle.env)
+        self.reader.search(*filter(None, env.get("PATH", "").split(":")))
 
-    def add_script(self, text: str, *, is_python: bool) -> None:
+    def add_script(self, text: str, *, is_python: bool, path: Path | None = None) -> None:
         """Adds the commands that a script names.
 
         In Python, only strings on lines that seem to start a process count.
@@ -54,7 +51,29 @@ class Commands:
         lines = [line for line in (first, *lines) if not line.lstrip().startswith("#")]
         if is_python or "python" in first:
             lines = [found for line in filter(_STARTS_A_PROCESS.search, lines) for found in _quoted(line)]
-        self.add_words(words_in(lines))
+        expanded = self.reader.read("\n".join(lines), path)
+        if self._bundle.scope.own_system or not path or not SYSTEM_PATH.match(str(path)):
+            self._bundle.add_named_in(expanded)
+        self.add_words(words_in([*lines, expanded]))
+
+    def add_found_by_scripts(self) -> None:
+        """Adds what the scripts source, and the commands in the folders that they put on PATH."""
+        reader, done = self.reader, set[Path]()
+        while True:
+            sourced = [path for path in reader.sourced if path not in done]
+            paths = {folder / name for folder in reader.searched for name in self._names}
+            paths |= {folder / name for folder in reader.activated for name in ("python", "python3")}
+            if not sourced and paths <= done:
+                return
+            for path in sourced:
+                self._bundle.add_named_in(f"{path}\n{reader.sourced[path]}")
+                if not path.name.startswith((".", "activate")):  # those name many commands that no job runs
+                    with contextlib.suppress(Refusal):
+                        self.add_words(words_in([reader.sourced[path]]))
+            for path in sorted(paths - done):
+                with contextlib.suppress(Refusal):  # the script may never use it, and fails on a node if it does
+                    self._add(str(path), path)
+            done |= {*sourced, *paths}
 
     def add_interpreter(self, text: str) -> None:
         if text.startswith("#!"):
@@ -72,8 +91,12 @@ class Commands:
         """Returns the command's name in the bundle, if it travels."""
         if "/" in word:
             return self._add(word, self._directory / word)
-        found = self._machine.which(word)
-        return self._add(word, Path(found).absolute()) if found else None
+        self._names.add(word)
+        if not (found := self._machine.which(word)):
+            return None
+        if name := self._add(word, Path(found).absolute()):
+            self._bundle.command_dirs.add(os.path.dirname(os.path.abspath(found)))
+        return name
 
     def _add(self, word: str, path: Path) -> str | None:
         if word not in self._carried and os.path.isfile(path) and os.access(path, os.R_OK | os.X_OK):
@@ -86,7 +109,7 @@ class Commands:
             travels = self._add_python(path)
         elif path.is_relative_to(self._directory) and "/" in word:
             return None
-        elif _OF_THE_SITE.fullmatch(path.name):
+        elif SITES_COMMAND.fullmatch(path.name):
             self._bundle.add_sites_command(path)
             return None
         elif (travels := self._add_needs(path)) and _PERL.fullmatch(path.name):
@@ -104,11 +127,19 @@ class Commands:
         if module := python.mpi_module:
             bundle.mpi.note(follow_needs(Loaded(str(module), linkage(module)), bundle.library_path), Evidence.PYTHON)
         if bundle.scope.own_system:
+            if python.needs_its_wrapper:
+                added = filter(os.path.isabs, python.changed.get("LD_LIBRARY_PATH", "").split(":"))
+                directories = tuple(dict.fromkeys((*bundle.library_path.directories, *added)))
+                bundle.library_path = dataclasses.replace(bundle.library_path, directories=directories)
+                self._add_needs(path)
             for part in python.parts:
                 bundle.add(part)
             bundle.add_binary(self._machine.binary(python.base_executable, bundle.library_path), Evidence.PYTHON)
         else:
             bundle.add_sites_modules(part.path for part in python.parts)
+            entries = (self._machine.shell.for_sites_software | dict(self._env)).get("PYTHONPATH", "").split(":")
+            for entry in filter(os.path.isdir, filter(os.path.isabs, entries if bundle.scope.elsewhere else ())):
+                bundle.add_all(modules_in(entry, self._machine.installations))
         return bundle.scope.own_system
 
     def _add_needs(self, path: Path) -> bool:
@@ -119,10 +150,10 @@ class Commands:
         if not is_elf(path):
             text = read_script(path)
             interpreters = words_in([text[2:].partition("\n")[0]]) if text.startswith("#!") else set()
-            if not interpreters or any(_OF_THE_SITE.fullmatch(os.path.basename(word)) for word in interpreters):
+            if not interpreters or any(SITES_COMMAND.fullmatch(os.path.basename(word)) for word in interpreters):
                 return False
             self.add_interpreter(text)
-            self.add_script(text, is_python=False)
+            self.add_script(text, is_python=False, path=path)
             if own_system:
                 self._bundle.add_named_in(text)
             return own_system

@@ -4,12 +4,14 @@ As under `sbatch`, all do. The exceptions are those that describe this machine o
 secrets, since a job is stored and sent to other sites.
 """
 
+import contextlib
 import functools
 import mmap
 import os
+import pwd
 import re
 import resource
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -18,7 +20,7 @@ from towline.host.elf import ELF_MAGIC
 from towline.programs.text_inputs import text_inputs
 from towline.programs.tools import preloaded
 from towline.protocol.base import Refusal
-from towline.protocol.settings import SETTINGS_VERSION, SUBMITTER_FILE, ProcessSettings, Submitter, withheld_remedy
+from towline.protocol.settings import SETTINGS_VERSION, ProcessSettings, Submitter, withheld_remedy
 
 # These can change a job's results or speed, so its record and --dry-run show them.
 _TUNING = re.compile(
@@ -65,7 +67,9 @@ _SET_BY_LOGINS: dict[str, Callable[[str], object]] = {
     "STY": re.compile(r"\d+\.\D").match,
 }
 # These lead to this machine's commands and Python, so they stay behind if the job is to use a site's.
-_PATHS = re.compile(r"(LD_LIBRARY_)?PATH|HOME|USER|LOGNAME|SHELL|PYTHON(PATH|HOME|USERBASE)|VIRTUAL_ENV|_*CONDA_\w+")
+_PATHS = re.compile(r"PATH|HOME|USER|LOGNAME|SHELL|PYTHON(HOME|USERBASE)|VIRTUAL_ENV|_*CONDA_\w+")
+_SEARCH_PATHS = ("LD_LIBRARY_PATH", "PYTHONPATH")  # of these, only the entries of the system and of Python stay behind
+_OF_AN_INSTALLATION = re.compile(r".*/(site|dist)-packages|/(usr/)?lib\w*(/.*)?")
 _SECRET_NAME = re.compile(
     r"SECRET|PASS(WORD|WD|PHRASE)|CREDENTIAL|TOKEN(?!IZE)|(API|ACCESS|PRIVATE)KEY|^AWS_"
     r"|(^|_)(KEY|AUTH|AUTHORIZATION|COOKIE|WEBHOOK|JWT|BEARER)($|_)|_(PASS|PWD?|PAT|DSN)$|^(BW|OP)_SESSION",
@@ -131,21 +135,37 @@ class Shell:
         self._modules_in = functools.cache(_modules_in)
         self._secrets_in_inputs = functools.cache(self._find_secrets_in_inputs)
 
+    @functools.cached_property
+    def for_sites_software(self) -> dict[str, str]:
+        """The variables of a job that uses the sites' commands and Python."""
+        env = {name: value for name, value in self.env.items() if not _PATHS.fullmatch(name)}
+        pythons = tuple(os.path.join(top, "") for top in map(self.env.get, ("CONDA_PREFIX", "VIRTUAL_ENV")) if top)
+        for name in _SEARCH_PATHS:
+            entries = (each for each in env.pop(name, "").split(":") if not each.startswith(pythons))
+            own = (each for each in entries if not _OF_AN_INSTALLATION.fullmatch(each.rstrip("/")))
+            env |= {name: value} if (value := ":".join(own)) else {}
+        return env
+
     def settings(self, *, with_paths: bool) -> bytes:
         """The content of a bundle's SETTINGS_FILE."""
-        names = sorted(name for name in self.env if with_paths or not _PATHS.fullmatch(name))
+        env = dict(self.env) if with_paths else self.for_sites_software
         settings = ProcessSettings(
             version=SETTINGS_VERSION,
-            env={os.fsencode(name): os.fsencode(self.env[name]) for name in names},
+            env={os.fsencode(name): os.fsencode(env[name]) for name in sorted(env)},
             umask=self.umask,
             soft_limits={limit: resource.getrlimit(limit)[0] for limit in _LIMITS},
         )
         return msgspec.msgpack.encode(settings)
 
-    def notes(self) -> dict[str, Path | bytes]:
-        """The bundle's SUBMITTER_FILE."""
-        submitter = Submitter(withheld=sorted(map(os.fsencode, self.secrets)))
-        return {SUBMITTER_FILE: msgspec.msgpack.encode(submitter)}
+    def notes(self, command_dirs: Iterable[str], *, with_home: bool) -> bytes:
+        """The content of a bundle's SUBMITTER_FILE."""
+        submitter = Submitter(
+            withheld=sorted(map(os.fsencode, self.secrets)), command_dirs=list(map(os.fsencode, command_dirs))
+        )
+        with contextlib.suppress(KeyError):  # a container's account may have no entry
+            if with_home and (account := pwd.getpwuid(os.getuid())):
+                submitter.user, submitter.home = os.fsencode(account.pw_name), os.fsencode(account.pw_dir)
+        return msgspec.msgpack.encode(submitter)
 
     def refuse_secrets(
         self, code: Collection[Path], inputs: Path, texts: Sequence[str], given: Collection[str]

@@ -18,7 +18,7 @@ from towline.programs.elf import LIBRARY_NAME, LibraryPath, find_library, follow
 from towline.programs.environment import Shell, holds_secret
 from towline.programs.mentions import Mentions
 from towline.programs.parts import Part, is_common, is_private, is_within
-from towline.protocol.software import LIBC_DATA, MACHINES_PATH, SECRET_PATH, SYSTEM_PATH
+from towline.protocol.software import LIBC_DATA, LOGIN_FILE, MACHINES_PATH, SYSTEM_PATH
 
 # Size limits on what travels with a job unless the user asks for it with --bring.
 PROGRAM_DIRECTORY_BYTES = 4 << 30  # in each directory of the installation of a job's own program
@@ -45,6 +45,7 @@ class Installations:
         self._shell = shell
         self.environ = dict(os.environ)  # a copy, since os.environ is slow to read
         self._variables = frozenset(name for name, value in shell.env.items() if "/" in value and len(name) > 3)
+        self.named_paths: set[str] = set()  # what the jobs name and do not bring
         self.file = functools.cache(parts.one_file)
         self.way_to = functools.cache(parts.way_to)
         self.to_survey = functools.cache(parts.to_survey)
@@ -139,6 +140,8 @@ class Installations:
             for start in [Path("/")] if mention.startswith("/") else starts:
                 if part := self._named(mention, start, is_packed=bool(user) and not is_systems):
                     yield part
+                if not is_systems and not (part and part.sources):
+                    self.named_paths.add(os.path.join(start, mention))
         for name in () if is_systems else filter(_travels, named.libraries):
             if found := find_library(name, user or NO_BINARY, library_path):
                 yield self.file(found.path)
@@ -147,18 +150,23 @@ class Installations:
         if not (path := mentions.existing_path(mention, start, is_packed=is_packed)):
             return None
         real = os.path.realpath(path)
-        if _OF_THE_MACHINE.fullmatch(real) or SECRET_PATH.search(real) or not os.access(real, os.R_OK):
+        if _OF_THE_MACHINE.fullmatch(real) or parts.holds_keys(real) or not os.access(real, os.R_OK):
             return None
         if os.path.isdir(real):
             brought = _INSTALLED_DATA.fullmatch(real) and not is_common(real) and self.directory(path, DATA_BYTES)
             return brought or (None if is_common(real) else self.to_survey(os.path.normpath(path)))
-        if _SECRET_FILE.search(os.path.basename(real)) or is_private(real, self._shell.umask):
-            return None
+        if looks_private(real, self._shell.umask):  # a login file that is not recorded would be taken for the site's
+            is_login_file = LOGIN_FILE.fullmatch(name := os.path.basename(path))
+            return (
+                Part(real, named_but_left=[os.path.join(os.path.realpath(os.path.dirname(path)), name)])
+                if is_login_file
+                else None
+            )
         if not os.path.isfile(real) or (size_bytes := os.path.getsize(real)) > DATA_BYTES:
             return None
         is_setting = "/." in real and size_bytes < _SETTINGS_BYTES  # as ~/.bashrc, where people export their keys
         if is_setting and holds_secret(os.fsdecode(Path(real).read_bytes())):
-            return Part(real, left_behind=[real])
+            return Part(real, links=self.way_to(path).links, left_behind=[real])
         return self.file(path)
 
     def of_sites_command(self, path: str) -> list[Part]:
@@ -171,6 +179,10 @@ class Installations:
 
 
 NO_BINARY = Loaded("/", Linkage(X86_64))
+
+
+def looks_private(path: str, umask: int) -> bool:
+    return bool(_SECRET_FILE.search(os.path.basename(path))) or is_private(path, umask)
 
 
 def _is_library(path: str) -> bool:

@@ -34,7 +34,9 @@ def in_text(text: str, env: Mapping[str, str]) -> Mentions:
     """Variables are replaced as a shell would, where their values are known."""
     data = os.fsencode(_VARIABLE.sub(lambda found: env.get("HOME" if found[3] else found[1] or found[2], "\0"), text))
     starts = (
-        found for found in _path_pattern().finditer(data) if not re.match(rb"[\w\0.]", data[: found.start()][-1:])
+        found
+        for found in _path_pattern().finditer(data)
+        if not re.match(rb"[\w\0.]", data[max(found.start() - 1, 0) : found.start()])
     )
     paths = {os.fsdecode(found[0]) for found in starts}
     return Mentions(tuple(sorted(paths)), tuple(sorted(map(os.fsdecode, set(_LIBRARY.findall(data))))))

@@ -14,7 +14,9 @@ from towline.protocol.software import SECRET_PATH
 from towline.store.tree import follow_links
 
 MOST_FILES = 500_000  # in one directory
-_NOT_FOR_RUNNING = re.compile(r".*(/share/(doc|man|info)|/lib[^/]*\.a|/\.git)")
+_NOT_FOR_RUNNING = re.compile(r".*(/share/(doc|man|info)|/\.git)")
+_STATIC_LIBRARY, _ARCHIVE_MAGIC = re.compile(r".*/lib[^/]*\.a"), b"!<arch>\n"
+_OF_AN_ENVIRONMENT = ("pyvenv.cfg", "conda-meta")
 # These hold many users' or many programs' files.
 _COMMON = {
     *("/", "/usr", "/usr/local", "/var/tmp", "/dev/shm", *SYSTEM_LIBRARY_DIRS),
@@ -36,6 +38,7 @@ class Part:
     links: dict[str, str] = field(default_factory=dict)
     whole: list[str] = field(default_factory=list)
     left_behind: list[str] = field(default_factory=list)
+    named_but_left: list[str] = field(default_factory=list)  # left behind, unless a directory above it goes whole
     listable: list[str] = field(default_factory=list)
     wrappers: dict[str, str] = field(default_factory=dict)
     # The shared libraries among its files, any of which the job may load.
@@ -125,6 +128,8 @@ class _Walk:
         self._seen: set[str] = set()
         self._tops: list[str] = []
         self._count = 0
+        # One with no limit was asked for, or is the job's Python. It goes wherever it lies.
+        self._start = len(part.path) if most_bytes == float("inf") and holds_keys(part.path) else 0
 
     def add(self, path: str) -> None:
         """Adds the target of a link, unless it is something that must stay behind."""
@@ -164,11 +169,26 @@ class _Walk:
             raise TooLarge
 
     def _stays(self, path: str) -> bool:
-        if _NOT_FOR_RUNNING.fullmatch(path) or SECRET_PATH.search(path):
+        if _NOT_FOR_RUNNING.fullmatch(path) or holds_keys(path, self._start * is_within(path, self._part.path)):
             return True
         if path.endswith("/credentials") and Home(Path(path).parent).file.exists():  # Towline's own
             return True
-        return not os.access(path, os.R_OK) or path.startswith(("/proc/", "/sys/", "/dev/"))
+        if not os.access(path, os.R_OK) or path.startswith(("/proc/", "/sys/", "/dev/")):
+            return True
+        if _STATIC_LIBRARY.fullmatch(path) and os.path.isfile(path):  # some models' data files end in .a too
+            with open(path, "rb") as file:
+                return file.read(len(_ARCHIVE_MAGIC)) == _ARCHIVE_MAGIC
+        return False
+
+
+def holds_keys(path: str, start: int = 0) -> bool:
+    """Whether the path, from `start` on, leads into a place for secrets. A Python environment called .env is none."""
+    while found := SECRET_PATH.search(path, start):
+        top = path[: found.end()]
+        if not (found[0].strip("/") == ".env" and any(os.path.exists(f"{top}/{name}") for name in _OF_AN_ENVIRONMENT)):
+            return True
+        start = found.start() + 1
+    return False
 
 
 def is_private(path: str, umask: int) -> bool:

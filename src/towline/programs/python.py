@@ -1,8 +1,11 @@
 """A Python that travels: its interpreter and all that it can import. The job finds them where they were."""
 
+import contextlib
 import functools
 import os
+import re
 import subprocess
+from collections import deque
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,6 +21,9 @@ from towline.protocol.base import Refusal
 _PROBE_S = 60
 _REMEDY = "If every site has the same Python and packages, submit with --software site"
 _IMPORTABLE = (".py", ".pyc", ".so", ".dist-info", ".egg-info", "/__pycache__")
+_SET_BY_ANY_SHELL = re.compile(r"_|SHLVL|(OLD)?PWD|PS\d|IFS|OPTIND|.*\W.*")
+_OF_A_MANAGER = re.compile(r"_*(PYENV|ASDF|MISE)_")
+_MOST_NAMESPACE_DIRS = 1_000
 _PACKAGE_DIRS = ("site-packages", "dist-packages")
 _NOT_OF_THE_ENVIRONMENT = ("envs", "pkgs", "conda-bld")  # in conda's base
 
@@ -33,6 +39,8 @@ class _Found(msgspec.Struct):
     path: list[str]
     package_dirs: list[str]  # whether they exist or not
     editable: list[str]
+    words: list[str]  # these two are what it was started with, each byte as one character
+    variables: list[str]
 
 
 @dataclass(eq=False)
@@ -40,10 +48,18 @@ class Python:
     path: Path  # by which it was found
     found: _Found
     installations: Installations
+    changed: dict[str, str]  # the variables that a wrapper has set
 
     @property
     def base_executable(self) -> Path:
         return Path(os.path.realpath(self.found.base_executable))
+
+    @property
+    def needs_its_wrapper(self) -> bool:
+        """Whether `path` is a script that does more than choose a Python, and so has to run."""
+        has_options = self.found.words[1:2] != ["-c"]
+        is_a_manager = any(map(_OF_A_MANAGER.match, self.changed))
+        return not is_elf(self.path) and not is_a_manager and (has_options or bool(self.changed))
 
     @functools.cached_property
     def parts(self) -> list[Part]:
@@ -54,7 +70,7 @@ class Python:
             raise Refusal(
                 f"{found.executable} cannot travel: it has too many files, or some cannot be listed. {_REMEDY}"
             )
-        if not is_elf(self.path):
+        if not is_elf(self.path) and not self.needs_its_wrapper:
             wrapper = os.path.realpath(self.path)
             brought.append(Part(wrapper, wrappers={wrapper: found.executable}))
         return list(filter(None, brought))
@@ -73,7 +89,13 @@ class Python:
 
 
 def examine_python(path: Path, env: Mapping[str, str], installations: Installations) -> Python:
-    return Python(path, _probe(path, env), installations)
+    """Relative entries of PYTHONPATH mean the job's working directory, and are left to the job."""
+    entries = {**os.environ, **env}.get("PYTHONPATH", "").split(":")
+    given = {**os.environ, "PYTHONPATH": ":".join(filter(os.path.isabs, entries))}
+    found = _probe(path, given)
+    got = dict(os.fsdecode(each.encode("latin-1")).partition("=")[::2] for each in found.variables)
+    names = {name for name, _ in got.items() ^ given.items() if not _SET_BY_ANY_SHELL.fullmatch(name)}
+    return Python(path, found, installations, {name: got.get(name, "") for name in names})
 
 
 def _directories(found: _Found, installations: Installations) -> Iterator[Part | None]:
@@ -94,12 +116,39 @@ def _directories(found: _Found, installations: Installations) -> Iterator[Part |
         elif str(real) in tops:
             yield installations.directory(path, float("inf"))
         else:
-            yield modules_in(path, installations)
+            yield from modules_in(path, installations)
 
 
-def modules_in(directory: str, installations: Installations) -> Part | None:
+@functools.lru_cache(maxsize=64)
+def modules_in(directory: str, installations: Installations) -> list[Part | None]:
     """A directory on Python's path may be a whole project or a home. Only its modules and packages are wanted."""
-    return installations.directory(directory, float("inf"), _is_importable)
+    namespaces = (installations.directory(path, float("inf"), _is_module) for path in _namespaces_in(directory))
+    return [installations.directory(directory, float("inf"), _is_importable), *filter(None, namespaces)]
+
+
+def _namespaces_in(directory: str) -> list[str]:
+    """The folders of packages that have no Python file at their top, and so may be any folder with modules below it."""
+    found, waiting = set[str](), deque(path for path in _folders_in(directory) if not _is_importable(path))
+    for _ in range(_MOST_NAMESPACE_DIRS):
+        if not waiting:
+            break
+        waiting += _folders_in(path := waiting.popleft())
+        has_modules = any(Path(path).glob("*.py"))
+        while has_modules and len(path) > len(directory.rstrip("/")):
+            found.add(path)
+            path = os.path.dirname(path)
+    return sorted(found)
+
+
+def _folders_in(directory: str) -> list[str]:
+    with contextlib.suppress(OSError):
+        folders = (each for each in os.scandir(directory) if each.name.isidentifier() and each.is_dir())
+        return sorted(each.path for each in folders if os.access(each.path, os.R_OK) and not parts.is_common(each.path))
+    return []
+
+
+def _is_module(path: str) -> bool:
+    return path.endswith((".py", ".so")) and os.path.isfile(path)
 
 
 def _is_importable(path: str) -> bool:
@@ -108,10 +157,7 @@ def _is_importable(path: str) -> bool:
     return path.endswith(_IMPORTABLE) or (is_package and not parts.is_common(path))
 
 
-def _probe(path: Path, env: Mapping[str, str]) -> _Found:
-    """Relative entries of PYTHONPATH mean the job's working directory, and are left to the job."""
-    entries = {**os.environ, **env}.get("PYTHONPATH", "").split(":")
-    probe_env = {**os.environ, "PYTHONPATH": ":".join(filter(os.path.isabs, entries))}
+def _probe(path: Path, probe_env: Mapping[str, str]) -> _Found:
     command = [str(path), "-c", Path(python_probe.__file__).read_text()]
     try:
         done = subprocess.run(

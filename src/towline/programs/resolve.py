@@ -8,11 +8,13 @@ from pathlib import Path
 
 from towline.host.elf import Loaded, is_elf
 from towline.programs.bundle import Bundle
-from towline.programs.commands import Commands, read_script, words_in
+from towline.programs.commands import Commands, words_in
 from towline.programs.elf import Binary, follow_needs, is_static, linkage
 from towline.programs.machine import Machine
+from towline.programs.modules import refuse_modules, sets_up_modules
 from towline.programs.mpi import Evidence
 from towline.programs.python import modules_in
+from towline.programs.shell_text import read_script
 from towline.programs.vendor import suits_any_vendor
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import Mpi, Program
@@ -22,12 +24,6 @@ _INTERPRETER = re.compile(r"(python|pypy|perl|ruby|julia|Rscript|bash|dash|sh|zs
 _SYSTEM_DIRS = (Path("/bin"), Path("/usr/bin"))
 _LAUNCHERS = r"(?:mpiexec|mpirun|srun|aprun)(?:\.\w+)?"
 _LAUNCH_LINE = re.compile(rf"^[ \t]*(?:exec +|time +)?(?:[^\s#=]*/)?({_LAUNCHERS})[ \t]", re.MULTILINE)
-_MODULE_LINE = re.compile(
-    r"(?:^|[;&|]|\bthen|\bdo)[ \t]*(module +(?:load|add|swap|switch|restore)|ml) +[\w.]", re.MULTILINE
-)
-_SETS_UP_MODULES = re.compile(
-    r"\A#!.* (-l|--login)\b|(\.|\bsource) +\S*(profile|modules\.sh|lmod\S*|/init/\w+)\b|\bmodule *\(\)"
-)
 
 
 class Resolver:
@@ -40,6 +36,7 @@ class Resolver:
         self._programs: list[Binary] = []
         self.code: set[Path] = set()  # the binaries and scripts that the job is seen to run
         self._libraries: set[Path] = set()
+        self._has_modules = False  # a script sets a site's `module` command up
         self._started: set[Path] = set()  # what the ranks run first
 
     def resolve(self, ranks: int, argv: Sequence[str]) -> Program:
@@ -84,6 +81,10 @@ class Resolver:
 
     def finish(self) -> Mpi:
         bundle = self._bundle
+        for path in bundle.asked_for_files:  # a program or a Python is of no use without what it needs
+            with contextlib.suppress(Refusal):
+                self._commands.add(str(path))
+        self._add_sourced()
         may_matter = bundle.scope.elsewhere or not any(binary.uses_mpi for binary in self._programs)
         for path in self._machine.binaries_in(self._directory) if may_matter else ():
             if path in self._started and self._real(path) in self.code:
@@ -129,19 +130,18 @@ class Resolver:
                 self._add_script(path, must_name_interpreter=False)
 
     def _refuse_modules(self, text: str, what: str) -> None:
-        """Refuses a call of `module` that would fail in a rank.
+        self._has_modules |= sets_up_modules(text)
+        refuse_modules(text, what, self._machine.which, is_elsewhere=self._bundle.scope.elsewhere)
 
-        `module` is a shell function. It works only on this machine, in bash, and if the submitter's shell exported it.
-        """
-        works_here = "BASH_FUNC_module%%" in os.environ and "bash" in text.partition("\n")[0]
-        if (works_here and not self._bundle.scope.elsewhere) or _SETS_UP_MODULES.search(text):
-            return
-        code = "\n".join(line for line in text.splitlines() if not line.lstrip().startswith("#"))
-        if (found := _MODULE_LINE.search(code)) and not self._machine.which(found[1].split()[0]):
-            raise Refusal(
-                f"{what} calls `{found[1]}`, which no rank's shell will know. Load the modules before you submit, and "
-                "drop that line: your environment, and the software that it names, go with the job"
-            )
+    def _add_sourced(self) -> None:
+        """A file that a script sources is code, whatever it is called."""
+        self._commands.add_found_by_scripts()
+        texts = {path: read_script(path) for path in self._commands.reader.sourced if self._real(path) not in self.code}
+        works_here = "BASH_FUNC_module%%" in os.environ and not self._bundle.scope.elsewhere
+        if not (self._has_modules or works_here or any(map(sets_up_modules, texts.values()))):
+            for path, text in texts.items():  # a login file may end early in a shell that is not interactive
+                self._refuse_modules(re.split(r"\breturn\b", text)[0], str(path))
+        self.code |= {self._real(path) for path in texts if not path.name.startswith((".", "activate"))}
 
     def _find(self, name: str) -> tuple[Path, bool]:
         path = Path(os.path.normpath(self._directory / name))
@@ -155,7 +155,8 @@ class Resolver:
         real = self._real(path.parent) / path.name
         if real.is_relative_to(self._directory) and not path.is_relative_to(self._directory):
             path = real
-        return path, path.is_relative_to(self._directory) and not _INTERPRETER.fullmatch(path.name)
+        is_installed = _INTERPRETER.fullmatch(path.name) and ("/" not in name or path.name.startswith("python"))
+        return path, path.is_relative_to(self._directory) and not is_installed
 
     def _add_binary(self, path: Path, *, travels: bool) -> bool:
         binary = self._machine.binary(path, self._bundle.library_path)
@@ -186,9 +187,9 @@ class Resolver:
         if path.suffix != ".py":
             self._refuse_modules(text, str(path))
         elif self._bundle.scope.elsewhere and not self._real(path).is_relative_to(self._directory):
-            self._bundle.add(modules_in(str(self._real(path).parent), self._machine.installations))
+            self._bundle.add_all(modules_in(str(self._real(path).parent), self._machine.installations))
         self._add_mentioned([line for line in text.splitlines() if not line.lstrip().startswith("#")])
-        self._commands.add_script(text, is_python=path.suffix == ".py")
+        self._commands.add_script(text, is_python=path.suffix == ".py", path=path)
         if os.access(path, os.X_OK):
             self._commands.add_interpreter(text)
         return False

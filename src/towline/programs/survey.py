@@ -23,10 +23,13 @@ from towline.protocol.software import (
     SECRET_PATH,
     UNKNOWN_IDENTITY,
     Listing,
+    NamedFile,
     Survey,
+    disk_of,
     identity_of,
     kind_of,
     link_hash,
+    mark_of,
     name_hash,
 )
 
@@ -58,6 +61,7 @@ class _Surveyor:
         self._searched = {os.path.realpath(path) for path in searched if path.startswith("/")}
         self.listings: dict[bytes, Listing] = {}
         self.names = 0
+        self.disks: dict[int, int] = {}  # by device
         self._subdirectories: dict[str, list[str]] = {}
 
     def visit(self, directory: str) -> list[str]:
@@ -75,10 +79,24 @@ class _Surveyor:
                 listing = Listing(_hashes(folders), _identities(folders), _hashes(others), b"".join(_links(others)))
                 if directory in self._searched or _LISTED_BY_HABIT.fullmatch(directory):
                     listing.kinds = {os.fsencode(entry.name): kind_of(entry) for entry in entries}
+                known = (e for e, n in zip(folders, listing.identities, strict=True) if n != UNKNOWN_IDENTITY)
+                listing.marks = self._marks(directory, known)
                 self.listings[name_hash(directory)] = listing
                 self.names += len(entries)
                 self._subdirectories[directory] = [entry.path for entry in folders]
         return self._subdirectories[directory]
+
+    def _marks(self, directory: str, folders: Iterable[os.DirEntry[str]]) -> bytes:
+        marks = b""
+        with contextlib.suppress(OSError):
+            for path, status in (
+                (directory, os.stat(directory)),
+                *((e.path, e.stat(follow_symlinks=False)) for e in folders),
+            ):
+                if status.st_dev not in self.disks:
+                    self.disks[status.st_dev] = _disk_of(path)
+                marks += mark_of(path, self.disks[status.st_dev], status)
+        return marks
 
     def add_archived_locales(self) -> None:
         """Lists each archived locale as a directory, which is how a job's programs look for it."""
@@ -102,6 +120,12 @@ class _Surveyor:
             known.update(below)
 
 
+def _disk_of(path: str) -> int:
+    with contextlib.suppress(OSError):
+        return disk_of(path)
+    return 0
+
+
 def _hashes(entries: Iterable[os.DirEntry[str]]) -> bytes:
     return b"".join(name_hash(entry.name) for entry in entries)
 
@@ -120,7 +144,13 @@ def _identities(folders: Sequence[os.DirEntry[str]]) -> list[int]:
     return [UNKNOWN_IDENTITY] * len(folders)
 
 
-def survey(inputs: Collection[Path], searched: Iterable[str], trees: Iterable[str], whole: Collection[str]) -> bytes:
+def survey(
+    inputs: Collection[Path],
+    searched: Iterable[str],
+    trees: Iterable[str],
+    whole: Collection[str],
+    named: dict[bytes, NamedFile | None],
+) -> bytes:
     """The content of a bundle's SURVEY_FILE.
 
     The job may look in `searched` and anywhere below `trees`. It has all of `inputs` and `whole`.
@@ -148,5 +178,7 @@ def survey(inputs: Collection[Path], searched: Iterable[str], trees: Iterable[st
             listings=dict(sorted(surveyor.listings.items())),
             library_dirs=list(map(os.fsencode, library_dirs)),
             cached_libraries={name_hash(name): library_dirs.index(directory) for name, directory in cached.items()},
+            named=named,
+            disks=sorted(surveyor.disks.values()),
         )
     )

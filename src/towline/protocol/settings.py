@@ -25,6 +25,9 @@ class Submitter(Record):
     """What the processes do not inherit, but may ask for. It is no part of the id by which a repeat is recognised."""
 
     withheld: list[bytes] = []  # the names of the variables that stayed behind as secrets
+    user: bytes = b""  # the submitter's account and its home, if the job has their paths
+    home: bytes = b""
+    command_dirs: list[bytes] = []  # where the job's own commands lie, if its PATH is the site's
 
 
 def withheld_remedy(name: str) -> str:

@@ -64,6 +64,20 @@ SECRET_PATH = re.compile(
     rf"{KEYS_PATH.pattern}|/\.(towline|env|\w*_history)(/|$)|/keyrings(/|$)"
     r"|/\.(pip|config/pip|condarc|npmrc|ncrc|daprc|dodsrc|urs_cookies|wgetrc|curlrc)(/|$)"  # how to reach servers
 )
+# A login shell's start-up files, which belong to the machine that the shell runs on unless the job names them.
+LOGIN_FILE = re.compile(
+    r"\.((bash_|z)?(profile|login|logout)|(bash|zsh|t?csh|ksh|input|module)rc|zshenv|lmod\.d(/.*)?)"
+)
+NEVER_LISTED = (".git", "__pycache__")  # a listing is true without these
+# Compilers and interpreters that need the rest of their installation.
+SITES_TOOL = re.compile(
+    r"(pypy|python2|ruby|julia|R|Rscript|java|node|lua|tclsh)[\d.]*|(cc|c\+\+|gcc|g\+\+|gfortran|f77|f95|clang|ld|as)(-\d+)?"
+)
+# These commands never travel: those tools, and what belongs to the site, as `srun` does.
+SITES_COMMAND = re.compile(
+    rf"{SITES_TOOL.pattern}|(zsh|git|ssh|scp|modulecmd|ldd|mpi\w+(\.\w+)?)[\d.]*"
+    r"|s(run|batch|queue|control|info|acct|cancel)|q(sub|stat|del)"
+)
 
 
 class Software(Record):
@@ -77,7 +91,7 @@ class Software(Record):
     # Paths that were brought whole: everything at or below them is in the bundle or in `left_behind`.
     whole: list[str] = []
     left_behind: list[str] = []  # the tree has an empty file in the place of each
-    listable: list[str] = []  # directories that were brought in part, and whose listing may show only that part
+    listable: list[str] = []  # directories of which only the modules or the libraries were brought
     libraries: dict[str, str] = {}  # by name, where the first program that needs each library finds it
     wrappers: dict[str, str] = {}  # scripts such as pyenv's that choose a Python, and the one that each chose
     imposed: list[str] = []  # names in `libraries` that are used whatever a search would find
@@ -92,6 +106,15 @@ class Listing(msgspec.Struct, array_like=True):
     others: bytes
     links: bytes = b""  # see `link_hash`
     kinds: dict[bytes, int] = {}  # by the names themselves, as in st_mode. Only for the system's directories and PATH
+    marks: bytes = b""  # the `mark_of` this directory, and of each of those whose identity is known
+
+
+class NamedFile(msgspec.Struct, array_like=True):
+    """A file that the job names, and that stayed behind."""
+
+    size_bytes: int
+    mtime_ns: int
+    fingerprint: str = ""  # none for a file that is private or very large
 
 
 class Survey(Record):
@@ -100,6 +123,8 @@ class Survey(Record):
     listings: dict[bytes, Listing]  # by the hash of each directory's path
     library_dirs: list[bytes] = []  # those that the loader's cache leads to
     cached_libraries: dict[bytes, int] = {}  # by the hash of its name, the index of each library's directory in those
+    named: dict[bytes, NamedFile | None] = {}  # by the hash of each path. None: there was nothing
+    disks: list[int] = []  # the `disk_of` the directories. A survey that has none cannot vouch for a site's files
 
 
 def name_hash(name: str) -> bytes:
@@ -121,6 +146,17 @@ def identity_of(status: os.stat_result) -> int:
     It includes the time, since the roots of different file systems share inode numbers.
     """
     return int.from_bytes(name_hash(f"{status.st_ino} {status.st_mtime_ns}")) | 2
+
+
+def disk_of(path: str) -> int:
+    """A number for the file system. Many have no id but that of their device, and then their size counts too."""
+    disk = os.statvfs(path)
+    return int.from_bytes(name_hash(f"{disk.f_fsid} {0 if disk.f_fsid >> 32 else disk.f_blocks}"))
+
+
+def mark_of(directory: str, disk: int, status: os.stat_result) -> bytes:
+    """Shows whether a node sees the very same directory as the submitter, even if files have been added to it."""
+    return name_hash(f"{directory} {disk} {status.st_ino}")
 
 
 class FirstLoader(Record):

@@ -21,7 +21,9 @@ _MOST_FILES = 100_000
 
 
 def _fingerprint(path: bytes) -> bytes:
-    return bytes.fromhex(fingerprint_of(path, version_of(os.stat(path))))[:16]
+    found = os.stat(path)
+    version = (*version_of(found)[:3], found.st_ctime_ns)  # `cp -p` keeps the other time
+    return bytes.fromhex(fingerprint_of(path, version))[:16]
 
 
 def _is_data(path: bytes) -> bool:

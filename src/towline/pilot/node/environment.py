@@ -7,7 +7,7 @@ from pathlib import Path
 
 from towline.pilot.contracts import RankSetup
 from towline.pilot.fabric.other_mpis import adapted
-from towline.pilot.software.bundles import read_settings, read_software
+from towline.pilot.software.bundles import read_settings, read_software, read_submitter
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.software import FirstSoftware
 
@@ -38,10 +38,12 @@ def build_environment(
     if settings:
         env.pop("TZ", None)
         submitters = {os.fsdecode(name): os.fsdecode(value) for name, value in settings.env.items()}
-        for name in submitters.keys() & env.keys() & {"PATH", "LD_LIBRARY_PATH"}:  # the site's commands come last
+        for name in submitters.keys() & env.keys() & {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH"}:  # the site's come last
             both = _search_path(submitters[name], *env[name].split(":"))  # an empty entry means the current directory
             submitters[name] = ":".join(dict.fromkeys(both.split(":")))
         env |= submitters
+    if bundle and (command_dirs := read_submitter(bundle).command_dirs):
+        env["PATH"] = ":".join(dict.fromkeys((*env["PATH"].split(":"), *map(os.fsdecode, command_dirs))))
     # Left unset, the number of threads would follow the node, and with it the program's rounding.
     env["OMP_NUM_THREADS"] = str(spec.cores_per_rank if rank is None else spec.size_at(rank).cores)
     env |= spec.env

@@ -63,6 +63,7 @@ def read_settings(bundle: Path | None) -> ProcessSettings | None:
     return None
 
 
+@functools.lru_cache(maxsize=64)
 def read_submitter(bundle: Path) -> Submitter:
     path = bundle / SUBMITTER_FILE
     return msgspec.msgpack.decode(path.read_bytes(), type=Submitter) if path.exists() else Submitter()

@@ -1,9 +1,10 @@
 """Decides about a path that the job did not bring. It must not appear to be absent if the submitter had it.
 
-The site's file is used if there is one. Otherwise the survey that was taken at submission decides, and where that does
-not reach, the path counts as absent only if the site is on the submitter's file system.
+The survey that was taken at submission decides. A site's file stands in for the submitter's only if it is shown to be
+the same. Where the survey does not reach, a path counts as absent only if the site is on the submitter's file system.
 """
 
+import asyncio
 import contextlib
 import enum
 import errno
@@ -11,20 +12,29 @@ import functools
 import os
 import re
 import shutil
+from collections.abc import Collection, Mapping
 from pathlib import Path
 
 import msgspec
 
 from towline.host.elf import SYSTEM_LIBRARY_DIRS, system_places
+from towline.host.fingerprint import fingerprint_of, version_of
 from towline.protocol.software import (
+    LOGIN_FILE,
     MACHINES_PATH,
     NAME_HASH_BYTES,
     SECRET_PATH,
+    SITES_COMMAND,
     SURVEY_FILE,
+    SYSTEM_PATH,
+    UNKNOWN_IDENTITY,
     Listing,
+    NamedFile,
     Survey,
+    disk_of,
     identity_of,
     link_hash,
+    mark_of,
     name_hash,
 )
 
@@ -33,12 +43,9 @@ _OF_THE_MACHINE = re.compile(
     rf"{MACHINES_PATH.pattern}|/(usr/)?s?bin/(nvidia-smi|lsb_release)"
     r"|.*/lib(cuda|nvidia-[\w-]+|amdhip64|hsa-runtime64|ze_loader|OpenCL|ibverbs|rdmacm|psm\w*|cxi|nss_\w+)\.so[\d.]*"
 )
-# A login shell's start-up files, which belong to the machine that the shell runs on.
-_LOGIN_FILE = re.compile(
-    r"\.((bash_|z)?(profile|login|logout)|(bash|zsh|t?csh|ksh|input|module)rc|zshenv|lmod\.d(/.*)?)"
-)
 _GITS_SETTING = re.compile(r"\.(gitconfig|config/git(/.*)?)")
 _COMMAND = re.compile(r".*/s?bin/([^/]+)")
+SYSTEM_COMMAND = re.compile(r"/(usr/)?s?bin/(?!python)[^/]+")
 
 
 class Was(enum.Enum):
@@ -65,22 +72,45 @@ class Misled(CannotShow):
 class NotBrought(CannotShow):
     def __init__(self, path: str, was: Was, site: str) -> None:
         doubt = "may have existed" if was is Was.UNKNOWN else "existed"
-        shown = os.fsencode(path).decode(errors="backslashreplace")
         super().__init__(
-            f"the program looked for {shown}, which {doubt} where the job was submitted, but did not go with it and is "
-            f"not the same at {site}. Submit it again with --bring {shown}, or a directory above that. To leave it to "
-            "each site, also where it is missing, name it in --env TOWLINE_WRITABLE=PATH."
+            f"the program looked for {_shown(path)}, which {doubt} where the job was submitted, but did not go with it "
+            f"and is not the same at {site}. {_remedy(path)}"
         )
+
+
+class NotTheSame(CannotShow):
+    def __init__(self, path: str, site: str, *, is_sure: bool) -> None:
+        super().__init__(
+            f"{_shown(path)}, which the program reads, {'differs' if is_sure else 'may differ'} between {site} and the "
+            f"machine where the job was submitted. {_remedy(path)}"
+        )
+
+
+def _shown(path: str) -> str:
+    return os.fsencode(path).decode(errors="backslashreplace")
+
+
+def _remedy(path: str) -> str:
+    return (
+        f"Submit it again with --bring {_shown(path)}, or a directory above that. To leave it to each site, also where "
+        "it is missing, name it in --env TOWLINE_WRITABLE=PATH."
+    )
 
 
 def _hashes(packed: bytes) -> list[bytes]:
     return [packed[at : at + NAME_HASH_BYTES] for at in range(0, len(packed), NAME_HASH_BYTES)]
 
 
+def _searched(env: Mapping[str, str]) -> set[str]:
+    entries = (entry for name in ("PATH", "LD_LIBRARY_PATH") for entry in env.get(name, "").split(":"))
+    return {spelt(entry) for entry in filter(os.path.isabs, entries) for spelt in (os.path.normpath, os.path.realpath)}
+
+
 class LeftBehind:
-    def __init__(self, bundle: Path, site: str, home: str) -> None:
-        """`home` is the job's $HOME."""
-        self._home = home.rstrip("/") + "/"
+    def __init__(self, bundle: Path, site: str, env: Mapping[str, str], *, has_own_system: bool) -> None:
+        """`env` has the variables that the job got from its submitter."""
+        self._home, self._has_own_system = env.get("HOME", "").rstrip("/") + "/", has_own_system
+        self._searched_by_site = _searched(os.environ) - _searched(env)
         self._file, self._site = bundle / SURVEY_FILE, site
         self.is_surveyed = self._file.exists()  # if not, the job runs where it was submitted
         self._hashes_of_links = functools.lru_cache(maxsize=256)(self._read_links)
@@ -89,6 +119,11 @@ class LeftBehind:
     @functools.cached_property
     def _survey(self) -> Survey:
         return msgspec.msgpack.decode(self._file.read_bytes(), type=Survey)
+
+    @property
+    def is_exact(self) -> bool:
+        """Whether the survey can vouch for a site's files. A job with an older one goes on under the older rules."""
+        return self.is_surveyed and bool(self._survey.disks)
 
     def system_places(self, name: str, found_at: str | None) -> list[str]:
         """Where the submitter's loader looked for a library last. One of the job's programs has it at `found_at`."""
@@ -139,12 +174,61 @@ class LeftBehind:
         identity = names[key] if names else None
         if child == path:
             return Was.DIRECTORY if identity else Was.FILE
-        return Was.NOTHING if _is_same(child, identity) else Was.UNKNOWN
+        if _is_same(child, identity) or self.is_searched_by_site(path) or self._was_named_and_absent(path):
+            return Was.NOTHING
+        return Was.UNKNOWN
+
+    def is_searched_by_site(self, path: str) -> bool:
+        """Whether a job looks there only because the site's PATH or LD_LIBRARY_PATH follows its own."""
+        return not self._searched_by_site.isdisjoint((path, os.path.dirname(path)))
+
+    def _was_named_and_absent(self, path: str) -> bool:
+        starts = (path, *map(str, Path(path).parents))
+        return any(self._survey.named.get(name_hash(start), True) is None for start in starts)
+
+    def named(self, path: str) -> NamedFile | None:
+        return self._survey.named.get(name_hash(path))
+
+    def is_submitters(self, directory: str) -> bool:
+        """Whether the site's directory is the very one that the submitter had, on a file system that both see."""
+        child, names = self._nearest_listed(directory)
+        identity = (names or {}).get(name_hash(os.path.basename(child)))
+        is_listed = self._stored(directory) is not None
+        known = (
+            directory if is_listed else child if identity not in (None, UNKNOWN_IDENTITY) else os.path.dirname(child)
+        )
+        listing = self._stored(directory if is_listed else os.path.dirname(child))
+        try:
+            status = os.stat(known)
+            if status.st_dev != os.stat(directory).st_dev:  # it lies on a file system that is mounted further down
+                return disk_of(directory) in self._survey.disks
+            marks = _hashes(listing.marks) if listing else []
+            return (known == child and _is_same(known, identity)) or mark_of(known, disk_of(known), status) in marks
+        except OSError:
+            return False
+
+    async def require_same(self, path: str, sites: str) -> None:
+        """Raises unless the site's file is the submitter's. On a file system that both see, it may be newer."""
+        status, is_shared = os.stat(sites), self.is_submitters(os.path.dirname(path))
+        if not (named := self.named(path)):
+            if not is_shared:
+                raise NotTheSame(path, self._site, is_sure=False)
+        elif not (is_shared and status.st_mtime_ns >= named.mtime_ns):
+            if status.st_size != named.size_bytes:
+                raise NotTheSame(path, self._site, is_sure=True)
+            if named.fingerprint:
+                if named.fingerprint != await asyncio.to_thread(fingerprint_of, os.fsencode(sites), version_of(status)):
+                    raise NotTheSame(path, self._site, is_sure=True)
+            elif status.st_mtime_ns not in (named.mtime_ns, named.mtime_ns // 10**9 * 10**9):  # as a copy keeps it
+                raise NotTheSame(path, self._site, is_sure=False)
+
+    def is_in_home(self, path: str) -> bool:
+        return self._home != "/" and path.startswith(self._home)
 
     def sites_setting(self, path: str, *, own: bool) -> str | None:
         """For a setting of a login shell or of the site's git, the same file in the site's own home. Otherwise None."""
         name = path.removeprefix(self._home)
-        if self.is_surveyed and (_LOGIN_FILE.fullmatch(name) or (not own and _GITS_SETTING.fullmatch(name))):
+        if self.is_surveyed and (LOGIN_FILE.fullmatch(name) or (not own and _GITS_SETTING.fullmatch(name))):
             return os.path.join(os.path.expanduser("~"), name)
         return None
 
@@ -162,11 +246,21 @@ class LeftBehind:
         """For a path that the site lacks. Returns a substitute, or None if it is truly absent, or raises."""
         if was is Was.NOTHING:
             return None
-        if SECRET_PATH.search(path) and not path.endswith("/.env"):  # libraries often probe for keys
+        if SECRET_PATH.search(path) and "/.env/" not in f"{path}/":  # libraries often probe for keys
             raise PermissionError(errno.EACCES, os.strerror(errno.EACCES))
-        if (command := _COMMAND.fullmatch(path)) and (sites := shutil.which(command[1])):
+        command = _COMMAND.fullmatch(path) if was is not Was.DIRECTORY else None
+        if command and self._may_be_sites(path) and (sites := shutil.which(command[1])):
             return sites
         raise NotBrought(path, was, self._site)
+
+    def _may_be_sites(self, command: str) -> bool:
+        """Whether the site's command of that name will do. It will not for one of an environment or a private build."""
+        is_sites = SYSTEM_COMMAND.fullmatch(command) or SITES_COMMAND.fullmatch(os.path.basename(command))
+        return bool(is_sites) or not self._has_own_system or not self.is_exact
+
+    def had_only(self, directory: str, names: Collection[str]) -> bool:
+        listing = self._listing(directory)
+        return listing is not None and set(map(name_hash, names)).issuperset(listing)
 
     def check_listing(self, path: str, sites: str | None) -> dict[bytes, int]:
         """Checks a listing of a directory that the job did not bring. `sites` is the site's directory there, if any.
@@ -179,8 +273,11 @@ class LeftBehind:
         identity = (siblings or {}).get(name_hash(os.path.basename(child)))
         if sites and _is_same(sites if child == path else child, identity):
             return {}
-        here = set(map(name_hash, os.listdir(sites))) if sites else set()
-        if (names := self._listing(path)) is not None and here.issuperset(names):
+        here, names = set(map(name_hash, os.listdir(sites))) if sites else set(), self._listing(path)
+        may_have_more = not self.is_exact or SYSTEM_PATH.match(path) or self.is_in_sites_installation(f"{path}/")
+        if names is not None and (here.issuperset(names) if may_have_more else here == names.keys()):
+            return {}
+        if sites and self.is_exact and self.is_submitters(path):
             return {}
         if (listing := self._stored(path)) and listing.kinds:
             return listing.kinds

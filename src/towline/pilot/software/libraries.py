@@ -15,6 +15,7 @@ from towline.host.elf import GLIBC, TUNED_BUILDS, X86_64, Linkage, Loaded, read_
 from towline.host.mpich import supplied
 from towline.host.tasks import together
 from towline.pilot.software.left_behind import Was
+from towline.pilot.software.sites_files import SitesFiles
 from towline.pilot.software.view import Found, View
 from towline.protocol.software import Software
 
@@ -35,6 +36,7 @@ class Search:
     """For one exec or dlopen."""
 
     view: View
+    sites_files: SitesFiles
     software: Software
     uses_mpich: bool  # if so, Towline's MPICH comes before all other libraries
     library_path: list[str]
@@ -113,6 +115,8 @@ class Search:
                 if library := await self._try(name, path, user):
                     return library
             elif (was := self.view.was(found.shown, own=self.own)) is Was.FILE and path not in system:
+                if not os.path.exists(found.real) and self._has_sites_build(name, user):
+                    continue
                 return await self._try(name, (await self.view.find(path, own=self.own)).shown, user)
             elif os.path.exists(found.real):
                 at_site += [path] if path not in system else []
@@ -129,6 +133,12 @@ class Search:
             self.view.left_behind.judge_missing(*missed[0])
         return None
 
+    def _has_sites_build(self, name: str, user: Loaded) -> bool:
+        """Whether software that the job takes from the site by choice needs it, and so has its own build there."""
+        if self.view.has_own_system or self.own or name not in user.linkage.needed:
+            return False
+        return self.view.peek(user.path, own=False)[0].where == "site"
+
     def _submitter_had(self, path: str) -> bool:
         if not self.view.left_behind.is_surveyed:
             return os.path.exists(path)
@@ -141,6 +151,7 @@ class Search:
         if not view.exists(found):
             return None
         await view.bring_for_loader(found, links)
+        await self.sites_files.check_library(found, own=self.own)
         directory, _ = view.peek(os.path.dirname(path), own=self.own)
         shown = os.path.join(directory.shown, os.path.basename(path))
         file = view.stable(found.real.removesuffix(found.shown) + shown)

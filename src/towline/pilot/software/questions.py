@@ -2,8 +2,10 @@
 
 A question is words that each end in a zero byte: a kind, a key, and then
 
-    path      a `Use`; "1" from a program of the job's own; the path
+    path      a `Use`; "1" from a program of the job's own; the path; the Python module that lists it, if any
     dlopen    the name; the calling library; the program; "1" if it is the loader's argument; a `Caller`
+    dlopened  the same again, from a process that has been restored since
+    account   the program, which wants the name and home of its account
     unloaded  a stub that the answer to a dlopen named, and that a process below level 2 could not open
     variable  the name of one that stayed behind as a secret, and that the process has asked for
     exec      the real path; the mapped path; the path as given; argv[0]; a `Caller`
@@ -16,6 +18,7 @@ import asyncio
 import contextlib
 import errno
 import os
+import re
 import socket
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
@@ -27,15 +30,31 @@ from towline.pilot.software.bundles import BundleFiles, read_settings, read_soft
 from towline.pilot.software.first_release import FirstStarter
 from towline.pilot.software.left_behind import CannotShow, LeftBehind, Misled
 from towline.pilot.software.links import SHARED_LINKS
+from towline.pilot.software.sites_files import SitesFiles
 from towline.pilot.software.starting import Caller, Start, Starter
 from towline.pilot.software.view import Found, JobFiles, Use, View
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.settings import withheld_remedy
-from towline.protocol.software import COPIES, ICONV_LINK, SOFTWARE_VERSION, FirstSoftware, Software
+from towline.protocol.software import (
+    BUNDLE_PATH,
+    COPIES,
+    ICONV_LINK,
+    JOB_PATH,
+    SOFTWARE_VERSION,
+    FirstSoftware,
+    Software,
+)
 
 _SOCKET_NAME, _ANSWERS, _ALL_PATHS = "software.sock", "answers", "all-paths"
 _WITHHELD, _WITHHELD_BYTES = "withheld", 4000  # a link, whose text native/image/account.c reads
 _PROBED_BY_LIBRARIES = b"AWS_"  # NetCDF and HDF5 ask for these as they start, whatever the job does
+# The modules of Python that list a directory only to find modules and distributions.
+_IMPORTS = re.compile(
+    r"_frozen_importlib_external|importlib\.(_bootstrap_external|metadata)|(.*\.)?(importlib_metadata|pkg_resources)|pkgutil"
+)
+_USE_THE_SITES_KEYS = ("ssh", "scp", "sftp")
+_IN_A_BUNDLE = re.compile(rf".*?/cache/bundle-[0-9a-f]{{16}}(?=/{COPIES}(/|$))")
+_IN_A_JOB = re.compile(r".*?/towline-.*?/files(?=/(submitter|work|scratch)(/|$))")
 _MAX_QUESTION_BYTES = 1 << 18
 _MOST_KEPT = {"path": 200_000, "exec": 4_000}
 _AS_IT_IS, _IN_COPIES, _ERROR = "=", "+", "!"
@@ -76,12 +95,23 @@ class JobSoftware:
         context, bundle = self._context, self._files.path
         nodes = context.launch.nodes
         settings = read_settings(bundle)
-        home = os.fsdecode(settings.env.get(b"HOME", b"")) if settings else ""
-        left_behind = LeftBehind(bundle, nodes[context.node].endpoint.site if nodes else "this site", home)
+        env = {os.fsdecode(name): os.fsdecode(value) for name, value in settings.env.items()} if settings else {}
+        site = nodes[context.node].endpoint.site if nodes else "this site"
+        left_behind = LeftBehind(bundle, site, env, has_own_system=bool(software.loaders))
         named = filter(None, context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":"))
         sites_own = [*map(os.path.normpath, named), *map(str, (context.run_dir, context.data_dir, context.cache_dir))]
-        self._view = View(software, self._files, job, left_behind, roots=roots, sites_own=sites_own, stable=stable)
-        self._starter = Starter(software, self._view, bundle, context.run_dir, context.launch)
+        self._view = View(
+            software,
+            self._files,
+            job,
+            left_behind,
+            roots=roots,
+            sites_own=sites_own,
+            input_path=context.launch.spec.input_path,
+            stable=stable,
+        )
+        self._sites_files = SitesFiles(self._view, job, context.launch.level)
+        self._starter = Starter(software, self._view, self._sites_files, bundle, context.run_dir, context.launch)
         self.library_dirs = [context.run_dir / SHARED_LINKS]
         (context.run_dir / _ANSWERS).mkdir()
         job.follow_raw_calls(self._find_for_raw_call, [bytes(bundle / loader) for loader in software.loaders.values()])
@@ -153,12 +183,21 @@ class JobSoftware:
 
     async def _decide(self, question: list[str]) -> str:
         match question:
-            case ["path", key, use, own, path] if self._view:
-                return await self._find(self._view, key, path, Use(int(use)), own=bool(own))
+            case ["path", key, use, own, path, *lister] if self._view:
+                wants_modules = self._context.launch.level < 2 or any(map(_IMPORTS.fullmatch, lister))
+                uses = Use(int(use)) | (Use.MODULES if wants_modules else Use.FOLLOW)
+                return await self._find(self._view, key, path, uses, own=bool(own))
+            case ["dlopened", *words]:  # most were answered long ago, so this is no reason to fail the job
+                with contextlib.suppress(CannotShow):
+                    return await self._decide(["dlopen", *words])
+            case ["account", _, program]:
+                submitter = read_submitter(self._files.path)
+                if submitter.home and os.path.basename(program) not in _USE_THE_SITES_KEYS:
+                    return os.fsdecode(b"%b\0%b" % (submitter.home, submitter.user))
             case ["dlopen", _, name, user, program, via_loader, cwd, library_path] if self._starter:
                 if self._first and "/" not in name and (self._files.path / "lib" / name).exists():
                     return name
-                caller = Caller(cwd, library_path)
+                caller = Caller(_on_any_node(cwd), library_path)
                 names = await self._starter.open_library(name, user, program, caller, via_loader=bool(via_loader))
                 return "\0".join(names)
             case ["variable", _, name]:
@@ -178,8 +217,8 @@ class JobSoftware:
 
     async def _find_data(self, view: View, path: str, use: Use, *, own: bool) -> Found:
         found = await view.find_data(path, use, own=own)
-        if self._job and Use.READ in use and view.must_be_same_everywhere(found, own=own):
-            await self._job.compare_between_nodes(os.fsencode(found.real))
+        if Use.READ in use:
+            await self._sites_files.check_read(found, own=own)
         return found
 
     async def _find_for_raw_call(self, path: bytes, follows: bool, reads: bool, own: bool) -> bytes:
@@ -207,6 +246,13 @@ class JobSoftware:
     def _may_keep(self, kind: str) -> bool:
         self._kept[kind] += 1
         return self._kept[kind] <= _MOST_KEPT[kind]
+
+
+def _on_any_node(directory: str) -> str:
+    """A restored process repeats its questions with the directory that it had on an earlier node."""
+    if found := _IN_A_BUNDLE.match(directory):
+        return BUNDLE_PATH + directory[found.end() :]
+    return JOB_PATH + directory[found.end() :] if (found := _IN_A_JOB.match(directory)) else directory
 
 
 def _words_of(start: Start) -> str:

@@ -19,6 +19,7 @@ from towline.pilot.software.left_behind import Misled
 from towline.pilot.software.libraries import NO_FILE, Library, Search, sites_library
 from towline.pilot.software.links import SHARED_LINKS, Links, folder_for
 from towline.pilot.software.plain_commands import is_plain_command, without_mpi
+from towline.pilot.software.sites_files import SitesFiles
 from towline.pilot.software.view import Found, View
 from towline.protocol.orders import Launch
 from towline.protocol.software import RUN_PATH, Software
@@ -82,19 +83,21 @@ def _those_that_mislead(users: dict[Loaded, str], search: Search) -> list[str]:
 
 
 class Starter:
-    def __init__(self, software: Software, view: View, bundle: Path, run_dir: Path, launch: Launch) -> None:
+    def __init__(
+        self, software: Software, view: View, sites_files: SitesFiles, bundle: Path, run_dir: Path, launch: Launch
+    ) -> None:
         self._uses_mpich = not launch.spec.mpi.startswith("openmpi")
         self._tuned_levels = tuned_levels(launch.cpu_flags or cpu_flags())
         # Below level 2, a process would take the folder of a link for that of its library.
         self._reads_links = launch.level >= 2
         self._software, self._view, self._run_dir = software, view, run_dir
         self._bundle = view.stable(str(bundle))
-        self._links = Links(run_dir)
+        self._links, self._sites_files = Links(run_dir), sites_files
 
     def _search(self, caller: Caller, *, own: bool) -> Search:
         view, cwd = self._view, self._view.shown(caller.cwd)
         entries = [view.shown(entry or ".") for entry in caller.own_library_path]
-        return Search(view, self._software, self._uses_mpich, entries, cwd, own, self._tuned_levels)
+        return Search(view, self._sites_files, self._software, self._uses_mpich, entries, cwd, own, self._tuned_levels)
 
     def _links_of(self, program: str, caller: Caller) -> str:
         return folder_for(program, *filter(None, caller.own_library_path))
@@ -120,6 +123,7 @@ class Starter:
         await view.bring_for_loader(found, [])
         if not os.path.isfile(found.real) or not os.access(found.real, os.R_OK | os.X_OK):
             return Start(file, [argv0])  # the kernel's exec fails with its usual error
+        await self._sites_files.check_program(found)
         with open(found.real, "rb") as opened:
             head = opened.read(FIRST_LINE_BYTES)
         if head.startswith(ELF_MAGIC):

@@ -15,13 +15,22 @@ from typing import Literal, Protocol
 
 from towline.pilot.software.bundles import BundleFiles
 from towline.pilot.software.left_behind import LeftBehind, NotBrought, Was, is_of_the_machine
-from towline.protocol.software import BUNDLE_PATH, COPIES, JOB_PATH, LIBC_DATA, LISTINGS, SYSTEM_PATH, Software, kind_of
-from towline.store.tree import MAX_LINKS, Directory, Symlink, is_within
+from towline.protocol.software import (
+    BUNDLE_PATH,
+    COPIES,
+    JOB_PATH,
+    LIBC_DATA,
+    LISTINGS,
+    NEVER_LISTED,
+    SYSTEM_PATH,
+    Software,
+    kind_of,
+)
+from towline.store.tree import MAX_LINKS, Directory, File, Symlink, is_within
 
 # A site's program runs on the site's C library, and meets the submitter's system files only where the site lacks them.
 _FOR_ALL_PROGRAMS = re.compile(r"/(usr/(local/)?)?s?bin(/|$)|/etc/|/usr/share/zoneinfo/")
 _KERNELS = ("/proc/", "/sys/", "/dev/")
-_SOFTWARE = re.compile(r"/(usr|etc|s?bin|lib\w*)/")
 
 
 class JobFiles(Protocol):
@@ -48,6 +57,7 @@ class Use(enum.IntFlag):
     FOLLOW = 0
     KEEP_LINK = 1
     READ = 2  # the file, or the names in the directory
+    MODULES = 4  # of those names, only the ones that Python can import. The proxy adds this
 
 
 @dataclass(frozen=True)
@@ -69,14 +79,15 @@ class View:
         *,
         roots: Mapping[str, Path],
         sites_own: list[str],
+        input_path: str,
         stable: Callable[[str], str],
     ) -> None:
         """`sites_own` are paths that are never judged. `stable` gives the name of a real path on every node."""
         self._files, self._job, self.left_behind = files, job, left_behind
-        self._sites_own, self.stable = sites_own, stable
+        self._sites_own, self._input_path, self.stable = sites_own, input_path, stable
         self._links, self._whole = software.links, set(software.whole)
         self._withheld, self._listable = set(software.left_behind), set(software.listable)
-        self._has_own_system, self._iconv_modules = bool(software.loaders), software.iconv_modules
+        self.has_own_system, self._iconv_modules = bool(software.loaders), software.iconv_modules
         self._copies = f"{files.path}/{COPIES}"
         bundle, job_root = files.path, roots["job"]
         self._copies_names = (
@@ -146,7 +157,7 @@ class View:
             return False
         return own or not SYSTEM_PATH.match(path) or bool(_FOR_ALL_PROGRAMS.match(path))
 
-    def _is_left_to_site(self, path: str) -> bool:
+    def is_left_to_site(self, path: str) -> bool:
         return any(is_within(path, directory) for directory in self._sites_own)
 
     def _is_brought(self, path: str, own: bool) -> bool:
@@ -154,6 +165,15 @@ class View:
             return False
         if path in self._listable or (path in self._links and not os.path.islink(path)):
             return True
+        is_neighbour = os.path.dirname(path) in self._listable and isinstance(
+            self._files.entries.get(COPIES + path), File
+        )
+        return (is_neighbour and path not in self._withheld) or self._is_whole(path)
+
+    def is_withheld(self, path: str) -> bool:
+        return path in self._withheld
+
+    def _is_whole(self, path: str) -> bool:
         while path and path not in self._withheld:
             if path in self._whole:
                 return True
@@ -165,21 +185,22 @@ class View:
 
     def was(self, path: str, *, own: bool) -> Was:
         """What the submitter had at a path that did not go with the job."""
-        is_sites_libc = not (own and self._has_own_system)
+        is_sites_libc = not (own and self.has_own_system)
         if not self._is_visible(path, own=True) or (is_sites_libc and LIBC_DATA.fullmatch(path)):
             return Was.NOTHING
         was = self._was(path)
         # Then only a file that the submitter surely had counts.
-        is_sites_by_choice = not own and not self._has_own_system
+        is_sites_by_choice = not own and not self.has_own_system
         if is_sites_by_choice and (not self._is_visible(path, own) or self.left_behind.is_in_sites_installation(path)):
-            return was if was is Was.FILE else Was.NOTHING
+            is_only_ours = was is Was.DIRECTORY and self._is_brought(path, own=True) and not os.path.lexists(path)
+            return was if was is Was.FILE or is_only_ours else Was.NOTHING
         return was
 
     def _was(self, path: str) -> Was:
         entry = self._files.entries.get(COPIES + path)
         if isinstance(entry, Directory):
             return Was.DIRECTORY
-        if self._is_left_to_site(path) or not self.left_behind.is_surveyed:
+        if self.is_left_to_site(path) or not self.left_behind.is_surveyed:
             return Was.NOTHING
         if not self._withheld.isdisjoint((path, *map(str, Path(path).parents))):
             return Was.UNKNOWN
@@ -188,6 +209,12 @@ class View:
     async def find(self, path: str, use: Use = Use.FOLLOW, *, own: bool = True) -> Found:
         """Fetches what the bundle has there. Raises NotBrought, or OSError with an error for the caller's call."""
         found, links = self.peek(path, use, own=own)
+        if found.where == "bundle" and Use.READ in use and Use.MODULES not in use and self._lacks_names(found.shown):
+            sites = found.shown if os.path.isdir(found.shown) else None
+            if kinds := self.left_behind.check_listing(found.shown, sites):
+                return self._only_names(found.shown, kinds, sites)
+            if sites:
+                return Found("site", sites, sites)
         if found.where == "bundle":
             await self.bring(found.shown, links, with_children=Use.READ in use)
         try:
@@ -197,25 +224,23 @@ class View:
                 raise
             return await self.find(path, use)
 
-    def must_be_same_everywhere(self, found: Found, *, own: bool) -> bool:
-        """Whether a file that a process reads is data from the site, though it may lie among software."""
-        path = found.shown
-        if found.where != "site" or not self._has_own_system or not self.left_behind.is_surveyed:
+    def _lacks_names(self, path: str) -> bool:
+        """Whether it is a directory that was brought in part, and so lacks some of the submitter's names."""
+        if path not in self._listable or not self.left_behind.is_exact or self._is_whole(path):
             return False
-        if (
-            self._is_left_to_site(path)
-            or is_of_the_machine(path)
-            or LIBC_DATA.fullmatch(path)
-            or ".so" in Path(path).suffixes
-        ):
-            return False
-        if path.startswith("/dev/") or not os.path.isfile(found.real) or os.access(found.real, os.X_OK):
-            return False
-        return own or not (_SOFTWARE.match(path) or self.left_behind.is_in_sites_installation(path))
+        children = (*self._files.children(COPIES + path), *self._links_in(path), *self._way_to_inputs(path))
+        return not self.left_behind.had_only(path, [*map(os.path.basename, children), *NEVER_LISTED])
+
+    def _links_in(self, directory: str) -> list[str]:
+        return [link for link in self._links if link.rpartition("/")[0] == directory]
+
+    def _way_to_inputs(self, directory: str) -> list[str]:
+        """Its child that is, or that holds, the input directory."""
+        return [str(each) for each in Path(self._input_path, "x").parents if str(each.parent) == directory != str(each)]
 
     async def find_data(self, path: str, use: Use, *, own: bool) -> Found:
         """As `find`, but where the job has left a directory to the sites, their files come first."""
-        is_left = self._is_left_to_site(os.path.normpath(path))
+        is_left = self.is_left_to_site(os.path.normpath(path))
         if is_left and (os.path.lexists(path) or not self.exists(self.peek(path, use, own=own)[0])):
             return Found("site", path, path)
         return await self.find(path, use, own=own)
@@ -234,10 +259,18 @@ class View:
         is_directory = path in self._listable or isinstance(files.entries.get(COPIES + path), Directory)
         if with_children and is_directory and self._is_brought(path, own=True):
             files.make_directory(COPIES + path)
-            for link in (link for link in self._links if link.rpartition("/")[0] == path):
+            for link in self._links_in(path):
                 files.make_link(COPIES + link, self._links[link])
+            for child in self._way_to_inputs(path):
+                files.make_directory(COPIES + child)
             children = (name.removeprefix(COPIES) for name in files.children(COPIES + path))
-            await files.bring_all(COPIES + c for c in children if c not in self._withheld and c not in self._links)
+            await files.bring_all(COPIES + child for child in children if self._is_listed(child))
+
+    def _is_listed(self, path: str) -> bool:
+        """What stayed behind is listed as an empty file. A use of it is judged like any other."""
+        if path in self._withheld:
+            return self.left_behind.is_exact and os.path.basename(path) not in NEVER_LISTED
+        return path not in self._links
 
     async def bring_for_loader(self, found: Found, links: list[str]) -> None:
         if found.where == "job":

@@ -1,0 +1,53 @@
+/* Python lists each folder that it imports from, and needs only the modules there. A program that lists the same
+ * folder needs all of its names. So the proxy is told which of Python's modules is listing. */
+#include "software.h"
+#include <dirent.h>
+
+TLS const char *python_lister;
+
+/* Of Python's stable interface, with opaque pointers. */
+static struct {
+    void *(*PyGILState_GetThisThreadState)(void), *(*PyEval_GetGlobals)(void);
+    void *(*PyDict_GetItemString)(void *, const char *);
+    const char *(*PyUnicode_AsUTF8)(void *);
+    int (*PyGILState_Ensure)(void);
+    void (*PyGILState_Release)(int), (*PyErr_Clear)(void);
+    void *_Atomic base;
+} python;
+
+static void *base_of(void *code) {
+    Dl_info info;
+    return code && NEXT(dladdr)(code, &info) ? info.dli_fbase : 0;
+}
+
+#define FIND(name) (python.name = dlsym(RTLD_DEFAULT, #name))
+
+/* Only a call from the interpreter itself is sure to hold no lock for which the holder of the GIL may wait. */
+static int is_interpreter(void *caller) {
+    if (!python.base && FIND(PyUnicode_AsUTF8) && FIND(PyGILState_GetThisThreadState) && FIND(PyEval_GetGlobals) &&
+        FIND(PyDict_GetItemString) && FIND(PyGILState_Ensure) && FIND(PyGILState_Release) && FIND(PyErr_Clear))
+        python.base = base_of(python.PyEval_GetGlobals);
+    if (!python.base) dlerror();
+    return python.base && base_of(caller) == python.base && python.PyGILState_GetThisThreadState();
+}
+
+static void name_running_module(char *name, size_t room) {
+    int state = python.PyGILState_Ensure();
+    void *globals = python.PyEval_GetGlobals(), *value = globals ? python.PyDict_GetItemString(globals, "__name__") : 0;
+    const char *text = value ? python.PyUnicode_AsUTF8(value) : "";
+    if (!text) python.PyErr_Clear();
+    strncat(name, text ?: "", room - 1);
+    python.PyGILState_Release(state);
+}
+
+EXPORT DIR *opendir(const char *path) {
+    char module[128] = "";
+    int error = errno;
+    if (shim_asks_about_all_paths() && is_interpreter(__builtin_return_address(0)))
+        name_running_module(module, sizeof module);
+    errno = error;
+    python_lister = *module ? module : 0;
+    DIR *directory = NEXT(opendir)(path);
+    python_lister = 0;
+    return directory;
+}

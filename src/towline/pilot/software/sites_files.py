@@ -1,0 +1,75 @@
+"""What must hold before a job uses a file that it did not bring and that the site has.
+
+It must be the submitter's file, if they had one. And it must be the same on every node and after every move. The
+system's own software is exempt, since it differs between sites by design.
+"""
+
+import os
+import re
+
+from towline.host.elf import ELF_MAGIC
+from towline.pilot.software.left_behind import Was, is_of_the_machine
+from towline.pilot.software.view import Found, JobFiles, View
+from towline.protocol.software import LIBC_DATA, SITES_COMMAND, SITES_TOOL, SYSTEM_PATH
+
+_SOFTWARE = re.compile(r"/(usr|etc|s?bin|lib\w*)/")
+
+
+class SitesFiles:
+    """Its methods raise CannotShow, or fail the job themselves. `own` is False for a site's program."""
+
+    def __init__(self, view: View, job: JobFiles, level: int) -> None:
+        self._view, self._left_behind, self._job = view, view.left_behind, job
+        self._is_strict = level >= 2  # a job must not meet a new check half way through its run
+
+    async def check_read(self, found: Found, *, own: bool) -> None:
+        if not self._is_checked(found):
+            return
+        path, left_behind, has_own_system = found.shown, self._left_behind, self._view.has_own_system
+        is_installed = left_behind.is_in_sites_installation(path)
+        is_sites_software = SYSTEM_PATH.match(path) or (is_installed and not (own and has_own_system))
+        is_sites_setting = left_behind.sites_setting(path, own=own) and not self._view.is_withheld(path)
+        if left_behind.is_exact and not is_sites_setting and (left_behind.named(path) or not is_sites_software):
+            await self._require_submitters(found)
+        if own:
+            is_data = has_own_system or self._is_strict
+        else:
+            is_data = has_own_system and not (_SOFTWARE.match(path) or is_installed)
+        if is_data and not self._is_code(found):
+            await self._job.compare_between_nodes(os.fsencode(found.real))
+
+    async def check_program(self, found: Found) -> None:
+        if not self._view.has_own_system or not self._is_checked(found):
+            return
+        path, name, left_behind = found.shown, os.path.basename(found.shown), self._left_behind
+        is_any_sites = SYSTEM_PATH.match(path) or SITES_COMMAND.fullmatch(name) or left_behind.is_searched_by_site(path)
+        is_personal = left_behind.is_in_home(path) or name.startswith("python")
+        if not is_any_sites and (is_personal or not left_behind.is_in_sites_installation(path)):
+            await self._require_submitters(found)
+        if self._is_strict and (SITES_TOOL.fullmatch(name) or not is_any_sites):
+            await self._job.compare_between_nodes(os.fsencode(found.real))
+
+    async def check_library(self, found: Found, *, own: bool) -> None:
+        if own and self._view.has_own_system and self._is_checked(found) and not SYSTEM_PATH.match(found.shown):
+            await self._require_submitters(found)
+
+    def _is_checked(self, found: Found) -> bool:
+        path = found.shown
+        if found.where != "site" or not self._left_behind.is_surveyed or self._view.is_left_to_site(path):
+            return False
+        is_machines = is_of_the_machine(path) or LIBC_DATA.fullmatch(path) or path.startswith("/dev/")
+        return not is_machines and os.path.isfile(found.real) and os.access(found.real, os.R_OK)
+
+    async def _require_submitters(self, found: Found) -> None:
+        path, left_behind = found.shown, self._left_behind
+        if not left_behind.is_exact or left_behind.is_searched_by_site(path):
+            return
+        if left_behind.named(path) or self._view.was(path, own=True) is not Was.NOTHING:
+            await left_behind.require_same(path, found.real)
+
+    def _is_code(self, found: Found) -> bool:
+        """Data often has a mode that lets it be executed, so the content decides."""
+        if not self._is_strict:
+            return os.access(found.real, os.X_OK) or ".so." in f"{os.path.basename(found.shown)}."
+        with open(found.real, "rb") as file:
+            return file.read(len(ELF_MAGIC)).startswith((ELF_MAGIC, b"#!"))

@@ -1,0 +1,37 @@
+"""What a node makes of a path that did not travel, without running a job."""
+
+import asyncio
+import os
+from types import SimpleNamespace
+
+from tests.programs.test_resolve import member
+from towline.pilot.files.outside_inputs import OutsideInputs
+from towline.pilot.software.left_behind import LeftBehind, Was
+from towline.protocol.software import SURVEY_FILE
+
+
+def test_a_folder_that_only_the_sites_path_has_is_not_judged_as_the_submitters(tmp_path, monkeypatch):
+    inputs = tmp_path / "me/work/case/run"
+    inputs.mkdir(parents=True)
+    (tmp_path / "apps").mkdir()
+    monkeypatch.setenv("HOME", str(tmp_path / "me"))
+    (tmp_path / SURVEY_FILE).write_bytes(member(inputs, "true", software="mine").bundle[SURVEY_FILE])
+    os.utime(tmp_path / "apps", (0, 0))  # the site's is another directory
+    sites = f"{tmp_path}/apps/queue/bin"
+    monkeypatch.setenv("PATH", f"/usr/bin:{sites}")
+    for submitters, was in (("/usr/bin", Was.NOTHING), (sites, Was.UNKNOWN)):
+        assert LeftBehind(tmp_path, "east", {"PATH": submitters}, has_own_system=True).was(f"{sites}/plot") is was
+
+
+def test_an_outside_file_that_is_rewritten_with_its_old_size_and_time_is_noticed(tmp_path):
+    failures, path = [], tmp_path / "table"
+    context = SimpleNamespace(fail=failures.append, data_dir=tmp_path / "data", cache_dir=tmp_path / "cache")
+    inputs, changed_ns = OutsideInputs(context, SimpleNamespace(flush=lambda read: None)), None
+    for text in ("1", "2"):
+        path.write_text(text)
+        os.utime(path, (1, 1))
+        while path.stat().st_ctime_ns == changed_ns:  # the kernel's clock ticks slowly
+            os.utime(path, (1, 1))
+        changed_ns = path.stat().st_ctime_ns
+        asyncio.run(inputs.check(bytes(path), bytes(path)))
+    assert len(failures) == 1 and f"{path}, which the program reads, differs" in failures[0]
