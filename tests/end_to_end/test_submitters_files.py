@@ -186,3 +186,12 @@ def test_a_library_that_was_opened_by_a_relative_name_does_not_fail_a_move(lab):
         )
         job.suffer(lab.kill)
         assert job.finish(top / "out")[1] == "42\n"
+
+
+def test_a_private_key_among_the_inputs_leaves_only_on_purpose(run, top):
+    write(top, {"in/crash.key": "*KEYWORD\n" * 20})
+    run("--", "true")
+    kind = "PRIVATE KEY"
+    write(top, {"in/deploy": f"-----BEGIN {kind}-----\n{'A' * 64}\n-----END {kind}-----\n"})
+    assert f"{top}/in/deploy is among the inputs, and holds a private key" in run("--", "true", fails=True)
+    run("--bring", "deploy", "--", "true")

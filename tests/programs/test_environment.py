@@ -206,3 +206,9 @@ def test_a_secret_whose_name_is_built_at_run_time_is_never_unset_for_getenv(towl
     assert "asked for the variable CASE_KEY" in done.stderr and not done.stdout
     words = ["--env", "CASE_KEY", "--", "sh", "-c", "./model CASE; ./model CAS; ./model AWS"]
     assert towline("run", "-n", "1", *words, **secrets).stdout.split() == ["spinup", "unset", "unset"]
+
+
+def test_a_log_that_takes_our_output_is_an_input_of_a_job_that_names_it(towline):
+    (towline.cwd / "model.log").write_text("step 500\n")
+    run_from_shell(towline, "exec >>model.log", "--", "sh", "-c", "head -n 1 model.log >found")
+    assert (towline.cwd / "found").read_text() == "step 500\n"

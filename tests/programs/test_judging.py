@@ -2,10 +2,14 @@
 
 import asyncio
 import os
+import shutil
 from types import SimpleNamespace
+
+import pytest
 
 from tests.programs.test_resolve import member
 from towline.pilot.files.outside_inputs import OutsideInputs
+from towline.pilot.software.cache import MOST_IDLE, SoftwareCache, bundle_name
 from towline.pilot.software.left_behind import LeftBehind, Was
 from towline.protocol.software import SURVEY_FILE
 
@@ -35,3 +39,16 @@ def test_an_outside_file_that_is_rewritten_with_its_old_size_and_time_is_noticed
         changed_ns = path.stat().st_ctime_ns
         asyncio.run(inputs.check(bytes(path), bytes(path)))
     assert len(failures) == 1 and f"{path}, which the program reads, differs" in failures[0]
+
+
+@pytest.mark.parametrize(("free", "kept"), [(90, MOST_IDLE), (10, 0)])
+def test_a_node_keeps_the_software_in_use_and_little_else(tmp_path, monkeypatch, free, kept):
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=100, free=free))
+    cache, bundles = SoftwareCache(), [f"{number:x}" * 64 for number in range(10)]
+    for bundle in bundles:
+        leave = cache.use(bundle)
+        asyncio.run(cache.make_room(tmp_path))
+        (tmp_path / bundle_name(bundle) / "root").mkdir(parents=True)
+        if bundle != bundles[0]:
+            leave()
+    assert sorted(os.listdir(tmp_path)) == [bundle_name(each) for each in (bundles[0], *bundles[-kept - 1 :])]

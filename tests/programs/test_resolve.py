@@ -127,3 +127,21 @@ def test_a_script_that_sets_up_a_sites_modules_itself_is_accepted(tmp_path):
     script(tmp_path / "c.sh", b"#!/bin/sh\n# module load netcdf\necho module load netcdf\n")
     for name in ("./a.sh", "./b.sh", "./c.sh"):
         assert member(tmp_path, name).spec.programs[0].source == "input"
+
+
+def test_an_mpich_that_towlines_cannot_replace_is_refused(tmp_path):
+    compile_c(tmp_path, "libmpi_abi.so.1", "", "-shared", "-Wl,-soname,libmpi_abi.so.1")
+    compile_c(tmp_path, "standard", "int main(void) {}", "libmpi_abi.so.1", "-Wl,-rpath,$ORIGIN")
+    compile_c(tmp_path, "static", 'const char *name = "MPIR_Init_thread"; int main(void) {}')
+    for program, cause in (("./standard", "standard ABI.*with mpicc"), ("./static", "linked in statically.*libmpi.so")):
+        with pytest.raises(Refusal, match=cause):
+            member(tmp_path, program)
+
+
+def test_an_empty_cell_is_refused_if_the_program_builds_its_variables_name(tmp_path):
+    compile_c(tmp_path, "model", 'char *prefix = "TOWLINE_PARAMETER_", *name = "VISCOSITY"; int main(void) {}')
+    (table := tmp_path / "table.csv").write_text("viscosity,depth,remark\n1,2,\n")
+    member(tmp_path, "./model", parameters=str(table))
+    table.write_text("viscosity,depth,remark\n1,2,x\n,2,x\n")
+    with pytest.raises(Refusal, match="no value for 'viscosity'"):
+        member(tmp_path, "./model", parameters=str(table))

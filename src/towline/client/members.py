@@ -19,6 +19,7 @@ from towline.programs.bundle import Bundle, Contents, Scope, files_of, identify,
 from towline.programs.instructions import compiled_for
 from towline.programs.machine import Machine
 from towline.programs.resolve import Resolver
+from towline.programs.text_inputs import text_inputs
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import JobSpec, SuccessCheck
@@ -41,6 +42,7 @@ class Member:
     needs: Needs | None = None  # `spec` gets the ids when the coordinator has been asked
     asked_for: Sequence[str] = ()  # the real paths of `--bring`
     notes: Collection[str] = ()  # the names in `bundle` that may differ in a repeat of the submission
+    code: Collection[Path] = ()  # the binaries and scripts that it is seen to run
 
 
 def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
@@ -138,7 +140,7 @@ def _member(
     _check_step("before", before, directory, machine, is_judged_here)
     _check_step("after", after, directory, machine, is_judged_here)
     texts = [before or "", after or "", *(word for program in programs for word in program.argv)]
-    _refuse_empty_cells(parameters, texts, resolver.code)
+    _refuse_empty_cells(parameters, texts, resolver.code, directory, job.parameters or "")
     machine.shell.refuse_secrets(resolver.code, directory, texts, env)
     env = machine.shell.tuning | env
     success = optional(job.success_text)
@@ -177,7 +179,8 @@ def _member(
     )
     lines = [before or "", after or "", *(" ".join(program.argv) for program in programs)]
     lines += [f"{programs[0].argv[-1]} < {stdin}"] if stdin else []
-    return Member(spec, directory, {}, named, templates.fill(directory, values, lines, resolver.code)), bundle.finish()
+    filled = templates.fill(directory, values, lines, resolver.code)
+    return Member(spec, directory, {}, named, filled, code=resolver.code), bundle.finish()
 
 
 def _find_stdin(name: str, directory: Path, start: Path, may_be_made: bool) -> Path:
@@ -192,11 +195,21 @@ def _find_stdin(name: str, directory: Path, start: Path, may_be_made: bool) -> P
     return beside
 
 
-def _refuse_empty_cells(parameters: Values, texts: list[str], code: set[Path]) -> None:
-    """Refuses an empty cell of the parameter table if the job's commands or code name that column's variable."""
-    for name in [name for name, value in parameters.items() if value is None]:
+def _refuse_empty_cells(parameters: Values, texts: list[str], code: set[Path], directory: Path, table: str) -> None:
+    """Refuses an empty cell of the parameter table if the job's commands or code name that column's variable.
+
+    Code that has the prefix alone builds such names as it runs. Then the column's name counts, also in a text input.
+    """
+    if not (empty := [name for name, value in parameters.items() if value is None]):
+        return
+    content = b"\n".join([*map(os.fsencode, texts), *map(Path.read_bytes, code)])
+    columns = b"|".join(re.escape(os.fsencode(name.upper())) for name in parameters)
+    builds_names = re.search(rb"TOWLINE_PARAMETER(?!_(?:%b))" % columns, content)
+    inputs = (text for path, text in text_inputs(directory) if not path.samefile(table))
+    words = b"\n".join([content, *inputs]).upper() if builds_names else b""
+    for name in empty:
         variable = f"TOWLINE_PARAMETER_{name.upper()}"
-        if any(variable in text for text in texts) or any(variable.encode() in path.read_bytes() for path in code):
+        if variable.encode() in content or name.upper().encode() in words:
             raise Refusal(f"the table has no value for {name!r}, and the job reads {variable}")
 
 

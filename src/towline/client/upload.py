@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import itertools
 import os
 import secrets
@@ -16,6 +17,7 @@ from towline.client.members import Member
 from towline.client.names import find_jobs, read_words
 from towline.client.releases import newer_options, require_level
 from towline.client.session import Session
+from towline.programs.text_inputs import holds_private_key, text_inputs
 from towline.protocol.api import BeginUpload, Submit, UploadPlan, Withdraw, roots_of
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
@@ -49,7 +51,7 @@ class Submission:
         known = await session.leader.call(Submit(key=self._key, specs=specs, uploaded_to="", dry_run=True), list[JobId])
         if missing and not known:
             raise missing
-        scans = await asyncio.to_thread(_scan, members, _private_paths(session))
+        scans = await asyncio.to_thread(_scan, members, _private_paths(session, members))
         if not session.network.home.deployment.is_one_machine:
             asked_for = {path for member in members for path in member.asked_for}
             await asyncio.to_thread(_refuse_keys, scans.values(), asked_for)
@@ -160,6 +162,12 @@ def _refuse_keys(scans: Iterable[Scanned], asked_for: Collection[str]) -> None:
                         f"{keys} is among the inputs, and holds keys. A job's inputs are stored and sent to other "
                         f"sites. Choose another directory with --input, or send it on purpose with --bring {keys}"
                     )
+        for file in map(os.fsdecode, (*scan.inside, *scan.outside)):
+            if holds_private_key(file) and not any(Path(file).is_relative_to(top) for top in asked_for):
+                raise Refusal(
+                    f"{file} is among the inputs, and holds a private key. A job's inputs are stored and sent to other "
+                    f"sites. Move it elsewhere, or send it on purpose with --bring {file}"
+                )
 
 
 async def _store(
@@ -204,8 +212,25 @@ def _is_listed(specs: list[JobSpec]) -> bool:
     return len(roots_of(specs)) > 2
 
 
-def _private_paths(session: Session) -> list[Path]:
-    """What must stay behind even if it lies in an input directory: our credentials, and our own redirected output."""
-    home = session.network.home
-    redirected = [Path(os.readlink(f"/proc/self/fd/{fd}")) for fd in (1, 2) if stat.S_ISREG(os.fstat(fd).st_mode)]
-    return [home.path, home.credentials, *redirected]
+def _private_paths(session: Session, members: Sequence[Member]) -> list[Path]:
+    """What must stay behind even if it lies in an input directory: our credentials, and our own redirected output.
+
+    A log to which we only append is an input like any other, if the job names it.
+    """
+    home, paths = session.network.home, []
+    for fd in (1, 2):
+        if stat.S_ISREG((status := os.fstat(fd)).st_mode):
+            path = Path(os.readlink(f"/proc/self/fd/{fd}"))
+            has_history = status.st_size and fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND
+            paths += [] if has_history and _is_named(path, members) else [path]
+    return [home.path, home.credentials, *paths]
+
+
+def _is_named(path: Path, members: Sequence[Member]) -> bool:
+    members = [member for member in members if path.is_relative_to(member.directory)]
+    specs = [member.spec for member in members]
+    words = [word for spec in specs for program in spec.programs for word in program.argv]
+    words += [word for spec in specs for word in (spec.before, spec.after, spec.stdin, *spec.env.values()) if word]
+    inputs = (text for top in {each.directory for each in members} for file, text in text_inputs(top) if file != path)
+    code = map(Path.read_bytes, {file for member in members for file in member.code})
+    return any(os.fsencode(path.name) in text for text in itertools.chain(map(os.fsencode, words), code, inputs))

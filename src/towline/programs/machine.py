@@ -12,6 +12,7 @@ from towline.host.elf import is_elf
 from towline.programs.elf import LIBRARY_NAME, Binary, LibraryPath, examine
 from towline.programs.environment import Shell
 from towline.programs.installation import Installations
+from towline.programs.mpi import refuse_other_mpichs
 from towline.programs.python import Python, examine_python
 from towline.programs.symbols import check_symbols
 from towline.programs.tools import refuse_tools
@@ -59,6 +60,7 @@ class Machine:
         key = (path.name, path.stat().st_size, binary.own.linkage, mpi, *preloads)
         if key not in self._checked:
             refuse_tools(str(path), [*binary.libraries, *preloads])
+            refuse_other_mpichs(binary)
             check_symbols(binary, mpi, preloads)
             self._checked.add(key)
 

@@ -65,6 +65,18 @@ class MpiChoice:
         return intel if intel and best and best.mpi == "mpich" else best
 
 
+def refuse_other_mpichs(binary: Binary) -> None:
+    """Towline's MPICH stands in only for a shared library with MPICH's own ABI."""
+    path = binary.own.path
+    if any(name.startswith("libmpi_abi.so") for name in binary.libraries):
+        raise Refusal(f"{path} is built for MPI 5's standard ABI (libmpi_abi). Build it with mpicc, not mpicc_abi")
+    if not binary.uses_mpi and _holds(path, rb"MPIR_Init_thread"):
+        raise Refusal(
+            f"{path} has an MPICH linked in statically, so Towline cannot supply its own. Link it with libmpi.so or "
+            "libmpich.so, not with the archive"
+        )
+
+
 def _library_of(binary: Binary) -> str:
     return binary.libraries[OPEN_MPI_LIBRARY].path if OPEN_MPI_LIBRARY in binary.libraries else "/"
 

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import stat
 from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,6 +12,20 @@ MOST_BYTES_IN_ONE, MOST_BYTES, MOST_FILES, MOST_NAMES = 1 << 20, 32 << 20, 2_000
 _FIRST_BYTES = 1024
 _FOR_PEOPLE = re.compile(r"(\.|README|CHANGELOG|CONTRIBUTING|LICEN[CS]E).*|.*\.(md|rst|html)")
 _NOT_INPUTS = re.compile(r"\..*|site-packages|node_modules|__pycache__")
+_KEY_BYTES = range(80, 32 << 10)
+_PRIVATE_KEY = re.compile(
+    rb"-----BEGIN [A-Z0-9 ]*PRIVATE KEY( BLOCK)?-----(\s|\\n)+([\w-]+: |[A-Za-z0-9+/]{40})|\APuTTY-User-Key-File-"
+)
+_OF_A_PYTHON = re.compile(r"/(site-packages|lib/python3[\d.]*)/")  # packages come with keys for their own tests
+
+
+def holds_private_key(path: str) -> bool:
+    """By its content, since models' inputs are called *.key too."""
+    with contextlib.suppress(OSError):
+        status = os.lstat(path)
+        if stat.S_ISREG(status.st_mode) and status.st_size in _KEY_BYTES and not _OF_A_PYTHON.search(path):
+            return bool(_PRIVATE_KEY.search(Path(path).read_bytes()))
+    return False
 
 
 def text_inputs(directory: Path) -> Iterator[tuple[Path, bytes]]:

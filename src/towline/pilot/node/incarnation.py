@@ -59,6 +59,7 @@ class NodeIncarnation:
         self.makers = makers = node_resources.makers
         self._claim = makers.claim_cores(self._spec.slots_of(launch.nodes[node].ranks), node_resources.slots)
         self._cleanup.callback(self.release_cores)
+        self._cleanup.callback(node_resources.software.use(launch.spec.bundle))
         run_dir = self._make_directory(node_resources.memory_dir)
         line = node_resources.peer_connections.open(launch, node)
         self._cuts = NodeCuts(launch.incarnation, node_resources.store, self._open_cut, line.dial_next_node)
@@ -250,6 +251,7 @@ class NodeIncarnation:
     async def _unpack_bundle(self) -> Path | None:
         if self._spec.bundle is None:
             return None
+        await self._node_resources.software.make_room(self.context.cache_dir)
         return await unpack_bundle(self._spec.bundle, self._source, self.context.cache_dir)
 
     async def _begin(self, phase: Phase) -> None:

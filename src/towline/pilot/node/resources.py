@@ -7,6 +7,7 @@ from towline.host.home import Home
 from towline.pilot.node.part_makers import PartMakers
 from towline.pilot.node.peer_connections import PeerConnections
 from towline.pilot.node.prefetch import RestorePrefetch
+from towline.pilot.software.cache import SoftwareCache
 from towline.store.client import StoreClient
 
 
@@ -20,6 +21,7 @@ class NodeResources:
     store: StoreClient
     prefetch: RestorePrefetch
     makers: PartMakers = field(default_factory=PartMakers)
+    software: SoftwareCache = field(default_factory=SoftwareCache)
     killed_at_s: float | None = None  # set once the queue has warned this proxy
 
     @property

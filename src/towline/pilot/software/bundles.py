@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from towline.host.tasks import Tasks, for_each
+from towline.pilot.software.cache import bundle_name
 from towline.protocol.base import Digest
 from towline.protocol.settings import SETTINGS_FILE, SUBMITTER_FILE, ProcessSettings, Submitter, decode_settings
 from towline.protocol.software import COPIES, SOFTWARE_FILE, FirstSoftware, Software, decode_software
@@ -32,7 +33,7 @@ _CHUNKS_KEPT, _KEPT_FOR_S = 32, 5.0
 
 async def unpack_bundle(bundle: Digest, reader: Reader, cache_dir: Path) -> Path:
     """Writes every file of the bundle that a process may open without asking the proxy first."""
-    path = cache_dir.resolve() / f"bundle-{bundle[:16]}"
+    path = cache_dir.resolve() / bundle_name(bundle)
     (path / _DRAFTS).mkdir(parents=True, exist_ok=True)
     if not (path / _TREE_FILE).exists():
         payload = await reader.get_manifest(bundle)
