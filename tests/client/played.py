@@ -1,13 +1,13 @@
 """Plays a job in a real directory, for the trees that Towline would store of it, and then puts the directory back."""
 
 import os
-import shutil
 import stat
 import subprocess
 from pathlib import Path
 
 from tests.support.memory_store import MemoryStore
 from towline.client.fetching.destination import Fetch, write_job
+from towline.host.removal import remove_tree
 from towline.store.tree import Directory, Extent, File, HardLink, Symlink, Tree, read_tree
 from towline.store.tree_in import TreeUploader
 from towline.store.tree_patterns import Patterns
@@ -45,7 +45,7 @@ class Played:
     async def __aexit__(self, *_):
         for fd in self._held:
             os.close(fd)
-        shutil.rmtree(self.top)
+        remove_tree(self.top)
         self._kept.rename(self.top)
 
     def _real(self, path):
