@@ -92,3 +92,8 @@ def test_a_shell_among_the_inputs_is_the_jobs_own(tmp_path):
     script(tmp_path / "bash", Path("/bin/sh").read_bytes())
     [program] = member(tmp_path, "./bash", "-c", "true", software="mine").spec.programs
     assert (program.source, program.executable) == ("input", "bash")
+
+
+def test_a_script_with_a_very_long_line_of_data_is_accepted(tmp_path):
+    script(tmp_path / "go", f"#!/bin/sh\n{'a=/1; ' * 100_000}\nsort\n".encode())
+    assert any(path.name == "sort" for path in brought(member(tmp_path, "./go", software="mine")))

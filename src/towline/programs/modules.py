@@ -29,7 +29,8 @@ def refuse_modules(text: str, what: str, which: Callable[[str], str | None], *, 
     works_here = "BASH_FUNC_module%%" in os.environ and "bash" in text.partition("\n")[0]
     if (works_here and not is_elsewhere) or sets_up_modules(text):
         return
-    for module, action, ml in _CALL.findall(_QUOTED.sub(_as_code, "\n".join(code_lines(text)))):
+    lines = (line for line in code_lines(text) if re.search(r"\b(module|ml)[ \t]", line))
+    for module, action, ml in _CALL.findall(_QUOTED.sub(_as_code, "\n".join(lines))):
         if not which(module or ml):
             raise Refusal(
                 f"{what} calls `{ml or f'module {action}'}`, which no rank's shell will know. Load the modules before "
