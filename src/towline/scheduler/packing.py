@@ -13,7 +13,8 @@ from typing import NamedTuple
 
 from towline.protocol.jobs import ProgramSize
 
-MOST_TRIES = 20_000  # of ways to fill a node, in one search
+# A search holds up the coordinator, so it is only for small jobs, and tries only so many ways to fill a node.
+MOST_SEARCHED_PROGRAMS, MOST_SEARCHED_NODES, MOST_TRIES = 16, 64, 10_000
 
 
 class Space(NamedTuple):
@@ -41,7 +42,7 @@ def pack(programs: Sequence[ProgramSize], spaces: Sequence[Space]) -> list[Packe
     for spread_over in dict.fromkeys((_fewest_spaces(programs, spaces), len(spaces))):
         if spread_over > 1:
             best = max(best, _fill(programs, spaces, spread_over), key=lambda each: (slots_of(each), -len(each)))
-    if slots_of(best) < _totals(programs)[0]:
+    if slots_of(best) < _totals(programs)[0] and _is_small(programs, len(spaces)):
         return list(_search(tuple(programs), tuple(spaces))) or best
     return best
 
@@ -72,11 +73,16 @@ def _usable_slots(programs: tuple[ProgramSize, ...], node: Space) -> int:
         return 0
     slots, memory_bytes = _totals(programs)
     nodes = len(pack(programs, [node] * sum(each.ranks for each in programs)))
-    least = _fewest_spaces(programs, [node] * nodes)
-    nodes = least + bisect.bisect_left(range(least, nodes), True, key=lambda count: fits(programs, [node] * count))
+    if _is_small(programs, nodes):
+        least = _fewest_spaces(programs, [node] * nodes)
+        nodes = least + bisect.bisect_left(range(least, nodes), True, key=lambda count: fits(programs, [node] * count))
     if nodes > 1:
         return min(node.slots, (slots - 1) // (nodes - 1))
     return int(min(node.slots, slots * node.memory_bytes / memory_bytes if memory_bytes else math.inf))
+
+
+def _is_small(programs: Sequence[ProgramSize], nodes: int) -> bool:
+    return len(programs) <= MOST_SEARCHED_PROGRAMS and nodes <= MOST_SEARCHED_NODES
 
 
 def _totals(programs: Sequence[ProgramSize], counts: Sequence[int] = ()) -> tuple[int, int]:
