@@ -24,6 +24,7 @@ stores foreign.
 a lease to each failover in which a site is lost with its replica. But an agent that still holds a lease has heard of every promise up to a
 second ago, and a restore restarts the agents. So one such agent is enough; otherwise it is all of them, or `lease_s`.
 
-**What is still unseen.** An agent learns of a promise at its next renewal and saves it within a second more, so a restore loses those last
-two seconds unnoticed. A foreign store from before the ids is recognised only if its mirror is ahead of the disk; if it is behind, it passes
-for a lagging mirror of this deployment. Two lone coordinators at the *same* site with one identity are told apart only by `revoke`.
+**What is still unseen.** Each promise is sent to the agents as it is made, and saved at once, since renewals alone left two seconds
+uncovered. A user's answer does not wait for that, so one whose agents all stop in that instant is lost unnoticed. A foreign store from
+before the ids is recognised only if its mirror is ahead of the disk; if it is behind, it passes for a lagging mirror of this deployment.
+Two lone coordinators at the *same* site with one identity are told apart only by `revoke`.

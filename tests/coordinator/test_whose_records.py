@@ -184,6 +184,17 @@ def test_a_request_that_waits_for_a_witness_says_which_and_how_to_end_the_wait()
         scene.ask(api.GetJobs(ids=[]))
 
 
+@LAYOUTS
+def test_agents_save_each_promise_without_waiting_for_their_next_renewal(replicas, monkeypatch):
+    scene = Scene(replicas=replicas, mirrored=replicas == 1, queue_wait_s=1000.0)
+    scene.submit()
+    scene.wait(5)
+    monkeypatch.setattr(ActingAgent, "_renew", lambda *_: asyncio.Event().wait())
+    scene.submit()
+    scene.wait(2)
+    assert scene.agents["c"][0].saved[-1].highest_promise == read_meta(scene.control.records).promised
+
+
 @pytest.mark.parametrize(("held", "replicated"), [("control.sqlite", True), ("etcd", False)])
 def test_a_coordinator_does_not_start_beside_records_of_the_other_kind(tmp_path, held, replicated):
     (tmp_path / held).touch()

@@ -40,6 +40,7 @@ class Leader:
         self._state = state
         self._revision, self._promised = state.tables.meta.revision, state.tables.meta.promised  # as committed
         self._records_id = _records_id(state)  # as committed
+        self._told_promise = self._promised
         self._has_promised = asyncio.Event()
         self._replication: set[asyncio.Future[None]] = set()
         admin = StoreAdmin(network, term.number, lambda: self._revision, lambda: self._records_id)
@@ -187,7 +188,15 @@ class Leader:
                 self._wake_watchers(self._state.replicated(promised, revision))
                 self._wake.set()
                 _resolve(self._replication)
+            self._tell_agents_of(promised)
             await self._has_promised.wait()
+
+    def _tell_agents_of(self, promise: int) -> None:
+        """Only they would know of it after a restore."""
+        if promise > self._told_promise:
+            self._told_promise = promise
+            for channel in self.agents.values():
+                channel.send(SiteOrders(term=self.term.number, orders=[], revision=self._revision, promise=promise))
 
     def _wake_watchers(self, jobs: Collection[JobId]) -> None:
         for job in [*jobs, None] if jobs else ():

@@ -124,6 +124,7 @@ class SiteOrders(Message):
     term: int
     orders: list[RequestPilot | ReleasePilot | Order]
     revision: int = 0  # the revision of the records from which the orders follow
+    promise: int = 0  # as in SiteLease. It is sent as soon as it is made, with no orders
 
 
 class Watch(Message):

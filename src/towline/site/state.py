@@ -115,13 +115,13 @@ class AgentState:
                 asked_at_s, self._renewal_asked_at_s = self._renewal_asked_at_s, None
                 if asked_at_s is not None and self._accept_term(event.lease.term, now_s):
                     self.leases.renew(event.lease, asked_at_s, now_s)
-                    if event.lease.promise > self._highest_promise:
-                        self._highest_promise, self._unsaved = event.lease.promise, True
+                    self._note_promise(event.lease.promise, now_s)
                     if event.lease.records_id and not self._records_id:
                         self._records_id, self._unsaved = event.lease.records_id, True
             case SiteOrders():
                 if self._accept_term(event.term, now_s):
                     self._obeyed = (event.term, event.revision)
+                    self._note_promise(event.promise, now_s)
                     for order in event.orders:
                         self._obey(order, now_s)
             case ev.SubmitResult():
@@ -132,6 +132,11 @@ class AgentState:
                 self._saved(event.error, now_s)
             case _:
                 assert_never(event)
+
+    def _note_promise(self, promise: int, now_s: float) -> None:
+        """It is saved at once, since the next command may be the `down` before a restore."""
+        if promise > self._highest_promise:
+            self._highest_promise, self._unsaved, self._save_at_s = promise, True, now_s
 
     def _review(self, now_s: float) -> None:
         self._review_at_s = now_s + min(self._timing.lease_s / 20, _MAX_RENEWAL_GAP_S / 2)
