@@ -231,13 +231,17 @@ def the_servers_with_a_root_are_down():
 
 
 def reads_fail_for_a_while():
-    scene = Scene("ab", compute="b")
-    job = scene.submit(ranks=4, steps=100)
-    scene.until_checkpoints(job, 1)
-    for site in "ab":
-        scene.faults.strike("storage_unreadable", site, 60)
-    scene.kill_pilots()
-    scene.settle()
+    """The fault is drawn at random, and may spare the chunks that are needed. So it is then made to hit them all."""
+    for hits_every_chunk in (False, True):
+        scene = Scene("ab", compute="b")
+        job = scene.submit(ranks=4, steps=100)
+        scene.until_checkpoints(job, 1)
+        for site in "ab":
+            scene.faults.strike("storage_unreadable", site, 60)
+            for server in scene.stores.servers[site] if hits_every_chunk else ():
+                server.disk.failing_share, server.disk.fails_index = 1.0, False
+        scene.kill_pilots()
+        scene.settle()
 
 
 def a_pilot_outlives_its_kill():
