@@ -90,6 +90,12 @@ def test_a_doubtful_table_is_refused_with_its_line(tmp_path, saved, cause):
         read_parameters(tmp_path / "p.csv")
 
 
+@pytest.mark.parametrize("values", [["auto", "1", "2"], ["1", "2", "None"], ["5", "10", "2^4"], ["1", "off", "2"]])
+def test_a_setting_among_numbers_is_a_member(tmp_path, values):
+    (tmp_path / "p.csv").write_text("a,b\n" + "".join(f"{value},7\n" for value in values))
+    assert [row["a"] for row in read_parameters(tmp_path / "p.csv").values()] == values
+
+
 @settings(derandomize=True, max_examples=300, deadline=None)
 @given(st.text(alphabet='ab1,;\t"\n\r =[]{}.-member', max_size=60))
 def test_no_text_crashes_a_reader(tmp_path_factory, text):

@@ -23,6 +23,8 @@ _MISREAD = {
     ),
 }
 _COLOUR = re.compile(r"#[0-9a-fA-F]{6}")
+# Words that stand for a value among numbers, and are never a unit or the label of a total.
+_SETTING = re.compile(r"(?i)auto|default|none|null|off|on|control|ctrl|random|true|false|yes|no|\.(true|false)\.")
 _ROW_LABELS = ("", "unnamed_0")  # how pandas and R head the column of row labels that they add
 _LINES_SAMPLED = 20
 
@@ -164,15 +166,19 @@ def _refuse_comments(rows: list[_Row]) -> None:
 def _refuse_text_around_numbers(names: list[str], rows: list[_Row]) -> None:
     """Refuses text at the top or the bottom of a column of numbers. A row of units may have a 1, and a total a sum."""
     for index, name in enumerate(names):
-        filled = [row for row in rows if name and index < len(row.cells) and row.cells[index]]
-        kinds = "".join("n" if _is_numbers(row.cells[index]) else "t" for row in filled)
-        if re.fullmatch(r"t{0,2}n+t{0,2}", kinds) and 0 < kinds.count("t") <= kinds.count("n"):
-            row = filled[kinds.index("t")]
-            raise _Mistake(
-                row.line,
-                f"{row.cells[index]!r} stands in a column of numbers, like a unit or a total. Delete the row, or if it"
-                " is a member, give the table a first column `member`",
-            )
+        filled = [(row.line, row.cells[index]) for row in rows if name and index < len(row.cells) and row.cells[index]]
+        kinds = "".join("n" if _is_numbers(cell) else "t" for _, cell in filled)
+        if not re.fullmatch(r"t{0,2}n+t{0,2}", kinds) or kinds.count("t") > kinds.count("n"):
+            continue
+        above, below = filled[: kinds.index("n")], filled[kinds.rindex("n") + 1 :]
+        labels = [(line, cell) for line, cell in below if not cell[-1].isdigit()]
+        for line, cell in above + labels:
+            if not _SETTING.fullmatch(cell):
+                raise _Mistake(
+                    line,
+                    f"{cell!r} stands in a column of numbers, like a unit or a total. Delete the row, or if it is a"
+                    " member, give the table a first column `member`",
+                )
 
 
 def _is_numbers(cell: str) -> bool:
