@@ -47,6 +47,8 @@ def test_a_lone_id_or_pattern_is_a_list_of_one(towline, tmp_path):
     towline("wait", "1-12")
     with Client(towline.home) as client:
         assert [job.id for job in client.wait("12")] == [job.id for job in client.jobs("12")] == ["12"]
+        assert client.status(12) == client.wait(12)[0] == client.fetch(12, tmp_path / "all")
+        assert client.story(12) == client.story("12")
         client.fetch("12", tmp_path / "out", exclude="*.tmp")
         assert [path.name for path in (tmp_path / "out").iterdir()] == ["b.nc"]
         assert client.check(Job(command="true", ranks=1, input=str(towline.cwd), needs="12"))[0].needs == ["12"]

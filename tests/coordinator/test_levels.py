@@ -33,6 +33,8 @@ def test_a_job_keeps_the_level_of_its_first_launch(monkeypatch):
     scene.settle()
     assert [level for (job, _), level in levels.items() if job == old] == [FIRST_LEVEL] * 2
     assert [level for (job, _), level in levels.items() if job == new] == [LEVEL] * 2
+    assert "an earlier release launched it" in scene.story(old)
+    assert "earlier release" not in scene.story(new)
 
 
 def test_the_level_is_the_second_word_of_the_page_that_ranks_read(tmp_path):

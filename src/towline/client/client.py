@@ -170,8 +170,8 @@ class Client:
     ) -> download.Fetched:
         """Fetches each job to its directory. A file that they share is sent once."""
         patterns = Patterns(listed(include), listed(exclude))
-        jobs = self._run(find_jobs(self._session, list(directories)))
-        places = [(jobs[name], Path(directory)) for name, directory in directories.items()]
+        jobs = self._run(find_jobs(self._session, listed(directories)))
+        places = [(jobs[str(name)], Path(directory)) for name, directory in directories.items()]
         return self._run(download.fetch(self._session, places, patterns, progress))
 
     def ls(self, job: JobId, path: str = ".", on_note: looking.Tell = lambda _: None) -> list[looking.FileStatus]:
@@ -308,10 +308,10 @@ class Client:
         self._call(api.AcceptLoss(), type(None))
 
     def story(self, job: JobId) -> list[StoryLine]:
-        return self._call(api.GetStory(id=job), list[StoryLine])
+        return self._call(api.GetStory(id=str(job)), list[StoryLine])
 
     def why(self, job: JobId) -> str:
-        return self._call(api.Explain(id=job), str)
+        return self._call(api.Explain(id=str(job)), str)
 
     def usage(self, since: datetime.date | None = None) -> list[api.SlotHours]:
         """Slot-hours by user, project and site, counted from the UTC day `since`."""

@@ -14,8 +14,8 @@ NUMBERS = r"\d[\d,-]*"
 
 
 def listed(words: str | Iterable[str]) -> list[str]:
-    """A lone string is a list of one, never of its characters."""
-    return [words] if isinstance(words, str) else list(words)
+    """A lone string is a list of one, never of its characters. An id may be given as a number."""
+    return [str(word) for word in ([words] if isinstance(words, str | int) else words)]
 
 
 def expand_names(word: str) -> list[str]:

@@ -74,7 +74,7 @@ class Session:
         return {site.name: site.stores for site in await self.leader.call(GetSites(), list[SiteStatus]) if site.stores}
 
     async def job(self, job: JobId) -> JobStatus:
-        return (await self.leader.call(GetJobs(ids=[job]), list[JobStatus]))[0]
+        return (await self.leader.call(GetJobs(ids=[str(job)]), list[JobStatus]))[0]
 
     async def close(self) -> None:
         self.leader.close()

@@ -27,6 +27,10 @@ from towline.scheduler.instructions import PlaceJob
 
 MAX_HISTORY = 1000  # incarnations, and checkpoints, that a job's status lists
 MAX_SPANS = 50_000
+OLD_CODE = (
+    "an earlier release launched it, so its ranks keep that release's code and the faults that the changelog names."
+    " `towline rerun` starts it anew without them"
+)
 
 
 @dataclass
@@ -101,6 +105,8 @@ class Runs:
         where = ", ".join(f"{ranks} at {site}" for site, ranks in run.sites.items())
         origin = f"checkpoint {resume.number}" if resume else "the start"
         context.narrate(job, "placed", f"placed ({where}) to run from {origin}" + (order.why and f": {order.why}"))
+        if job.level < LEVEL and resume:
+            context.narrate(job, "outdated", OLD_CODE)
         context.garbage_marks += 1
         self._activate(job, run)
         return True

@@ -1,0 +1,68 @@
+"""What jobs of one deployment share, and what they keep from its past."""
+
+import contextlib
+import subprocess
+import tomllib
+from pathlib import Path
+
+import tomli_w
+
+from tests.known_issues.runner import known_issue
+from tests.support.command import Command
+from tests.support.lab import wait_until
+from tests.support.scenario import compile_into
+from tests.upgrade.test_from_release import Job, install_release, write_trace
+from towline import lab as labs
+from towline.embedded import describe_local
+from towline.host.cpu import cpu_flags
+
+PROGRAMS = Path(__file__).with_name("programs")
+
+
+@known_issue("added-site-changes-results")
+def test_a_submission_gives_the_same_bits_once_a_site_with_older_processors_is_added(towline):
+    assert "fma" in cpu_flags()
+    subprocess.run(["gcc", PROGRAMS / "checksum.c", "-o", towline.cwd / "model", "-lm"], check=True)
+    file = describe_local(towline.home, "ab").file
+    both = tomllib.loads(file.read_text())
+    older = [flag for flag in cpu_flags() if not flag.startswith(("fma", "avx2", "avx5", "avx_", "amx"))]
+    both["sites"]["b"] |= {"queue_wait_s": 3600, "cpu_flags": older}
+    results = set()
+    for deployment in (both | {"sites": {"a": both["sites"]["a"]}}, both):
+        file.write_text(tomli_w.dumps(deployment))
+        towline("up")
+        results.add(towline("run", "-n", 1, "--", "./model").stdout)
+        towline("down")
+    return len(results) == 1
+
+
+@known_issue("job-reads-other-users-output")
+def test_a_job_cannot_read_another_users_output_from_the_store(towline, tmp_path):
+    describe_local(towline.home, "a")
+    towline("up")
+    for name in ("ann", "bob"):
+        towline("add-user", name, tmp_path / name)
+    towline("run", "-n", 1, "--", "sh", "-c", "echo result-$((6 * 7))", TOWLINE_USER="ann")
+    search = 'grep -rhao "result-[0-9][0-9]" "$TOWLINE_WRITABLE"; true'
+    stores = f"TOWLINE_WRITABLE={towline.home}/sites/a/store-0"
+    found = towline("run", "-n", 1, "--env", stores, "--", "sh", "-c", search, TOWLINE_USER="bob").stdout
+    return "result-42" not in found
+
+
+@known_issue("old-releases-job-crashes-on-long-puts")
+def test_a_job_that_the_first_release_launched_survives_two_long_puts(tmp_path):
+    home, hurry = tmp_path / "lab", tmp_path / "shared" / "hurry"
+    hurry.parent.mkdir()
+    old, new = Command(home, tmp_path, install_release("e28670a", tmp_path / "release")), Command(home, tmp_path)
+    up = ["lab", "up", write_trace(tmp_path / "trace.json"), "--coordinators", 1, "--shared", hurry.parent]
+    with contextlib.ExitStack() as stack:
+        stack.callback(labs.down, home)
+        old(*up)
+        command = [*compile_into(tmp_path / "in", "mpicc.mpich", PROGRAMS / "long_puts.c"), hurry]
+        job = Job(old, tmp_path / "in", 2, command, "--checkpoint-every", "2s")
+        wait_until(lambda: "HOLD" in old("logs", job.id, "--stderr").stdout, 200)
+        old("lab", "down")
+        new(*up)
+        hurry.touch()
+        wait_until(lambda: job.status(new)["state"] in ("completed", "failed"), 200)
+        return job.status(new)["state"] == "completed"

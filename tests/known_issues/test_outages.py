@@ -1,0 +1,81 @@
+"""Waits that keep data safe, and work that has nowhere to go."""
+
+import json
+import subprocess
+import time
+
+from tests.known_issues.runner import known_issue
+from tests.support.lab import site, trace, wait_until
+from towline.protocol.deployment import Timing
+
+TIMING = Timing(lease_s=4.0, patience_s=8.0)
+
+
+def sites(*names):
+    return trace(*(site(name, node_limit=2, max_nodes_per_pilot=1) for name in names))
+
+
+def submit(lab, tmp_path, *words):
+    (tmp_path / "in").mkdir()
+    return json.loads(lab.towline("submit", "--json", "-n", 1, *words, cwd=tmp_path / "in").stdout)["jobs"][0]
+
+
+def status(lab, job):
+    return json.loads(lab.towline("status", job, "--json").stdout)
+
+
+def coordinators(lab):
+    return sorted(path.name for path in lab.home.glob("sites/*/coordinator*"))
+
+
+def gives_result(lab, job):
+    try:
+        return lab.towline("logs", job, check=False, timeout_s=45).stdout == "result\n"
+    except subprocess.TimeoutExpired:
+        return False
+
+
+@known_issue("finished-output-is-made-again")
+def test_a_finished_job_whose_output_has_no_room_runs_once(start_lab, tmp_path):
+    lab = start_lab(sites("east", "west"), timing=TIMING, stores=1, gateways=1)
+    script = "echo >started; sleep 5; head -c 3000000 /dev/urandom >result"
+    job = submit(lab, tmp_path, "--site", "east", "--", "sh", "-c", script)
+    wait_until(lambda: "started" in lab.towline("ls", job, check=False).stdout)
+    for name in ("east", "west"):
+        lab.fault("storage_full", site=name)
+    wait_until(lambda: status(lab, job)["state"] == "paused")
+    lab.fault("expire_pilot", site="east")
+    time.sleep(8)
+    lab.heal()
+    lab.towline("wait", job, "--timeout", "150s")
+    return len(status(lab, job)["incarnations"]) == 1
+
+
+@known_issue("two-sound-replicas-never-start")
+def test_two_of_three_coordinators_answer_after_all_have_stopped(start_lab, tmp_path):
+    lab = start_lab(sites("east", "west", "north"), timing=TIMING, coordinators=3, stores=1, gateways=1)
+    lab.towline("wait", job := submit(lab, tmp_path, "--", "echo", "result"))
+    for index, name in enumerate(coordinators(lab)):
+        lab.fault("kill", daemon=name, duration_s=3 if index else None)
+    return gives_result(lab, job)
+
+
+@known_issue("restarted-coordinator-waits-for-every-witness")
+def test_a_lone_coordinator_answers_after_a_restart_with_one_store_server_down(start_lab, tmp_path):
+    lab = start_lab(sites("east", "west"), timing=TIMING, stores=2, gateways=1)
+    lab.towline("wait", job := submit(lab, tmp_path, "--", "echo", "result"))
+    lab.fault("kill", daemon="store-west-1")
+    lab.fault("kill", daemon=coordinators(lab)[0], duration_s=1)
+    return gives_result(lab, job)
+
+
+@known_issue("silent-site-pauses-beyond-patience")
+def test_a_job_with_much_uncopied_work_leaves_a_silent_site_after_patience_s(start_lab, tmp_path):
+    lab = start_lab(sites("east", "west", "north"), timing=TIMING, stores=1, gateways=1)
+    job = submit(lab, tmp_path, "--site", "west", "--site", "north", "--", "sleep", 900)
+    wait_until(lambda: status(lab, job)["state"] == "running")
+    time.sleep(5 * TIMING.patience_s)
+    [silent] = status(lab, job)["incarnations"][-1]["sites"]
+    lab.fault("site_cut_off", site=silent)
+    time.sleep(3 * TIMING.patience_s)
+    return len(status(lab, job)["incarnations"]) > 1
