@@ -1,8 +1,13 @@
 """What the web page and `status` are told about traffic, outages, moves and the end of an ensemble."""
 
-import pytest
+import itertools
 
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.world import TIMING
 from tests.support.scene import Scene
+from towline.pilot.node.verdict import with_stderr
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.ensembles import by_submission, summarise
@@ -24,7 +29,8 @@ def test_traffic_starts_when_it_did_and_outlives_a_failover():
     scene.wait(100)
     before = timeline(scene)
     began_s = before.jobs[-1].submitted_s - 3 * scene.deployment.timing.lease_s - 1
-    assert before.links and all(link.samples[0][0] > began_s and link.samples[0][1] == 0 for link in before.links)
+    later = [[sample for sample in link.samples if sample[0] > began_s - 300] for link in before.links]
+    assert any(later) and all(samples[0][0] > began_s and samples[0][1] == 0 for samples in later if samples)
     scene.find_leader(None).host.crash()
     assert timeline(scene).links == before.links
 
@@ -77,3 +83,62 @@ def test_an_ensembles_end_follows_from_its_estimate_and_then_from_its_completed_
     assert summarise(waiting, 1000).ends_in_s is None
     assert summarise([member(1, "running")], 1000).ends_in_s is None
     assert list(map(len, by_submission([running, *waiting, member(5, "queued", submitted_at=1)]))) == [3, 1]
+
+
+def test_an_ensemble_that_overruns_or_is_held_has_no_estimate():
+    running = member(1, "running", time_s=100, running_since_at=990)
+    assert summarise([running], 1200).ends_in_s is None
+    assert summarise([running, member(2, "queued", time_s=100, held=True)], 1000).ends_in_s is None
+
+
+def test_the_links_carry_what_the_stores_have_sent():
+    scene = Scene()
+    scene.wait(30)
+    job = scene.submit(steps=200, checkpoint_every_s=5)
+    scene.until(lambda: scene.record(job).outcome, limit_s=1000)
+    scene.wait(200)
+    drawn = sum(
+        (end_s - start_s) * rate
+        for link in timeline(scene).links
+        for (start_s, _), (end_s, rate) in itertools.pairwise(link.samples)
+    )
+    assert 0 < drawn == pytest.approx(sum(site.sent_bytes for site in scene.ask(api.GetSites())), rel=0.01)
+
+
+def test_a_frozen_coordinator_blames_no_site():
+    scene = Scene()
+    scene.submit(steps=1000)
+    scene.wait(30)
+    scene.find_leader(None).host.freeze(frozen_s := 3 * scene.deployment.timing.lease_s)
+    for agent in scene.agents["b"]:
+        agent.host.freeze(frozen_s + 2)  # it takes a moment to connect again
+    scene.wait(200)
+    assert timeline(scene).outages == []
+
+
+def test_a_site_that_was_out_of_reach_still_is_after_a_failover_and_its_pilot_ends_at_its_limit():
+    scene = Scene(replicas=3, wall_limit_s=100.0)
+    job = scene.submit(steps=1000, checkpoint_every_s=5)
+    scene.until_checkpoints(job, 1)
+    for agent in scene.agents[silent := scene.site_of(job)]:
+        agent.host.freeze(1000)
+    scene.wait(200)
+    pilot = next(each for each in timeline(scene).pilots if each.site == silent)
+    assert (pilot.end, pilot.end_s) == ("expired", pilot.deadline_s)
+    scene.find_leader(None).host.crash()
+    [site] = [each for each in scene.ask(api.GetSites()) if each.name == silent]
+    assert not site.reachable and not site.awaited
+
+
+def test_the_signal_at_a_pilots_wall_limit_is_no_notice():
+    scene = Scene(wall_limit_s=60.0, timing=replace(TIMING, idle_pilot_s=1000.0))
+    scene.submit(steps=2)
+    scene.wait(200)
+    ended = scene.ask(api.GetPilots(include_ended=True))
+    assert ended and not any("notice" in pilot.reason for pilot in ended)
+    assert all(pilot.warned_s is None for pilot in timeline(scene).pilots)
+
+
+def test_a_failures_reason_is_plain_text_and_a_whole_sentence():
+    assert with_stderr("it failed", "\x1b[1;31mno grid\x1b[0m") == "it failed; its stderr ends:\nno grid"
+    assert with_stderr("it failed", "\x1b[0m\n") == "it failed"

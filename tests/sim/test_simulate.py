@@ -211,3 +211,9 @@ def test_a_rival_with_one_copy_plans_no_time_for_copies():
     outcome = simulate(trace(sites, members), policy="no-migration")
     assert sum(len(job.interruptions) for job in outcome.members) < 2.5 * len(members)
     assert outcome.summary.makespan_s < 11.6 * HOUR_S
+
+
+def test_the_timeline_shades_a_site_that_is_cut_off():
+    faults = [{"kind": "site_cut_off", "site": "b", "at_s": 30, "duration_s": 40}]
+    outcome = simulate(trace([site("a", 4), site("b", 4)], [member(1, 8, 100)], faults=faults), timeline=True)
+    assert [(each.site, each.start_s, each.end_s) for each in outcome.timeline.outages] == [("b", 30, 70)]

@@ -145,7 +145,7 @@ def test_the_wheel_scrolls_a_click_shows_the_job_and_a_double_click_does_not(pag
 def test_a_site_that_is_cut_off_and_a_page_that_is_stale_say_so_on_the_first_screen(page):
     page.sites[0] = SiteStatus(name="kestrel", reachable=False, awaited=True)
     page.await_refresh()
-    assert page.text("unreachable") == "" and page.rows("sites")[0][1] == "up"
+    assert page.text("unreachable") == "" and page.rows("sites")[0][1] == "reconnecting"
     before = page.colour_at(700, 30)
     page.sites[0].awaited, page.timeline.outages = False, [Outage(site="kestrel", start_s=500)]
     page.run("scrollTo(0, 2000)")
@@ -180,3 +180,18 @@ def test_a_phone_gets_a_page_of_its_own_width_and_dark_mode_keeps_the_labels(pag
     dark = {"features": [{"name": "prefers-color-scheme", "value": "dark"}]}
     page.browser.execute_cdp_cmd("Emulation.setEmulatedMedia", dark)
     wait_until(lambda: page.run("return chart.colours.ink") == "#e3e8ee")
+
+
+def test_the_lists_leave_nothing_out_in_silence(page):
+    first, failed = page.timeline.jobs[0], page.timeline.jobs[-1]
+    first.slowdown = 8.0
+    failed.state, failed.reason = "failed", "rank 0 exited with 3; its stderr ends:\nno such grid"
+    page.timeline.ensembles += [Ensemble(str(n), str(n + 1), "old", "ann", {"completed": 2}, None) for n in range(8)]
+    page.await_refresh()
+    assert page.rows("jobs")[0][-1] == "rank 0 exited with 3"
+    assert page.text("older-ensembles").startswith("3 older ensembles")
+    page.browser.find_element(By.ID, "filter").send_keys("kestrel")
+    assert [row[-1] for row in page.rows("jobs")] == ["kestrel 1, 8.0 times slower for spanning"]
+    first.state, first.ended_s, page.timeline.runs[0].end_s = "completed", 900, 900
+    page.await_refresh()
+    assert [row[0] for row in page.rows("jobs")] == ["1"]

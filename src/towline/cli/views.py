@@ -13,7 +13,7 @@ from rich.text import Text
 from towline.cli.common import as_ranges, harmless, placement
 from towline.protocol.api import PilotStatus, SiteStatus
 from towline.protocol.ensembles import by_submission, summarise
-from towline.protocol.jobs import ENDED, JobState, JobStatus, ProgramSize, StoryLine
+from towline.protocol.jobs import ENDED, STDERR_ENDS, JobState, JobStatus, ProgramSize, StoryLine
 
 _LOOKS: dict[JobState, tuple[str, str]] = {
     "completed": ("#", "green"),
@@ -112,7 +112,8 @@ def _title(jobs: Sequence[JobStatus]) -> str:
 def _tally(jobs: Sequence[JobStatus]) -> Text:
     ensemble = summarise(jobs, time.time())
     counts = [Text(f"{count} {name}", look[1]) for name, look in _LOOKS.items() if (count := ensemble.counts.get(name))]
-    return Text(", ").join(counts) + Text(_estimate(ensemble.ends_in_s, "; should end"))
+    unknown = "; its end is not known" if "running" in ensemble.counts else ""
+    return Text(", ").join(counts) + Text(_estimate(ensemble.ends_in_s, "; should end") or unknown)
 
 
 def _estimate(ends_in_s: float | None, lead_in: str) -> str:
@@ -130,7 +131,7 @@ def _array(jobs: Sequence[JobStatus]) -> RenderableType:
         lines.append(line)
     reasons = collections.defaultdict(list)
     for job in sorted(jobs, key=lambda job: (job.state != "failed", job.state != "paused", job.state != "queued")):
-        if reason := (job.reason or where(job)).partition("\n")[0]:
+        if reason := (job.reason or where(job)).partition("\n")[0].removesuffix(STDERR_ENDS):
             reasons[f"{job.state}: {reason}"].append(job.id)
     for reason, ids in itertools.islice(reasons.items(), _MOST_REASONS):
         these = as_ranges(ids)

@@ -36,7 +36,8 @@ def _ran_s(job: JobStatus, now_at: float) -> float:
 def _ends_in_s(members: Sequence[JobStatus], now_at: float) -> float | None:
     """Takes it that as many members go on running at once as hold slots now, and that none loses time.
 
-    A member needs as long as the median of those that have completed, or else its own `time`.
+    A member needs as long as the median of those that have completed, or else its own `time`. There is no
+    estimate while one is held, or once all that hold slots have taken longer.
     """
     completed_s = [_ran_s(job, now_at) for job in members if job.state == "completed"]
     usual_s = statistics.median(completed_s) if completed_s else None
@@ -44,10 +45,10 @@ def _ends_in_s(members: Sequence[JobStatus], now_at: float) -> float | None:
     waiting_s: list[float] = []
     for job in members:
         if job.state not in ENDED:
-            if (needs_s := usual_s or job.time_s) is None:
+            if (needs_s := usual_s or job.time_s) is None or job.held:
                 return None
             (waiting_s if job.state == "queued" else placed_s).append(max(0.0, needs_s - _ran_s(job, now_at)))
-    if not placed_s:
+    if not any(placed_s):
         return None
     heapq.heapify(placed_s)
     for left_s in waiting_s:

@@ -137,6 +137,9 @@ class JobSpec(Record):
         return ProgramSize(program.ranks, program.cores_per_rank or self.cores_per_rank, memory_bytes)
 
 
+STDERR_ENDS = "; its stderr ends:"  # ends the first line of a reason whose other lines are the program's
+
+
 class Stored(Record):
     """A root manifest, and the sites whose storage holds all that it reaches."""
 

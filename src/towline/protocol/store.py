@@ -98,6 +98,7 @@ class Usage(Record):
     # How long ago new data was stored, if within a lease: by the root being copied, or by the name of the hold.
     # For an upload's hold, any request counts.
     arrivals: dict[str, float] = {}
+    sent_to: dict[str, int] = {}  # `sent_bytes` by the receiving site; what users have fetched is left out
 
 
 class Claim(Message):

@@ -46,6 +46,7 @@ class JobSpan(Record, kw_only=True):
     ended_s: float | None = None
     member: int | None = None
     reason: str | None = None
+    slowdown: float | None = None  # while it spans sites
 
 
 class Outage(Record, kw_only=True):

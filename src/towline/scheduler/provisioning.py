@@ -95,7 +95,8 @@ class Provisioning:
 
     def release_retired(self, site: Site) -> None:
         for pilot in [pilot for pilot in site.with_room.values() if pilot.retiring and not pilot.gangs]:
-            why = "it was given notice" if pilot.warned else "it is near its wall limit"
+            has_notice = pilot.warned and self._state.now_s < pilot.deadline_s  # the wall limit brings a signal too
+            why = "it was given notice" if has_notice else "it is near its wall limit"
             why = "it fell silent" if pilot in self._state.silent else why
             self._state.release(pilot, "it would exceed the site's node_limit" if pilot.is_excess else why)
 

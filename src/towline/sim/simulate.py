@@ -9,7 +9,7 @@ import msgspec
 
 from towline.protocol.deployment import SiteConfig, StoreConfig
 from towline.protocol.providers import LocalConfig
-from towline.protocol.timeline import JobSpan, LinkTraffic, Timeline
+from towline.protocol.timeline import JobSpan, LinkTraffic, Outage, Timeline
 from towline.scheduler import Scheduler
 from towline.sim.baselines import Chained, DurableChained, DurableNoMigration, NoMigration
 from towline.sim.model.costs import Costs
@@ -199,4 +199,9 @@ def _timeline(world: World, driver: Driver, links: list[LinkTraffic], policy: st
         ],
         runs=[span for job in jobs for span in job.spans],
         links=links,
+        outages=[
+            Outage(site=fault.site, start_s=fault.at_s, end_s=min(fault.at_s + fault.duration_s, world.clock.now_s))
+            for fault in world.trace.faults
+            if fault.kind == "site_cut_off" and fault.at_s < world.clock.now_s
+        ],
     )

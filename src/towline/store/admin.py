@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -189,6 +190,7 @@ async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -
         stored_bytes=sum(part.stored_bytes for part in parts),
         free_bytes=sum(part.free_bytes for part in parts),
         sent_bytes=sum(part.sent_bytes for part in parts),
+        sent_to=dict(sum((Counter(part.sent_to) for part in parts), Counter[str]())),
         full=all(part.full for part in parts),
         slow=[
             f"{server} is slow: a commit takes {server.lag_s:.1f} s"

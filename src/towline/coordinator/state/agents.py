@@ -34,6 +34,7 @@ class Agents:
         # An earlier leader may have granted a full lease to any agent just before this term began.
         self._inherited_until_s = context.now_s + meta.lease_s * CLOCK_DRIFT
         meta.lease_s = max(meta.lease_s, context.timing.lease_s)
+        self._looked_s = self._awake_since_s = context.now_s
         self.sites = {name: Presence(context.now_s) for name, site in context.deployment.sites.items() if site.agents}
         for name, presence in self.sites.items():
             agents = range(len(context.deployment.sites[name].agents))
@@ -107,14 +108,25 @@ class Agents:
             self._context.tables.meta.lease_s = self._context.timing.lease_s
 
     def is_awaited(self, site: str) -> bool:
-        """This leader is so new that a healthy agent may have yet to find it."""
-        return not self.sites[site].greeted and self.silent_for_s(site) < self._context.timing.lease_s
+        """This leader is so new, or was so lately frozen, that a healthy agent may have yet to find it."""
+        return not self.sites[site].reachable and self._has_just_woken() and not self._is_in_outage(site)
+
+    def _has_just_woken(self) -> bool:
+        now_s, lease_s = self._context.now_s, self._context.timing.lease_s
+        if now_s - self._looked_s > lease_s / 2:
+            self._awake_since_s = now_s
+        self._looked_s = now_s
+        return now_s - self._awake_since_s < lease_s
+
+    def _is_in_outage(self, site: str) -> bool:
+        stored = self._context.tables.sites.get(site)
+        return bool(stored and stored.outages and stored.outages[-1][1] is None)
 
     def _record_outage(self, site: str) -> None:
         context = self._context
         outages = stored.outages if (stored := context.tables.sites.get(site)) else []
-        is_open, is_silent = bool(outages) and outages[-1][1] is None, self.silent_for_s(site) > context.timing.lease_s
-        if is_silent and not is_open:
+        is_open, is_silent = self._is_in_outage(site), self.silent_for_s(site) > context.timing.lease_s
+        if not self._has_just_woken() and is_silent and not is_open:
             context.edit_site(site).outages = [
                 *outages[1 - MAX_OUTAGES :],
                 (context.unix_s - self.silent_for_s(site), None),

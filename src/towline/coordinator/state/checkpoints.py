@@ -17,7 +17,6 @@ from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Candidate, Checkpoint, Job, Run
 from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.runs import MAX_HISTORY, Runs
-from towline.coordinator.state.traffic import Traffic
 from towline.protocol.base import JobId
 from towline.protocol.jobs import CheckpointStatus
 from towline.protocol.orders import CutFailed, CutStored
@@ -49,11 +48,10 @@ class _Request:
 
 
 class Checkpoints:
-    def __init__(self, context: Context, replication: Replication, runs: Runs, traffic: Traffic) -> None:
+    def __init__(self, context: Context, replication: Replication, runs: Runs) -> None:
         self._context = context
         self._replication = replication
         self._runs = runs
-        self._traffic = traffic
         self._asked: dict[JobId, _Request] = {}
         self._progress: dict[tuple[JobId, int], _Progress] = {}
 
@@ -296,7 +294,6 @@ class Checkpoints:
         if run.phase != "starting":
             run.resume = None  # a cut shows that the restore is over
         self._runs.credit(job, candidate.taken_at)
-        self._traffic.add_copy(candidate.sources, sites, candidate.size_bytes)
         context.tell(events.CutCommitted(job=job.id, cut=candidate.cut, sites=sites))
         # The scheduler forgets a job that is ending.
         job.progress_s = context.scheduler.progress_s(job.id) or job.progress_s

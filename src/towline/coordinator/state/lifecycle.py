@@ -18,7 +18,6 @@ from towline.coordinator.state.saves import Saves
 from towline.coordinator.state.signals import Signals
 from towline.coordinator.state.store_maintenance import StoreMaintenance
 from towline.coordinator.state.throttles import Throttles
-from towline.coordinator.state.traffic import Traffic
 from towline.protocol import orders
 from towline.protocol.base import Digest, JobId
 from towline.protocol.jobs import JobSpec
@@ -86,7 +85,6 @@ class Lifecycle:
         replication: Replication,
         retention: Retention,
         maintenance: StoreMaintenance,
-        traffic: Traffic,
     ) -> None:
         self._context = context
         self._replication = replication
@@ -94,7 +92,7 @@ class Lifecycle:
         self._epochs = EpochBlocks(context)
         self._throttles = Throttles(context)
         self.runs = Runs(context, agents, replication)
-        self.checkpoints = Checkpoints(context, replication, self.runs, traffic)
+        self.checkpoints = Checkpoints(context, replication, self.runs)
         self.outcomes = Outcomes(context, replication, self.runs, self.checkpoints)
         self.dependencies = Dependencies(context, replication, retention, self.outcomes)
         self._saves = Saves(context, self.runs, self.checkpoints)

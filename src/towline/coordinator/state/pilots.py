@@ -110,7 +110,7 @@ class Pilots:
 
     def _take_in(self, pilot: Pilot, news: PilotNews) -> bool:
         """Returns whether anything worth storing has changed."""
-        unix_s = self._context.unix_s
+        unix_s, was_warned = self._context.unix_s, pilot.news.warned
         before = (pilot.acknowledged, pilot.news.state, pilot.news.nodes, pilot.news.warned, pilot.launched_at)
         self._note_launch(pilot, news)
         pilot.acknowledged, pilot.news = True, news
@@ -118,7 +118,8 @@ class Pilots:
             pilot.slots = sum(node.slots for node in news.nodes)
             if pilot.started_at is None:
                 pilot.started_at = unix_s - news.age_s
-        if news.warned and pilot.warned_at is None:
+        is_at_limit = pilot.deadline_at is not None and unix_s >= pilot.deadline_at - DEADLINE_SLACK_S
+        if news.warned and not was_warned and not is_at_limit:  # the wall limit brings a signal too
             pilot.warned_at = unix_s
         if news.ends_in_s is not None and abs(unix_s + news.ends_in_s - (pilot.deadline_at or 0)) > DEADLINE_SLACK_S:
             pilot.deadline_at = unix_s + news.ends_in_s

@@ -1,7 +1,7 @@
-"""An estimate of the traffic on each link, for the timeline. Each interval that had any is stored.
+"""The traffic on each link, for the timeline. Each interval that had any is stored.
 
-It adds the size of each checkpoint to the links that its copies crossed, and spreads what a spanning job reports
-evenly over the pairs of its sites.
+It adds what the stores say that they have sent, and spreads what a spanning job reports evenly over the pairs of its
+sites.
 """
 
 from collections import defaultdict
@@ -9,22 +9,26 @@ from itertools import permutations
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import TrafficSample
+from towline.coordinator.state.replication import Replication
 from towline.protocol.timeline import LinkTraffic
 
 MAX_SAMPLES = 4000
 
 
 class Traffic:
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self, context: Context, replication: Replication) -> None:
+        self._context, self._storage = context, replication.storage
+        self._sent_to: dict[str, dict[str, int]] = {}  # by site, at the last look
         self._since_s = context.now_s
         self._bytes: defaultdict[tuple[str, str], float] = defaultdict(float)
 
-    def add_copy(self, sources: list[str], holders: list[str], size_bytes: int) -> None:
-        for source in sources:
-            for holder in holders:
-                if holder != source:
-                    self._bytes[source, holder] += size_bytes / len(sources)
+    def _add_copies(self) -> None:
+        for source, storage in self._storage.items():
+            if storage.has_all_servers:
+                before = self._sent_to.get(source, storage.usage.sent_to)
+                self._sent_to[source] = storage.usage.sent_to
+                for target, total_bytes in storage.usage.sent_to.items():
+                    self._bytes[source, target] += max(0, total_bytes - before.get(target, 0))
 
     def add_messages(self, sites: list[str], size_bytes: float) -> None:
         pairs = list(permutations(sites, 2))
@@ -33,6 +37,7 @@ class Traffic:
 
     def tick(self) -> None:
         context, samples = self._context, self._context.tables.traffic
+        self._add_copies()
         elapsed_s = context.now_s - self._since_s
         if elapsed_s < 3 * context.timing.lease_s:
             return

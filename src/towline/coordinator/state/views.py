@@ -161,7 +161,7 @@ class Views:
             origin=origin,
             now_s=context.unix_s - origin,
             sites={n: s.node_limit * s.slots_per_node for n, s in context.deployment.sites.items() if s.agents},
-            pilots=[_pilot_span(pilot, origin) for pilot in pilots],
+            pilots=[_pilot_span(pilot, origin, context.unix_s) for pilot in pilots],
             jobs=[_job_span(job, origin) for job in jobs.values()],
             runs=[_shifted(span, origin) for span in spans if span.job in jobs and shown(span.end_s)],
             links=self._traffic.links(origin),
@@ -237,6 +237,7 @@ def _job_span(job: JobStatus, origin: float) -> JobSpan:
         ended_s=_since(job.ended_at, origin),
         member=job.member,
         reason=job.reason,
+        slowdown=job.slowdown,
     )
 
 
@@ -244,17 +245,20 @@ def _since(at: float | None, origin: float) -> float | None:
     return None if at is None else at - origin
 
 
-def _pilot_span(pilot: Pilot, origin: float) -> PilotSpan:
+def _pilot_span(pilot: Pilot, origin: float, now_at: float) -> PilotSpan:
+    ended_at, end = pilot.ended_at, pilot.news.end
+    if pilot.deadline_at is not None and (ended_at or now_at) > pilot.deadline_at and end in (None, "lost", "expired"):
+        ended_at, end = pilot.deadline_at, "preempted" if pilot.warned_at else "expired"  # even if no news has come
     return PilotSpan(
         id=pilot.news.id,
         site=pilot.site,
         nodes=pilot.news.node_count,
         slots=pilot.slots,
         start_s=(pilot.started_at or pilot.requested_at) - origin,
-        end_s=_since(pilot.ended_at, origin),
+        end_s=_since(ended_at, origin),
         deadline_s=_since(pilot.deadline_at, origin),
         warned_s=_since(pilot.warned_at, origin),
-        end=pilot.news.end,
+        end=end,
     )
 
 

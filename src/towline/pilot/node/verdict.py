@@ -1,10 +1,14 @@
 """Whose fault it is when a process ends badly: the program's, or its pilot's."""
 
+import re
 import signal
 from dataclasses import dataclass
 from typing import Literal
 
 from towline.protocol.gang import Failure
+from towline.protocol.jobs import STDERR_ENDS
+
+_TERMINAL_CODE = re.compile(r"\x1b\[[0-?]*[ -/]*[@-~]")
 
 _FROM_OUTSIDE = {signal.SIGKILL, signal.SIGTERM, signal.SIGUSR1, signal.SIGINT, signal.SIGHUP}
 
@@ -49,7 +53,8 @@ class Loss:
 
 
 def with_stderr(text: str, stderr: str) -> str:
-    return f"{text}; its stderr ends:\n{stderr}" if stderr else text
+    plain = _TERMINAL_CODE.sub("", stderr)
+    return f"{text}{STDERR_ENDS}\n{plain}" if plain.strip() else text
 
 
 def judge(ending: Ending, *, warned: bool, oom_killed: bool, stderr: str) -> Failure | Loss:

@@ -62,13 +62,11 @@ async def make_sure(store: ChunkStore) -> None:
 
 async def _watch(store: ChunkStore, requests: Requests) -> None:
     """Returns once the index is removed or cannot be read."""
-    noted_bytes = requests.sender.sent_bytes
     while not store.index.broken:
         await asyncio.sleep(_WATCH_EVERY_S)
         with contextlib.suppress(StoreError):
             store.index.check_present()
-            if noted_bytes != requests.sender.sent_bytes:
-                await store.index.note("sent_bytes", noted_bytes := requests.sender.sent_bytes)
+            await requests.sender.note_totals()
 
 
 async def _serve_store(network: Network, config: StoreConfig, *, suspect: bool) -> None:

@@ -327,6 +327,7 @@ class Requests:
             arrivals=self._arrivals.ages_s(),
             unreadable=bool(store.table.unreadable),
             sent_bytes=self.sender.sent_bytes,
+            sent_to=dict(self.sender.sent_to),
             servers_up=1,
             highest_term=leader.term if leader else 0,
             highest_revision=leader.revision if leader else 0,

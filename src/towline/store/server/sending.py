@@ -1,6 +1,7 @@
 """Reads the chunks that a caller asks for, and says when and how fast they may leave."""
 
 import functools
+from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
@@ -16,6 +17,8 @@ from towline.store.server.inspection import Finding
 from towline.store.server.pacing import Pacer
 from towline.store.server.precedence import RightOfWay
 from towline.store.wire import MAX_CHUNKS, fit_parts
+
+_SENT_TO = "sent_to:"  # begins the name of the index's fact for each site
 
 
 @dataclass
@@ -34,6 +37,15 @@ class Sender:
         self.fresh = Fresh()
         self.uplink = RightOfWay()
         self.sent_bytes: int = store.index.facts.get("sent_bytes", 0)
+        noted = store.index.facts.items()
+        self.sent_to = Counter({key.removeprefix(_SENT_TO): size for key, size in noted if key.startswith(_SENT_TO)})
+
+    async def note_totals(self) -> None:
+        index = self._store.index
+        totals = {"sent_bytes": self.sent_bytes} | {_SENT_TO + site: size for site, size in self.sent_to.items()}
+        for key, size in totals.items():
+            if size != index.facts.get(key, 0):
+                await index.note(key, size)
 
     async def answer(self, peer: Identity, request: Get) -> Sending:
         if request.in_parts:
@@ -86,6 +98,8 @@ class Sender:
         bytes_s = await self._pacer.await_turn(peer.site, size_bytes)
         if peer.site != self._site:
             self.sent_bytes += size_bytes
+            if peer.site:
+                self.sent_to[peer.site] += size_bytes
         return bytes_s
 
 

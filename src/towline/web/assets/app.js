@@ -72,6 +72,8 @@ function placement(run) {
   return [...sites].map(([site, pieces]) => `${site} ${pieces.reduce((sum, piece) => sum + run.pilots[piece.pilot.span.id], 0)}`).join(" + ");
 }
 
+const placedAt = run => (placements.get(run) ?? []).map(piece => piece.site);
+
 function nameOf(job) {
   return job ? job.name + (job.member === null ? "" : `, member ${job.member}`) : "";
 }
@@ -104,7 +106,8 @@ const tookS = job => job.ended_s === null ? null : job.ended_s - job.submitted_s
 
 function whereOrWhy(job) {
   const run = runsByJob.get(job.id)?.find(each => each.end_s === null);
-  return job.reason?.split("\n")[0] ?? (run ? placement(run) : "");
+  const slowdown = job.slowdown ? `, ${job.slowdown.toFixed(1)} times slower for spanning` : "";
+  return job.reason?.split("\n")[0].replace(/; its stderr ends:$/, "") ?? (run ? placement(run) + slowdown : "");
 }
 
 // Each column's value for sorting, and its cell.
@@ -125,7 +128,9 @@ function matchingJobs() {
   const words = byId("filter").value.toLowerCase().split(/\s+/).filter(Boolean), [valueOf] = COLUMNS[order.column];
   const matches = job => {
     const waits = ["queued", "paused"].includes(job.state) ? "waiting" : "";
-    const text = `${job.id} ${job.name}:${job.member ?? ""} ${job.user} ${job.state} ${waits} ${whereOrWhy(job)}`.toLowerCase();
+    const last = runsByJob.get(job.id)?.reduce((newest, run) => run.epoch > newest.epoch ? run : newest);
+    const where = `${whereOrWhy(job)} ${job.ended_s !== null && last ? placedAt(last).join(" ") : ""}`;
+    const text = `${job.id} ${job.name}:${job.member ?? ""} ${job.user} ${job.state} ${waits} ${where}`.toLowerCase();
     return words.every(word => text.includes(word));
   };
   // A number most likely names a member, and next a job.
@@ -157,13 +162,15 @@ function showEnsembles() {
     `${each.first}-${each.last}`, each.name, each.user,
     tally(state => each.counts[state]).flatMap((span, index) => index ? [", ", span] : [span]), isGoing(each) ? end(each) : "has ended",
   ]));
+  const older = newest.length - going.length - ended.length;
+  notice("older-ensembles", older ? `${counted(older, "older ensemble")} not shown. The list of jobs has all members.` : "");
 }
 
 function showSites(sites) {
   const isDown = site => !site.reachable && !site.awaited, down = sites.filter(isDown).map(site => site.name);
   notice("unreachable", down.length ? `Out of reach: ${down.join(", ")}. Jobs there stand still.` : "");
   fillTable("sites", ["Site", "State", "Pilots", "Queued", "Slots busy", "Goodput", "Stored", "Sent", ""], sites.map(site => [
-    site.name, isDown(site) ? element("span", "unreachable", {className: "failed"}) : site.draining ? "draining" : "up",
+    site.name, isDown(site) ? element("span", "unreachable", {className: "failed"}) : !site.reachable ? "reconnecting" : site.draining ? "draining" : "up",
     site.pilots_running, site.pilots_queued, `${site.slots_busy} of ${site.slots}`,
     site.granted_slot_s ? (site.useful_slot_s / site.granted_slot_s).toFixed(2) : "",
     amount(site.stored_bytes), amount(site.sent_bytes), site.problem ?? "",
