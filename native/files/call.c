@@ -95,7 +95,8 @@ static long real_path(int at, const char *path, char *out) {
 __attribute__((noinline)) static int64_t send_with_path(struct call *call) {
     char text[2 * PATH_MAX + 2];
     long given = strnlen(call->path, PATH_MAX);
-    int about_name = call->request.kind == WRITE_OUTSIDE && call->request.detail == OUTSIDE_NAME; /* not followed */
+    int is_outside = call->request.kind == WRITE_OUTSIDE || call->request.kind == IDENTIFY;
+    int about_name = is_outside && call->request.detail == OUTSIDE_NAME; /* a link there is not followed */
     long length = about_name ? -1 : real_path(call->path_at, call->path, text);
     if (length < 0) {
         long end = given;
@@ -232,14 +233,4 @@ long mend_if_torn(struct call *call, struct entry *entry, int64_t size) {
 void note_status(struct entry *entry, const struct stat *status) {
     entry->size = status->st_size, entry->unstamped = 0;
     entry->mtime_ns = status->st_mtim.tv_sec * 1000000000L + status->st_mtim.tv_nsec;
-}
-
-uint64_t hash_name(uint64_t hash, const char *name) {
-    do { /* a step of SplitMix64 for each byte */
-        hash += (uint8_t)*name + 0x9e3779b97f4a7c15;
-        hash = (hash ^ hash >> 30) * 0xbf58476d1ce4e5b9;
-        hash = (hash ^ hash >> 27) * 0x94d049bb133111eb;
-        hash ^= hash >> 31;
-    } while (*name++);
-    return hash;
 }

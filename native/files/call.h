@@ -19,6 +19,8 @@
 #define ROOT_FD JOB_DIR_FD
 #define ROOT_PATH "/dev/fd/800"
 enum { DEVICE_MINOR = 0xfffff }; /* `stat` gives the job's files this device, the last of the anonymous ones */
+enum { OUTSIDE_MINOR = DEVICE_MINOR - 1 }; /* and all other files this one */
+#define KERNELS_OWN UINT64_MAX /* as an entry's device: its `inode` is the device of /proc, /sys or the like */
 
 enum {
     PASS = -5000, /* not about the job's files: make the call as it is */
@@ -46,7 +48,9 @@ enum {
     KILLED,
     READ_OUTSIDE,
     STUCK,
-    UNWATCHED
+    UNWATCHED,
+    IDENTIFY,
+    LOCK_OUTSIDE
 };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS };
 enum { RANK_GIVEN = 1, RANK_GIVEN_NO_FILE }; /* `to` of a request about a path; `from` is then the rank */
@@ -117,7 +121,6 @@ int saw_widened_modes(uint64_t widenings_before);
 /* Call this before a process sees a file of this size: a writer may have died between extending it and logging that. */
 long mend_if_torn(struct call *call, struct entry *entry, int64_t size);
 int is_writable_outside(const struct stat *status);
-uint64_t hash_name(uint64_t seed, const char *name);
 void note_status(struct entry *entry, const struct stat *status);
 
 /* data.c */
@@ -141,6 +144,8 @@ long on_rename(struct call *), on_execute(struct call *);
 long change_name_outside(struct call *call, int at, const char *path);
 long open_outside(struct call *call, const char *path, const struct stat *status);
 long on_opened(struct call *);
+/* identities.c. Sets `found` to the entry of a file outside, or to null if it has none. Returns 0 or a verdict. */
+long identify(struct call *call, int at, const char *path, const struct stat *status, struct entry **found);
 /* guard.c */
 int raise_guard(void);
 /* locks.c */

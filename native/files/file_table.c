@@ -48,13 +48,13 @@ struct entry *file_table_add(struct file_table *file_table, uint64_t device, uin
     if (step > file_table->probes) file_table->probes = step;
     *entry =
         (struct entry){.device = device, .id = id, .flags = flags, .safe_cut = file_table->cut, .safe_to = INT64_MAX};
-    file_table->files++;
+    file_table->files += !(flags & UNREAD);
     return entry;
 }
 
 void file_table_remove(struct file_table *file_table, struct entry *entry) {
     entry->inode = 0;
-    file_table->files--;
+    file_table->files -= !(entry->flags & UNREAD);
 }
 
 static uint64_t mix(uint64_t hash, uint64_t word) {
@@ -80,4 +80,14 @@ void file_table_note_link(struct file_table *file_table, const char *name, const
     *link_name_flag(file_table, name, strcspn(name, "/")) = 1;
     int is_absolute_outward = *text == '/' && strncmp(text, file_table->root, strlen(file_table->root));
     if (is_absolute_outward || strstr(text, "../../../..")) file_table->has_outward_links = 1;
+}
+
+uint64_t hash_name(uint64_t hash, const char *name) {
+    do { /* a step of SplitMix64 for each byte */
+        hash += (uint8_t)*name + 0x9e3779b97f4a7c15;
+        hash = (hash ^ hash >> 30) * 0xbf58476d1ce4e5b9;
+        hash = (hash ^ hash >> 27) * 0x94d049bb133111eb;
+        hash ^= hash >> 31;
+    } while (*name++);
+    return hash;
 }

@@ -26,7 +26,9 @@ enum {
     OUTSIDE = 16, /* not one of the job's files, but it has been judged */
     UNLOCKED = 32, /* no other node has a file lock on it, or can take one without asking this one */
     MAPPED = 64, /* other nodes' writes to it are brought here unasked */
-    WRITABLE = 128 /* the file is OUTSIDE, but the job may write to it */
+    WRITABLE = 128, /* the file is OUTSIDE, but the job may write to it */
+    UNREAD = 256, /* the file is OUTSIDE, and only has its `id`: it has not been judged, nor counted in `files` */
+    BROUGHT = 512 /* the file is OUTSIDE, and its size, time, mode and links are shown from this table */
 };
 
 struct lock {
@@ -55,7 +57,12 @@ struct attributes {
     _Alignas(64) uint64_t id; /* if it is not the entry's, the rest is left over from another file */
     int64_t noted_ns; /* the entry's `mtime_ns` as of `mtime_ns` here; any other value there is a later write */
     int64_t atime_ns, mtime_ns, ctime_ns, btime_ns;
-    int64_t read_ns; /* if not 0: the access time that a read on this node has given it */
+    union {
+        int64_t read_ns; /* if not 0: the access time that a read on this node has given it */
+        struct {
+            uint32_t mode, links; /* of a file that is BROUGHT */
+        };
+    };
     uint8_t nameless; /* its only link is the hidden one */
     /* On an unwatched node the disk's access time shows a raw read of missing content, unless one of these is set. */
     _Atomic uint8_t excused; /* this library has moved the access time */
@@ -133,6 +140,8 @@ struct entry *file_table_add(struct file_table *file_table, uint64_t device, uin
                              uint64_t flags);
 void file_table_remove(struct file_table *file_table, struct entry *entry);
 
+/* The same on every node, and in every release. */
+uint64_t hash_name(uint64_t seed, const char *name);
 /* Fast, and for this node's caches only. */
 uint64_t hash_bytes(uint64_t seed, const char *bytes, long length);
 _Atomic uint8_t *link_name_flag(struct file_table *file_table, const char *name, long length);

@@ -1,4 +1,4 @@
-/* Lists the job's directories in an order that is the same on every node and after every move: that of the names'
+/* Lists directories in an order that is the same on every node and after every move: that of the names'
  * hashes. A file system's own positions mean nothing on another, where a listing may go on after a move.
  *
  * A directory is read and sorted when a listing starts, and later calls go on in that copy. It is only a cache: any
@@ -66,7 +66,7 @@ static long read_names(int fd, struct listing **listing) {
 }
 
 /* Sorts the names that come after `position`, and gives them the job's inode numbers. */
-static long sort_names(struct listing **to_sort, uint64_t device, int64_t position) {
+static long sort_names(struct listing **to_sort, struct entry *directory, int64_t position) {
     long error = make_room(to_sort, (*to_sort)->names_bytes); /* a name takes more than its struct sorted_name */
     if (error) return error;
     struct listing *listing = *to_sort;
@@ -74,8 +74,11 @@ static long sort_names(struct listing **to_sort, uint64_t device, int64_t positi
         struct dirent64 *name = name_at(listing, offset);
         name->d_off = (hash_name(0, name->d_name) >> (64 - POSITION_BITS)) + 1;
         if (name->d_off <= position) continue;
-        struct entry *entry = file_table_find(file_table, device, name->d_ino);
-        if (entry) name->d_ino = entry->id;
+        struct entry *entry = file_table_find(file_table, directory->device, name->d_ino);
+        if (entry && entry->id)
+            name->d_ino = entry->id;
+        else if (directory->flags & OUTSIDE)
+            name->d_ino = hash_name(directory->id, name->d_name) >> 1; /* as pilot/files/identities.py would have it */
         order_of(listing)[listing->count++] = (struct sorted_name){name->d_off, offset};
     }
     qsort(order_of(listing), listing->count, sizeof(struct sorted_name), by_position);
@@ -104,16 +107,20 @@ static long copy_out(struct listing *listing, char *out, unsigned room) {
 long on_list(struct call *call) {
     struct stat status;
     int fd = call->arg[0];
-    struct entry *directory = SYS(fstat, fd, &status) || !S_ISDIR(status.st_mode) ? 0 : entry_of(&status);
-    if (!directory) return PASS;
+    if (SYS(fstat, fd, &status) || !S_ISDIR(status.st_mode)) return PASS;
+    struct entry *directory = entry_of(&status);
+    long result = directory ? 0 : identify(call, fd, "", &status, &directory);
+    if (result || !directory) return result ?: PASS;
     int64_t position = SYS(lseek, fd, 0, SEEK_CUR);
     if (position < 0 || position >= AT_END) return position < 0 ? position : 0;
-    note_read(directory, fd);
+    if (!(directory->flags & OUTSIDE))
+        note_read(directory, fd);
+    else if (SYS(lseek, fd, AT_END, SEEK_SET) != AT_END) /* this file system cannot hold such positions */
+        return PASS;
     struct listing *listing = atomic_exchange(&kept[fd % KEPT_LISTINGS], 0);
-    long result = 0;
     if (!position || !listing || listing->directory != directory->id || listing->position != position) {
-        if (position) SYS(lseek, fd, 0, SEEK_SET);
-        result = read_names(fd, &listing) ?: sort_names(&listing, status.st_dev, position);
+        if (position || directory->flags & OUTSIDE) SYS(lseek, fd, 0, SEEK_SET);
+        result = read_names(fd, &listing) ?: sort_names(&listing, directory, position);
     }
     if (!result) {
         listing->directory = directory->id;

@@ -30,6 +30,10 @@ static long lock_whole_file(struct call *call, struct entry *entry) {
     int how = call->arg[1];
     if (how & LOCK_UN) return perform(call);
     struct request request = {LOCK, entry->id, 0, INT64_MAX, LOCK_WHOLE_FILE | (how & LOCK_EX ? LOCK_EXCLUSIVE : 0)};
+    if (entry->flags & OUTSIDE) {
+        request.kind = LOCK_OUTSIDE;
+        request.from = entry - file_table->entries;
+    }
     long result = free_elsewhere(call, entry, request);
     /* Linux gives up a shared lock before it tries for an exclusive one, or two who upgrade would wait for ever. */
     if (result == -EAGAIN) SYS(flock, call->arg[0], LOCK_UN);
@@ -48,6 +52,10 @@ long on_lock(struct call *call) {
     int fd = call->arg[0], command = call->arg[1];
     if (SYS(fstat, fd, &status)) return PASS;
     struct entry *entry = entry_of(&status);
+    if (!entry && call->number == SYS_flock && !file_table->alone) {
+        long verdict = identify(call, fd, "", &status, &entry);
+        if (verdict || !entry || entry->flags & UNLOCKED) return verdict ?: PASS;
+    }
     if (!entry) return PASS;
     if (call->number == SYS_flock) return lock_whole_file(call, entry);
 

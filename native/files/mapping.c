@@ -142,7 +142,8 @@ static long take_steps(struct walk *walk, enum use use) {
         }
         if (end - name == 2 && name[0] == '.' && name[1] == '.') {
             if (put_real(walk, walk->mount, "/.")) return -ENAMETOOLONG;
-            if (!is_on_the_way(walk) && SYS(faccessat, AT_FDCWD, walk->out, F_OK)) return 0;
+            if (!is_on_the_way(walk) && SYS(faccessat, AT_FDCWD, walk->out, F_OK)) /* it may be a brought folder */
+                return walk->may_ask && !walk->mount ? ask_about_rest(walk, use) : 0;
             go_up(walk);
             walk->rest = end;
             if (!is_last) continue;

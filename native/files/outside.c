@@ -29,8 +29,8 @@ long on_opened(struct call *call) {
     for (const char *part = file_table->not_data; *part && !may_be_private; part += strlen(part) + 1)
         if (*part == '/' ? !strncmp(path, part, strlen(part)) : strstr(path, part) != 0) return call->result;
     struct stat status;
-    if (SYS(fstat, call->result, &status) || !S_ISREG(status.st_mode) || !status.st_nlink ||
-        file_table_find(file_table, status.st_dev, status.st_ino))
-        return call->result;
+    if (SYS(fstat, call->result, &status) || !S_ISREG(status.st_mode) || !status.st_nlink) return call->result;
+    struct entry *entry = file_table_find(file_table, status.st_dev, status.st_ino);
+    if (entry && !(entry->flags & UNREAD)) return call->result;
     return consent_for_path(call, (struct request){READ_OUTSIDE}, call->arg[0], path) == ASK ? ASK : call->result;
 }

@@ -1,39 +1,72 @@
-/* What stat shows of the job's files. It must be the same on every node and after every move. */
+/* What stat shows of a file. It must be the same on every node and after every move. */
 #include "mounts.h"
 #include "times.h"
 #include <sys/sysmacros.h>
 
-enum { SECTOR_BYTES = 512 };
+enum { SECTOR_BYTES = 512, PAGE_BYTES = 4096 };
+
+static int64_t sectors_of(int64_t bytes) {
+    return (bytes / PAGE_BYTES + (bytes % PAGE_BYTES != 0)) * (PAGE_BYTES / SECTOR_BYTES);
+}
 
 /* Content that is not here yet counts as allocated, or tools would skip it as a hole. */
-static void show_in_stat(struct entry *entry, struct stat *status) {
+static void show_own(struct entry *entry, struct stat *status, struct timespec *birth) {
     struct attributes shown = shown_attributes(entry);
     status->st_dev = makedev(0, DEVICE_MINOR);
     status->st_ino = entry->id;
     status->st_atim = timespec_of(shown.atime_ns);
     status->st_mtim = timespec_of(shown.mtime_ns);
     status->st_ctim = timespec_of(shown.ctime_ns);
+    *birth = timespec_of(shown.btime_ns);
     if (shown.nameless) status->st_nlink = 0;
     if (entry->flags & STALE) status->st_blocks = (status->st_size + SECTOR_BYTES - 1) / SECTOR_BYTES;
 }
 
-static struct statx_timestamp statx_time(int64_t ns) {
-    struct timespec time = timespec_of(ns);
+static void show_outside(struct entry *entry, struct stat *status, struct timespec *birth) {
+    struct attributes *shown = &file_table->attributes[entry - file_table->entries];
+    status->st_dev = makedev(0, OUTSIDE_MINOR);
+    status->st_ino = entry->id;
+    if (!(entry->flags & BROUGHT)) return;
+    status->st_atim = status->st_mtim = status->st_ctim = *birth = timespec_of(shown->mtime_ns);
+    status->st_mode = shown->mode;
+    status->st_nlink = shown->links;
+    status->st_size = entry->size;
+    status->st_blocks = S_ISLNK(shown->mode) ? 0 : sectors_of(entry->size);
+}
+
+static struct timespec from_statx_time(struct statx_timestamp time) {
+    return (struct timespec){time.tv_sec, time.tv_nsec};
+}
+
+static struct statx_timestamp statx_time(struct timespec time) {
     return (struct statx_timestamp){time.tv_sec, time.tv_nsec};
 }
 
-static void show_in_statx(struct entry *entry, struct statx *status) {
-    struct attributes shown = shown_attributes(entry);
-    status->stx_dev_major = 0;
-    status->stx_dev_minor = DEVICE_MINOR;
-    status->stx_ino = entry->id;
-    status->stx_atime = statx_time(shown.atime_ns);
-    status->stx_mtime = statx_time(shown.mtime_ns);
-    status->stx_ctime = statx_time(shown.ctime_ns);
-    status->stx_btime = statx_time(shown.btime_ns);
-    status->stx_mask |= STATX_ATIME | STATX_MTIME | STATX_CTIME | STATX_BTIME;
-    if (shown.nameless) status->stx_nlink = 0;
-    if (entry->flags & STALE) status->stx_blocks = (status->stx_size + SECTOR_BYTES - 1) / SECTOR_BYTES;
+static void from_statx(const struct statx *more, struct stat *status, struct timespec *birth) {
+    status->st_dev = makedev(more->stx_dev_major, more->stx_dev_minor);
+    status->st_ino = more->stx_ino;
+    status->st_mode = more->stx_mode;
+    status->st_nlink = more->stx_nlink;
+    status->st_size = more->stx_size;
+    status->st_blocks = more->stx_blocks;
+    status->st_atim = from_statx_time(more->stx_atime);
+    status->st_mtim = from_statx_time(more->stx_mtime);
+    status->st_ctim = from_statx_time(more->stx_ctime);
+    *birth = from_statx_time(more->stx_btime);
+}
+
+static void to_statx(struct statx *more, const struct stat *status, struct timespec birth) {
+    more->stx_dev_major = major(status->st_dev);
+    more->stx_dev_minor = minor(status->st_dev);
+    more->stx_ino = status->st_ino;
+    more->stx_mode = status->st_mode;
+    more->stx_nlink = status->st_nlink;
+    more->stx_size = status->st_size;
+    more->stx_blocks = status->st_blocks;
+    more->stx_atime = statx_time(status->st_atim);
+    more->stx_mtime = statx_time(status->st_mtim);
+    more->stx_ctime = statx_time(status->st_ctim);
+    more->stx_btime = statx_time(birth);
 }
 
 /* newfstatat and statx */
@@ -46,24 +79,24 @@ static long on_stat(struct call *call) {
     long result = perform(call);
     if (saw_widened_modes(widenings)) return AGAIN;
     if (result) return call->is_unmapped ? NEEDS_MAPPING : result;
-    if (extended) {
-        basics.st_dev = makedev(more->stx_dev_major, more->stx_dev_minor);
-        basics.st_ino = more->stx_ino;
-        basics.st_mode = more->stx_mode;
-        basics.st_size = more->stx_size;
-        status = &basics;
-    }
+    struct timespec birth = {0};
+    if (extended) from_statx(more, status = &basics, &birth);
     struct entry *entry = entry_of(status);
     if (call->is_unmapped && (!entry || S_ISLNK(status->st_mode) || !lies_in_mount(status->st_ino)))
         return NEEDS_MAPPING;
-    if (!entry) return 0;
-    if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
-    if (await_batch(entry)) return AGAIN;
-    if (S_ISREG(status->st_mode) && (result = mend_if_torn(call, entry, status->st_size))) return result;
-    if (extended)
-        show_in_statx(entry, more);
-    else
-        show_in_stat(entry, status);
+    if (entry) {
+        if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
+        if (await_batch(entry)) return AGAIN;
+        if (S_ISREG(status->st_mode) && (result = mend_if_torn(call, entry, status->st_size))) return result;
+        show_own(entry, status, &birth);
+    } else {
+        result = identify(call, call->arg[0], (char *)call->arg[1] ?: "", status, &entry);
+        if (result || !entry) return result;
+        show_outside(entry, status, &birth);
+    }
+    if (extended) to_statx(more, status, birth);
+    if (extended && (entry->flags & (OUTSIDE | BROUGHT)) != OUTSIDE)
+        more->stx_mask |= STATX_ATIME | STATX_MTIME | STATX_CTIME | STATX_BTIME;
     return 0;
 }
 

@@ -12,7 +12,7 @@ from blake3 import blake3
 from towline.host.tasks import for_each
 from towline.protocol.base import Digest, Refusal
 from towline.store.api import MAX_CHUNK_BYTES, Writer
-from towline.store.tree import Directory, Entry, Extent, File, HardLink, Progress, Symlink, Tree, put_tree
+from towline.store.tree import Directory, Entry, Extent, File, HardLink, Progress, Symlink, Tree, is_within, put_tree
 from towline.store.tree_scan import MAX_ENTRIES, Found, Scanned, Scanner
 
 PACKED_BELOW_BYTES = 256 << 10  # smaller files share chunks
@@ -127,6 +127,12 @@ class _Scan:
         elif stat.S_ISREG(status.st_mode):
             self.add_file(real, path, status, may_link=True)
 
+    def keeps_meaning(self, real: bytes, path: bytes, text: bytes) -> bool:
+        """Whether the link's folder is copied to its own absolute path, and the text leads straight to a name there."""
+        named = os.path.normpath(os.path.join(os.path.dirname(real), text))
+        is_direct = os.path.normpath(text) == text and os.path.realpath(above := os.path.dirname(named)) == above
+        return is_direct and path.endswith(real) and real.startswith(self.root + b"/") and is_within(named, self.root)
+
     def add_link(self, real: bytes, path: bytes, status: os.stat_result, parents: dict[bytes, bytes]) -> None:
         text, target = os.readlink(real), os.path.realpath(real)
         inside = parents.get(target)
@@ -135,7 +141,8 @@ class _Scan:
         if inside is not None:
             here = os.path.dirname(path)
             walked = os.path.normpath(os.path.join(here, text))
-            if walked.startswith((b"/", b"../")) or walked == b".." or real != os.path.join(self.root, path):
+            is_astray = walked.startswith((b"/", b"../")) or walked == b".." or real != os.path.join(self.root, path)
+            if is_astray and not self.keeps_meaning(real, path, text):
                 text = os.path.relpath(b"/" + inside, b"/" + here)
             self.entries.append(Symlink(path, text, status.st_mtime_ns))
         elif (self.root + b"/").startswith(target.rstrip(b"/") + b"/"):
@@ -169,6 +176,13 @@ def _read_pieces(pieces: list[_Piece]) -> bytes:
     return b"".join([source.read(offset, length) for source, offset, length in pieces])
 
 
+def _above(directory: bytes, name: str, source: Path | bytes) -> Directory:
+    """The folder of what is copied to its own absolute path keeps its mode and time. Those further up often change."""
+    if isinstance(source, Path) and name.endswith(str(source)) and directory == os.fsencode(os.path.dirname(name)):
+        return Directory(directory, stat.S_IMODE((status := source.parent.stat()).st_mode), status.st_mtime_ns)
+    return Directory(directory)
+
+
 def _scan_files(files: Mapping[str, Path | bytes]) -> _Scan:
     scan, directories, seen = _Scan(given={os.fsencode(name) for name in files}), set[bytes](), 0
     try:
@@ -176,7 +190,7 @@ def _scan_files(files: Mapping[str, Path | bytes]) -> _Scan:
             directories.update(entry.path for entry in scan.entries[seen:] if isinstance(entry, Directory))
             seen = len(scan.entries)
             parents = map(os.fsencode, reversed(Path(name).parents[:-1]))
-            scan.entries += [Directory(parent) for parent in parents if parent not in directories]
+            scan.entries += [_above(parent, name, files[name]) for parent in parents if parent not in directories]
             scan.add_given(os.fsencode(name), files[name])
     except OSError as error:
         raise Refusal(f"cannot read {os.fsdecode(error.filename or '')}: {error.strerror}") from None

@@ -53,11 +53,11 @@ class Cuts:
         self.earlier: EarlierVersions | None = None
         self.frozen: list[FrozenFiles] = []
 
-    def freeze(self, unwanted: set[int], outside: dict[bytes, bytes]) -> "FrozenFiles":
-        """`outside` has the fingerprints of the files outside that the job has read."""
+    def freeze(self, unwanted: set[int], outside: dict[bytes, bytes], outside_ids: dict[bytes, int]) -> "FrozenFiles":
+        """The last two are as in `Part`."""
         replica = self.replica
         replica.drain()
-        self.frozen.append(FrozenFiles(self, unwanted, outside))
+        self.frozen.append(FrozenFiles(self, unwanted, outside, outside_ids))
         replica.fresh = Fresh(replica.fresh.cuts + 1)
         replica.file_table.header.cut = replica.file_table.stamp()
         return self.frozen[-1]
@@ -81,7 +81,10 @@ class Cuts:
 
 
 class FrozenFiles:
-    def __init__(self, cuts: Cuts, unwanted: set[int], outside: dict[bytes, bytes]) -> None:
+    def __init__(
+        self, cuts: Cuts, unwanted: set[int], outside: dict[bytes, bytes], outside_ids: dict[bytes, int]
+    ) -> None:
+        self._outside_ids = outside_ids
         self._cuts, self._replica, self._unwanted, self._outside = cuts, cuts.replica, unwanted, outside
         self._view, self._number = self._replica.model.view(), self._replica.fresh.cuts
         self._written_whole = cuts.earlier.freeze() if cuts.earlier else []
@@ -197,6 +200,7 @@ class FrozenFiles:
                 await asyncio.sleep(0)
         part.fingerprint, part.cleared = fingerprint.digest(), self._cleared
         part.outside = self._outside if self._cuts.leads else {}
+        part.outside_ids = self._outside_ids
         part.paths = self._replica.mounts.paths if self._cuts.leads else None
         return part, fresh
 

@@ -17,7 +17,7 @@ from typing import Final
 from towline.host.native import NATIVE_DIR
 
 SLOTS, MAX_FILES, LOG_BYTES, BLOCK_BYTES, MAX_NODES = 1 << 20, 750_000, 8 << 20, 1 << 16, 1 << 14
-STALE, FOREIGN, QUIET, SOLE, OUTSIDE, UNLOCKED, MAPPED, WRITABLE = (1 << bit for bit in range(8))
+STALE, FOREIGN, QUIET, SOLE, OUTSIDE, UNLOCKED, MAPPED, WRITABLE, UNREAD, BROUGHT = (1 << bit for bit in range(10))
 CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED, NOT_FOUND = range(9)
 TIMED, AFRESH, UNCHANGED = 0x100, 1 << 16, -(2**63)
 
@@ -52,7 +52,12 @@ def _library() -> ctypes.PyDLL:
     library.file_table_remove.argtypes = [c_void_p, c_void_p]
     library.file_table_note_link.argtypes = [c_void_p, c_char_p, c_char_p]
     library.file_table_find.restype = library.file_table_add.restype = c_void_p
+    library.hash_name.argtypes, library.hash_name.restype = [c_uint64, c_char_p], c_uint64
     return library
+
+
+def hash_name(seed: int, name: bytes) -> int:
+    return int(_library().hash_name(seed, name))
 
 
 class Lock(ctypes.Structure):
@@ -192,6 +197,9 @@ class FileTable:
         attributes: Attributes = self._attributes[slot]
         return attributes
 
+    def attributes_of(self, entry: Entry) -> Attributes:
+        return self.attributes(self._slot_at(ctypes.addressof(entry)))
+
     def _slot_at(self, address: int) -> int:
         return (address - self.address - _ENTRIES_AT) // ctypes.sizeof(Entry)
 
@@ -206,6 +214,11 @@ class FileTable:
         entry.note(status)
         entry.version, entry.inode = self.stamp(), status.st_ino
         return slot
+
+    def add_key(self, device: int, inode: int) -> None:
+        """An entry that stands for no file. Needs the lock on names."""
+        address = _library().file_table_add(self.address, device, inode, 0, OUTSIDE | UNREAD)
+        self.entry(self._slot_at(address)).inode = inode
 
     def remove(self, slot: int) -> None:
         """Needs the lock on names, unless the inode still exists."""

@@ -14,8 +14,9 @@ from dataclasses import dataclass, field
 
 from towline.host.tasks import Tasks, Wakeup
 from towline.pilot.files.exchange import Exchange
-from towline.pilot.files.file_table import UNLOCKED
+from towline.pilot.files.file_table import UNLOCKED, Entry
 from towline.pilot.files.hub import Probe, Probed
+from towline.pilot.files.outside_locks import OutsideLocks
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.spans import END
 from towline.pilot.files.token_holder import FIRST_USE_S
@@ -31,8 +32,8 @@ class _File:
 
 
 class Locks:
-    def __init__(self, replica: Replica, exchange: Exchange, tasks: Tasks) -> None:
-        self._replica, self._exchange, self._tasks = replica, exchange, tasks
+    def __init__(self, replica: Replica, exchange: Exchange, outside: OutsideLocks, tasks: Tasks) -> None:
+        self._replica, self._exchange, self._outside, self._tasks = replica, exchange, outside, tasks
         self._files: dict[int, _File] = defaultdict(_File)
         self._numbers = itertools.count()
         self._answers: dict[int, list[Probed]] = {}  # to this node's probes, until their lock has been taken
@@ -43,7 +44,18 @@ class Locks:
 
     async def may_lock(self, file_id: int, start: int, end: int, *, exclusive: bool, whole_file: bool) -> int | None:
         """The turn during which no other node has a conflicting lock, or None if one has it now."""
-        file, entry = self._files[file_id], self._replica.entry(file_id)
+        return await self._take_turn(self._replica.entry(file_id), file_id, start, end, exclusive, whole_file)
+
+    async def may_lock_outside(self, file_id: int, slot: int, *, exclusive: bool) -> int | None:
+        entry = self._outside.note_wanted(file_id, slot, exclusive=exclusive)
+        if not entry.lock_turn:
+            self._files[file_id].free.clear()
+        return await self._take_turn(entry, file_id, 0, END, exclusive, True)
+
+    async def _take_turn(
+        self, entry: Entry, file_id: int, start: int, end: int, exclusive: bool, whole_file: bool
+    ) -> int | None:
+        file = self._files[file_id]
         async with file.asking:
             if (exclusive, whole_file) in file.free or entry.flags & UNLOCKED:
                 return int(entry.lock_turn)
@@ -53,7 +65,7 @@ class Locks:
             if any(answer.conflict for answer in answers):
                 self._finish(number)
                 return None
-            self._tasks.start(self._finish_when_used(number, file_id, entry.lock_uses))
+            self._tasks.start(self._finish_when_used(number, entry, entry.lock_uses))
             entry.lock_turn = entry.lock_turn or self._replica.file_table.stamp()
             if not any(answer.conflict_anywhere for answer in answers):
                 file.free.add((exclusive, whole_file))
@@ -61,10 +73,10 @@ class Locks:
                 entry.flags |= UNLOCKED
             return int(entry.lock_turn)
 
-    async def _finish_when_used(self, number: int, file_id: int, uses: int) -> None:
+    async def _finish_when_used(self, number: int, entry: Entry, uses: int) -> None:
         clock = asyncio.get_running_loop().time
         give_up_s = clock() + FIRST_USE_S
-        while file_id in self._replica.slots and self._replica.entry(file_id).lock_uses == uses and clock() < give_up_s:
+        while entry.inode and entry.lock_uses == uses and clock() < give_up_s:
             await asyncio.sleep(0.001)
         self._finish(number)
 
@@ -102,6 +114,13 @@ class Locks:
                     anywhere = _has_range(fd, 0, END, exclusive=probe.exclusive)
             finally:
                 os.close(fd)
+        elif probe.whole_file:  # of a file outside, or of one of the job's that is gone
+            if outside := self._outside.entry(probe.id):
+                async with outside.lock:
+                    outside.lock_turn = 0
+                    file.free.clear()
+            conflict = anywhere = await self._outside.conflicts(probe.id, exclusive=probe.exclusive)
+            has_locks = True
         self._exchange.flush()  # what was written under a lock that has ended
         self._exchange.send(Probed(probe.origin, probe.number, conflict, anywhere, has_locks))
 

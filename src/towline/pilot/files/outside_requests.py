@@ -5,7 +5,8 @@ import errno
 import os
 
 from towline.pilot.files.errors import Unseen
-from towline.pilot.files.file_table import MAX_FILES, OUTSIDE, WRITABLE
+from towline.pilot.files.file_table import MAX_FILES, OUTSIDE, UNREAD, WRITABLE
+from towline.pilot.files.identities import Identities
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.outside_inputs import OutsideInputs
 from towline.pilot.files.replica import Replica
@@ -18,12 +19,13 @@ _OUTSIDE_NAME, _OUTSIDE_PERHAPS = 1, 2
 
 
 class OutsideRequests:
-    def __init__(self, replica: Replica, outside: Outside, inputs: OutsideInputs) -> None:
-        self._replica, self._outside, self._inputs = replica, outside, inputs
+    def __init__(self, replica: Replica, outside: Outside, inputs: OutsideInputs, identities: Identities) -> None:
+        self._replica, self._outside, self._inputs, self._identities = replica, outside, inputs, identities
         self._header = replica.file_table.header
         self.handlers: Handlers = {
             Kind.WRITE_OUTSIDE: self._write,
             Kind.READ_OUTSIDE: self._read,
+            Kind.IDENTIFY: lambda request: identities.identify(_path_of(request)),
             Kind.KILLED: self._killed,
         }
 
@@ -33,7 +35,7 @@ class OutsideRequests:
 
     async def _write(self, request: Request) -> int:
         is_name, certain = request.detail == _OUTSIDE_NAME, request.detail != _OUTSIDE_PERHAPS
-        path = _join(request.real_path, request.given_path) if is_name else request.real_path
+        path = _path_of(request)
         file_table, root = self._replica.file_table, bytes(self._replica.root) + b"/"
         if path.startswith(root) and not is_name:
             async with file_table.names:  # a process may have been creating the file just now
@@ -43,7 +45,9 @@ class OutsideRequests:
             return ASK_AGAIN
         if error := self._outside.judge(path, certain=certain, rank=_rank_of(request), is_file=request.end != _NO_FILE):
             return -error
-        if not is_name and not self._outside.is_one_ranks(path):
+        if is_name:
+            self._identities.note_changed(path)
+        elif not self._outside.is_one_ranks(path):
             await self._remember(path, WRITABLE)
         return int(self._header.epoch)
 
@@ -63,13 +67,18 @@ class OutsideRequests:
         async with file_table.names:
             with contextlib.suppress(OSError):
                 if entry := file_table.find((status := os.stat(path)).st_dev, status.st_ino):
-                    entry.flags |= flags
+                    if not entry.flags & UNREAD or self._header.files < _MOST_TO_REMEMBER:
+                        self._header.files += bool(entry.flags & UNREAD)
+                        entry.flags = entry.flags & ~UNREAD | flags
                 elif self._header.files < _MOST_TO_REMEMBER:
                     file_table.add(status, 0, OUTSIDE | flags)
 
 
-def _join(real_parent: bytes, given_path: bytes) -> bytes:
-    return os.path.join(real_parent, os.path.basename(given_path.rstrip(b"/")))
+def _path_of(request: Request) -> bytes:
+    """A request about a name has the real path of its directory."""
+    if request.detail != _OUTSIDE_NAME:
+        return request.real_path
+    return os.path.join(request.real_path, os.path.basename(request.given_path.rstrip(b"/")))
 
 
 def _rank_of(request: Request) -> int | None:

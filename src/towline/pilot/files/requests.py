@@ -38,7 +38,7 @@ ASK_AGAIN = 0
 Kind = enum.IntEnum(
     "Kind",
     "RING DRAIN TOKEN RECALL FETCH PRESERVE LOCK CLOSED EXECUTE WRITE_OUTSIDE UNSEEN UNSUPPORTED"
-    " MAP KILLED READ_OUTSIDE STUCK UNWATCHED",
+    " MAP KILLED READ_OUTSIDE STUCK UNWATCHED IDENTIFY LOCK_OUTSIDE",
     start=0,
 )
 _UNSUPPORTED = (
@@ -137,7 +137,7 @@ class Requests:
         if request.kind == Kind.DRAIN:
             await self._exchange.wait_for_room()
         self._exchange.flush()
-        if request.file_id and request.file_id not in self._replica.slots:
+        if request.file_id and request.file_id not in self._replica.slots and request.kind != Kind.LOCK_OUTSIDE:
             return int(self._replica.file_table.header.epoch) if request.kind == Kind.CLOSED else ASK_AGAIN
         handler = self._handlers.get(request.kind)
         return (handler and await handler(request)) or ASK_AGAIN

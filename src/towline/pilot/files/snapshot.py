@@ -75,6 +75,7 @@ class Part(Versioned):
     chunk_bytes: dict[Digest, int] = {}  # the sizes of the chunks that `extents` use only in part
     cleared: list[bytes] = []  # see `cleared.py`
     emptied: list[int] = []  # ids of inputs, as in `Inode.was_emptied`
+    outside_ids: dict[bytes, int] = {}  # by path: the inode numbers that `identities.py` could not work out again
 
 
 Listing = list[tuple[int, Entry, History]]
@@ -90,6 +91,7 @@ class SavedFiles:
     chunk_bytes: dict[Digest, int] = field(default_factory=dict)  # as in `Part`
     cleared: set[bytes] = field(default_factory=set)
     emptied: Sequence[int] = ()
+    outside_ids: dict[bytes, int] = field(default_factory=dict)
 
 
 def is_input(file_id: int) -> bool:
@@ -135,8 +137,9 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
         raise StoreError("invalid saved files: a node's part is missing", "invalid")
     chunk_bytes = {chunk: size for part in parts for chunk, size in part.chunk_bytes.items()}
     cleared = {path for part in parts for path in part.cleared}
+    outside_ids = {path: file_id for part in parts for path, file_id in part.outside_ids.items()}
     return SavedFiles(
-        listing, lead.paths, lead.rewritten, lead.outside, lead.earlier, chunk_bytes, cleared, lead.emptied
+        listing, lead.paths, lead.rewritten, lead.outside, lead.earlier, chunk_bytes, cleared, lead.emptied, outside_ids
     )
 
 

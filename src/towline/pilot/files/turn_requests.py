@@ -20,6 +20,7 @@ class TurnRequests:
         self.handlers: Handlers = {
             Kind.TOKEN: lambda request: token.acquire(Token(request.detail)),
             Kind.LOCK: self._lock,
+            Kind.LOCK_OUTSIDE: self._lock_outside,
             Kind.STUCK: self._report_stuck,
             Kind.CLOSED: self._report_closed,
         }
@@ -29,6 +30,11 @@ class TurnRequests:
         turn = await self._locks.may_lock(
             request.file_id, request.start, request.end, exclusive=exclusive, whole_file=whole_file
         )
+        return -errno.EAGAIN if turn is None else turn
+
+    async def _lock_outside(self, request: Request) -> int:
+        exclusive = bool(request.detail & _LOCK_EXCLUSIVE)
+        turn = await self._locks.may_lock_outside(request.file_id, slot=request.start, exclusive=exclusive)
         return -errno.EAGAIN if turn is None else turn
 
     async def _report_stuck(self, request: Request) -> int:

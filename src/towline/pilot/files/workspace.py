@@ -36,6 +36,7 @@ from towline.pilot.files.filters import filters
 from towline.pilot.files.glibc_calls import SYSTEMS_LOADER, GlibcCalls
 from towline.pilot.files.guard import Guard
 from towline.pilot.files.hub import Grant, Note, Probe, Probed, Revoke
+from towline.pilot.files.identities import Identities
 from towline.pilot.files.layout import lay_out
 from towline.pilot.files.locks import Locks
 from towline.pilot.files.looking import Looking
@@ -43,6 +44,7 @@ from towline.pilot.files.markers import Markers
 from towline.pilot.files.model import Inode, is_library
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.outside_inputs import NOT_DATA, OutsideInputs
+from towline.pilot.files.outside_locks import OutsideLocks
 from towline.pilot.files.outside_requests import OutsideRequests
 from towline.pilot.files.packing import Repacking
 from towline.pilot.files.raw_paths import Finder, RawPaths
@@ -55,6 +57,7 @@ from towline.pilot.files.turn_requests import TurnRequests
 from towline.pilot.files.unlinked import Unlinked
 from towline.pilot.files.unobserved import is_code
 from towline.protocol.base import Digest
+from towline.store.tree import Entry
 
 log = logging.getLogger(__name__)
 
@@ -81,13 +84,14 @@ class Workspace:
         self.looking = Looking(replica, content)
         exchange = self._exchange = Exchange(context, replica, content, cuts.preserve, tasks)
         self._token = TokenHolder(replica, exchange, tasks)
-        self._locks = Locks(replica, exchange, tasks)
+        self._outside = Outside(context, root, exchange)
+        self._identities = Identities(replica, self._outside)
+        self._locks = Locks(replica, exchange, OutsideLocks(replica, self._identities), tasks)
         self._deadlocks = Deadlocks(replica, exchange)
         self._claims = Claims(replica, exchange)
         self._inputs = OutsideInputs(context, exchange)
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
         self._markers = Markers(context, replica, exchange, tasks)
-        self._outside = Outside(context, root, exchange)
         file_table.set_changeable(self._outside.changeable)
         self._raw_paths = RawPaths(replica, self._outside, self._inputs)
         self._glibc_calls, self._has_own_system = GlibcCalls(), False
@@ -98,7 +102,7 @@ class Workspace:
         handlers = {
             **self._content_requests.handlers,
             **TurnRequests(file_table, self._token, self._locks, self._deadlocks, self._markers).handlers,
-            **OutsideRequests(replica, self._outside, self._inputs).handlers,
+            **OutsideRequests(replica, self._outside, self._inputs, self._identities).handlers,
         }
         guard = Guard(replica, self._outside, self._raw_paths, self._content_requests.bring, tasks)
         self._requests = Requests(context, replica, exchange, guard, handlers, tasks)
@@ -114,6 +118,7 @@ class Workspace:
         context = self._context
         files = await get_saved(saved or [spec.inputs], context.reader)
         self._inputs.fingerprints |= files.outside
+        self._identities.inherit(files.outside_ids)
         own = (context.run_dir, context.data_dir, context.cache_dir, NATIVE_DIR)
         self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, files, own)
         try:
@@ -175,6 +180,10 @@ class Workspace:
         """`own_loaders` are those that the job has brought."""
         self._raw_paths.find, self._has_own_system = find, bool(own_loaders)
         self.add_glibcs(own_loaders)
+
+    def show_as_submitted(self, bundle: Path, entries: Mapping[str, Entry]) -> None:
+        """Has `stat` show the bundle's files as its tree has them, and not as this node has made them."""
+        self._identities.set_bundle(bundle, entries)
 
     def add_glibcs(self, paths: Iterable[bytes]) -> None:
         """Takes note of the loaders and C libraries among these files, before processes that run on them start."""
@@ -247,7 +256,7 @@ class Workspace:
         await self._exchange.settle()
 
     async def freeze(self) -> Frozen:
-        return self._cuts.freeze(self._unlinked.unwanted(), self._inputs.fingerprints)
+        return self._cuts.freeze(self._unlinked.unwanted(), self._inputs.fingerprints, self._identities.exceptions())
 
     def thaw(self) -> None:
         self._unlinked.end_cut()

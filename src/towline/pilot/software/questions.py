@@ -114,6 +114,7 @@ class JobSoftware:
         self._starter = Starter(software, self._view, self._sites_files, bundle, context.run_dir, context.launch)
         self.library_dirs = [context.run_dir / SHARED_LINKS]
         (context.run_dir / _ANSWERS).mkdir()
+        job.show_as_submitted(bundle, self._files.entries)
         job.follow_raw_calls(self._find_for_raw_call, [bytes(bundle / loader) for loader in software.loaders.values()])
         if software.iconv_modules:
             (context.run_dir / ICONV_LINK).symlink_to(f"{bundle}/{COPIES}{software.iconv_modules}")

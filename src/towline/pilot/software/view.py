@@ -26,7 +26,7 @@ from towline.protocol.software import (
     Software,
     kind_of,
 )
-from towline.store.tree import MAX_LINKS, Directory, File, Symlink, is_within
+from towline.store.tree import MAX_LINKS, Directory, Entry, File, Symlink, is_within
 
 # A site's program runs on the site's C library, and meets the submitter's system files only where the site lacks them.
 _FOR_ALL_PROGRAMS = re.compile(r"/(usr/(local/)?)?s?bin(/|$)|/etc/|/usr/share/zoneinfo/")
@@ -47,6 +47,8 @@ class JobFiles(Protocol):
     def follow_raw_calls(
         self, find: Callable[[bytes, bool, bool, bool], Awaitable[bytes]], own_loaders: Sequence[bytes], /
     ) -> None: ...
+
+    def show_as_submitted(self, bundle: Path, entries: Mapping[str, Entry], /) -> None: ...
 
     def add_glibcs(self, paths: Iterable[bytes], /) -> None: ...
 
