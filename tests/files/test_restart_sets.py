@@ -346,6 +346,48 @@ async def test_a_set_is_passed_over_if_a_rank_with_no_marker_has_gone_on_to_the_
     assert watched.verdicts == [True, False, True, True]
 
 
+async def test_so_is_one_whose_shared_file_has_a_part_from_the_next(watched):
+    a, b = await watched.start(2, restart_marker="done")
+    part = "echo 1 | dd of=state bs=2 seek={} conv=notrunc status=none"
+    for sets_of_b in (1, 2, 0, 1):
+        for _ in range(sets_of_b):
+            await b.shell(part.format(1))
+        await a.shell(f"{part.format(0)}; echo > done")
+    assert watched.verdicts == [True, False, True, True]
+
+
+@pytest.mark.parametrize(("name", "later_sets_count"), [("snapshot", True), ("state.1", False)])
+async def test_a_file_that_was_also_written_at_the_start_is_not_ahead(watched, name, later_sets_count):
+    a, b = await watched.start(2, restart_marker="done")
+    await b.shell(f"echo 0 > {name}")
+    for _ in range(3):
+        await b.shell(f"echo 1 > {name}")
+        await a.shell("echo > done")
+    assert watched.verdicts == [False, later_sets_count, later_sets_count]
+
+
+async def test_an_open_history_may_get_a_new_header_after_the_marker(watched):
+    a, b = await watched.start(2, restart_marker="meta.*", markers_per_rank=1)
+    await a("fd = os.open('history', os.O_RDWR | os.O_CREAT); os.write(fd, b'0 first')")
+    for _ in range(3):
+        await a("Path('meta.a').write_text('1'); os.write(fd, b' record'); os.pwrite(fd, b'1', 0)")
+        await b.shell("echo 1 > meta.b")
+    assert watched.verdicts == [False, True, True]
+
+
+@pytest.mark.parametrize("save", ["seq {} > series", "seq {} > new; mv new series"])
+@pytest.mark.parametrize("lengths", [(1, 2), (1, 2, 3, 4), (1, 1, 2, 2, 3, 3)])
+async def test_a_series_that_is_saved_whole_for_each_set_keeps_its_records(job, watched, save, lengths):
+    saved = None
+    for first in (10, 20, 30):
+        (rank,) = await watched.start(1, saved, restart_marker="done")
+        for length in lengths:
+            await rank.shell(f"{save.format(f'{first + 1} {first + length}')}; echo > done")
+        saved = await job.cut()
+    files = sorted((await job.fetch(await output_of(job))).glob("series*"))
+    assert [path.read_text().split()[0] for path in files] == ["31", "11", "21"]
+
+
 async def test_a_set_is_passed_over_if_the_folder_of_a_share_has_been_renamed(watched):
     a, b = await watched.start(2, restart_marker="*/done", markers_per_rank=1)
     await a.shell("mkdir a; echo 1 > a/done; mv a old")

@@ -63,12 +63,13 @@ class EarlierVersions:
                 self._kept.append(self._found.pop(file_id))
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
-        self._kept = [(self._followed(file), role) for file, role in self._kept if role not in self._set_files.roles]
+        self._kept = [(self._followed(file), role) for file, role in self._kept if not self._set_files.is_in_set(role)]
         return Earlier(
             files=[file for file, _ in self._kept],
             roles=[role for _, role in self._kept],
             written_whole=written_whole,
             roles_in_sets=list(self._set_files.roles),
+            growths=dict(self._set_files.growths),
         )
 
     def _followed(self, file: File) -> File:

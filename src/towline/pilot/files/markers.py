@@ -25,7 +25,7 @@ from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.linked_names import LinkedNames
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.restart_sets import Harm, Rule, Shares
-from towline.pilot.files.versions import Replaced, Versions, file_ahead
+from towline.pilot.files.versions import Overwritten, RanksAhead, Replaced, Versions
 from towline.pilot.image import procfs
 
 _LONGEST_HOLD_S = 5.0
@@ -38,6 +38,7 @@ class _CutStatus(msgspec.Struct):
     obstacle: str | None
     harms: list[Harm]
     replaced: list[Replaced]
+    overwritten: list[Overwritten]
 
 
 class _Misses:
@@ -59,6 +60,7 @@ class Markers:
         self._is_strict = context.launch.level >= 2
         all_mark = self.rule.writers == context.launch.spec.ranks
         self._versions = Versions(self.rule, replica.model) if self._is_strict and not all_mark else None
+        self._ahead = RanksAhead(self.rule)
         self.on_whole_set: Callable[[], None] = lambda: None  # when it becomes known on this node
         self._everywhere: Counter[int] = Counter()  # finished shares, by rank
         self._ordered = exchange.nodes > 1 and self.rule.writers > 1
@@ -195,14 +197,17 @@ class Markers:
 
     def forget(self, file_id: int) -> None:
         self._shares.forget(file_id)
+        if self._versions:
+            self._versions.forget(file_id)
 
     def cut_status(self) -> str:
         """This node's shares, and any obstacle to a cut. Call it while the node's ranks are parked."""
         self._replica.drain()
         replaced = self._versions.replaced() if self._versions else []
+        overwritten = self._versions.overwritten() if self._versions else []
         shares = self._shares
         return msgspec.json.encode(
-            _CutStatus(dict(shares.finished), shares.obstacle(), shares.harms, replaced)
+            _CutStatus(dict(shares.finished), shares.obstacle(), shares.harms, replaced, overwritten)
         ).decode()
 
     def may_cut(self, statuses: Sequence[str]) -> bool:
@@ -214,7 +219,8 @@ class Markers:
         obstacle = obstacle or next((node.obstacle for node in nodes if node.obstacle), None)
         if not obstacle and not self.rule.is_whole(shares):
             obstacle = "some ranks had written another set"
-        obstacle = obstacle or file_ahead((file for node in nodes for file in node.replaced), shares)
+        obstacle = obstacle or self._ahead.with_own_file((file for node in nodes for file in node.replaced), shares)
+        obstacle = obstacle or self._ahead.in_shared_file((file for node in nodes for file in node.overwritten), shares)
         if self._spoiled.too_many(missed=bool(obstacle)):
             self._context.fail(
                 f"no restart set stays whole until the ranks have stopped; the last time, {obstacle}."

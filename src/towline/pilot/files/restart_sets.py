@@ -10,6 +10,7 @@ import re
 import stat
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping
+from dataclasses import dataclass
 
 import msgspec
 
@@ -60,6 +61,15 @@ class Harm(msgspec.Struct, array_like=True):
     share: int
 
 
+@dataclass
+class _OpenFile:
+    """One that stays open from set to set."""
+
+    size_bytes: int  # at its writer's last marker
+    overwritten_bytes: int = 0  # of those, since
+    has_grown: bool = False
+
+
 class Shares:
     """What the ranks of one node have done in this incarnation, also to the shares of other nodes' ranks."""
 
@@ -75,6 +85,7 @@ class Shares:
         self._sealed_bytes: dict[int, int] = {}
         self._harmed: dict[int, bytes] = {}
         self._empty_markers: set[int] = set()
+        self._open_files: dict[int, _OpenFile] = {}
 
     def on_change(self, change: Change) -> None:
         """Call it before the change is applied to the model."""
@@ -94,6 +105,9 @@ class Shares:
             )
         if isinstance(change, Resized):
             self._empty_markers.discard(change.id)
+        if (file := self._open_files.get(change.id)) and isinstance(change, Wrote | Resized):
+            start, end = (change.start, change.end) if isinstance(change, Wrote) else (change.size, file.size_bytes)
+            file.overwritten_bytes += max(0, min(end, file.size_bytes) - start)
         appended = isinstance(change, Wrote) and change.start >= self._sealed_bytes.get(change.id, 0)
         if not (appended or isinstance(change, Created | Linked | Touched)):
             self._harm(change.id)
@@ -121,9 +135,19 @@ class Shares:
 
     def take_share(self, rank: int, still_open: Collection[int]) -> dict[int, int]:
         """The sizes of the files of the share that the rank has just finished, by id."""
-        inodes, share = self._model.inodes, self._under_way.pop(rank) | self.changed.intersection(still_open)
+        inodes = self._model.inodes
+        open_files = self.changed.intersection(still_open) & inodes.keys()
+        share = self._under_way.pop(rank) | {file_id for file_id in open_files if not self._is_history(file_id)}
         files = (file_id for file_id in share if file_id in inodes)
         return {file_id: inodes[file_id].size for file_id in files if self._rule.may_belong(self._model.path(file_id))}
+
+    def _is_history(self, file_id: int) -> bool:
+        """An open file that grows and keeps most of its bytes is no restart file, although its header may change."""
+        size_bytes = self._model.inodes[file_id].size
+        before = self._open_files.get(file_id, _OpenFile(size_bytes))
+        has_grown = before.has_grown or size_bytes > before.size_bytes > 0
+        self._open_files[file_id] = _OpenFile(size_bytes, has_grown=has_grown)
+        return has_grown and 2 * before.overwritten_bytes <= before.size_bytes and not self._rule.has_files
 
     def seal(self, rank: int, sizes: Mapping[int, int]) -> None:
         """For a rank of any node. From now on, a change here to those bytes harms the share."""
@@ -140,6 +164,7 @@ class Shares:
             self._harmed.pop(file_id, None)
 
     def forget(self, file_id: int) -> None:
+        self._open_files.pop(file_id, None)
         for files in (self.changed, self._empty_markers, *self._under_way.values()):
             files.discard(file_id)
 

@@ -2,10 +2,12 @@
 
 A file belongs to a set if all of it was written between two markers, and the program is seen to replace such a file for
 a later set with no restart between. It has a *role*: its path, or if it bears a marker's number, its path with the
-numbers left out. A file that grows from set to set has none, whatever is done with it later.
+numbers left out. A file that grows from set to set has none, whatever is done with it later, and even if it is written
+whole each time.
 """
 
 import re
+from collections import Counter
 from dataclasses import dataclass, field
 
 from towline.pilot.files.changes import Resized, Wrote
@@ -16,6 +18,7 @@ from towline.pilot.files.spans import Spans
 
 _MOST_ROLES = 20_000
 _OVERWRITES = 2  # one proves nothing: a history may be made of fill values, which its records then replace
+_GROWTHS = 2  # one proves nothing either: a step's number may gain a digit
 
 
 @dataclass
@@ -33,15 +36,21 @@ class SetFiles:
         self.written_whole = set(saved.earlier.written_whole)  # for one set, and not changed since
         self._own_versions: dict[int, int] = {}  # those of them that this incarnation wrote, and their overwrites
         self._writes: dict[int, _Writes] = {}
+        self._replaced: set[bytes] = set()  # the paths at which such a version has gone since the last marker
+        self._sizes: dict[bytes, int] = {}  # of the last whole version at each path
+        self.growths = Counter(saved.earlier.growths)  # how often a whole version was longer than the one before
         self._marker_numbers = {_numbers(entry.path) for _, entry, _ in saved.listing if rule.is_marker(entry.path)}
 
     def role_of(self, file_id: int, path: bytes) -> bytes:
         """Empty for a file that cannot belong to a set."""
-        if self._rule.has_files or file_id not in self.written_whole:
+        if self._rule.has_files or file_id not in self.written_whole or self.growths[path] >= _GROWTHS:
             return b""
         numbers = _numbers(path)
         is_numbered = any(each and each <= numbers for each in self._marker_numbers)
         return without_numbers(path) if is_numbered else path
+
+    def is_in_set(self, role: bytes) -> bool:
+        return role in self.roles and self.growths[role] < _GROWTHS
 
     def on_writing(self, inode: Inode, change: Wrote | Resized) -> bool:
         """Returns whether it is the first change to the file since the last marker."""
@@ -54,7 +63,7 @@ class SetFiles:
 
     def on_discarding(self, inode: Inode) -> None:
         if self._own_versions.pop(inode.id, None) is not None:
-            self._learn(inode.id)
+            self._replaced.add(self._model.path(inode.id))
         self.written_whole.discard(inode.id)
 
     def end_set(self) -> None:
@@ -63,12 +72,25 @@ class SetFiles:
             if inode and not inode.is_nameless and _covers(writes.spans, inode):
                 self.written_whole.add(file_id)
                 self._own_versions[file_id] = 0 if writes.overwrites is None else writes.overwrites + 1
-                if self._own_versions[file_id] >= _OVERWRITES:
-                    self._learn(file_id)
+                path = self._model.path(file_id)
+                if self._has_grown(path, inode.size):
+                    self._replaced.discard(path)
+                elif self._own_versions[file_id] >= _OVERWRITES:
+                    self._replaced.add(path)
+        for path in self._replaced:
+            self._learn(path)
         self._writes.clear()
+        self._replaced.clear()
 
-    def _learn(self, file_id: int) -> None:
-        path = self._model.path(file_id)
+    def _has_grown(self, path: bytes, size_bytes: int) -> bool:
+        if has_grown := size_bytes > self._sizes.pop(path, size_bytes):
+            self.growths[path] += 1
+        self._sizes[path] = size_bytes
+        if len(self._sizes) > _MOST_ROLES:
+            del self._sizes[next(iter(self._sizes))]
+        return has_grown
+
+    def _learn(self, path: bytes) -> None:
         self.roles.add(without_numbers(path))
         if len(self.roles) < _MOST_ROLES:
             self.roles.add(path)

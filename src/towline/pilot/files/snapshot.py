@@ -56,6 +56,7 @@ class Earlier(msgspec.Struct):
     written_whole: list[int] = []
     roles_in_sets: list[bytes] = []
     is_final: bool = False  # only the output is worth comparing byte by byte
+    growths: dict[bytes, int] = {}  # as in `set_files.py`
 
 
 class Part(Versioned):
