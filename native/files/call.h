@@ -50,9 +50,10 @@ enum {
     STUCK,
     UNWATCHED,
     IDENTIFY,
-    LOCK_OUTSIDE
+    LOCK_OUTSIDE,
+    NOT_IN_MEMORY
 };
-enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS };
+enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
 enum { RANK_GIVEN = 1, RANK_GIVEN_NO_FILE }; /* `to` of a request about a path; `from` is then the rank */
 enum { LOCK_EXCLUSIVE = 1, LOCK_WHOLE_FILE = 2 };
 enum { SHARED_MAPPING, SPECIAL_FILE, NAMING_NAMELESS, TOO_MANY_FILES };
@@ -128,6 +129,7 @@ long change_by_path(struct call *call, int kind, int at, const char *path, int f
 long run_read(struct call *), on_resize(struct call *), on_touch(struct call *);
 long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *), on_close(struct call *);
 long on_sync(struct call *), report_closed(struct call *);
+void close_before_exit(void);
 /* write_runs.c */
 void forget_descriptors(void), note_own_pid(void);
 uint64_t descriptor_generation(void); /* grows with each forget_descriptors, and so at a restore */
@@ -144,6 +146,8 @@ long on_rename(struct call *), on_execute(struct call *);
 long change_name_outside(struct call *call, int at, const char *path);
 long open_outside(struct call *call, const char *path, const struct stat *status);
 long on_opened(struct call *);
+/* After a call has found nothing at an absolute path. */
+void note_not_found(const char *path);
 /* identities.c. Sets `found` to the entry of a file outside, or to null if it has none. Returns 0 or a verdict. */
 long identify(struct call *call, int at, const char *path, const struct stat *status, struct entry **found);
 /* guard.c */

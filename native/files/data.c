@@ -254,3 +254,10 @@ long on_close(struct call *call) {
     call->closed_id = entry->id, call->result = perform(call);
     return AGAIN;
 }
+
+/* A marker that a process leaves open must count before its parent goes on. */
+void close_before_exit(void) {
+    struct stat status;
+    for (int fd = 0; fd < ROOT_FD; fd++)
+        if (entry_of_fd(fd, &status)) run(&(struct call){SYS_close, {fd}}, on_close);
+}

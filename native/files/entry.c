@@ -104,6 +104,7 @@ static const struct {
     SAME(execve),
     SAME(execveat),
     {"syscall", SYSCALL},
+    {"_exit", SYS_exit_group},
     /* Of these, only the paths matter. */
     SAME(access),
     {"faccessat", FACCESSAT},
@@ -161,6 +162,17 @@ static long change_directory(struct call *call) {
     long result = perform(call);
     forget_current_directory();
     return result;
+}
+
+extern char __libc_single_threaded __attribute__((weak)); /* since glibc 2.32 */
+static inline int may_have_threads(void) { return !&__libc_single_threaded || !__libc_single_threaded; }
+
+/* Other threads could still be using the descriptors. */
+static long before_exit(void) {
+    struct stat threads;
+    if (!file_table->watching || shim_level() < 2 || !has_own_memory()) return PASS;
+    if (!SYS(stat, "/proc/self/task", &threads) && threads.st_nlink == 3) close_before_exit();
+    return PASS;
 }
 
 static long dispatch(struct call *call) {
@@ -224,6 +236,7 @@ static long dispatch(struct call *call) {
     case SYS_chdir:
     case SYS_fchdir: return change_directory(call);
     case SYS_close_range: return close_around_root(call);
+    case SYS_exit_group: return before_exit();
     default: return PASS;
     }
 }
@@ -235,9 +248,6 @@ static long perform_cancellable(struct call *call) {
     pthread_setcanceltype(old, 0);
     return result;
 }
-
-extern char __libc_single_threaded __attribute__((weak)); /* since glibc 2.32 */
-static inline int may_have_threads(void) { return !&__libc_single_threaded || !__libc_single_threaded; }
 
 __attribute__((always_inline)) static inline long make_mapped_call(struct call *call) {
     long number = call->number;

@@ -96,10 +96,18 @@ static char *unlinked_path(char *out, uint64_t id) {
     return out;
 }
 
-/* O_TMPFILE, wherever it was asked for. */
+/* O_TMPFILE, wherever it was asked for. But programs try it to learn whether they can write to a cache. */
 static long open_nameless(struct call *call) {
     char path[32];
     struct place place;
+    struct stat *folder = &place.status;
+    if (shim_level() >= 2 && !call->result && !SYS(newfstatat, call->arg[0], call->arg[1], folder, 0) &&
+        !entry_of(folder)) {
+        struct request request = {WRITE_OUTSIDE, .detail = OUTSIDE_NAMELESS};
+        long refusal = consent_for_path(call, request, call->arg[0], (char *)call->arg[1]);
+        if (refusal) return refusal;
+        call->result = 1;
+    }
     uint64_t id = fresh_id();
     long verdict = locate(call, ROOT_FD, unlinked_path(path, id), &place);
     if (verdict) return verdict;

@@ -34,3 +34,13 @@ long on_opened(struct call *call) {
     if (entry && !(entry->flags & UNREAD)) return call->result;
     return consent_for_path(call, (struct request){READ_OUTSIDE}, call->arg[0], path) == ASK ? ASK : call->result;
 }
+
+static long report_not_found(struct call *call) {
+    struct request request = {NOT_IN_MEMORY, .detail = OUTSIDE_NAME};
+    return consent_for_path(call, request, AT_FDCWD, (char *)call->arg[0]);
+}
+
+void note_not_found(const char *path) {
+    if (file_table->alone || shim_level() < 2 || strncmp(path, "/dev/shm/", strlen("/dev/shm/"))) return;
+    run(&(struct call){0, {(long)path}}, report_not_found);
+}

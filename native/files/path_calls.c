@@ -151,6 +151,7 @@ __attribute__((noinline)) static long map_arguments(struct call *call, long (*ma
         return execute_with_real_paths(call, make);
     long result = error ?: make(call);
     if (is_fetched) shim_leave();
+    if (!error && result == -ENOENT && mapped[0] & RESOLVED && arguments[0].use != NAMES) note_not_found(real[0]);
     return result;
 }
 

@@ -209,3 +209,9 @@ def test_a_brought_folder_shows_the_submitters_times_modes_and_links(run, top):
     look += "; ls -t; stat -c %s latest; [ twin -ef new/a ]; echo $?"
     stock = subprocess.check_output(["sh", "-c", look], cwd=top / "in", text=True)
     assert run("--bring", top / "kit", "--bring", top / "single/file", "--", "sh", "-c", look) == stock
+
+
+def test_a_job_that_completes_says_what_it_could_not_write_below_a_cache(lab, top):
+    write(top, {"kit/.cache/old": ""})
+    words = ["run", "-n", "1", "--bring", top / "kit", "--", "sh", "-c", "(: > ../kit/.cache/new) 2>&-; true"]
+    assert f"completed: the program could not write {top}/kit/.cache/new" in lab.towline(*words, cwd=top / "in").stderr

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import os
 import secrets
 import shutil
 import tempfile
@@ -202,3 +203,39 @@ async def test_what_else_is_in_shared_memory_may_not_be_changed(job):
         for change in ("open(path, 'w')", "os.unlink(path)", "os.mkdir(path + '.d')"):
             assert (await a.attempt(change, path=other.name)).errno == errno.EROFS
             assert other.name in job.failures.pop()
+
+
+@pytest.mark.parametrize("look", ["cat $f", "[ -e $f ]", "[ -r $f ]", "cd /dev/shm; cat ${f##*/}"])
+async def test_a_rank_does_not_miss_another_nodes_file_in_shared_memory_unnoticed(job, look, monkeypatch):
+    """These nodes have one /dev/shm, so the first only pretends that it has the file."""
+    a, b = await job.start(2)
+    name, lexists = f"/dev/shm/table-{job.path.name}-{os.getpid()}", os.path.lexists
+    await a.shell(f"echo 7 > {name}; rm {name}")
+    await b.shell(f"f={name}; {look} || true")
+    await job.cut()
+    monkeypatch.setattr(os.path, "lexists", lambda path: path == name.encode() or lexists(path))
+    await b.shell(f"rm -f {name}")
+    await job.cut()
+    await b.shell(f"f={name}; {look} || true")
+    with pytest.raises(CannotCut):
+        await job.cut()
+    job.spaces[1].prepare_output()
+    (await job.spaces[1].freeze()).discard()
+    assert f"two ranks use {name}" in job.failures.pop()
+    monkeypatch.undo()
+    await b.shell(f"echo own > {name}; rm {name}")
+    (await job.spaces[1].freeze()).discard()
+
+
+async def test_a_cache_outside_is_read_only_for_every_call_and_nothing_is_dropped_there_in_silence(job, tmp_path):
+    (cache := tmp_path / ".cache").mkdir()
+    a, b = await job.start(2)
+    nameless = "os.open(path, os.O_TMPFILE | os.O_RDWR)"
+    assert await a(nameless, path=str(tmp_path)) > 0
+    assert (await a.attempt(nameless, path=str(cache))).errno == errno.EROFS
+    assert await a.shell("mkdir $NUMBA_CACHE_DIR") == ""
+    await b.shell(f"echo 42 > {cache}/result || true; mkdir {cache}/fontconfig || true")
+    (a,) = await job.start(1, await job.cut())
+    assert f"could not write {cache}/result, since" in job.spaces[0].remark
+    await a.shell(f"echo 42 > result; cp result {cache} || true")
+    assert f"tried to change {cache}/result" in job.failures.pop()

@@ -70,7 +70,9 @@ async def test_so_is_one_from_a_client_that_did_not_check(job):
     assert "needs --restart-marker" in job.failures.pop()
 
 
-@pytest.mark.parametrize("finish", ["echo 1 > set.done", "echo 1 > t; mv t set.done", "echo 1 | cat > set.done"])
+@pytest.mark.parametrize(
+    "finish", ["echo 1 > set.done", "echo 1 > t; mv t set.done", "echo 1 | cat > set.done", "(exec > set.done; echo 1)"]
+)
 async def test_the_writer_of_the_last_marker_is_held_until_the_cut(job, finish):
     _, b = await job.start(2, checkpoint="files", restart_marker="*.done")
     whole = asyncio.create_task(job.spaces[1].whole_set())
@@ -81,6 +83,31 @@ async def test_the_writer_of_the_last_marker_is_held_until_the_cut(job, finish):
     assert [(job.spaces[1].cwd / name).read_text() for name in ("restart", "set.done")] == ["whole\n", "1\n"]
     await job.spaces[1].settle()
     await writing
+
+
+async def test_a_marker_that_is_only_touched_counts_each_time(watched):
+    (a,) = await watched.start(1, restart_marker="done")
+    await a.shell("for step in 1 2 3; do echo $step > state; touch done; done")
+    assert watched.verdicts == [True] * 3
+
+
+async def test_the_files_in_a_folder_that_is_named_like_the_marker_are_no_markers(watched):
+    (a,) = await watched.start(1, restart_marker="set*")
+    await a.shell("mkdir set-parts; echo 1 > set-parts/0; echo 1 > set-parts/1")
+    assert watched.verdicts == []
+    await a.shell("echo 1 > set-1")
+    assert watched.verdicts == [True]
+
+
+async def test_the_writer_of_a_marker_goes_on_at_once_if_its_set_is_passed_over(job, monkeypatch):
+    monkeypatch.setattr(markers, "_LONGEST_HOLD_S", 1e6)
+    _, b = await job.start(2, checkpoint="files", restart_marker="done")
+    whole = asyncio.create_task(job.spaces[1].whole_set())
+    await asyncio.sleep(0)
+    writing = asyncio.create_task(b.shell("echo 1 > done"))
+    await whole
+    job.spaces[1].thaw()
+    await asyncio.wait_for(writing, 120)
 
 
 def mitgcm(rank, step):

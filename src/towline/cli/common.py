@@ -143,7 +143,8 @@ def _note_other_lines(line: Line, target: str, *, is_removed: bool) -> None:
 
 def exit_by_outcome(jobs: Sequence[JobStatus], *, delivered: bool = True) -> None:
     unfinished = [job for job in jobs if job.state != "completed"]
-    for job in unfinished[:10]:
+    remarked = [job for job in jobs if job.state == "completed" and job.reason]
+    for job in (*remarked[:3], *unfinished[:10]):
         note(f"job {job.id} {job.state}" + (f": {job.reason}" if job.reason else ""))
     if len(unfinished) > 10:
         note(f"nor did these complete: {as_ranges(job.id for job in unfinished[10:])}")

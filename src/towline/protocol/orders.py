@@ -168,6 +168,7 @@ class Exited(Message):
     sites: list[str]
     failure: str | None = None  # names the rank and the status, and ends with the last of its stderr
     exit_status: int = 0
+    remark: str = ""  # what the job's owner must know, however it has ended
 
 
 class Halted(Message):

@@ -48,6 +48,7 @@ class Outcomes:
             sources=report.sites,
             failure=None if report.failure is None else _shortened(report.failure),
             exit_status=report.exit_status,
+            remark=_shortened(report.remark),
             exited_at=self._context.unix_s,
         )
         stalled = self._runs.active[job.id].stalled if run.is_live else None
@@ -217,7 +218,8 @@ class Outcomes:
         if ending.halted and job.halting:
             return self.end(job, job.halting.outcome, job.halting.reason, unsaved=unsaved)
         job.exit_status = ending.exit_status
-        self.end(job, "completed" if ending.failure is None else "failed", ending.failure, unsaved=unsaved)
+        reason = "\n".join(filter(None, (ending.failure, ending.remark))) or None
+        self.end(job, "completed" if ending.failure is None else "failed", reason, unsaved=unsaved)
 
     def _show_late_files(self, job: Job) -> None:
         self.drop_ending(job)

@@ -130,6 +130,7 @@ class Ending(Record):
     exit_status: int
     exited_at: float
     halted: bool = False  # the program was stopped short, and these are its files as they stood
+    remark: str = ""  # as in `Exited`
 
 
 class Halting(Record):

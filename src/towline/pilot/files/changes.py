@@ -92,6 +92,19 @@ class Semaphore(_Change):
     path: bytes
 
 
+class SoughtInMemory(_Change):
+    """A process on the sender has not found this file in /dev/shm, or as an answer, has made it. `id` is 0."""
+
+    path: bytes
+    is_answer: bool = False
+
+
+class RefusedInCache(_Change):
+    """A process on the sender was not allowed to change this path, and went on. `id` is 0."""
+
+    path: bytes
+
+
 class ReadOutside(_Change):
     """A process on the sender has opened this file, which is not the job's. `id` is 0."""
 
@@ -110,7 +123,8 @@ class Stuck(_Change):
 
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
-Change = NameChange | ContentChange | Claimed | Recalled | Released | Dropped | Marked | Semaphore | ReadOutside | Stuck
+_AboutOutside = Semaphore | ReadOutside | SoughtInMemory | RefusedInCache
+Change = NameChange | ContentChange | Claimed | Recalled | Released | Dropped | Marked | Stuck | _AboutOutside
 
 encode_changes = msgspec.msgpack.Encoder().encode
 decode_changes = msgspec.msgpack.Decoder(list[Change]).decode

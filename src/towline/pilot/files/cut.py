@@ -31,7 +31,7 @@ from towline.pilot.files.model import (
 )
 from towline.pilot.files.packing import Packer, Repacking
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.snapshot import PART_VERSION, History, Part, is_input
+from towline.pilot.files.snapshot import PART_VERSION, History, OutsideFacts, Part, is_input
 from towline.pilot.files.spans import END, Spans
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Writer
@@ -53,11 +53,10 @@ class Cuts:
         self.earlier: EarlierVersions | None = None
         self.frozen: list[FrozenFiles] = []
 
-    def freeze(self, unwanted: set[int], outside: dict[bytes, bytes], outside_ids: dict[bytes, int]) -> "FrozenFiles":
-        """The last two are as in `Part`."""
+    def freeze(self, unwanted: set[int], outside: OutsideFacts) -> "FrozenFiles":
         replica = self.replica
         replica.drain()
-        self.frozen.append(FrozenFiles(self, unwanted, outside, outside_ids))
+        self.frozen.append(FrozenFiles(self, unwanted, outside))
         replica.fresh = Fresh(replica.fresh.cuts + 1)
         replica.file_table.header.cut = replica.file_table.stamp()
         return self.frozen[-1]
@@ -81,10 +80,7 @@ class Cuts:
 
 
 class FrozenFiles:
-    def __init__(
-        self, cuts: Cuts, unwanted: set[int], outside: dict[bytes, bytes], outside_ids: dict[bytes, int]
-    ) -> None:
-        self._outside_ids = outside_ids
+    def __init__(self, cuts: Cuts, unwanted: set[int], outside: OutsideFacts) -> None:
         self._cuts, self._replica, self._unwanted, self._outside = cuts, cuts.replica, unwanted, outside
         self._view, self._number = self._replica.model.view(), self._replica.fresh.cuts
         self._written_whole = cuts.earlier.freeze() if cuts.earlier else []
@@ -199,8 +195,8 @@ class FrozenFiles:
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
         part.fingerprint, part.cleared = fingerprint.digest(), self._cleared
-        part.outside = self._outside if self._cuts.leads else {}
-        part.outside_ids = self._outside_ids
+        part.outside = self._outside.fingerprints if self._cuts.leads else {}
+        part.outside_ids, part.refused = self._outside.ids, self._outside.refused
         part.paths = self._replica.mounts.paths if self._cuts.leads else None
         return part, fresh
 

@@ -122,7 +122,9 @@ class Guard:
             if mounts.is_stand_in(path):
                 return self._outside.judge(mounts.shown_path(path), certain=certain) or errno.EROFS
             # What such calls do to names in the job's directory is found by `audit.py`, unless they undo it in time.
-            if not self._outside.is_inside(path) and (error := self._outside.judge(path, certain=certain)):
+            if not self._outside.is_inside(path) and (
+                error := self._outside.judge(path, certain=certain, thread=thread)
+            ):
                 return error
         return 0
 

@@ -18,7 +18,7 @@ import msgspec
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks
 from towline.pilot.contracts import NodeContext
-from towline.pilot.files.changes import Change, Marked
+from towline.pilot.files.changes import Change, Marked, Touched
 from towline.pilot.files.disk import is_in_use
 from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
@@ -54,7 +54,7 @@ class _Misses:
 class Markers:
     def __init__(self, context: NodeContext, replica: Replica, exchange: Exchange, tasks: Tasks) -> None:
         self._context, self._replica, self._exchange, self._tasks = context, replica, exchange, tasks
-        self.rule = Rule(context.launch.spec, LinkedNames(replica).of)
+        self.rule = Rule(context.launch.spec, LinkedNames(replica).of, context.launch.level)
         self._shares = Shares(self.rule, replica.model, context.fail)
         # A job that an earlier release launched is held only to the checks that it has passed so far.
         self._is_strict = context.launch.level >= 2
@@ -66,6 +66,7 @@ class Markers:
         self._ordered = exchange.nodes > 1 and self.rule.writers > 1
         self._unordered: deque[asyncio.Future[bool]] = deque()  # one for each held process
         self._lingering: set[int] = set()
+        self._touched: set[int] = set()  # markers whose time has been set since they were last closed
         self._waiter: asyncio.Future[None] | None = None
         self._parked = asyncio.Event()
         self._uneven, self._spoiled = _Misses(), _Misses()
@@ -81,6 +82,9 @@ class Markers:
 
     def _on_own_change(self, change: Change) -> None:
         self._shares.on_change(change)
+        is_touch = isinstance(change, Touched) and change.mtime_ns is not None
+        if is_touch and self._replica.is_file(change.id) and self.rule.is_marker(self._replica.model.path(change.id)):
+            self._touched.add(change.id)
         if self._versions:
             self._versions.on_change(change)
 
@@ -95,6 +99,9 @@ class Markers:
 
     async def on_closed(self, file_id: int, rank: int, thread: int) -> None:
         """A process has closed a descriptor through which it could write the file, or has renamed the file."""
+        if file_id in self._touched:  # as `touch` does to a marker that exists
+            self._touched.remove(file_id)
+            self._shares.changed.add(file_id)
         if file_id not in self._shares.changed or not 0 <= rank < self._context.launch.spec.ranks:
             return
         if self._versions:
@@ -118,16 +125,18 @@ class Markers:
             os.close(fd)
 
     async def _await_last_writer(self, file_id: int, rank: int, thread: int) -> None:
-        """The last writer may exit without closing the marker.
+        """The last writer may be killed, or end with several threads, and so never be heard to close the marker.
 
         If it does close it, that call counts it, and is held.
         """
         looks = 0
         while file_id in self._shares.changed and looks < 2:
             await asyncio.sleep(_LOOK_AGAIN_S)
+            self._replica.drain()
             looks = 0 if await self._has_writers(file_id) else looks + 1
         self._lingering.remove(file_id)
-        await self._count_marker(file_id, rank, thread)
+        if looks == 2:  # or it has been counted, and the next version may be under way
+            await self._count_marker(file_id, rank, thread)
 
     async def _count_marker(self, file_id: int, rank: int, thread: int) -> None:
         self._replica.drain()
@@ -199,6 +208,7 @@ class Markers:
         self._shares.forget(file_id)
         if self._versions:
             self._versions.forget(file_id)
+        self._touched.discard(file_id)
 
     def cut_status(self) -> str:
         """This node's shares, and any obstacle to a cut. Call it while the node's ranks are parked."""

@@ -1,17 +1,19 @@
 """What may be changed outside the job's directory. Nothing there rolls back or moves, so the answer is: very little."""
 
+import contextlib
 import errno
 import os
 import re
 from pathlib import Path
 
 from towline.pilot.contracts import NodeContext
-from towline.pilot.files.changes import Semaphore
+from towline.pilot.files.changes import RefusedInCache, Semaphore
 from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.model import TOPS
 from towline.pilot.image.node_objects import NodeObjects, is_shared_memory
 from towline.protocol.jobs import WRITABLE_VARIABLE
+from towline.protocol.software import MACHINES_PATH
 
 _KERNEL = (b"/dev/", b"/proc/", b"/sys/")
 _SHARED_MEMORY = b"/dev/shm/"
@@ -20,6 +22,26 @@ _SHARED_BY_RANKS = (b"sem.", b"mpich", b"__KMP", b"pym-", b"ucx")
 _SEMAPHORES, _PYTHON_SEMAPHORES = b"/dev/shm/sem.", b"/dev/shm/sem.mp-"  # Python's have random names
 _MOST_SEMAPHORES = 10_000
 _CACHES = {b"__pycache__", b".cache", b".config"}
+_COPYING_TOOLS = {b"cp", b"mv", b"install", b"rsync", b"tar", b"tee", b"dd"}
+_MOST_REFUSED = 5
+
+
+def program_names(thread: int) -> set[bytes]:
+    with contextlib.suppress(OSError):  # it has gone
+        first_word = Path(f"/proc/{thread}/cmdline").read_bytes().partition(b"\0")[0]
+        return {os.path.basename(first_word), Path(f"/proc/{thread}/comm").read_bytes().strip()}
+    return set()
+
+
+def two_ranks_use(path: bytes) -> str:
+    return (
+        f"two ranks use {readable(path)}, but a move may put them on different nodes. Keep the file in $TMPDIR, which"
+        " all ranks share."
+    )
+
+
+def _is_cache(path: bytes) -> bool:
+    return b"/var/cache/" in path + b"/" or not _CACHES.isdisjoint(path.split(b"/"))
 
 
 class Outside:
@@ -30,6 +52,8 @@ class Outside:
         self._copies = re.compile(rb"^%b/bundle-\w+/root(?=/)" % re.escape(bytes(context.cache_dir.resolve())))
         self._objects, self._first_rank = NodeObjects(context.run_dir), context.launch.nodes[context.node].ranks[0]
         self._semaphores: dict[bytes, int] = {}  # the node that made each
+        self._is_strict = context.launch.level >= 2
+        self.refused: list[bytes] = []  # the first paths below caches that the job could not change, on any node
 
     @property
     def changeable(self) -> tuple[bytes, ...]:
@@ -43,7 +67,9 @@ class Outside:
         """Whether what is read there must be the same on every node."""
         return not self.is_inside(real_path) and not self.is_named(real_path)
 
-    def judge(self, real_path: bytes, *, certain: bool = True, rank: int | None = None, is_file: bool = True) -> int:
+    def judge(
+        self, real_path: bytes, *, certain: bool = True, rank: int | None = None, is_file: bool = True, thread: int = 0
+    ) -> int:
         """The error for a call that changes the path, or 0. Not `certain`: it only opens it for reading and writing."""
         if self.is_one_ranks(real_path):
             rank = self._first_rank if rank is None else rank
@@ -57,14 +83,40 @@ class Outside:
         elif self._allows(real_path):
             return 0
         real_path = self._copies.sub(b"", real_path)
-        is_cache = b"/var/cache/" in real_path or _CACHES.intersection(real_path.split(b"/"))
-        if certain and not is_cache:  # a cache's owner does without it
+        if certain and not self._may_do_without(real_path, thread):
             self._fail(
                 f"the program tried to change {readable(real_path)}, which is outside its working directory and would"
                 " not survive a restart. Use a relative path, or $TMPDIR for scratch files. If it does no harm that"
                 f" changes there are repeated or left behind, name the directory in --env {WRITABLE_VARIABLE}=DIR."
             )
         return errno.EROFS
+
+    def _may_do_without(self, path: bytes, thread: int) -> bool:
+        """A cache's owner does. But what a script copies there may be a result, and so may anything else."""
+        if not _is_cache(path) or (self._is_strict and not _COPYING_TOOLS.isdisjoint(program_names(thread))):
+            return False
+        if not MACHINES_PATH.fullmatch(os.fsdecode(path)) and self.on_refused(path):
+            self._exchange.flush(RefusedInCache(0, path))
+        return True
+
+    def on_refused(self, path: bytes) -> bool:
+        """Returns whether the path is noted now."""
+        if is_new := path not in self.refused and len(self.refused) < _MOST_REFUSED:
+            self.refused.append(path)
+        return is_new
+
+    @property
+    def remark(self) -> str:
+        if not self.refused:
+            return ""
+        return (
+            f"the program could not write {', '.join(map(readable, self.refused))}, since caches outside its working"
+            f" directory are read-only. If that matters, use a relative path, or --env {WRITABLE_VARIABLE}=DIR."
+        )
+
+    def judge_nameless(self, directory: bytes) -> int:
+        """The error for making a file with no name there, or 0. It is made among the job's own files in any case."""
+        return errno.EROFS if _is_cache(self._copies.sub(b"", directory)) and not self.is_named(directory) else 0
 
     def is_one_ranks(self, real_path: bytes) -> bool:
         name = os.path.basename(real_path)
@@ -74,10 +126,7 @@ class Outside:
         if rank is None or not self.is_one_ranks(real_path) or self._objects.has_made(rank, real_path):
             return
         if self._objects.has_made(None, real_path):
-            self._fail(
-                f"two ranks use {readable(real_path)}, but a move may put them on different nodes. Keep the file in"
-                " $TMPDIR, which all ranks share."
-            )
+            self._fail(two_ranks_use(real_path))
 
     def is_named(self, real_path: bytes) -> bool:
         """Whether the job has said that what happens there does no harm."""

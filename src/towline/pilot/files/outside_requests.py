@@ -11,21 +11,26 @@ from towline.pilot.files.outside import Outside
 from towline.pilot.files.outside_inputs import OutsideInputs
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import ASK_AGAIN, Handlers, Kind, Request
+from towline.pilot.files.shared_memory import SharedMemory
 from towline.pilot.image.node_objects import is_shared_memory
 
 _MOST_TO_REMEMBER = MAX_FILES // 2
 _NO_FILE = 2  # RANK_GIVEN_NO_FILE in native/files/call.h
-_OUTSIDE_NAME, _OUTSIDE_PERHAPS = 1, 2
+_OUTSIDE_NAME, _OUTSIDE_PERHAPS, _OUTSIDE_NAMELESS = 1, 2, 3
 
 
 class OutsideRequests:
-    def __init__(self, replica: Replica, outside: Outside, inputs: OutsideInputs, identities: Identities) -> None:
+    def __init__(
+        self, replica: Replica, outside: Outside, inputs: OutsideInputs, identities: Identities, memory: SharedMemory
+    ) -> None:
+        self._memory = memory
         self._replica, self._outside, self._inputs, self._identities = replica, outside, inputs, identities
         self._header = replica.file_table.header
         self.handlers: Handlers = {
             Kind.WRITE_OUTSIDE: self._write,
             Kind.READ_OUTSIDE: self._read,
             Kind.IDENTIFY: lambda request: identities.identify(_path_of(request)),
+            Kind.NOT_IN_MEMORY: self._not_in_memory,
             Kind.KILLED: self._killed,
         }
 
@@ -33,7 +38,13 @@ class OutsideRequests:
         self._outside.refuse_killed()
         return -errno.ECHILD
 
+    async def _not_in_memory(self, request: Request) -> int:
+        await self._memory.on_not_found(_path_of(request), request.thread)
+        return int(self._header.epoch)
+
     async def _write(self, request: Request) -> int:
+        if request.detail == _OUTSIDE_NAMELESS:
+            return -self._outside.judge_nameless(request.real_path) or int(self._header.epoch)
         is_name, certain = request.detail == _OUTSIDE_NAME, request.detail != _OUTSIDE_PERHAPS
         path = _path_of(request)
         file_table, root = self._replica.file_table, bytes(self._replica.root) + b"/"
@@ -43,10 +54,12 @@ class OutsideRequests:
                 if status and self._replica.id_of(status) is None:
                     raise Unseen(path.removeprefix(root), "created")
             return ASK_AGAIN
-        if error := self._outside.judge(path, certain=certain, rank=_rank_of(request), is_file=request.end != _NO_FILE):
+        rank, is_file = _rank_of(request), request.end != _NO_FILE
+        if error := self._outside.judge(path, certain=certain, rank=rank, is_file=is_file, thread=request.thread):
             return -error
         if is_name:
             self._identities.note_changed(path)
+            self._memory.note_changed(path)
         elif not self._outside.is_one_ranks(path):
             await self._remember(path, WRITABLE)
         return int(self._header.epoch)

@@ -27,12 +27,13 @@ def without_numbers(path: bytes) -> bytes:
 
 
 class Rule:
-    def __init__(self, spec: JobSpec, names_of: Callable[[bytes], Iterable[bytes]]) -> None:
+    def __init__(self, spec: JobSpec, names_of: Callable[[bytes], Iterable[bytes]], level: int) -> None:
         """`names_of` gives the paths from the working directory that lead to a path in the model."""
         self._names_of = names_of
         self.markers_per_rank = spec.markers_per_rank or 1
         self.writers = spec.marker_ranks or (spec.ranks if spec.markers_per_rank else 1)
         self._marker, self._files = spec.restart_marker or "", spec.restart_files or "*"
+        self._marker_name = os.path.basename(os.path.normpath(self._marker)) if level >= 2 else "*"
         self.has_files = bool(spec.restart_files)
 
     def names(self, path: bytes) -> bool:
@@ -40,7 +41,8 @@ class Rule:
         return self.may_belong(path) if self.has_files else self.is_marker(path)
 
     def is_marker(self, path: bytes) -> bool:
-        return self._matches(path, self._marker)
+        """`*` may stand for directories too, but `done*` must not take in all that a folder `done-parts` holds."""
+        return self._matches(path, self._marker, self._marker_name)
 
     def may_belong(self, path: bytes) -> bool:
         return self._matches(path, self._files) or self.is_marker(path)
@@ -49,8 +51,12 @@ class Rule:
         """`shares`: how many each rank has finished."""
         return len(shares) == self.writers and len(set(shares.values())) == 1
 
-    def _matches(self, path: bytes, pattern: str) -> bool:
-        return any(fnmatch.fnmatchcase(name, os.fsencode(os.path.normpath(pattern))) for name in self._names_of(path))
+    def _matches(self, path: bytes, pattern: str, last_part: str = "*") -> bool:
+        return any(
+            fnmatch.fnmatchcase(name, os.fsencode(os.path.normpath(pattern)))
+            and fnmatch.fnmatchcase(os.path.basename(name), os.fsencode(last_part))
+            for name in self._names_of(path)
+        )
 
 
 class Harm(msgspec.Struct, array_like=True):

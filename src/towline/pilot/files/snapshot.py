@@ -77,9 +77,19 @@ class Part(Versioned):
     cleared: list[bytes] = []  # see `cleared.py`
     emptied: list[int] = []  # ids of inputs, as in `Inode.was_emptied`
     outside_ids: dict[bytes, int] = {}  # by path: the inode numbers that `identities.py` could not work out again
+    refused: list[bytes] = []  # see `Outside.refused`
 
 
 Listing = list[tuple[int, Entry, History]]
+
+
+@dataclass
+class OutsideFacts:
+    """As in `Part`."""
+
+    fingerprints: dict[bytes, bytes] = field(default_factory=dict)
+    ids: dict[bytes, int] = field(default_factory=dict)
+    refused: list[bytes] = field(default_factory=list)
 
 
 @dataclass
@@ -87,12 +97,11 @@ class SavedFiles:
     listing: Listing
     paths: SubmitterPaths | None
     rewritten: Sequence[int] = ()
-    outside: dict[bytes, bytes] = field(default_factory=dict)
+    outside: OutsideFacts = field(default_factory=OutsideFacts)
     earlier: Earlier = field(default_factory=Earlier)
     chunk_bytes: dict[Digest, int] = field(default_factory=dict)  # as in `Part`
     cleared: set[bytes] = field(default_factory=set)
     emptied: Sequence[int] = ()
-    outside_ids: dict[bytes, int] = field(default_factory=dict)
 
 
 def is_input(file_id: int) -> bool:
@@ -139,9 +148,8 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     chunk_bytes = {chunk: size for part in parts for chunk, size in part.chunk_bytes.items()}
     cleared = {path for part in parts for path in part.cleared}
     outside_ids = {path: file_id for part in parts for path, file_id in part.outside_ids.items()}
-    return SavedFiles(
-        listing, lead.paths, lead.rewritten, lead.outside, lead.earlier, chunk_bytes, cleared, lead.emptied, outside_ids
-    )
+    outside = OutsideFacts(lead.outside, outside_ids, lead.refused)
+    return SavedFiles(listing, lead.paths, lead.rewritten, outside, lead.earlier, chunk_bytes, cleared, lead.emptied)
 
 
 def _history_of(entry: Entry) -> History:

@@ -19,8 +19,10 @@ from towline.pilot.files.changes import (
     Marked,
     ReadOutside,
     Recalled,
+    RefusedInCache,
     Released,
     Semaphore,
+    SoughtInMemory,
     Stuck,
 )
 from towline.pilot.files.claims import Claims
@@ -50,7 +52,8 @@ from towline.pilot.files.packing import Repacking
 from towline.pilot.files.raw_paths import Finder, RawPaths
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
-from towline.pilot.files.snapshot import get_saved, is_input
+from towline.pilot.files.shared_memory import SharedMemory
+from towline.pilot.files.snapshot import OutsideFacts, get_saved, is_input
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.tracer import Tracer
 from towline.pilot.files.turn_requests import TurnRequests
@@ -86,6 +89,7 @@ class Workspace:
         self._token = TokenHolder(replica, exchange, tasks)
         self._outside = Outside(context, root, exchange)
         self._identities = Identities(replica, self._outside)
+        self._shared_memory = SharedMemory(context, self._outside, exchange, tasks)
         self._locks = Locks(replica, exchange, OutsideLocks(replica, self._identities), tasks)
         self._deadlocks = Deadlocks(replica, exchange)
         self._claims = Claims(replica, exchange)
@@ -102,7 +106,7 @@ class Workspace:
         handlers = {
             **self._content_requests.handlers,
             **TurnRequests(file_table, self._token, self._locks, self._deadlocks, self._markers).handlers,
-            **OutsideRequests(replica, self._outside, self._inputs, self._identities).handlers,
+            **OutsideRequests(replica, self._outside, self._inputs, self._identities, self._shared_memory).handlers,
         }
         guard = Guard(replica, self._outside, self._raw_paths, self._content_requests.bring, tasks)
         self._requests = Requests(context, replica, exchange, guard, handlers, tasks)
@@ -117,8 +121,9 @@ class Workspace:
             self._context.fail("--checkpoint files needs --restart-marker: submit the job again with one")
         context = self._context
         files = await get_saved(saved or [spec.inputs], context.reader)
-        self._inputs.fingerprints |= files.outside
-        self._identities.inherit(files.outside_ids)
+        self._inputs.fingerprints |= files.outside.fingerprints
+        self._identities.inherit(files.outside.ids)
+        self._outside.refused += files.outside.refused
         own = (context.run_dir, context.data_dir, context.cache_dir, NATIVE_DIR)
         self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, files, own)
         try:
@@ -153,6 +158,8 @@ class Workspace:
             "TMPDIR": scratch,
             "TOWLINE_SCRATCH": scratch,
         }
+        if "NUMBA_CACHE_DIR" not in self._context.launch.spec.env:  # numba fails if it can write no cache
+            env["NUMBA_CACHE_DIR"] = f"{scratch}/numba-cache"
         return RankSetup(env=env, preload=[NATIVE_DIR / "libtowline-files.so"])
 
     def real_path(self, shown: bytes) -> Path | None:
@@ -224,6 +231,11 @@ class Workspace:
         """The paths of the site's data that any node has read."""
         return list(self._inputs.fingerprints)
 
+    @property
+    def remark(self) -> str:
+        """For the job's owner, once the output is stored."""
+        return self._outside.remark
+
     async def whole_set(self) -> None:
         """Waits until a process on this node completes a restart set. That process is held until the next `settle`."""
         await self._markers.whole_set()
@@ -256,9 +268,12 @@ class Workspace:
         await self._exchange.settle()
 
     async def freeze(self) -> Frozen:
-        return self._cuts.freeze(self._unlinked.unwanted(), self._inputs.fingerprints, self._identities.exceptions())
+        self._shared_memory.check(final=self._cuts.final)
+        outside = OutsideFacts(self._inputs.fingerprints, self._identities.exceptions(), self._outside.refused)
+        return self._cuts.freeze(self._unlinked.unwanted(), outside)
 
     def thaw(self) -> None:
+        self._markers.on_parked()  # a set that is passed over is never settled
         self._unlinked.end_cut()
 
     async def close(self) -> None:
@@ -296,6 +311,10 @@ class Workspace:
             self._markers.on_marked(change, origin)
         elif isinstance(change, Semaphore):
             self._outside.on_semaphore(change.path, origin)
+        elif isinstance(change, SoughtInMemory):
+            self._shared_memory.on_change(change)
+        elif isinstance(change, RefusedInCache):
+            self._outside.on_refused(change.path)
         elif isinstance(change, ReadOutside):
             self._inputs.compare(change)
         elif isinstance(change, Stuck):

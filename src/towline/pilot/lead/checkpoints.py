@@ -120,8 +120,11 @@ class Checkpoints:
                 await asyncio.sleep(order.head_start_s)
         await self._cutter.end()
 
-    async def serve_markers(self, marked: Callable[[], bool]) -> None:
-        """Freezes the files at each marker, and keeps the newest such capture ready for the next order."""
+    async def serve_markers(self, marked: Callable[[], set[int]]) -> None:
+        """Freezes the files at each marker, and keeps the newest such capture ready for the next order.
+
+        `marked` gives the nodes that a marker has parked.
+        """
         held: Capture | None = None
         ordered_cut = 0
         while True:
@@ -134,13 +137,13 @@ class Checkpoints:
                     self._refuse(order, error)
                 held = None
                 continue
-            ordered_cut = self._ordered.cut if self._ordered else 0
+            ordered_cut, served = self._ordered.cut if self._ordered else 0, marked()
             try:
                 held = await self._cutter.capture()
             except CannotCut as error:
                 log.warning("a restart set was passed over: %s", error)
                 held = None
-            await self._changes.until(lambda: not marked(), self._patience_s)
+            await self._changes.until(lambda: not served & marked(), self._patience_s)  # noqa: B023
 
     async def _store(self, capture: Capture, order: TakeCut, ordered_cut: int | None = None) -> None:
         started_s = now_s()

@@ -123,6 +123,7 @@ class Lead:
                 sites=sites,
                 failure=self._failure.text if self._failure else None,
                 exit_status=self._failure.exit_status if self._failure else 0,
+                remark=self._gang.own.files.remark,
             )
         )
 
@@ -165,7 +166,9 @@ class Lead:
 
     async def _serve_cuts(self) -> None:
         if self._spec.restart_marker:
-            await self._checkpoints.serve_markers(lambda: any(state.marked for state in self._states))
+            await self._checkpoints.serve_markers(
+                lambda: {node for node, state in enumerate(self._states) if state.marked}
+            )
         else:
             self._fail(Failure(text=await self._checkpoints.serve_orders()))
 

@@ -1,0 +1,13 @@
+# A file in `/dev/shm` was absent for a rank on another node
+
+Found by a model that ran the known bugs. The rank took its default, and the job completed.
+
+**Cause.** Only a rank's own node knew of the names that it had made there.
+
+**Fix.** A look that finds nothing directly in `/dev/shm` asks the other nodes (`pilot/files/shared_memory.py`). If a rank there has made
+the file, the job fails as it does on one node, unless the asker makes its own within a minute. No cut is taken until that is settled.
+
+Failing at the look itself was rejected: `cp` and `rm` look first, and one rank on each node may rightly stage its own copy. Telling all
+nodes of each new name would cost a round trip for every here-document of `ksh`. A listing of `/dev/shm` still shows only the node's names.
+
+**Test.** `tests/files/test_refusals.py`, `test_a_rank_does_not_miss_another_nodes_file_in_shared_memory_unnoticed`.

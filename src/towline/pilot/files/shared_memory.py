@@ -1,0 +1,62 @@
+"""Notices that a rank misses a file in /dev/shm which a rank on another node has made.
+
+On one machine it would have found the file. A rank that goes on to make its own, as `cp` does after a look, has missed
+nothing, so it is given some time for that. No cut is taken meanwhile.
+"""
+
+import asyncio
+import os
+
+from towline.host.tasks import Tasks
+from towline.pilot.contracts import CannotCut, NodeContext
+from towline.pilot.files.changes import SoughtInMemory
+from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.outside import Outside, program_names, two_ranks_use
+from towline.pilot.image.node_objects import NodeObjects
+
+PATIENCE_S = 60.0
+_MOST_NAMES = 10_000
+
+
+class SharedMemory:
+    def __init__(self, context: NodeContext, outside: Outside, exchange: Exchange, tasks: Tasks) -> None:
+        self._fail, self._outside, self._exchange, self._tasks = context.fail, outside, exchange, tasks
+        self._objects = NodeObjects(context.run_dir)
+        self._sought: set[bytes] = set()
+        self._missed: set[bytes] = set()
+        self._own: dict[bytes, None] = {}  # the names that this node's ranks have made or removed
+
+    def note_changed(self, path: bytes) -> None:
+        if self._outside.is_one_ranks(path):
+            self._own[path] = None
+            self._missed.discard(path)
+            if len(self._own) > _MOST_NAMES:
+                del self._own[next(iter(self._own))]
+
+    async def on_not_found(self, path: bytes, thread: int) -> None:
+        """Returns once every other node has said whether it has the file."""
+        if not self._outside.is_one_ranks(path) or path in self._own or b"rm" in program_names(thread):
+            return
+        self._sought.add(path)
+        self._exchange.flush(SoughtInMemory(0, path))
+        await self._exchange.settle()
+        self._sought.discard(path)
+
+    def on_change(self, change: SoughtInMemory) -> None:
+        path = change.path
+        if not change.is_answer and os.path.lexists(path) and self._objects.has_made(None, path):
+            self._exchange.flush(SoughtInMemory(0, path, is_answer=True))
+        elif change.is_answer and path in self._sought and path not in self._missed and path not in self._own:
+            self._missed.add(path)
+            self._tasks.start(self._fail_unless_made(path))
+
+    async def _fail_unless_made(self, path: bytes) -> None:
+        await asyncio.sleep(PATIENCE_S)
+        if path in self._missed:
+            self._fail(two_ranks_use(path))
+
+    def check(self, *, final: bool) -> None:
+        for path in self._missed:
+            if not final:
+                raise CannotCut(two_ranks_use(path))
+            self._fail(two_ranks_use(path))
