@@ -85,8 +85,10 @@ EXPORT long wrapped_syscall(long number, long a, long b, long c, long d, long e,
     case SYS_sched_getaffinity:
     case SYS_sched_setaffinity:
     case SYS_sched_getattr:
-    case SYS_sched_setattr:
-    case SYS_prlimit64: return WITH_HOST_PID(raw_syscall(number, host_task(a), b, c, d, 0, 0));
+    case SYS_sched_setattr: return WITH_HOST_PID(raw_syscall(number, host_task(a), b, c, d, 0, 0));
+    case SYS_prlimit64: return prlimit(a, b, (void *)c, (void *)d);
+    case SYS_getrlimit: return getrlimit(a, (void *)b);
+    case SYS_setrlimit: return setrlimit(a, (void *)b);
     case SYS_kill: return kill(a, b);
     case SYS_tkill: return tgkill(getpid(), a, b);
     case SYS_tgkill: return tgkill(a, b, c);

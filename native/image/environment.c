@@ -3,6 +3,7 @@
 #include "internal.h"
 
 static char whole[4096] = "TOWLINE_PINNED=", split[sizeof whole], *pins[MAX_PINS];
+char limits_variable[LIMITS_VARIABLE_BYTES];
 
 /* `list` is NAME=VALUE entries, separated by semicolons. */
 void set_up_pins(const char *list) {
@@ -21,7 +22,7 @@ static int is_search_path(const char *entry) {
 }
 
 size_t room_for_pins(char *const *env) {
-    size_t size = MAX_PINS * sizeof *env + sizeof whole;
+    size_t size = (MAX_PINS + 1) * sizeof *env + sizeof whole;
     for (; env && *env; env++) size += sizeof *env + (is_search_path(*env) ? strlen(*env) : 0);
     return size;
 }
@@ -30,7 +31,9 @@ size_t room_for_pins(char *const *env) {
 char *const *with_pins(char *const *env, void *room) {
     char **result = room;
     size_t count = 0;
-    for (; env && env[count]; count++) result[count] = env[count];
+    for (; env && *env; env++)
+        if (strncmp(*env, "TOWLINE_LIMITS=", 15)) result[count++] = *env;
+    if (*limits_variable) result[count++] = limits_variable;
     char *text = (char *)(result + count + MAX_PINS);
     for (char **pin = pins; *pin; pin++) {
         size_t name = strcspn(*pin, "=") + 1, at = 0;

@@ -81,6 +81,7 @@ const char *variable(char *const *env, const char *prefix);
 
 /* text.c */
 char *put_decimal(char *out, unsigned long number); /* returns the end of the text */
+unsigned long take_decimal(const char **text); /* moves on past the character that follows it */
 long read_file(const char *path, void *room, long room_bytes);
 const char *find_in_file(const char *path, const char *key, char *room, long room_bytes); /* what follows, or "" */
 _Noreturn void give_up(const char *reason);
@@ -173,14 +174,18 @@ void publish_thread_id(int program_tid); /* of the calling thread, which has jus
 int program_pid(int pid);
 int host_pid(int pid);
 int host_task(int id); /* also of a thread */
-int has_other_pids(void); /* the program's pids differ from this kernel's, since the rank has been restored */
+int has_other_pids(void); /* the program's pids differ from this kernel's */
 
 /* environment.c */
-enum { MAX_PINS = 24 };
+enum { MAX_PINS = 24, LIMITS_VARIABLE_BYTES = 160 };
+extern char limits_variable[LIMITS_VARIABLE_BYTES]; /* empty until the program or an ancestor has set a limit */
 void set_up_pins(const char *list);
 size_t room_for_pins(char *const *env);
 char *const *with_pins(char *const *env, void *room);
 #define PINNED(env) with_pins(env, __builtin_alloca(room_for_pins(env))) /* a child of vfork may not allocate */
+
+/* limits.c */
+void set_up_limits(const char *text);
 
 /* software.c */
 void set_up_software(int argc, char **argv, char **env);

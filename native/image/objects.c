@@ -21,7 +21,7 @@ static void note_object(const char *kind, const char *name) {
     char *end = stpcpy(stpcpy(stpcpy(path, NOTES "/"), kind), "-");
     *(char *)mempcpy(end, name, strnlen(name, NAME_MAX)) = 0;
     SYS(mkdir, NOTES, 0700);
-    SYS(close, SYS(open, path, O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    SYS(close, SYS(open, path, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
 }
 
 #define NOTED(kind, call) \

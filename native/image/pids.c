@@ -1,6 +1,6 @@
 /* Process and thread ids that stay the same across restores, without a pid namespace. A restored process keeps its id
- * through a table that the proxy writes, and to which its other threads add theirs. One that is born after the n-th
- * restore is its host id plus n << 22, so that no id is used twice and a stale one names nobody. Mirrored in pids.py.
+ * through a table that the proxy writes, and to which its other threads add theirs. Any other id is the host's plus
+ * the node's generation << 22, so that no id is used twice and a stale one names nobody. Mirrored in pids.py.
  *
  * A host pid must never rest in the program's memory at a cut, so whatever holds one cannot be parked. */
 #include "internal.h"
@@ -96,10 +96,6 @@ AIMED(sched_getscheduler, 0, (pid_t id))
 AIMED(sched_setscheduler, 0, (pid_t id, int policy, const struct sched_param *settings), policy, settings)
 AIMED(sched_getparam, 0, (pid_t id, struct sched_param *settings), settings)
 AIMED(sched_setparam, 0, (pid_t id, const struct sched_param *settings), settings)
-AIMED(prlimit, 0, (pid_t id, enum __rlimit_resource limit, const struct rlimit *new, struct rlimit *old), limit, new,
-      old)
-AIMED(prlimit64, 0, (pid_t id, enum __rlimit_resource limit, const struct rlimit64 *new, struct rlimit64 *old), limit,
-      new, old)
 
 static id_t host_owner(int kind, id_t id) { return kind == PRIO_USER ? id : (id_t)host_task(id); }
 
@@ -114,6 +110,7 @@ EXPORT int setpriority(__priority_which_t kind, id_t id, int nice) {
 /* ---- waiting ---- */
 
 EXPORT void files_on_sigsys(void) __attribute__((weak));
+EXPORT void files_on_child_end(void) __attribute__((weak));
 
 static long collect(idtype_t type, id_t id, siginfo_t *info, int options, struct rusage *usage) {
     long error = SYS(waitid, type, type == P_PID || type == P_PGID ? host_pid(id) : id, info, options, usage);
@@ -130,6 +127,7 @@ static int await_child(idtype_t type, id_t id, siginfo_t *info, int options, str
         long error = ATOMICALLY(collect(type, id, info, options | WNOHANG, usage));
         if (!error && info->si_pid && info->si_code != CLD_EXITED && info->si_status == SIGSYS && files_on_sigsys)
             files_on_sigsys();
+        if (!error && info->si_pid && files_on_child_end) files_on_child_end();
         if (!error && (info->si_pid || options & WNOHANG)) return 0;
         if (error || collect(type, id, info, options | WNOWAIT, 0) == -EINTR) return errno = error ? -error : EINTR, -1;
     }

@@ -160,6 +160,7 @@ __attribute__((constructor)) static void set_up(int argc, char **argv, char **en
     set_up_waits();
     load_pids();
     set_up_pins(variable(env, "TOWLINE_PINNED="));
+    set_up_limits(variable(env, "TOWLINE_LIMITS="));
     set_up_clocks();
     set_up_resuming();
     set_up_signals();

@@ -9,6 +9,13 @@ char *put_decimal(char *out, unsigned long number) {
     return out;
 }
 
+unsigned long take_decimal(const char **text) {
+    unsigned long number = 0;
+    while (**text >= '0' && **text <= '9') number = 10 * number + *(*text)++ - '0';
+    if (**text) ++*text;
+    return number;
+}
+
 long read_file(const char *path, void *room, long room_bytes) {
     long fd = SYS(open, path, O_RDONLY | O_CLOEXEC);
     if (fd < 0) return fd;

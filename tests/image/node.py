@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import secrets
 import shutil
 import subprocess
 import tempfile
@@ -45,6 +46,8 @@ class Job:
     cpu_flags: list = field(default_factory=list)
     stdin: str | None = None
     repeats: int = 0
+    id: str = field(default_factory=lambda: str(secrets.randbits(48)))  # other tests' jobs share /dev/shm
+    epoch: int = 1
     store: MemoryStore = field(default_factory=MemoryStore)
     processes: Processes | None = None
     broken: list = field(default_factory=list)
@@ -64,12 +67,17 @@ class Job:
         shutil.copytree(self.bundle_source, self.bundle)
         self.spec = JobSpec(programs=[Program(ranks=1, argv=[], executable="", source="site")], inputs="", env=self.env)
         launch = Launch(
-            incarnation=Incarnation("1", 1), user="", spec=self.spec, nodes=[], input_sites=[], cpu_flags=self.cpu_flags
+            incarnation=Incarnation(self.id, self.epoch),
+            user="",
+            spec=self.spec,
+            nodes=[],
+            input_sites=[],
+            cpu_flags=self.cpu_flags,
         )
         launch.repeats, launch.level = self.repeats, LEVEL
         context = NodeContext(
             **dict.fromkeys(NodeContext.__dataclass_fields__)
-            | {"launch": launch, "run_dir": self.run_dir, "data_dir": node, "cache_dir": node / "cache"}
+            | {"launch": launch, "node": 0, "run_dir": self.run_dir, "data_dir": node, "cache_dir": node / "cache"}
             | {"page": NodePage(self.run_dir), "reader": self.store, "break_off": self.broken.append}
         )
         self.processes = Processes(context, {"work": self.work, "bundle": self.bundle})
@@ -128,12 +136,13 @@ class Job:
         finally:
             frozen.discard()
 
-    async def restore(self, checkpoint, ranks=None):
+    async def restore(self, checkpoint, ranks=None, release=True):
         await self._new_node(checkpoint.files)
         self.printed = dict(checkpoint.printed)
         with self._stdio(ranks or checkpoint.printed) as stdio:
             await self.processes.load([checkpoint.manifest], stdio)
-        self.processes.release()
+        if release:
+            self.processes.release()
 
     async def move(self, run_on_s=0.0, stay_parked=False):
         """The job runs on past the cut before it is killed, and only what the manifest names is kept."""

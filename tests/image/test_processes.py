@@ -9,6 +9,8 @@ import sys
 import psutil
 import pytest
 
+from towline.pilot.image import pids
+
 QUEUE_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2)
 WAIT = "until [ -e go ]; do sleep 0.02; done"
 
@@ -144,3 +146,23 @@ async def test_a_rank_ends_only_when_what_it_left_behind_has_printed(job):
     assert 0 in job.processes.pids()
     job.go_on()
     assert await job.output() == "early\nlate\n"
+
+
+async def test_a_rank_outlasts_a_step_that_keeps_moving_its_output(job):
+    step = """
+import os, time
+hidden = os.dup(1); os.close(1); os.close(2)
+until = time.time() + 1
+while time.time() < until: moved = os.dup(hidden); os.close(hidden); hidden = moved
+os.write(hidden, b'done')"""
+    await job.start("sh", "-c", '"$0" -c "$1" &', sys.executable, step)
+    assert await job.output() == "done"
+
+
+def test_no_node_is_given_ids_that_a_live_process_or_another_node_has():
+    given, held = [pids.first_generation(node) for node in range(100)], set(range(100))
+    assert set(given) == held
+    for _ in range(600):
+        taken = held | set(given)
+        given = [pids.next_generation(node, given[-1], taken) for node in range(100)]
+        assert len(set(given) - taken - {0}) == 100 and max(given) << 22 < 1 << 31

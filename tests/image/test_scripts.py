@@ -10,11 +10,11 @@ from towline.protocol.jobs import Stored
 from towline.protocol.orders import CutFailed, CutStored, Exited, Started, TakeCut
 
 
-async def run_with_moves(tmp_path, inputs, *argv, ranks=2):
+async def run_with_moves(tmp_path, inputs, *argv, ranks=2, **options):
     """Returns stdout, the working directory and the number of moves."""
     async with Rig(tmp_path) as rig:
         nodes = await rig.add_nodes("a", "a")
-        spec = await rig.spec(ranks, *argv, inputs=inputs)
+        spec = await rig.spec(ranks, *argv, inputs=inputs, **options)
         resume, moves = None, 0
         while True:
             run = rig.launch(spec, nodes[moves % 2 :], resume)
@@ -81,3 +81,66 @@ async def test_python_imports_mpi_and_its_own_modules_after_moves(tmp_path):
     printed, _, moves = await run_with_moves(tmp_path, inputs, sys.executable, "main.py")
     assert printed == "2 42 child\n" * 2
     assert moves >= 2
+
+
+LIMITS = """#!/bin/bash
+set -e
+ulimit -c unlimited
+ulimit -n 512
+sleep 0.3
+sh -c 'ulimit -c; ulimit -Hn; grep -c "^Max core file size  *0 " /proc/self/limits'
+(ulimit -v 200000; cat /dev/null; ulimit -v)
+./ring
+"""
+
+
+async def test_a_script_has_the_limits_that_it_sets(tmp_path):
+    (inputs := tmp_path / "inputs").mkdir()
+    subprocess.run(["mpicc.mpich", "-o", inputs / "ring", PROGRAMS / "ring.c"], check=True)
+    (inputs / "run.sh").write_text(LIMITS)
+    (inputs / "run.sh").chmod(0o755)
+    printed, _, _ = await run_with_moves(tmp_path, inputs, "./run.sh")
+    assert printed == "".join(f"unlimited\n512\n1\n200000\n{rank} of 2 has {1 - rank}\n" for rank in range(2))
+
+
+async def test_nodes_give_out_different_ids_and_a_helper_of_the_before_step_moves(tmp_path):
+    """The nodes of a test share the host's ids, so it looks at the part that tells them apart."""
+    show = "sh -c 'echo $(($$ >> 22))'"
+    before = f"(until [ -e {tmp_path}/go ]; do sleep 0.05; done; echo > helped) >/dev/null 2>&1 &"
+    script = f"{show}; touch {tmp_path}/ready$PMI_RANK; until [ -e helped ]; do sleep 0.05; done; {show}"
+    async with Rig(tmp_path / "rig") as rig:
+        nodes = await rig.add_nodes("a", "a")
+        spec = await rig.spec(2, "sh", "-c", script, before=before, env={"TOWLINE_WRITABLE": str(tmp_path)})
+        run = rig.launch(spec, nodes)
+        while len(list(tmp_path.glob("ready*"))) < 2:
+            await asyncio.sleep(0.05)
+        checkpoint = await run.cut()
+        await run.stop()
+        (tmp_path / "go").touch()
+        printed = await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited))
+    assert len(set(printed.split())) == 4
+
+
+WORKERS = """
+import os, subprocess, sys, time
+data = bytearray(b"x") * (150 << 20)
+for _ in range(3):
+    if os.fork() == 0:
+        if sys.argv[1] == "write":
+            data[::4096] = bytes(len(data) // 4096)
+        time.sleep(60 if sys.argv[1] == "write" else 2)
+        os._exit(0)
+for _ in range(3):
+    os.wait()
+"""
+
+
+async def test_pages_that_processes_share_count_once_towards_the_limit(tmp_path):
+    async with Rig(tmp_path) as rig:
+        nodes, failures = await rig.add_nodes("a"), []
+        for use in ("read", "write"):
+            spec = await rig.spec(1, sys.executable, "-c", WORKERS, use, memory_per_rank_bytes=250 << 20)
+            run = rig.launch(spec, nodes)
+            failures.append((await run.report(Exited)).failure)
+            await run.stop()
+    assert failures[0] is None and "ran out of memory" in failures[1]

@@ -26,7 +26,9 @@ from towline.protocol.levels import LEVEL
 from towline.protocol.orders import Assignment, Launch
 
 PATIENCE_S = 60
-_HOME = SimpleNamespace(deployment=SimpleNamespace(sites=defaultdict(lambda: SimpleNamespace(gateways=range(4)))))
+_HOME = SimpleNamespace(
+    path=None, deployment=SimpleNamespace(sites=defaultdict(lambda: SimpleNamespace(gateways=range(4))))
+)
 
 
 def spec_of(ranks, *argv, env=None):

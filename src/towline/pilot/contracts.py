@@ -14,7 +14,7 @@ A cut may name chunks that earlier cuts put. If those may be out of reach, `forg
 The final output is a cut with no ranks left, of the files alone.
 """
 
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol
@@ -118,6 +118,9 @@ class Ranks(Protocol):
 
     def rank_setup(self, rank: int) -> RankSetup: ...
 
+    async def saved_ranks(self, saved: Sequence[Digest]) -> Collection[int]:
+        """Those that have an image, on any node. Every node of a restored incarnation calls it, before any `spawn`."""
+
     async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio]) -> None:
         """Rebuilds this node's ranks, parked until `release`. One that had exited reads as exited again."""
 
@@ -129,6 +132,9 @@ class Ranks(Protocol):
 
     def pids(self) -> Mapping[int, int]:
         """Of the live ranks."""
+
+    def families(self) -> Mapping[int, Sequence[int]]:
+        """All of each rank's processes, parents first."""
 
     def forget_stored(self) -> None: ...
 

@@ -11,9 +11,8 @@ from typing import NamedTuple
 import msgspec
 
 from towline.pilot.image.layout import PAGE_BYTES
-from towline.pilot.image.node_objects import is_shared_memory
+from towline.pilot.image.open_files import NodeFiles
 from towline.pilot.image.pagemap import MemoryMap, Run, is_nearly_full, open_pagemap, own_and_guard_pages
-from towline.pilot.image.paths import Roots
 from towline.pilot.image.procfs import Region
 from towline.pilot.image.records import Mapping, Place
 from towline.pilot.image.refusals import UnknownState, Unsupported
@@ -72,15 +71,16 @@ def _mapping_of_file(region: Region, source: Place) -> Mapping:
 class MappedFiles:
     """Finds the file behind a mapping, once for all the processes of a cut."""
 
-    def __init__(self, roots: Roots) -> None:
+    def __init__(self, node: NodeFiles) -> None:
         self.status: dict[bytes, os.stat_result] = {}
-        self._roots = roots
+        self._node, self._roots = node, node.roots
         self._places: dict[tuple[bytes, int], Place | None] = {}
 
     def place(self, region: Region) -> Place | None:
         """None if the file can no longer be reached by any name."""
         key = (region.path, region.inode)
-        if region.permissions.endswith(b"s") and is_shared_memory(region.path):
+        is_shared = region.permissions.endswith(b"s")
+        if is_shared and self._node.is_saved_shared_memory(region.path, writable=b"mw" in region.flags):
             return None  # its contents are saved, and its name with them
         if key not in self._places:
             try:

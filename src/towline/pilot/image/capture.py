@@ -129,7 +129,7 @@ def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, no
         raise CannotCut(f"rank {captured.rank} {error}") from None
     image.files, image.pipes, image.sockets = captured.files.files, captured.files.pipes, captured.files.sockets.ends
     image.memfd_names = captured.files.memfd_names
-    image.shared_memory_names = captured.files.name_shared_memory(node.made_in_shared_memory.get(captured.rank, ()))
+    captured.files.name_shared_memory(image, node.made_in_shared_memory.get(captured.rank, ()))
 
 
 def _is_the_program(pid: int, tree: Sequence[int]) -> bool:
@@ -165,7 +165,7 @@ def _capture_process(
         layout=[*map(found.field, (26, 27, 45, 46, 47)), report.brk, *map(found.field, (28, 48, 49, 50, 51))],
         auxv=procfs.read(pid, "auxv"),
         cwd=files.roots.place(procfs.link(pid, "cwd")),
-        cwd_may_be_absent=files.is_in_writable(procfs.link(pid, "cwd")),
+        cwd_may_be_absent=files.node.is_in_writable(procfs.link(pid, "cwd")),
         umask=int(status[b"Umask"], 8),
         limits=limits,
         hard_limits=hard_limits,

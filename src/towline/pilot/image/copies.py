@@ -6,6 +6,7 @@ that has the very same file uses its own.
 
 import asyncio
 import contextlib
+import itertools
 import os
 import tempfile
 from collections.abc import Iterable, Mapping
@@ -16,6 +17,7 @@ import msgspec
 
 from towline.host.fingerprint import COSTLY_BYTES, Version, fingerprint_of, version_of
 from towline.pilot.contracts import CannotCut
+from towline.pilot.image import sparse
 from towline.pilot.image.records import CannotRestore, FileCopy
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Reader, Writer
@@ -24,16 +26,24 @@ MAX_COPY_BYTES = COSTLY_BYTES
 
 
 async def put_file(writer: Writer, file: BinaryIO) -> list[Digest]:
-    chunks = []
-    while data := await asyncio.to_thread(file.read, MAX_CHUNK_BYTES):
-        chunks.append(await writer.put(data))
+    fd, chunks, hole = file.fileno(), [], None
+    for offset in range(0, os.fstat(fd).st_size, MAX_CHUNK_BYTES):
+        if await asyncio.to_thread(sparse.next_data, fd, offset) >= offset + MAX_CHUNK_BYTES:
+            chunks.append(hole := hole or await writer.put(bytes(MAX_CHUNK_BYTES)))
+        else:
+            chunks.append(await writer.put(await asyncio.to_thread(os.pread, fd, MAX_CHUNK_BYTES, offset)))
     return chunks
 
 
 async def get_file(reader: Reader, chunks: Iterable[Digest], file: BinaryIO) -> None:
-    for chunk in chunks:
-        await asyncio.to_thread(file.write, await reader.get(chunk))
-    file.flush()
+    """`file` is empty."""
+    offset = 0
+    for chunk, same in itertools.groupby(chunks):
+        data = await reader.get(chunk)
+        for _ in same:
+            await asyncio.to_thread(sparse.write_at, file, data, offset)
+            offset += len(data)
+    file.truncate(offset)
 
 
 class Copies:

@@ -18,7 +18,7 @@ from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.capture import CapturedProcess, CapturedRank
 from towline.pilot.image.copies import Copies, put_file
 from towline.pilot.image.page_table import Chunk, PageTable
-from towline.pilot.image.records import IMAGE_VERSION, FileCopy, NodeImages
+from towline.pilot.image.records import FileCopy, NodeImages
 from towline.protocol.base import Digest
 from towline.store.api import Writer
 
@@ -55,6 +55,7 @@ class FrozenImages:
     def __init__(
         self,
         ranks: Sequence[CapturedRank],
+        node: NodeImages,
         copies: Copies,
         stored: StoredPages,
         threads: Executor,
@@ -62,7 +63,7 @@ class FrozenImages:
         on_done: Callable[["FrozenImages"], None],
     ) -> None:
         self.buffers: dict[int, Buffer] = {}
-        self._ranks = ranks
+        self._ranks, self._node = ranks, node
         self._copies = copies
         self._stored = stored
         self._threads = threads
@@ -103,7 +104,7 @@ class FrozenImages:
             manifests = {captured.rank: await self._store_rank(writer, captured, copies) for captured in self._ranks}
         finally:
             self.discard()
-        payload = msgspec.msgpack.encode(NodeImages(version=IMAGE_VERSION, ranks=manifests))
+        payload = msgspec.msgpack.encode(msgspec.structs.replace(self._node, ranks=manifests))
         manifest = await writer.put_manifest(payload, manifests=manifests.values())
         await writer.sync()
         self._stored.tables = tables

@@ -1,20 +1,20 @@
 """Objects that belong to the node and outlive their descriptors. native/image/objects.c notes those that the job gets.
 
-Named semaphores and shared memory are files in /dev/shm, and move with their rank. System V objects and POSIX message
-queues do not, so a cut is refused while one exists.
+Named semaphores and shared memory are files in /dev/shm, and move with their rank (shared_memory.py). System V objects
+and POSIX message queues do not, so a cut is refused while one exists.
 """
 
 import contextlib
 import ctypes
 import errno
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
-from typing import BinaryIO
 
 from towline.pilot.image.refusals import WillStay
 
 SHARED_MEMORY_DIR = b"/dev/shm"
+NOTES = "objects"
 _SYSTEM_V = {b"msg": "message queue", b"sem": "semaphore set", b"shm": "shared memory segment"}
 _REMOVED_WHEN_DETACHED = 0o1000
 _SYS_MQ_OPEN = 240
@@ -27,7 +27,7 @@ def is_shared_memory(path: bytes) -> bool:
 
 class NodeObjects:
     def __init__(self, run_dir: Path) -> None:
-        self._directory = bytes(run_dir / "objects")
+        self._directory = bytes(run_dir / NOTES)
 
     def _notes(self) -> Iterator[tuple[bytes, bytes, bytes]]:
         """For each note: its path, the kind of object, and the object's name."""
@@ -56,6 +56,11 @@ class NodeObjects:
                 os.unlink(note)
         return made
 
+    def made(self) -> list[tuple[bytes, bytes]]:
+        """For each file in /dev/shm that a rank has made, and that exists: its note and its path."""
+        files = ((note, kind, os.path.join(SHARED_MEMORY_DIR, name)) for note, kind, name in self._notes())
+        return [(note, path) for note, kind, path in files if kind.isdigit() and os.path.lexists(path)]
+
     def note_made(self, rank: int, path: bytes) -> None:
         """For a file in /dev/shm, which then moves with the rank."""
         os.makedirs(self._directory, exist_ok=True)
@@ -69,23 +74,6 @@ class NodeObjects:
 
     def _note_of(self, rank: int, path: bytes) -> bytes:
         return b"%s/%d-%s" % (self._directory, rank & 0xFFFF_FFFF, os.path.basename(path))
-
-    def make_again(self, rank: int, paths: Sequence[bytes]) -> BinaryIO:
-        """An empty file in /dev/shm under these names."""
-        for path in paths:
-            self.note_made(rank, path)
-            Path(os.fsdecode(path)).unlink(missing_ok=True)  # left by an incarnation whose proxy was killed
-        fd = os.open(paths[0], os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
-        for path in paths[1:]:
-            os.link(paths[0], path)
-        return open(fd, "r+b")
-
-    def remove_made(self) -> None:
-        """Call it once the processes are dead, so that a later incarnation finds only what its checkpoint holds."""
-        for _, kind, name in self._notes():
-            if kind.isdigit():
-                with contextlib.suppress(OSError):
-                    os.unlink(os.path.join(SHARED_MEMORY_DIR, name))
 
 
 def _system_v_ids(kind: bytes) -> list[bytes]:

@@ -1,22 +1,24 @@
 """Notes the open files of one rank's parked processes. reopen.py is the way back."""
 
 import contextlib
+import errno
 import fcntl
 import os
 import re
-import shutil
 import stat
 import tempfile
 from collections.abc import Container, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
 
-from towline.pilot.image import event_files, procfs
+from towline.pilot.image import event_files, procfs, sparse
+from towline.pilot.image.copies import MAX_COPY_BYTES
 from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 from towline.pilot.image.paths import Roots
-from towline.pilot.image.records import Descriptor, Lock, OpenFile, Pipe, Place
+from towline.pilot.image.records import Descriptor, FileStatus, Lock, OpenFile, Pipe, Place, RankImage
 from towline.pilot.image.refusals import UnknownState, Unsupported
 from towline.pilot.image.remote_process import RemoteProcess
 from towline.pilot.image.sockets import Sockets
@@ -25,7 +27,7 @@ Identity = tuple[int, int]  # device and inode
 
 _PLAIN_DEVICES = (b"/dev/null", b"/dev/zero", b"/dev/full", b"/dev/random", b"/dev/urandom")
 _MEMFD = b"/memfd:"
-_MOST_SPARE_BYTES = 16 << 20  # copied while the ranks are parked
+_MOST_READ_ONLY_SPARE_BYTES = 16 << 20  # a spare is copied while the ranks are parked
 _LOCK = re.compile(rb"^lock:\s+\d+: (\w+) +\w+ +(\w+) +\S+ \S+ (\d+) (\w+)", re.MULTILINE)
 _WATCH = re.compile(rb"tfd: *(\d+) events: *(\w+) data: *(\w+)")
 
@@ -34,10 +36,28 @@ def identity(found: os.stat_result) -> Identity:
     return found.st_dev, found.st_ino
 
 
-class OpenFiles:
-    """`stdio` is what the proxy gave the rank. Below `writable`, the user answers for what a restart repeats."""
+@dataclass
+class NodeFiles:
+    """What ranks' files have in common at a cut. Below `writable`, the user answers for what a restart repeats."""
 
-    def __init__(self, stdio: Sequence[Identity], roots: Roots, writable: Sequence[bytes], spill_dir: Path) -> None:
+    roots: Roots
+    writable: tuple[bytes, ...]  # each with a last slash
+    spill_dir: Path
+    made_in_shared_memory: set[bytes] = field(default_factory=set)
+    spares: dict[Identity, BinaryIO] = field(default_factory=dict)  # one copy serves all ranks
+
+    def is_in_writable(self, path: bytes) -> bool:
+        return (path + b"/").startswith(self.writable) and not self.roots.place(path).root
+
+    def is_saved_shared_memory(self, path: bytes, *, writable: bool) -> bool:
+        """Any other file in /dev/shm is an input, like one elsewhere."""
+        return is_shared_memory(path) and (writable or path in self.made_in_shared_memory or self.is_in_writable(path))
+
+
+class OpenFiles:
+    """`stdio` is what the proxy gave the rank."""
+
+    def __init__(self, stdio: Sequence[Identity], node: NodeFiles) -> None:
         self.files: list[OpenFile] = []
         self.pipes: list[Pipe] = []
         self.sockets = Sockets()
@@ -48,9 +68,7 @@ class OpenFiles:
         self._in_shared_memory: set[Identity] = set()
         self.outside_files: dict[bytes, os.stat_result] = {}
         self._stdio = stdio
-        self.roots = roots
-        self._writable = tuple(prefix.rstrip(b"/") + b"/" for prefix in writable)
-        self._spill_dir = spill_dir
+        self.node, self.roots = node, node.roots
         self._pipe_numbers: dict[Identity, int] = {}
         self._seen: dict[Identity, list[tuple[int, int, int]]] = {}  # pid, descriptor, index in `files`
 
@@ -58,9 +76,6 @@ class OpenFiles:
         self.sockets.close()
         for file in filter(None, self.unnamed):
             file.close()
-
-    def is_in_writable(self, path: bytes) -> bool:
-        return (path + b"/").startswith(self._writable) and not self.roots.place(path).root
 
     def number_unnamed(self, file: Identity, path: bytes, *, writable: bool) -> int:
         if writable:
@@ -74,7 +89,7 @@ class OpenFiles:
             self.unnamed.append(None)
         return self.unnamed_numbers[file]
 
-    def name_shared_memory(self, made: Sequence[bytes]) -> dict[bytes, int]:
+    def name_shared_memory(self, image: RankImage, made: Sequence[bytes]) -> None:
         """Call it last. Adds the files in /dev/shm that the rank has `made`, and finds the names of those in use.
 
         They are looked for by inode, since libc makes a semaphore under a temporary name.
@@ -82,11 +97,12 @@ class OpenFiles:
         paths = set(made)
         if inodes := {inode for _, inode in self._in_shared_memory}:
             paths.update(entry.path for entry in os.scandir(SHARED_MEMORY_DIR) if entry.inode() in inodes)
-        names = {path: self.number_unnamed(identity(os.stat(path)), path, writable=True) for path in sorted(paths)}
-        for path, number in names.items():
-            if not self.unnamed[number]:
-                self._spill(os.fsdecode(path), number)
-        return names
+        for path in sorted(paths):
+            found = os.stat(path)
+            number = image.shared_memory_names[path] = self.number_unnamed(identity(found), path, writable=path in made)
+            image.shared_memory_status[number] = FileStatus.of(found)
+            self.unnamed[number] = self.unnamed[number] or self._spill(os.fsdecode(path))
+        image.borrowed_names = sorted(paths - self.node.made_in_shared_memory)
 
     def note(self, remote: RemoteProcess, hidden: Container[int]) -> list[Descriptor]:
         return [self._note_one(remote, fd) for fd in procfs.descriptors(remote.pid) if fd not in hidden]
@@ -122,7 +138,7 @@ class OpenFiles:
         elif stat.S_ISREG(found.st_mode) and path.startswith(b"/"):
             self._classify_regular(file, path, handle, found)
         elif stat.S_ISDIR(found.st_mode) and found.st_nlink:
-            file.place, file.may_be_absent = place, self.is_in_writable(path)
+            file.place, file.may_be_absent = place, self.node.is_in_writable(path)
             file.flags |= os.O_DIRECTORY * file.may_be_absent
             if place.root != "job":  # where the files library gives positions that hold on every node
                 file.offset = _directory_offset(handle, file.offset, path)
@@ -170,26 +186,23 @@ class OpenFiles:
         still_named = not path.endswith(procfs.DELETED) or (
             os.path.exists(path) and os.path.samestat(os.stat(path), found)
         )
-        if not still_named or is_shared_memory(path):
+        writable = file.flags & os.O_ACCMODE != os.O_RDONLY
+        if not still_named or self.node.is_saved_shared_memory(path, writable=writable):
             file.place = self.roots.place_of_unlinked(*identity(found))
             if not file.place:
-                writable = file.flags & os.O_ACCMODE != os.O_RDONLY
                 file.kind, file.number = "unnamed", self.number_unnamed(identity(found), path, writable=writable)
-                if not self.unnamed[file.number]:
-                    self._spill(handle, file.number)
+                self.unnamed[file.number] = self.unnamed[file.number] or self._spill(handle)
             return
         file.place = self.roots.place(path)
         if file.place.root:
             return
-        access, is_small = file.flags & os.O_ACCMODE, found.st_size <= _MOST_SPARE_BYTES
-        if self.is_in_writable(path) and (is_small or access != os.O_RDONLY):
-            file.may_be_absent = True
-            if is_small and access != os.O_WRONLY:
+        if self.node.is_in_writable(path) and (writable or found.st_size <= _MOST_READ_ONLY_SPARE_BYTES):
+            file.may_be_absent, file.status = True, FileStatus.of(found)
+            if spare := self._spare_of(handle, found):
                 file.spare = len(self.unnamed)
-                self.unnamed.append(None)
-                self._spill(handle, file.spare)
+                self.unnamed.append(spare)
             return
-        if access != os.O_RDONLY:
+        if writable:
             raise Unsupported(
                 f"has {os.fsdecode(path)} open for writing, outside its working and scratch directories, where a"
                 " restart cannot undo what it writes. Keep the file in one of those"
@@ -197,11 +210,24 @@ class OpenFiles:
         file.kind = "copy"
         self.outside_files[path] = found
 
-    def _spill(self, handle: str, number: int) -> None:
-        copy = self.unnamed[number] = tempfile.TemporaryFile(dir=self._spill_dir)  # noqa: SIM115
-        with open(handle, "rb") as original:
-            shutil.copyfileobj(original, copy, 1 << 20)
-        copy.seek(0)
+    def _spare_of(self, handle: str, found: os.stat_result) -> BinaryIO | None:
+        """Without one, the checkpoint is still good wherever the file is."""
+        if spare := self.node.spares.get(identity(found)):
+            return open(os.dup(spare.fileno()), "rb")
+        if min(found.st_size, found.st_blocks * 512) <= MAX_COPY_BYTES:
+            try:
+                spare = self.node.spares[identity(found)] = self._spill(handle)
+            except OSError as error:
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EACCES):
+                    raise
+        return spare
+
+    def _spill(self, handle: str) -> BinaryIO:
+        with contextlib.ExitStack() as on_error:
+            copy = on_error.enter_context(tempfile.TemporaryFile(dir=self.node.spill_dir))
+            sparse.copy(handle, copy)
+            on_error.pop_all()
+        return copy
 
     def _locks(self, file: OpenFile, info: bytes) -> list[Lock]:
         locks = []

@@ -1,35 +1,57 @@
-"""The process and thread ids that a program knows, which stay the same across restores. Mirrors native/image/pids.c."""
+"""The process and thread ids that a program knows, which stay the same across restores. Mirrors native/image/pids.c.
+
+An id is the host's, below a generation. Each node of each incarnation has a generation of its own, so that no two
+processes of a job have one id: they share $TMPDIR, and name files after their ids.
+"""
 
 import struct
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
 MAX_PROCESSES = 1023  # of one rank; the rank parent takes one more entry
 _HOST_PID_BITS = 22
-_GENERATIONS = 255
+_GENERATIONS = 511  # and 0, which leaves the host's ids as they are, and so is never for a restored rank
+GENERATIONS_OF_VERSION_5 = range(256)  # such an image does not say which it holds
+
+
+def first_generation(node: int) -> int:
+    return node and next_generation(node - 1, 0, ())
+
+
+def next_generation(node: int, last: int, held: Collection[int]) -> int:
+    """They go round, so that the id of a process that has ended names nobody for as long as possible."""
+    in_turn = [(last + step) % _GENERATIONS + 1 for step in range(_GENERATIONS)]
+    free = [generation for generation in in_turn if generation not in held] or in_turn
+    return free[node % len(free)]
+
+
+def generations_of(ids: Iterable[int]) -> set[int]:
+    return {each >> _HOST_PID_BITS for each in ids}
 
 
 @dataclass
 class PidTable:
+    generation: int = 0
     restores: int = 0
     restored: dict[int, int] = field(default_factory=dict)  # the program's id by the host's
 
-    @property
-    def _generation(self) -> int:
-        return self.restores and (self.restores - 1) % _GENERATIONS + 1
-
     def program_pid(self, host_pid: int) -> int:
-        return self.restored.get(host_pid, host_pid | self._generation << _HOST_PID_BITS)
+        return self.restored.get(host_pid, host_pid | self.generation << _HOST_PID_BITS)
 
     def publish(self, run_dir: Path, rank: int) -> None:
         pairs = [pid for host_pid, program_pid in self.restored.items() for pid in (program_pid, host_pid)]
-        table = struct.pack(f"{2 + len(pairs)}i", self._generation, len(self.restored), *pairs)
+        table = struct.pack(f"{2 + len(pairs)}i", self.generation, len(self.restored), *pairs)
         _path(run_dir, rank).write_bytes(table)
 
     def add_threads(self, run_dir: Path, rank: int) -> None:
         """Each restored thread but a process's first has appended its ids to the file."""
         _, *pairs = struct.iter_unpack("2i", _path(run_dir, rank).read_bytes())
         self.restored = {host_id: program_id for program_id, host_id in pairs}
+
+    @staticmethod
+    def withdraw(run_dir: Path, rank: int) -> None:
+        _path(run_dir, rank).unlink(missing_ok=True)
 
 
 def _path(run_dir: Path, rank: int) -> Path:

@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import os
 import re
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+import select
+import stat
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -27,14 +29,15 @@ from towline.pilot.image.copies import Copies
 from towline.pilot.image.frozen import FrozenImages, StoredPages
 from towline.pilot.image.isolation import Isolation
 from towline.pilot.image.node_objects import NodeObjects
-from towline.pilot.image.open_files import Identity, OpenFiles, identity
+from towline.pilot.image.open_files import Identity, NodeFiles, OpenFiles, identity
 from towline.pilot.image.parking import Parked, park_all
 from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
-from towline.pilot.image.pids import PidTable
+from towline.pilot.image.pids import PidTable, first_generation, generations_of, next_generation
 from towline.pilot.image.rank_parent import RankParent
-from towline.pilot.image.records import IMAGE_VERSION, RankImage
+from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage
 from towline.pilot.image.refusals import Patience
-from towline.pilot.image.restore import Restoration, read_images
+from towline.pilot.image.restore import Restoration, SavedNodes, read_images, read_nodes
+from towline.pilot.image.shared_memory import SharedMemoryNames
 from towline.pilot.image.tasks import to_the_end
 from towline.pilot.software import JobSoftware
 from towline.pilot.software.bundles import read_settings
@@ -44,6 +47,7 @@ from towline.protocol.jobs import WRITABLE_VARIABLE
 _THREADS = 64  # they mostly wait for a rank
 _LINGER_POLL_S = 0.05
 _MAY_BE_GLIBC = re.compile(rb"/(ld-|libc[.-]|mapped/)[^/]*$")  # the last is a copy from an earlier restore
+_RANK_VARIABLE = re.compile(rb"(?:^|\0)TOWLINE_RANK=(-?\d+)\0")
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
 
@@ -54,7 +58,7 @@ class _Rank:
     ending: asyncio.Future[int]
     stdio: list[Identity]
     cpu_flags: list[str]
-    pids: PidTable = field(default_factory=PidTable)
+    pids: PidTable
     time: clocks.RankClocks = field(default_factory=clocks.RankClocks)
     finishing: asyncio.Task[int] = field(init=False)
 
@@ -90,7 +94,7 @@ class Processes:
         self._context = context
         self._roots = Roots(roots, lazy_files)
         writable = context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")
-        self._writable = [os.fsencode(os.path.realpath(path)) for path in writable if path]
+        self._writable = tuple(os.fsencode(os.path.realpath(path)).rstrip(b"/") + b"/" for path in writable if path)
         self._stable = StablePaths(context.run_dir, roots)
         self._settings = read_settings(roots.get("bundle"))
         self._software = JobSoftware(context, roots, lazy_files, self._stable.of_path)
@@ -104,11 +108,14 @@ class Processes:
         self._patience = Patience(context.launch.repeats)
         self._stored_pages = StoredPages()
         self._objects = NodeObjects(context.run_dir)
+        self._names = SharedMemoryNames(context)
+        self._generation = first_generation(context.node)
+        self._saved: SavedNodes | None = None
         self._isolation = Isolation()
         self._ranks: dict[int, _Rank] = {}
         self._parked = Parked()
         self._frozen: FrozenImages | None = None
-        self._release_when_stored = False
+        self._release_when_stored = self._are_dead = False
         self._buffers = Buffers(self._threads)
 
     async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
@@ -133,50 +140,87 @@ class Processes:
         if start.env.get("LD_LIBRARY_PATH") == "":  # a script that adds to it must find it as empty as it was
             env.pop("LD_LIBRARY_PATH", None)
         env |= {name: value for name, value in start.env.items() if value}
+        self._names.begin()
+        if (pids := PidTable(self._generation)).generation:
+            pids.publish(self._context.run_dir, rank)
         pid, ending = await self._rank_parent.spawn(file, argv, env, cwd, _fds(stdio), settings=self._settings)
         flags = baseline.flags_in_use(self._context.launch.cpu_flags)
         if 0 <= rank < self._context.launch.spec.ranks:
             self._patience.program_started()
-        self._adopt(rank, _Rank(pid, ending, _identities(stdio), flags))
+        self._adopt(rank, _Rank(pid, ending, _identities(stdio), flags, pids), stdio)
+
+    async def saved_ranks(self, saved: Sequence[Digest]) -> Collection[int]:
+        return (await self._read_nodes(saved)).manifests.keys()
+
+    async def _read_nodes(self, saved: Sequence[Digest]) -> SavedNodes:
+        if self._saved is None:
+            nodes = self._saved = await read_nodes(self._context.reader, saved)
+            self._generation = next_generation(self._context.node, nodes.last_generation, nodes.generations_held)
+        return self._saved
 
     async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio]) -> None:
         limits.check_node_allows(self._settings.soft_limits if self._settings else {})
-        images = await read_images(self._context.reader, saved, stdio.keys())
+        images = await read_images(self._context.reader, (await self._read_nodes(saved)).manifests, stdio.keys())
         glibcs = (copy for image in images.values() for copy in image.copies if _MAY_BE_GLIBC.search(copy.path))
         await self._software.restore(_names_in_bundle(images.values()), await together(map(self._copies.find, glibcs)))
         restoration = Restoration(
-            self._context, self._rank_parent, self._roots, self._copies, self._objects, self._threads
+            self._context, self._rank_parent, self._roots, self._copies, self._names, self._threads, self._generation
         )
 
         async def load_rank(rank: int, image: RankImage) -> None:
             ended: asyncio.Future[int] = asyncio.get_running_loop().create_future()
-            entry = _Rank(0, ended, _identities(stdio[rank]), image.cpu_flags)
+            entry = _Rank(0, ended, _identities(stdio[rank]), image.cpu_flags, PidTable(self._generation))
             if image.processes:
                 restored = await restoration.restore(rank, image, _fds(stdio[rank]))
                 entry.pid, entry.ending, entry.pids, entry.time = restored
             if image.exit_status is not None:
                 ended.set_result(image.exit_status)
                 entry.pid, entry.ending = 0, ended  # only its orphans were restored
-            self._adopt(rank, entry)
+            self._adopt(rank, entry, stdio[rank] if image.processes else None)
 
         try:
             await together(load_rank(rank, image) for rank, image in images.items())
+            self._names.check_names_are_free()
         finally:
             self._parked = Parked({p.pid: p for remotes in restoration.remotes for p in remotes.values()})
 
-    def _adopt(self, rank: int, entry: _Rank) -> None:
+    def _adopt(self, rank: int, entry: _Rank, stdio: Stdio | None) -> None:
+        """Without `stdio`, it has no processes."""
         self._ranks[rank] = entry
-        entry.finishing = asyncio.create_task(self._finish(entry))
+        pipes = [fd for fd in (_fds(stdio)[1:] if stdio else ()) if stat.S_ISFIFO(os.fstat(fd).st_mode)]
+        read_ends = [os.open(f"/proc/self/fd/{fd}", os.O_RDONLY | os.O_NONBLOCK) for fd in pipes]
+        entry.finishing = asyncio.create_task(self._finish(entry.ending, read_ends))
 
     async def wait(self, rank: int) -> int:
         return await asyncio.shield(self._ranks[rank].finishing)
 
-    async def _finish(self, entry: _Rank) -> int:
-        """As under mpiexec, a rank that succeeds has ended only once nothing that it left behind can still print."""
-        status = await entry.ending
-        while status == 0 and self._is_held_open(entry.stdio[1:]):
-            await asyncio.sleep(_LINGER_POLL_S)
-        return status
+    async def _finish(self, ending: asyncio.Future[int], read_ends: Sequence[int]) -> int:
+        """As under mpiexec, a rank that succeeds has ended only once nothing that it left behind can still print.
+
+        `read_ends` are of its output's pipes. They are never read, only asked whether any writer is left.
+        """
+        hang_ups = select.poll()
+        try:
+            for fd in read_ends:
+                hang_ups.register(fd, select.POLLHUP)
+            status = await ending
+            while status == 0 and not self._are_dead and len(hang_ups.poll(0)) < len(read_ends):
+                await asyncio.sleep(_LINGER_POLL_S)
+            return status
+        finally:
+            for fd in read_ends:
+                os.close(fd)
+
+    def families(self) -> dict[int, list[int]]:
+        tops = {rank: [pid] if pid and not self._ranks[rank].ending.done() else [] for rank, pid in self.pids().items()}
+        for pid in self._orphans():
+            with contextlib.suppress(OSError):
+                if found := _RANK_VARIABLE.search(procfs.read(pid, "environ")):
+                    tops.setdefault(int(found[1]), []).append(pid)
+        for family in tops.values():
+            for pid in family:
+                family += procfs.children(pid)
+        return tops
 
     def _orphans(self) -> list[int]:
         firsts = {entry.pid for entry in self._ranks.values()}
@@ -189,17 +233,8 @@ class Processes:
                 if b"TOWLINE_RANK=%d" % spawned_id in environment or environment == [b""]:  # the latter: inside exec
                     return False
         del self._ranks[spawned_id]
+        PidTable.withdraw(self._context.run_dir, spawned_id)
         return True
-
-    def _is_held_open(self, outputs: Sequence[Identity]) -> bool:
-        outputs = [output for output in outputs if output != identity(os.stat(os.devnull))]
-        orphans = self._orphans()
-        for pid in orphans:
-            orphans += procfs.children(pid)
-            with contextlib.suppress(OSError):
-                if any(identity(os.stat(f"/proc/{pid}/fd/{fd}")) in outputs for fd in procfs.descriptors(pid)):
-                    return True
-        return False
 
     def pids(self) -> Mapping[int, int]:
         return {rank: entry.pid for rank, entry in self._ranks.items() if entry.live}
@@ -222,12 +257,18 @@ class Processes:
 
     async def freeze(self, *, stay_parked: bool) -> Frozen:
         now = clocks.read_host()
-        ranks = [self._empty_capture(rank, entry, now) for rank, entry in self._ranks.items()]
+        files = NodeFiles(self._roots, self._writable, self._context.data_dir)
+        ranks = [self._empty_capture(rank, entry, now, files) for rank, entry in self._ranks.items()]
         spec = self._context.launch.spec
         cores = spec.slots_of([rank for rank in self._ranks if 0 <= rank < spec.ranks])
-        frozen = FrozenImages(ranks, self._copies, self._stored_pages, self._threads, cores, self._on_stored)
+        frozen = FrozenImages(
+            ranks, self._empty_node(), self._copies, self._stored_pages, self._threads, cores, self._on_stored
+        )
         try:
-            await (self._capture(ranks) if stay_parked else self._capture_to_buffers(ranks, frozen.buffers))
+            if stay_parked:
+                await self._capture(ranks, files)
+            else:
+                await self._capture_to_buffers(ranks, files, frozen.buffers)
         except BaseException as error:
             frozen.discard()
             if isinstance(error, CannotCut):
@@ -243,7 +284,12 @@ class Processes:
         self._copies.forget_stored()
         self._stored_pages = StoredPages()
 
-    def _empty_capture(self, rank: int, entry: _Rank, now: clocks.Readings) -> CapturedRank:
+    def _empty_node(self) -> NodeImages:
+        tables = [entry.pids for entry in self._ranks.values()]
+        held = {table.generation for table in tables}.union(*(generations_of(t.restored.values()) for t in tables))
+        return NodeImages(version=IMAGE_VERSION, ranks={}, generation=self._generation, generations_held=sorted(held))
+
+    def _empty_capture(self, rank: int, entry: _Rank, now: clocks.Readings, files: NodeFiles) -> CapturedRank:
         image = RankImage(
             version=IMAGE_VERSION,
             cpu_flags=entry.cpu_flags,
@@ -252,11 +298,13 @@ class Processes:
             exit_status=None if entry.pid in self._parked.remotes else entry.ending.result(),
             clocks_ns=entry.time.at(now),
         )
-        files = OpenFiles(entry.stdio, self._roots, self._writable, self._context.data_dir)
-        return CapturedRank(rank, image, files, [])
+        return CapturedRank(rank, image, OpenFiles(entry.stdio, files), [])
 
     async def _capture(
-        self, ranks: Sequence[CapturedRank], then: Callable[[CapturedRank], Awaitable[None]] | None = None
+        self,
+        ranks: Sequence[CapturedRank],
+        files: NodeFiles,
+        then: Callable[[CapturedRank], Awaitable[None]] | None = None,
     ) -> None:
         parked = self._parked
         tops = {rank: [entry.pid] if entry.pid in parked.remotes else [] for rank, entry in self._ranks.items()}
@@ -268,7 +316,8 @@ class Processes:
                 raise CannotCut(f"{procfs.name(orphan)} belongs to no rank. Leave TOWLINE_RANK as it is")
             tops[report.rank].append(orphan)
         made, level = self._objects.check(), self._context.launch.level
-        node = NodeAtCut(parked, reports, {}, MappedFiles(self._roots), self._isolation, made, level)
+        files.made_in_shared_memory.update(*made.values())
+        node = NodeAtCut(parked, reports, {}, MappedFiles(files), self._isolation, made, level)
 
         async def describe(rank: CapturedRank) -> None:
             await self._run(node.read_ahead, parked.family(tops[rank.rank]))
@@ -281,7 +330,9 @@ class Processes:
         await to_the_end(*map(describe, ranks))
         check_nothing_is_shared(ranks)
 
-    async def _capture_to_buffers(self, ranks: Sequence[CapturedRank], buffers: dict[int, Buffer]) -> None:
+    async def _capture_to_buffers(
+        self, ranks: Sequence[CapturedRank], files: NodeFiles, buffers: dict[int, Buffer]
+    ) -> None:
         """A rank whose buffers are at hand fills them while the next is being described."""
         filled: dict[int, Buffer] = {}
 
@@ -293,7 +344,7 @@ class Processes:
         async def fill_early(rank: CapturedRank) -> None:
             await together(fill(p, self._buffers.at_hand(p.remote.pid, p.space.size_bytes)) for p in rank.processes)
 
-        await self._capture(ranks, fill_early)
+        await self._capture(ranks, files, fill_early)
         processes = [process for rank in ranks for process in rank.processes]
         buffers |= self._buffers.take({p.remote.pid: p.space.size_bytes for p in processes})
         await together(fill(process, buffers.get(process.remote.pid)) for process in processes)
@@ -307,6 +358,10 @@ class Processes:
         frozen.buffers.clear()
 
     def release(self) -> None:
+        try:
+            self._names.begin()
+        except (CannotRestore, OSError) as error:
+            return self._context.break_off(str(error))
         self._release_when_stored = self._frozen is not None and not self._frozen.buffers
         if not self._release_when_stored:
             self._parked.release()
@@ -314,7 +369,8 @@ class Processes:
 
     async def close(self) -> None:
         await self._rank_parent.close()
-        self._objects.remove_made()
+        self._are_dead = True
+        self._names.close()
         await self._software.close()
         await together(entry.finishing for entry in self._ranks.values())
         self._frozen = None

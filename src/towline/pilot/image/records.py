@@ -1,6 +1,8 @@
 """The stored format of process images: a manifest for each node, which names a manifest for each of its ranks."""
 
+import os
 import socket
+import stat
 from typing import Literal, TypeVar
 
 import msgspec
@@ -8,8 +10,8 @@ import msgspec
 from towline.protocol.base import Digest, Record, Refusal
 from towline.protocol.versions import decode_versioned
 
-# Version 5 only adds fields, each with a default that says what version 4 meant.
-IMAGE_VERSION = 5
+# Versions 5 and 6 only add fields, each with a default that says what the version before meant.
+IMAGE_VERSION = 6
 _OLDEST_READABLE = 4
 
 
@@ -33,6 +35,17 @@ class FileCopy(Record):
     fingerprint: str
     chunks: list[Digest] | None
     modified: tuple[int, int] = (0, 0)  # inode, and time of its last change in nanoseconds
+
+
+class FileStatus(msgspec.Struct, array_like=True):
+    inode: int
+    size_bytes: int
+    mode: int
+    modified_ns: int
+
+    @classmethod
+    def of(cls, found: os.stat_result) -> "FileStatus":
+        return cls(found.st_ino, found.st_size, stat.S_IMODE(found.st_mode), found.st_mtime_ns)
 
 
 class Mapping(msgspec.Struct, array_like=True):
@@ -101,6 +114,7 @@ class OpenFile(Record):
     watched: list[tuple[int, Place, int]] = []  # inotify: each watch's number, file and mask
     may_be_absent: bool = False  # it lies in a directory of TOWLINE_WRITABLE, which may be a node's own
     spare: int | None = None  # which of the rank's unnamed files holds its content for that case
+    status: FileStatus | None = None  # of such a file at the cut
 
 
 class Lock(msgspec.Struct, array_like=True):
@@ -188,11 +202,15 @@ class RankImage(Record):
     memfd_names: dict[int, bytes] = {}  # for each of `unnamed` that memfd_create made, its label
     copies: list[FileCopy] = []
     clocks_ns: dict[int, int] = {}  # as the program would have read them at the cut
+    shared_memory_status: dict[int, FileStatus] = {}  # for each of `unnamed` that has a name
+    borrowed_names: list[bytes] = []  # those of `shared_memory_names` that the job may change, but did not make
 
 
 class NodeImages(Record):
     version: int
     ranks: dict[int, Digest]
+    generation: int = 0  # of the ids of the node's new processes
+    generations_held: list[int] | None = None  # by any id that its ranks may have
 
 
 _Stored = TypeVar("_Stored", RankImage, NodeImages)

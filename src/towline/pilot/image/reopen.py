@@ -7,9 +7,7 @@ share an offset again.
 import contextlib
 import fcntl
 import os
-import secrets
 import select
-import shutil
 import socket
 import stat
 import struct
@@ -25,6 +23,7 @@ from towline.pilot.image.paths import Roots
 from towline.pilot.image.records import CannotRestore, Descriptor, Lock, OpenFile, Pipe, RankImage
 from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.sockets import reconnect
+from towline.pilot.image.writable_files import find_again
 
 _ONLY_AT_FIRST_OPEN = os.O_CREAT | os.O_EXCL | os.O_TRUNC | os.O_TMPFILE | os.O_NOFOLLOW | os.O_ASYNC
 _EPOLL_CTL_ADD = 1
@@ -53,7 +52,7 @@ def reopen_all(
                 path = b"/proc/self/fd/%d" % (pipes if file.kind == "pipe" else unnamed)[file.number].fileno()
             elif file.place:
                 path = copies[file.place.path] if file.kind == "copy" else roots.path(file.place)
-            if file.may_be_absent and not os.path.exists(path):
+            if file.may_be_absent:
                 path = _make_again(file, path, unnamed, stack)
             if file.kind == "socket":
                 fd = sockets[file.number].detach()
@@ -100,23 +99,13 @@ def _listen(remote: RemoteProcess, fd: int, address: bytes) -> None:
 
 
 def _make_again(file: OpenFile, path: bytes, unnamed: Sequence[BinaryIO], stack: contextlib.ExitStack) -> bytes:
-    """For what the program has open in a writable directory that this node lacks. Returns the path to open."""
+    """For what the program has open in a writable directory, which may be a node's own. Returns the path to open."""
     if file.flags & os.O_DIRECTORY:
         os.makedirs(path, exist_ok=True)
         return path
-    spare = stack.enter_context(tempfile.TemporaryFile()) if file.spare is None else unnamed[file.spare]  # noqa: SIM115
-    spare.flush()
-    nameless = b"/proc/self/fd/%d" % spare.fileno()
-    try:
-        os.makedirs(os.path.dirname(path), exist_ok=True)
-        draft = b"%s.%s" % (path, secrets.token_hex(8).encode())  # other ranks may be making it too
-        shutil.copyfile(nameless, draft)
-        with contextlib.suppress(FileExistsError):
-            os.link(draft, path)
-        os.unlink(draft)
-    except OSError:  # it cannot be made at this site, and the user has said that its changes may be left behind
-        return nameless
-    return path
+    if found := find_again(path, file.flags, file.status, None if file.spare is None else unnamed[file.spare]):
+        return found
+    return find_again(path, file.flags, file.status, stack.enter_context(tempfile.TemporaryFile())) or path
 
 
 def open_despite_modes(path: bytes, flags: int) -> int:

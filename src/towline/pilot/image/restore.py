@@ -20,13 +20,14 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.image import clocks, layout, limits, rebuild
 from towline.pilot.image.copies import Copies, get_file
 from towline.pilot.image.filling import WINDOWS_FD, Filling, Windows, filling_for
-from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.paths import Roots
-from towline.pilot.image.pids import PidTable
+from towline.pilot.image.pids import GENERATIONS_OF_VERSION_5, PidTable, generations_of, next_generation
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import CannotRestore, NodeImages, Place, ProcessState, RankImage, decode
 from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.reopen import reopen_all
+from towline.pilot.image.shared_memory import SharedMemoryNames
+from towline.pilot.image.writable_files import find_again, set_status
 from towline.protocol.base import Digest
 from towline.store.api import Reader
 
@@ -36,10 +37,28 @@ _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
 
 
-async def read_images(reader: Reader, saved: Sequence[Digest], ranks: Collection[int]) -> dict[int, RankImage]:
-    manifests: dict[int, Digest] = {}
+@dataclass
+class SavedNodes:
+    """What all nodes of an earlier incarnation stored."""
+
+    manifests: dict[int, Digest]  # by rank
+    last_generation: int
+    generations_held: set[int]
+
+
+async def read_nodes(reader: Reader, saved: Sequence[Digest]) -> SavedNodes:
+    nodes = SavedNodes({}, 0, set())
     for payload in await together(map(reader.get_manifest, saved)):
-        manifests |= decode(payload, NodeImages).ranks
+        node = decode(payload, NodeImages)
+        nodes.manifests |= node.ranks
+        nodes.last_generation = node.generation
+        nodes.generations_held.update(
+            GENERATIONS_OF_VERSION_5 if node.generations_held is None else node.generations_held
+        )
+    return nodes
+
+
+async def read_images(reader: Reader, manifests: dict[int, Digest], ranks: Collection[int]) -> dict[int, RankImage]:
     if absent := [rank for rank in ranks if rank not in manifests]:
         raise CannotRestore(f"the checkpoint has no image of rank {absent[0]}")
     payloads = await together(reader.get_manifest(manifests[rank]) for rank in ranks)
@@ -67,8 +86,9 @@ class Restoration:
     rank_parent: RankParent
     roots: Roots
     copies: Copies
-    objects: NodeObjects
+    names: SharedMemoryNames
     threads: Executor
+    generation: int
     remotes: list[dict[int, RemoteProcess]] = field(default_factory=list)
     _resumed_at: clocks.Readings | None = None  # the same for all ranks, so that those who shared a clock still do
     _windows: Windows = field(default_factory=Windows)
@@ -102,7 +122,9 @@ class Restoration:
         restored = {remote.pid: known for known, remote in remotes.items()} | {
             self.rank_parent.pid: image.rank_parent_pid
         }
-        pids = PidTable(image.restores + 1, restored)
+        # The node's own is passed over only if there are more nodes than free generations, and this rank holds it.
+        generation = next_generation(0, self.generation - 1, generations_of(restored.values()))
+        pids = PidTable(generation, image.restores + 1, restored)
         pids.publish(self.context.run_dir, rank)
 
         found = await together(map(self.copies.find, image.copies))
@@ -113,6 +135,9 @@ class Restoration:
             descriptors = [(remotes[known], state.descriptors) for known, state in states.items()]
             host_pids = {known: remote.pid for known, remote in remotes.items()}
             await self._run(reopen_all, image, descriptors, stdio, self.roots, copies, unnamed, host_pids)
+            for number, status in image.shared_memory_status.items():
+                if not _borrowed_name(image, number):
+                    set_status(unnamed[number], status.mode, status.modified_ns)
         self._resumed_at = self._resumed_at or clocks.read_host()
         time = clocks.RankClocks.going_on_from(image.clocks_ns, self._resumed_at)
         time.publish(self.context.run_dir, rank)
@@ -128,8 +153,16 @@ class Restoration:
         states = filter(None, (process.state for process in image.processes))
         views = [mapping for state in states for mapping in state.mappings if mapping.unnamed == number]
         file: BinaryIO
-        if names := [path for path, named in image.shared_memory_names.items() if named == number]:
-            file = stack.enter_context(self.objects.make_again(rank, names))
+        names = [path for path, named in image.shared_memory_names.items() if named == number]
+        borrowed = _borrowed_name(image, number)
+        if names and not borrowed:
+            # Before version 6, a person's file that the rank was only reading passed for the rank's own.
+            opens = [
+                file.flags & os.O_ACCMODE for file in image.files if (file.kind, file.number) == ("unnamed", number)
+            ]
+            opens += [view.opened_for_writing for view in views]
+            may_be_input = number not in image.shared_memory_status and bool(opens) and not any(opens)
+            file = stack.enter_context(self.names.make_again(rank, names, may_go_unnamed=may_be_input))
         elif views or number in image.memfd_names:
             name = os.fsdecode(image.memfd_names.get(number, b"shared"))
             file = stack.enter_context(os.fdopen(memfd_create(name), "r+b"))
@@ -139,6 +172,9 @@ class Restoration:
             file.truncate(max(view.offset + view.size_bytes for view in views))
         else:
             await get_file(self.context.reader, chunks, file)
+        if borrowed:
+            path = await self._run(find_again, borrowed, os.O_RDWR, image.shared_memory_status[number], file)
+            file = stack.enter_context(open(path or borrowed, "r+b"))  # noqa: SIM115
         return file
 
     async def _restore_memory(
@@ -171,3 +207,7 @@ class Restoration:
 
         await together(fill() for _ in range(_CHUNKS_AT_ONCE_A_PROCESS))
         await self._run(filling.check)
+
+
+def _borrowed_name(image: RankImage, number: int) -> bytes | None:
+    return next((path for path in image.borrowed_names if image.shared_memory_names[path] == number), None)

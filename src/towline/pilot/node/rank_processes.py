@@ -6,7 +6,6 @@ import errno
 import itertools
 import os
 import signal
-from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -22,13 +21,14 @@ from towline.pilot.image import Processes, layout
 from towline.pilot.image.limits import lowered
 from towline.pilot.node.cores import CoreClaim
 from towline.pilot.node.environment import build_environment, find_executable
+from towline.pilot.node.memory_use import use_above
 from towline.pilot.node.output import Output
 from towline.pilot.node.verdict import Ending, with_stderr
 from towline.pilot.software.bundles import read_settings
 from towline.protocol.base import Digest
 from towline.protocol.gang import Failure
 from towline.protocol.snapshot import Phase
-from towline.protocol.spawned import is_spawned, name_of, root_rank_of
+from towline.protocol.spawned import name_of, root_rank_of
 
 SHELL = Path("/bin/sh")
 MEMORY_CHECK_S = 0.5
@@ -92,8 +92,11 @@ class RankProcesses:
         self._adopt(ranks)
 
     async def load(self, phase: Phase, saved: Sequence[Digest]) -> None:
-        """The processes stay parked."""
-        if ranks := [*self.ranks_of(phase), *self._fabric.spawned()]:
+        """The processes stay parked. Those of an earlier phase may have left helpers running."""
+        homes = {*self.ranks_of("before"), *self._mpi_ranks}
+        ranks = [*self.ranks_of(phase), *self._fabric.spawned()]
+        earlier = [rank for rank in await self.processes.saved_ranks(saved) if root_rank_of(rank) in homes]
+        if ranks := list(dict.fromkeys([*ranks, *earlier])):
             if 0 in ranks and self._spec.stdin and self._stdin.exists():
                 await self._files.materialize(self._stdin)
             with contextlib.ExitStack() as stack:
@@ -178,13 +181,14 @@ class RankProcesses:
 
     def _adopt(self, ranks: Sequence[int]) -> None:
         pids, free_cores = self.processes.pids(), iter(self._claim.cores)
+        spawned = set(self._fabric.spawned())
         for rank in ranks:
             cores = (
                 list(itertools.islice(free_cores, self._spec.size_at(rank).cores)) if rank in self._mpi_ranks else []
             )
             self._statuses[rank] = asyncio.ensure_future(self.processes.wait(rank))
             self._statuses[rank].add_done_callback(lambda _: self._changes.notify())
-            if is_spawned(rank):
+            if rank in spawned:
                 self._tasks.start(self._forget_when_ended(rank))
             if pid := pids.get(rank):
                 memory.sacrifice_first(pid)
@@ -259,13 +263,20 @@ class RankProcesses:
         while True:
             await asyncio.sleep(MEMORY_CHECK_S)
             self.oom_killed()
-            used_bytes: Counter[int] = Counter()
-            for each, pid in self.processes.pids().items() if limits else ():
-                used_bytes[root_rank_of(each)] += memory.resident_bytes(pid)
-            for rank, used in used_bytes.items():
-                if (limit_bytes := limits.get(rank)) and used > limit_bytes:
+            for rank, pids in self._processes_by_rank().items() if limits else ():
+                if (limit_bytes := limits.get(rank)) and (used := await use_above(limit_bytes, pids)):
                     text = f"rank {rank} ran out of memory: it uses {used >> 20} MiB of {limit_bytes >> 20} asked for"
                     return Failure(text=with_stderr(text, self._output.stderr_tail(rank)))
+
+    def _processes_by_rank(self) -> dict[int, list[int]]:
+        """A job of an earlier release was never charged for orphans, or for the children of other threads."""
+        families = self.processes.families()
+        if self._context.launch.level < 2:
+            families = {rank: list(memory.family(pid)) for rank, pid in self.processes.pids().items()}
+        by_rank: dict[int, list[int]] = {}
+        for each, pids in families.items():
+            by_rank.setdefault(root_rank_of(each), []).extend(pids)
+        return by_rank
 
     async def close(self) -> None:
         """May be called again."""
