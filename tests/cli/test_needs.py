@@ -101,6 +101,17 @@ def test_the_last_job_of_a_chain_brings_what_the_earlier_one_changed(user):
     assert {path.name: path.read_text() for path in user.cwd.iterdir()} == expected
 
 
+def test_a_job_that_only_reads_what_it_is_given_harms_no_newer_result_and_no_template(user):
+    (user.cwd / "namelist").write_text("seed {member}\n")
+    [first] = submit(user, "echo year 10 > state", "--array", "7", "--template", "namelist")
+    output_of(user, "echo year 100 > state", "--input-from", f"{first}:state")
+    user("fetch", "last", ".")
+    ran = user("run", "-n", 1, "--input-from", f"{first}:*", "--", "sh", "-c", "cat namelist state > seen")
+    assert "state was left alone: it is newer" in ran.stderr
+    expected = {"namelist": "seed {member}\n", "state": "year 100\n", "seen": "seed 7\nyear 10\n"}
+    assert {path.name: path.read_text() for path in user.cwd.iterdir()} == expected
+
+
 def test_files_are_taken_from_behind_a_link_and_put_behind_one(user, tmp_path):
     (tmp_path / "scratch").mkdir()
     (user.cwd / "out").symlink_to("../scratch")

@@ -122,3 +122,24 @@ async def test_the_lines_that_an_older_release_recorded_are_not_repeated(top):
     record.save_record(record.Record(1, root, appended={root + b"/log": {job.name: len("head\n1\n")}}))
     await job.fetch()
     assert files_in(job.directory) == {"log": "head mine 1 more 2"}
+
+
+@pytest.mark.parametrize("mirrors", [False, True])
+async def test_a_directory_that_is_put_back_as_it_was_submitted_gets_all_again(top, mirrors):
+    job = await played(top, "echo head > log; echo 0 > state", "echo 1 >> log; echo 11 > state", appended="log")
+    shell(top, "cp -a run archive")
+    await job.fetch(mirrors=mirrors)
+    shell(top, "rm -r run; mv archive run")
+    for _ in range(2):
+        await job.fetch()
+        assert files_in(top / "run") == {"log": "head 1", "state": "11"}
+
+
+@pytest.mark.parametrize("mirrors", [(True, True), (True, False), (False, True)])
+async def test_runs_that_overlap_keep_each_others_results_whatever_was_fetched_before(top, mirrors):
+    stopped = await played(top, "true", "echo 0 > scratch", name="0")
+    await stopped.fetch(mirrors=True, may_go_on=True)
+    a, b = [await played(top, "true", f"echo {name} > result", name=name) for name in "ab"]
+    await a.fetch(mirrors=mirrors[0])
+    await b.fetch(mirrors=mirrors[1])
+    assert files_in(top / "run") == {"scratch": "0", "result": "b", "result.yours": "a"}

@@ -48,5 +48,6 @@ async def test_a_file_is_read_in_one_version_or_not_at_all(job, monkeypatch, nod
         with pytest.raises(Refusal, match="overwrote f while it was being read"):
             [data async for data in pieces]
     owner.closed.set_result("closed")
-    await asyncio.sleep(0)
-    assert not job.spaces[0]._replica.pins and not job.spaces[0]._replica.model.watched
+    async with asyncio.timeout(20):  # content that is on its way from the other node holds a pin too
+        while job.spaces[0]._replica.pins or job.spaces[0]._replica.model.watched:
+            await asyncio.sleep(0.01)

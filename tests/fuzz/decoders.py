@@ -59,7 +59,7 @@ from towline.site.providers.base import QueueError, Site
 from towline.store import manifest, tree
 from towline.store import wire as store_wire
 from towline.store.api import StoreError
-from towline.store.tree_join import Join
+from towline.store.tree_join import Join, Output
 from towline.store.tree_namespace import Namespace
 
 encode = msgspec.msgpack.encode
@@ -296,7 +296,7 @@ def trees_with_the_submitters_paths():
     def read(data):
         found = tree.decode_tree(data)
         with contextlib.suppress(Refusal):
-            Join(found).add("job 1", Namespace(found), "*", "taken")
+            Join(found).add("job 1", Output(Namespace(found), found), "*", "taken")
         assert all(path.startswith(b"/out/") for path in View(found, found, b"/out").for_copy(()))
 
     paths = tree.SubmitterPaths(b"/run", b"/logical", targets=[b"/t"], links_on_the_way=[b"/logical"])

@@ -10,7 +10,7 @@ from collections import OrderedDict
 import msgspec
 
 from towline.coordinator.state.dependencies import Gathered
-from towline.coordinator.state.instructions import GatherInputs
+from towline.coordinator.state.instructions import GatherInputs, Source
 from towline.coordinator.stores import Driver
 from towline.host.tasks import Tasks, together
 from towline.net.network import Network
@@ -20,9 +20,9 @@ from towline.protocol.snapshot import Snapshot
 from towline.protocol.store import Hold
 from towline.store.api import StoreError
 from towline.store.client import StoreClient
-from towline.store.tree import put_tree, read_tree
+from towline.store.tree import Tree, put_tree, read_tree
 from towline.store.tree_content import StoredContent
-from towline.store.tree_join import Join
+from towline.store.tree_join import Join, Output
 from towline.store.tree_namespace import Namespace
 
 _JOBS_AT_ONCE = 8
@@ -36,7 +36,7 @@ class Gathering:
         self._store: StoreClient | None = None
         self._tasks = Tasks(lambda error: driver.give_up(error) if isinstance(error, Exception) else None)
         self._turns = asyncio.Semaphore(_JOBS_AT_ONCE)
-        self._outputs: OrderedDict[Digest, Namespace] = OrderedDict()
+        self._outputs: OrderedDict[Digest, Output] = OrderedDict()
 
     def carry_out(self, order: GatherInputs) -> None:
         self._store = self._store or StoreClient(self._network)
@@ -63,7 +63,7 @@ class Gathering:
         content = StoredContent([store.reader(sites) for sites in holders])
         for start in range(0, len(order.sources), _OUTPUTS_AHEAD):
             sources = order.sources[start : start + _OUTPUTS_AHEAD]
-            outputs = await together(self._output(store, source.output) for source in sources)
+            outputs = await together(self._output(store, source) for source in sources)
             for source, output in zip(sources, outputs, strict=True):
                 await asyncio.to_thread(join.add, f"job {source.job}", output, source.pattern, source.directory)
                 await join.compare(content)
@@ -73,15 +73,19 @@ class Gathering:
         await writer.sync()
         return Stored(root=root, sites=[site])
 
-    async def _output(self, store: StoreClient, stored: Stored) -> Namespace:
+    async def _output(self, store: StoreClient, source: Source) -> Output:
+        stored = source.output
         if (output := self._outputs.get(stored.root)) is None:
             reader = store.reader(stored.sites)
             try:
                 snapshot = msgspec.msgpack.decode(await reader.get_manifest(stored.root), type=Snapshot)
             except msgspec.DecodeError as error:
                 raise StoreError(f"invalid output: {error}", "invalid") from None
-            output = await asyncio.to_thread(Namespace, await read_tree(reader, snapshot.files))
-            self._outputs[stored.root] = output
+            files = await asyncio.to_thread(Namespace, await read_tree(reader, snapshot.files))
+            # An output is whole without its inputs, which may have been destroyed.
+            sites = source.inputs.sites
+            inputs = await read_tree(store.reader(sites), source.inputs.root) if sites else Tree([])
+            output = self._outputs[stored.root] = Output(files, inputs)
             while len(self._outputs) > _OUTPUTS_KEPT:
                 self._outputs.popitem(last=False)
         return output

@@ -1,15 +1,33 @@
 """Adds files of other jobs' outputs to a job's inputs. The new tree names the same chunks, so no content is copied."""
 
+import functools
 import os
+from dataclasses import dataclass
 
 import msgspec
 
 from towline.protocol.base import Refusal
-from towline.store.tree import Directory, File, Symlink, Tree, parents_of
+from towline.store.tree import Directory, Entry, File, Symlink, Tree, parents_of
 from towline.store.tree_content import StoredContent
 from towline.store.tree_namespace import Named, Namespace
 from towline.store.tree_patterns import Patterns
 from towline.store.tree_scan import MAX_ENTRIES
+
+
+@dataclass
+class Output:
+    files: Namespace
+    inputs: Tree  # of the job that made it
+
+    @functools.cached_property
+    def _filled(self) -> dict[bytes, Entry]:
+        filled = set(self.inputs.supplied) - set(self.inputs.given)
+        return {entry.path: entry for at, entry in enumerate(self.inputs.entries) if at in filled}
+
+    def is_filled_template(self, entry: Named) -> bool:
+        """One whose content the job has left alone."""
+        filled = self._filled.get(entry.path)
+        return isinstance(entry, File) and isinstance(filled, File) and entry.mtime_ns == filled.mtime_ns
 
 
 class Join:
@@ -19,21 +37,22 @@ class Join:
         self._filled = {path for at, path in paths if at in inputs.supplied}  # from templates
         self._givers: dict[bytes, str] = {}  # by path: whose file lies there
         self._alike: set[bytes] = set()  # where that is the job's own file, which the other job had left alone
+        self._filled_by_giver: set[bytes] = set()  # where the job's own file is the template of the other job's
         self._rivals: list[tuple[File, File, Refusal]] = []  # two jobs' files for one path, which may be equal
 
-    def add(self, giver: str, output: Namespace, pattern: str, directory: str) -> None:
+    def add(self, giver: str, output: Output, pattern: str, directory: str) -> None:
         """Raises Refusal, with a reason for the job to fail.
 
         A file takes the place of the job's own of that path, unless that is a filled template.
         """
         patterns, has_matched = Patterns([pattern]), False
         top = b"" if directory == "." else os.fsencode(directory) + b"/"
-        for count, (path, entry) in enumerate(output.walk()):
+        for count, (path, entry) in enumerate(output.files.walk()):
             if max(count, len(self._joined.entries)) > MAX_ENTRIES:
                 raise Refusal(f"with the output of {giver}, it would have more than {MAX_ENTRIES:,} files")
             if patterns.choose(path):
                 has_matched = True
-                self._put(giver, top + path, entry)
+                self._put(giver, top + path, entry, is_filled=output.is_filled_template(entry))
         if not has_matched:
             raise Refusal(f"no file in the output of {giver} matches {pattern}")
 
@@ -47,11 +66,13 @@ class Join:
     def tree(self) -> Tree:
         tree, directory = self._joined.to_tree(), self._joined.directory
         paths = [os.path.join(directory, entry.path) for entry in tree.entries]
-        tree.given = [at for at, path in enumerate(paths) if path in self._givers and path not in self._alike]
-        tree.supplied = sorted(tree.given + [at for at, path in enumerate(paths) if path in self._filled])
+        filled = self._filled | self._filled_by_giver
+        given = self._givers.keys() - self._alike - filled
+        tree.given = [at for at, path in enumerate(paths) if path in given]
+        tree.supplied = [at for at, path in enumerate(paths) if path in given or path in filled]
         return tree
 
-    def _put(self, giver: str, path: bytes, entry: Named) -> None:
+    def _put(self, giver: str, path: bytes, entry: Named, *, is_filled: bool) -> None:
         joined, (parent, _, name) = self._joined, path.rpartition(b"/")
         if isinstance(entry, Directory):
             self._make_directory(giver, path, entry)
@@ -76,6 +97,8 @@ class Join:
             self._alike.add(real)
         else:
             self._alike.discard(real)
+        if there and is_filled:
+            self._filled_by_giver.add(real)
         self._givers[real] = giver
         joined.put(real, msgspec.structs.replace(entry))  # a copy, or two of one file would become hard links
 

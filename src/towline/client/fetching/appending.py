@@ -42,7 +42,7 @@ class Appends:
         if step.way is not Way.APPEND:
             table.jobs[self._job] = Lines(VOID)
             return self._at_risk.append(real)
-        if not adding.has_whole:  # another job's append may have closed a pending one since the plan was made
+        if not (adding.has_whole or adding.is_put_back):  # another append may have closed a pending one meanwhile
             adding.lines = table.jobs.get(self._job, adding.lines)
         lines = table.jobs[self._job] = adding.lines
         table.unknown_bytes = min(table.unknown_bytes, size or 0)

@@ -97,6 +97,10 @@ async def write_job(
                     raise
             else:
                 fetch.notes += _notes_on_links(view, planner, plan) if planner.updates else []
+                fetch.notes += [
+                    f"{os.fsdecode(real)} was left alone: it is newer than the one that the job got from another job"
+                    for real in plan.outdated
+                ]
                 return set_aside
 
 

@@ -41,6 +41,7 @@ class Adding:
     changes_mode: bool = False
     unproven: list[Piece] = field(default_factory=list)  # lines that are here, which this version may lack
     may_be_there: bool = False  # the file has bytes that no ledger accounts for
+    is_put_back: bool = False  # the file is as it was submitted, so it has no lines, whatever the ledger says
 
 
 @dataclass
@@ -56,15 +57,16 @@ class FileStep:
     origin: int = -1  # as in `Written`
     adding: Adding | None = None  # with another way than APPEND, if the lines that are here are not this version's
     is_filled: bool = False  # as in `Written`
+    is_from_run: bool = False  # as in `Written`
     is_nameless: bool = False  # the job has removed or replaced these names, so the step comes before all others
     also: list[bytes] = field(default_factory=list)  # the inode's other names, which see the lines that are appended
 
     def written(self, real: bytes, job: str) -> Written:
         """What the record is to say of one name, as far as that is known beforehand."""
         entry, is_rewritten = msgspec.structs.replace(self.file, path=real), self.adding is None
-        return Written(
-            entry, job, entry.mtime_ns, origin=self.origin, is_rewritten=is_rewritten, is_filled=self.is_filled
-        )
+        written = Written(entry, job, entry.mtime_ns, origin=self.origin, is_rewritten=is_rewritten)
+        written.is_filled, written.is_from_run = self.is_filled, self.is_from_run
+        return written
 
 
 @dataclass
@@ -75,6 +77,7 @@ class Plan:
     links: list[Symlink] = field(default_factory=list)
     twins: dict[bytes, bytes] = field(default_factory=dict)  # by link: an earlier one that is the same inode in the job
     present: list[File] = field(default_factory=list)  # already here, under these paths
+    outdated: list[bytes] = field(default_factory=list)  # where another job gave it an older file than lies here
     found: dict[bytes, os.stat_result | None] = field(default_factory=dict)  # what was here when the plan was made
 
 
@@ -135,10 +138,15 @@ class Planner:
         return [directory + b"/" + draft[0] for draft in drafts if draft[1] in marks]
 
     def known(self, real: bytes, status: os.stat_result | None) -> File | Symlink | None:
-        """The entry at the path, if it is unchanged since it was submitted or since a fetch wrote it."""
+        """The entry at the path, if it is unchanged since it was submitted or since a fetch wrote it.
+
+        Between `run` and another job, what either has written counts as the user's.
+        """
         if real in self.edited:
             return None
         written, sent = self.record.written.get(real), self.sent.get(real)
+        if written and written.job != self.job and (written.is_from_run or self.mirrors):
+            written = None
         if status and written and not written.is_merged and is_as(written.entry, written.mtime_ns, status, real):
             return written.entry
         if status and sent and not isinstance(sent.entry, Directory):
@@ -226,7 +234,15 @@ class Planner:
     def _last_fetched(self, real: bytes) -> Written | None:
         """What the last fetch of this job wrote at the path, whatever has become of it."""
         written = self.record.written.get(real)
-        return written if written and written.job == self.job else None
+        return written if written and written.job == self.job and not self._is_put_back(real, written) else None
+
+    def _is_put_back(self, real: bytes, written: Written | None) -> bool:
+        """Whether the file is as it was submitted, and not as it was fetched."""
+        status, sent = self._plan.found.get(real), self.sent.get(real)
+        if not (status and sent and isinstance(sent.entry, File)) or real in self.edited:
+            return False
+        is_as_fetched = written and is_as(written.entry, written.mtime_ns, status, real)
+        return is_as(sent.entry, sent.entry.mtime_ns, status, real) and not is_as_fetched
 
     def _is_due(self, item: Item) -> bool:
         """Whether something else is to lie at the path than does now."""
@@ -247,7 +263,9 @@ class Planner:
         if not status and any(map(self._last_fetched, parents_of(real))):  # it was a fetch that removed it
             return False
         if item.source is Source.GIVEN:
-            return status is None
+            is_newer = bool(status and status.st_mtime_ns > item.entry.mtime_ns)
+            self._plan.outdated += [real] * (is_newer and isinstance(item.entry, File))
+            return status is None or is_newer
         if item.source is Source.FILLED:  # what lies here is the template, unless another job's values were fetched
             written = self.record.written.get(real)
             return not (written and written.is_filled and self.known(real, status) is written.entry)
@@ -258,7 +276,7 @@ class Planner:
         assert isinstance(file, File)
         directory = next((each for each in parents_of(file.path) if each not in found or self.is_directory(each)), b"")
         step = FileStep(file, [item.entry.path for item in items], way, self.draft_in(directory, file), needed, old)
-        step.is_filled = items[0].source is Source.FILLED
+        step.is_filled, step.is_from_run = items[0].source is Source.FILLED, self.mirrors
         self._plan.files.append(step)
         return step
 
@@ -368,6 +386,8 @@ class Planner:
             adding.has_whole = True
             self._step(items, Way.APPEND, file.extents, None).adding = adding
             return
+        if self._is_put_back(real, last):
+            lines, adding.is_put_back = None, True
         is_cut_back = lines and not VOID < (lines.pending or lines).end <= file.size_bytes
         if is_cut_back or real in self.diverged or (last and last.is_rewritten):
             if step := self._plan_file(items) if may_replace else None:

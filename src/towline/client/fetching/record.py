@@ -39,6 +39,7 @@ class Written(msgspec.Struct, array_like=True):
     origin: int = -1  # if the file is the very inode that was submitted: its index among the job's inputs
     is_rewritten: bool = False  # it was not written as a file that the job had only appended to
     is_filled: bool = False  # it is what a template had become
+    is_from_run: bool = False  # so it may be the only copy
 
 
 class Changing(msgspec.Struct, array_like=True):

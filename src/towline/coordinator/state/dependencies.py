@@ -135,7 +135,8 @@ class Dependencies:
             for giver in taken.jobs:
                 if (output := context.tables.jobs[giver].output) is None or replication.is_lost(output):
                     return self._outcomes.end(job, "failed", f"every copy of the output of job {giver} is destroyed")
-                sources.append(Source(giver, replication.stored(output), taken.pattern, taken.directory))
+                inputs = replication.stored(context.tables.specs[giver].inputs)
+                sources.append(Source(giver, replication.stored(output), taken.pattern, taken.directory, inputs))
         sites = list(dict.fromkeys([*self._sites_with_parts(job.id), *replication.storage]))
         sites.sort(key=lambda site: not replication.storage[site].reachable or replication.storage[site].usage.full)
         self._retention.open_upload(_hold_of(job), _hold_of(job))

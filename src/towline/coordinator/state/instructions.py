@@ -64,6 +64,7 @@ class Source:
     output: Stored
     pattern: str
     directory: str
+    inputs: Stored
 
 
 @dataclass(slots=True)
