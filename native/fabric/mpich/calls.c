@@ -7,6 +7,8 @@ BLOCKS(Comm_spawn_multiple)
 BLOCKS(Comm_accept)
 BLOCKS(Comm_connect)
 BLOCKS(Session_finalize)
+BLOCKS(Mrecv)
+BLOCKS(Mrecv_c)
 
 /* Under mpiexec on one node, another rank's put needs no help from its target, so programs wait for one with this call
  * alone. MPICH does not poll in it. */

@@ -27,6 +27,26 @@ static void send_atomic(int peer, struct atomic message) {
                               .peer = peer});
 }
 
+/* Version 4.1 locks a dynamic window's list of regions, and then waits for a shared lock on the same word, which it
+ * would never get. So a thread's newest exclusive lock is hidden from its own request to share it. */
+#define EXCLUSIVE (1ULL << 63)
+static __thread struct {
+    int peer;
+    uint64_t address;
+} newest_lock;
+
+void forget_newest_lock(void) { newest_lock.address = 0; }
+
+/* The bits of the answer that the library is not to see. */
+static uint64_t hidden_bits(int peer, const struct atomic *request) {
+    if (request->operation == FI_CSWAP && request->operand == EXCLUSIVE && is_version_4()) {
+        newest_lock.peer = peer;
+        newest_lock.address = request->address;
+    }
+    bool is_held = newest_lock.peer == peer && newest_lock.address == request->address;
+    return is_held && request->operation == FI_SUM && request->operand == 1 ? EXCLUSIVE : 0;
+}
+
 /* Returns the old value. */
 static uint64_t carry_out(const struct atomic *request) {
     uint64_t old = 0, new = request->operand;
@@ -48,7 +68,7 @@ static uint64_t carry_out(const struct atomic *request) {
 static void take_answer(int peer, const struct atomic *answer) {
     struct op *asked = ticket_holder(answer->ticket);
     if (!asked || asked->flags != FI_ATOMIC || asked->peer != peer) die("a damaged message has come from another rank");
-    if (asked->buffer) memcpy(asked->buffer, &answer->operand, asked->size);
+    if (asked->buffer) memcpy(asked->buffer, &(uint64_t){answer->operand & ~asked->ignore}, asked->size);
     access_is_done(asked->context);
     note_completion(2);
     ticket_end(answer->ticket);
@@ -80,6 +100,7 @@ static ssize_t compare_and_write(struct fid_ep *ep, const void *operand, size_t 
     request.ticket = ticket_for(op_copy(&(struct op){.kind = UNTAGGED,
                                                      .context = context,
                                                      .flags = FI_ATOMIC,
+                                                     .ignore = hidden_bits(peer_at(to), &request),
                                                      .buffer = old,
                                                      .size = request.width,
                                                      .peer = peer_at(to)}));

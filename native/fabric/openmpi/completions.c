@@ -30,6 +30,8 @@ static bool advance(struct queue *wanted) {
 /* Reads the completions at the head of the queue that are errors, or those that are not. */
 static ssize_t read_messages(char *out, size_t room, bool errors) {
     size_t each = errors ? offsetof(struct fi_cq_err_entry, err_data) : sizeof(struct fi_cq_tagged_entry), count = 0;
+    bool has_claimed = false;
+    before_reading_messages();
     fabric_enter();
     bool delivers = advance(&messages);
     while (count < room && messages.head && !!messages.head->error == errors) {
@@ -47,12 +49,18 @@ static ssize_t read_messages(char *out, size_t room, bool errors) {
         bool is_message = op->flags & FI_RECV && op->error != FI_ENOMSG;
         if (op->error != FI_ENOMSG) note_completion(is_message);
         delivers |= is_message;
+        has_claimed |= (op->flags & (FI_PEEK | FI_CLAIM)) == FI_CLAIM;
         note_claimed(op);
         pool_free(op, sizeof *op);
     }
     bool more = messages.head;
     fabric_leave();
     if (delivers) shim_await_lease();
+    for (size_t i = 0; has_claimed && i < count; i++) {
+        const struct fi_cq_tagged_entry *entry = (void *)(out + each * i);
+        if (entry->flags & FI_RECV) unpack_matched(entry->buf, entry->len);
+    }
+    if (count) after_reading_messages();
     return count ? (ssize_t)count : more && !errors ? -FI_EAVAIL : -FI_EAGAIN;
 }
 

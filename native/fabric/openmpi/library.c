@@ -106,12 +106,7 @@ bool is_in_order(handle type, long bytes) {
 
 /* MPI_Pack stops at 2 GiB. A gather on one rank converts between any two types, and sends nothing. */
 
-struct plain_bytes {
-    int count;
-    handle type;
-};
-
-static struct plain_bytes describe_bytes(long bytes) {
+struct plain_bytes describe_bytes(long bytes) {
     if (bytes <= INT_MAX) return (struct plain_bytes){bytes, MPI_PACKED};
     enum { PIECE_BYTES = 1 << 30 };
     handle parts[2] = {0, MPI_BYTE}, whole;

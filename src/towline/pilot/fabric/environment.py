@@ -21,6 +21,8 @@ _SETTINGS = {
     "MPIR_CVAR_CH4_OFI_ENABLE_RMA": "-1",
     "MPIR_CVAR_CH4_OFI_AM_LONG_FORCE_PIPELINE": "0",
     "MPIR_CVAR_CH4_OFI_EAGER_THRESHOLD": "-1",
+    # Types with holes go through MPICH's handlers, whose requests end with their data: native/fabric/mpich/windows.c.
+    "MPIR_CVAR_CH4_IOV_DENSITY_MIN": str(2**31 - 1),
     # It is measured on the wall clock, so a move in the middle of a connect or a spawn would use it up.
     "MPIR_CVAR_CH4_COMM_CONNECT_TIMEOUT": "0",
     # UCX is linked in and unused. It must not take over signals or the allocator.

@@ -31,6 +31,8 @@ _BY_VERSION = {
         "btl": "self,ofi",
         "osc": "pt2pt,rdma,sm",
         "osc_rdma_btls": "ofi",
+        # Short accumulates would go word by word, which returns garbage for derived types and hangs across two words.
+        "osc_rdma_network_max_amo": "0",
         "ess": "pmi",
         "pmix": "^flux,isolated,s1,s2,cray",
         "orte_create_session_dirs": "0",

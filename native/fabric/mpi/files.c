@@ -1,0 +1,46 @@
+/* Both libraries keep a file's shared pointer in another file beside it, and Open MPI makes that at every open. A job
+ * may only read outside its two directories, so a file there is opened through a link in its scratch directory. */
+#include "library.h"
+#include <errno.h>
+#include <libgen.h>
+#include <limits.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+enum { MPI_MODE_RDONLY = 2, MPI_MODE_DELETE_ON_CLOSE = 16 };
+
+static bool lies_in(const char *real_path, const char *directory) {
+    char real[PATH_MAX];
+    size_t length = realpath(directory, real) ? strlen(real) : 0;
+    return length && !strncmp(real_path, real, length) && real_path[length] == '/';
+}
+
+/* All but the last part, which may be a link or absent. False if there is no such directory. */
+static bool resolve(const char *name, char path[PATH_MAX]) {
+    if (strlen(name) >= PATH_MAX || !realpath(dirname(strdupa(name)), path)) return false;
+    size_t used = strlen(path);
+    return snprintf(path + used, PATH_MAX - used, "/%s", basename(strdupa(name))) < PATH_MAX - used;
+}
+
+/* The ranks that open a file together must come to the same link, so its name is a hash of the file's path. */
+static const char *name_for_reading(const char *name, char link[PATH_MAX]) {
+    const char *scratch = getenv("TOWLINE_SCRATCH");
+    char path[PATH_MAX];
+    if (!scratch || !resolve(name, path) || lies_in(path, "/proc/self/fd/800/work") || lies_in(path, scratch))
+        return name;
+    uint64_t hash = 0xcbf29ce484222325;
+    for (const char *at = path; *at; at++) hash = (hash ^ (unsigned char)*at) * 0x100000001b3;
+    snprintf(link, PATH_MAX, "%s/.mpi-input-%016lx", scratch, hash);
+    return !symlink(path, link) || errno == EEXIST ? link : name;
+}
+
+static int open_file(handle comm, const char *name, int mode, handle info, void *file) {
+    char link[PATH_MAX];
+    if (name && (mode & (MPI_MODE_RDONLY | MPI_MODE_DELETE_ON_CLOSE)) == MPI_MODE_RDONLY && shim_level() >= 2)
+        name = name_for_reading(name, link);
+    return LIBRARY(MPI_File_open, comm, name, mode, info, file);
+}
+
+REPLACES(File_open, WHILE_BLOCKING(open_file(a, (char *)b, c, d, (void *)e)))

@@ -1,0 +1,127 @@
+/* One-sided calls under MPICH. It carries out most of them in its own handlers, which check no bounds, so the origin
+ * checks each against the size of the target's window. */
+#include "fabric/mpi/collectives.h"
+#include "fabric/mpi/notes.h"
+#include "mpich.h"
+#include <limits.h>
+#include <stdio.h>
+#include <stdlib.h>
+
+BLOCKS(Win_lock)
+BLOCKS(Win_unlock)
+BLOCKS(Win_lock_all)
+BLOCKS(Win_unlock_all)
+BLOCKS(Win_flush)
+BLOCKS(Win_flush_all)
+BLOCKS(Win_flush_local)
+BLOCKS(Win_flush_local_all)
+
+struct window {
+    struct note note;
+    int ranks, own_rank;
+    struct part {
+        long bytes, unit_bytes;
+    } parts[];
+};
+
+static struct notes windows;
+
+int PMPI_Allgather(ARGS(long));
+
+static int note_window(handle window, handle comm, struct part own) {
+    int ranks;
+    if (shim_level() < 2) return 0;
+    LIBRARY(MPI_Comm_size, comm, &ranks);
+    struct window *noted = allocate(sizeof *noted + ranks * sizeof own);
+    *noted = (struct window){{window}, ranks};
+    LIBRARY(MPI_Comm_rank, comm, &noted->own_rank);
+    note_add(&windows, &noted->note);
+    return PMPI_Allgather((long)&own, sizeof own, MPI_BYTE, (long)noted->parts, sizeof own, MPI_BYTE, comm, 0, 0, 0, 0,
+                          0);
+}
+
+static int free_window(handle *window) {
+    if (window) free(note_take(&windows, *window));
+    return LIBRARY(MPI_Win_free, window);
+}
+
+#define MAKES(name, bytes, unit_bytes, comm) \
+    REPLACES(name, WHILE_BLOCKING(LIBRARY(MPI_##name, ARGS()) \
+                                      ?: note_window(*(handle *)f, comm, (struct part){bytes, unit_bytes})))
+MAKES(Win_create, b, (int)c, e)
+MAKES(Win_create_c, b, c, e)
+MAKES(Win_allocate, a, (int)b, d)
+MAKES(Win_allocate_c, a, b, d)
+MAKES(Win_allocate_shared, a, (int)b, d)
+MAKES(Win_allocate_shared_c, a, b, d)
+REPLACES(Win_free, WHILE_BLOCKING(free_window((handle *)a)))
+
+/* Other wrong arguments are left for the library to report. */
+static void check(handle window, int rank, long place, long count, handle type) {
+    const struct window *noted = note_find(&windows, window);
+    struct buffer target;
+    if (!noted || rank < 0 || rank >= noted->ranks || place < 0) return;
+    if (!buffer_describe(&target, (struct data){"", type, count}, 1) || !target.total_bytes) return;
+    long lower = 0, span = target.type_bytes;
+    if (!target.is_dense) LIBRARY(MPI_Type_get_true_extent_x, type, &lower, &span);
+    __int128 first = (__int128)place * noted->parts[rank].unit_bytes + lower;
+    __int128 last = first + (__int128)(count - 1) * target.type_extent;
+    if (MIN(first, last) >= 0 && MAX(first, last) + span <= noted->parts[rank].bytes) return;
+    char cause[128];
+    snprintf(cause, sizeof cause, "a one-sided call reaches outside the window of rank %d, which has %ld bytes", rank,
+             noted->parts[rank].bytes);
+    die(cause);
+}
+
+/* A put or get of a predefined type is the transport's, which checks it at the target. */
+static void check_copy(handle window, int rank, long place, long count, handle type) {
+    const struct window *noted = builtin_size(type) ? note_find(&windows, window) : NULL;
+    bool is_transports = noted && rank >= 0 && rank < noted->ranks && rank != noted->own_rank && noted->parts[rank].bytes;
+    if (!is_transports) check(window, rank, place, count, type);
+}
+
+/* Where the origin has holes and the target none, MPICH unpacks only when the window is flushed, which is after the
+ * request has ended. With a hole after the target's data it uses its handlers instead (pilot/fabric/environment.py).
+ * From 2 GiB on it never does. */
+static int get_with_request(void *into, long count, handle type, int rank, long place, long target_count,
+                            handle target_type, handle window, handle *request) {
+    struct buffer origin, target;
+    bool is_packed = buffer_describe(&origin, (struct data){into, type, count}, 1) && !origin.is_dense &&
+                     buffer_describe(&target, (struct data){"", target_type, target_count}, 1) && target.total_bytes;
+    if (!is_packed) return LIBRARY(MPI_Rget_c, into, count, type, rank, place, target_count, target_type, window, request);
+    handle whole, with_hole;
+    long lower, span;
+    LIBRARY(MPI_Type_contiguous_c, target_count, target_type, &whole);
+    LIBRARY(MPI_Type_get_true_extent_x, whole, &lower, &span);
+    LIBRARY(MPI_Type_create_resized, whole, lower, MAX(span, target.total_bytes) + 1, &with_hole);
+    LIBRARY(MPI_Type_commit, &with_hole);
+    int error = LIBRARY(MPI_Rget_c, into, count, type, rank, place, 1L, with_hole, window, request);
+    LIBRARY(MPI_Type_free, &with_hole);
+    LIBRARY(MPI_Type_free, &whole);
+    return error || target.total_bytes < INT_MAX || rank < 0 ? error : LIBRARY(MPI_Win_flush_local, rank, window);
+}
+
+#define CHECKED(name, check, ...) REPLACES(name, (check(__VA_ARGS__), LIBRARY(MPI_##name, ARGS())))
+#define ACCESSES(name, check, window) \
+    CHECKED(name, check, window, d, e, (int)f, g) \
+    CHECKED(name##_c, check, window, d, e, f, g)
+ACCESSES(Put, check_copy, h)
+ACCESSES(Rput, check_copy, h)
+ACCESSES(Get, check_copy, h)
+ACCESSES(Accumulate, check, i)
+ACCESSES(Raccumulate, check, i)
+CHECKED(Get_accumulate, check, l, g, h, (int)i, j)
+CHECKED(Get_accumulate_c, check, l, g, h, i, j)
+CHECKED(Fetch_and_op, check, g, d, e, 1, c)
+CHECKED(Compare_and_swap, check, g, e, f, 1, d)
+REPLACES(Rget, (check(h, d, e, (int)f, g), get_with_request((void *)a, (int)b, c, d, e, (int)f, g, h, (handle *)i)))
+REPLACES(Rget_c, (check(h, d, e, f, g), get_with_request((void *)a, b, c, d, e, f, g, h, (handle *)i)))
+
+/* These have one argument more than ARGS. */
+#define FETCHES(name, Count) \
+    EXPORT int name(ARGS(long), handle *request) { \
+        check(l, g, h, (Count)i, j); \
+        return HIDDEN(name)(ARGS(), request); \
+    }
+BOTH_NAMES(FETCHES, Rget_accumulate, int)
+BOTH_NAMES(FETCHES, Rget_accumulate_c, long)

@@ -1,0 +1,45 @@
+"""Each way to move data between ranks gives the right numbers, also on the paths that libraries keep for networks."""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.other_mpis.installations import MPIS, Mpi
+from tests.support.command import Command, shared_home
+
+__all__ = ["shared_home"]
+
+_BIN = Path(sys.executable).parent
+LIBRARIES = MPIS | {"mpich": Mpi({".c": [_BIN / "mpicc"]}, [_BIN / "mpiexec", "-hosts", "127.0.0.1", "-iface", "lo"])}
+PARTS = ["messages", "accesses", "swaps", "unaligned", "watches", "threads", "forcing"]
+PUT, RGET, ADD, RFETCH_ADD = 0, 3, 4, 8
+
+
+@pytest.fixture
+def user(shared_home, tmp_path):
+    (tmp_path / "run").mkdir()
+    return Command(shared_home, tmp_path / "run")
+
+
+@pytest.mark.parametrize("name", LIBRARIES)
+def test_every_transfer(user, tmp_path, name):
+    LIBRARIES[name].build("transfers.c", user.cwd, "-pthread")
+    (tmp_path / "forcing").write_text("abcdef")
+    done = user("run", "-n", 3, "--env", f"FORCING={tmp_path}/forcing", "--", "./model", *PARTS)
+    assert done.stdout.splitlines() == PARTS
+    assert not list(tmp_path.glob("*forcing?*"))
+
+
+def test_the_program_expects_what_stock_gives(tmp_path):
+    LIBRARIES["mpich"].build("transfers.c", tmp_path / "in", "-pthread")
+    parts = ["messages", "accesses", "swaps", "unaligned"]
+    assert LIBRARIES["mpich"].run(tmp_path / "in", 2, "./model", *parts)[0].splitlines() == parts
+
+
+@pytest.mark.parametrize(("call", "side"), [(PUT, "ABOVE"), (RGET, "BELOW"), (ADD, "BELOW"), (RFETCH_ADD, "ABOVE")])
+def test_an_access_with_holes_one_byte_outside_the_window_ends_the_job(user, call, side):
+    LIBRARIES["mpich"].build("transfers.c", user.cwd, "-pthread")
+    done = user("run", "-n", 2, "--env", f"CALL={call}", "--env", f"{side}=1", "--", "./model", "outside", status=1)
+    assert done.stdout == "up to the edge\n"
+    assert "a one-sided call reaches outside the window of rank" in done.stderr
