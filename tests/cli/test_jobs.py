@@ -1,4 +1,5 @@
 import json
+import subprocess
 
 import psutil
 
@@ -142,3 +143,25 @@ def test_more_jobs_than_fit_one_request_are_cancelled_and_removed(towline):
     towline("cancel", "1-5000", "5001-5002")
     towline("remove", "--older-than", "0s")
     assert states(towline) == {}
+
+
+def test_submit_takes_a_redirected_file_but_nothing_from_a_loop(towline):
+    (towline.cwd / "deck").write_text("a\nb\n")
+    script = """
+        towline submit -n 1 -- cat < deck
+        while read line; do towline submit -n 1 -- sh -c "echo $line; cat"; done < deck
+        echo piped | towline submit -n 1 --stdin /dev/stdin -- cat
+        towline submit -n 1 -- cat <<< dropped
+    """
+    env = towline.env | {"PATH": f"{towline.program.parent}:{towline.env['PATH']}"}
+    said = subprocess.run(["bash", "-ec", script], cwd=towline.cwd, env=env, capture_output=True, text=True, check=True)
+    towline("wait", "1-5")
+    assert [towline("logs", job).stdout for job in "1234"] == ["a\nb\n", "a\n", "b\n", "piped\n"]
+    assert said.stderr.count("add --stdin /dev/stdin") == 1
+
+
+def test_a_column_whose_name_begins_with_member_does_not_merge_their_folders(towline, tmp_path):
+    (tmp_path / "table.csv").write_text("member_type,v\nwarm,11\nwarm,22\n")
+    output = ["--parameters", tmp_path / "table.csv", "--output", f"{tmp_path}/out/{{member_type}}"]
+    towline("run", "-n", 1, *output, "--", "sh", "-c", "echo {v} > result")
+    assert [(tmp_path / f"out/warm/{member}/result").read_text() for member in (1, 2)] == ["11\n", "22\n"]

@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 from towline.client import Client, Job
 
 
@@ -48,6 +50,10 @@ def test_a_lone_id_or_pattern_is_a_list_of_one(towline, tmp_path):
     with Client(towline.home) as client:
         assert [job.id for job in client.wait("12")] == [job.id for job in client.jobs("12")] == ["12"]
         assert client.status(12) == client.wait(12)[0] == client.fetch(12, tmp_path / "all")
+        assert client.wait(job for job in ()) == []
+        assert Job(command="true", ranks=1, input=towline.cwd).input == str(towline.cwd)
+        with pytest.raises(ValueError, match="`software` must be 'mine' or 'site'"):
+            Job(command="true", ranks=1, software="Site")
         assert client.story(12) == client.story("12")
         client.fetch("12", tmp_path / "out", exclude="*.tmp")
         assert [path.name for path in (tmp_path / "out").iterdir()] == ["b.nc"]

@@ -112,6 +112,17 @@ def test_a_job_that_only_reads_what_it_is_given_harms_no_newer_result_and_no_tem
     assert {path.name: path.read_text() for path in user.cwd.iterdir()} == expected
 
 
+def test_a_run_that_is_continued_with_all_its_files_keeps_its_links(user, tmp_path):
+    (tmp_path / "wind").write_text("west\n")
+    (user.cwd / "wind").symlink_to("../wind")
+    segment = "n=$(($(cat latest/n 2>/dev/null || echo 0) + 1)); mkdir s$n; echo $n > s$n/n; ln -sfn {}s$n latest"
+    [first] = submit(user, segment.format("$PWD/"))
+    script = segment.format("") + "; cat latest/n wind; readlink wind"
+    assert user("run", "-n", 1, "--input-from", f"{first}:*", "--", "sh", "-c", script).stdout == "2\nwest\n../wind\n"
+    assert (user.cwd / "wind").is_symlink() and not list(tmp_path.rglob("*.yours"))
+    assert output_of(user, "cat new/latest/n", "--input-from", f"{first}:latest:new") == "1\n"
+
+
 def test_files_are_taken_from_behind_a_link_and_put_behind_one(user, tmp_path):
     (tmp_path / "scratch").mkdir()
     (user.cwd / "out").symlink_to("../scratch")

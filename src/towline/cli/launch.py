@@ -24,7 +24,7 @@ from towline.cli.common import (
 from towline.cli.custody import Custody
 from towline.cli.files import note_fetched, note_set_aside
 from towline.cli.job_options import build_job, job_options
-from towline.cli.stdin import refuse_late_stdin, saved_stdin
+from towline.cli.stdin import own_stdin, refuse_late_stdin, saved_stdin
 from towline.client import Client, Job
 from towline.client.members import Member, expand
 from towline.client.placeholders import fill
@@ -81,6 +81,7 @@ def run(output: str | None, **options: Any) -> None:
 def submit(dry_run: bool, as_json: bool, **options: Any) -> None:
     """Queue a job or an array, and return once it is safely stored."""
     job = build_job(**options)
+    job.stdin = job.stdin or click.get_current_context().with_resource(own_stdin())
     members = _expand(job)
     if not Home(default_home()).file.exists():
         if dry_run:
@@ -136,6 +137,8 @@ def _destinations(members: Sequence[Member], output: str | None) -> list[Path]:
             raise click.UsageError("The members share one input directory, so say where results go: --output DIR")
     else:
         paths = [_output_of(member, output) for member in members]
+        if len(set(map(os.path.realpath, paths))) < len(paths):
+            raise click.UsageError(f"With --output {output}, some members would share a folder")
     for path in paths:
         nearest = next(each for each in (path.absolute(), *path.absolute().parents) if each.exists())
         if not (nearest.is_dir() and os.access(nearest, os.W_OK)):
@@ -146,7 +149,8 @@ def _destinations(members: Sequence[Member], output: str | None) -> list[Path]:
 def _output_of(member: Member, output: str) -> Path:
     """It depends on that member alone, so one that is run again by itself lands where it did."""
     path = Path(fill(output, member.values))
-    return path if member.spec.member is None or "{member" in output else path / str(member.spec.member)
+    has_member = Path(fill(output, {**member.values, "member": "-1"})) != path
+    return path if member.spec.member is None or has_member else path / str(member.spec.member)
 
 
 def _bring_back(client: Client, destinations: dict[JobId, Path], *, whole: bool) -> None:

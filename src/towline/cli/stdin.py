@@ -1,4 +1,4 @@
-"""The standard input of `towline run`. A restart replays it, so all of it is needed before the job starts.
+"""The standard input of `run` and `submit`. A restart replays it, so all of it is needed before the job starts.
 
 A pipe is read to its end if it already has data, or if it is some process's stdout. Any other pipe was most likely
 inherited from ssh or a test harness that will never close it. The job starts without such a pipe, and `run` fails if
@@ -6,12 +6,14 @@ data arrives on it after all.
 """
 
 import contextlib
+import fcntl
 import os
 import select
 import shutil
 import stat
 import sys
 import tempfile
+import termios
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -29,6 +31,30 @@ def saved_stdin() -> Iterator[str | None]:
             shutil.copyfileobj(sys.stdin.buffer, copy)
             copy.flush()
         yield f"/proc/self/fd/{copy.fileno()}" if copy.tell() else None
+
+
+@contextlib.contextmanager
+def own_stdin() -> Iterator[str | None]:
+    """For `submit`, which must take nothing from a loop such as `while read ...; do ...; done < list`.
+
+    Input is the job's if the parent process does not have it too, or if it is a file that nobody has begun to read.
+    """
+    if not _is_inherited():
+        with saved_stdin() as copy:
+            yield copy
+    elif _is(stat.S_IFREG) and os.fstat(0).st_size and not os.lseek(0, 0, os.SEEK_CUR):
+        yield "/proc/self/fd/0"
+    else:
+        if _is(stat.S_IFIFO) and any(fcntl.ioctl(0, termios.FIONREAD, bytes(4))):
+            note("the job does not get this pipe, which the caller reads too. If it should, give --stdin FILE")
+        yield None
+
+
+def _is_inherited() -> bool:
+    try:
+        return os.path.samestat(os.fstat(0), os.stat(f"/proc/{os.getppid()}/fd/0"))
+    except OSError:  # such as another user's process
+        return True
 
 
 def refuse_late_stdin() -> None:

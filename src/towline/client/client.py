@@ -124,17 +124,18 @@ class Client:
 
     def wait(self, ids: Sequence[JobId], timeout_s: float | None = None) -> list[JobStatus]:
         """Returns once all the jobs have ended, successfully or not, or raises TimeoutError."""
+        named = listed(ids)
 
         async def until_ended() -> list[JobStatus]:
             # The time counts from the first answer, so that a time-out of zero asks "have they ended yet?".
             async with asyncio.timeout(None if timeout_s is None else timeout_s + 2) as limit:
                 deadline_s = None if timeout_s is None else self._loop.time() + timeout_s
-                async for jobs in output.changes(self._session, listed(ids)):
+                async for jobs in output.changes(self._session, named):
                     latest = jobs
                     limit.reschedule(deadline_s)
             return latest
 
-        return self._run(until_ended()) if ids else []
+        return self._run(until_ended()) if named else []
 
     def logs(self, job: JobId, *, stderr: bool = False) -> Iterator[bytes]:
         """The committed output, in rank order."""

@@ -25,6 +25,7 @@ _PARSERS: dict[str, Callable[[str], object]] = {
     "max_uncopied": parse_duration,
     "memory_per_rank": parse_size,
 }
+_CHOICES = {"software": ("mine", "site"), "checkpoint": ("process", "files"), "vendors": ("one", "any")}
 _QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""")
 _WORD = re.compile(rf"(?:{_QUOTED.pattern}|\S)+", re.DOTALL)
 _EXPANSION = re.compile(r"`|\$(?=[\w{(])")
@@ -129,6 +130,11 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         for field in ("bring", "sites", "templates", "needs", "input_from"):
             if isinstance(value := getattr(self, field), str | int):  # from Python, where nothing checks the types
                 setattr(self, field, [value])
+        for field, value in msgspec.structs.asdict(self).items():
+            if isinstance(value, os.PathLike):
+                setattr(self, field, os.fspath(value))
+            elif field in _CHOICES and value is not None and value not in _CHOICES[field]:
+                raise ValueError(f"`{field}` must be {' or '.join(map(repr, _CHOICES[field]))}")
         if self.programs and (self.command or self.ranks):
             raise ValueError("`programs` takes the place of `command` and `ranks`: give one or the other")
         if not self.commands:

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import msgspec
 
 from towline.protocol.base import Refusal
-from towline.store.tree import Directory, Entry, File, Symlink, Tree, parents_of
+from towline.store.tree import Directory, Entry, File, Symlink, Tree, is_within, parents_of
 from towline.store.tree_content import StoredContent
 from towline.store.tree_namespace import Named, Namespace
 from towline.store.tree_patterns import Patterns
@@ -47,12 +47,17 @@ class Join:
         """
         patterns, has_matched = Patterns([pattern]), False
         top = b"" if directory == "." else os.fsencode(directory) + b"/"
-        for count, (path, entry) in enumerate(output.files.walk()):
+        for count, (path, entry) in enumerate(output.files.walk(patterns.choose)):
             if max(count, len(self._joined.entries)) > MAX_ENTRIES:
                 raise Refusal(f"with the output of {giver}, it would have more than {MAX_ENTRIES:,} files")
             if patterns.choose(path):
                 has_matched = True
-                self._put(giver, top + path, entry, is_filled=output.is_filled_template(entry))
+                self._put(
+                    giver,
+                    self._behind_shared_link(top + path, output.files, path),
+                    entry,
+                    is_filled=output.is_filled_template(entry),
+                )
         if not has_matched:
             raise Refusal(f"no file in the output of {giver} matches {pattern}")
 
@@ -72,12 +77,21 @@ class Join:
         tree.supplied = [at for at, path in enumerate(paths) if path in given or path in filled]
         return tree
 
+    def _behind_shared_link(self, path: bytes, output: Namespace, path_there: bytes) -> bytes:
+        """Where both jobs have one link to a file outside, the file is taken and the link stays."""
+        joined, real_there = self._joined, output.directory + b"/" + path_there
+        end = joined.resolve(joined.directory + b"/" + path)
+        is_shared = end == output.resolve(real_there) and isinstance(joined.entries.get(end), File)
+        return end if is_shared and joined.travels(end) and not is_within(end, joined.directory) else path
+
     def _put(self, giver: str, path: bytes, entry: Named, *, is_filled: bool) -> None:
         joined, (parent, _, name) = self._joined, path.rpartition(b"/")
         if isinstance(entry, Directory):
             self._make_directory(giver, path, entry)
             return
-        real = self._make_directory(giver, parent, Directory(b"", mtime_ns=entry.mtime_ns)) + b"/" + name
+        real = path
+        if not os.path.isabs(path):
+            real = self._make_directory(giver, parent, Directory(b"", mtime_ns=entry.mtime_ns)) + b"/" + name
         there = joined.entries.get(real)
         if isinstance(there, Directory):
             raise Refusal(f"{_shown(path)} is a file in the output of {giver}, and a directory among its inputs")

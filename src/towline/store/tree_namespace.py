@@ -2,7 +2,7 @@
 
 import os
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import msgspec
 
@@ -44,8 +44,11 @@ class Namespace:
     def names_in(self, directory: bytes) -> list[bytes]:
         return self._children.get(directory, [])
 
-    def walk(self) -> Iterator[tuple[bytes, Named]]:
-        """Yields every path below the directory, parents first. A link is followed if the tree holds its target."""
+    def walk(self, is_taken: Callable[[bytes], bool]) -> Iterator[tuple[bytes, Named]]:
+        """Yields every path below the directory, parents first.
+
+        A link stays one if it is taken along with its target. Any other is followed if the tree holds its target.
+        """
         todo = [(b"", self.directory, frozenset([self.directory]))]
         while todo:
             prefix, directory, above = todo.pop()
@@ -53,11 +56,22 @@ class Namespace:
                 entry = self.entries[real := directory + b"/" + name]
                 if isinstance(entry, Symlink):
                     end = self.resolve(real)
-                    if end in self.entries and end not in above and self.travels(end):
+                    if real == self.directory + b"/" + prefix + name and (kept := self._kept(real, entry, is_taken)):
+                        entry = kept
+                    elif end in self.entries and end not in above and self.travels(end):
                         real, entry = end, self.entries[end]
                 yield prefix + name, entry
                 if isinstance(entry, Directory):
                     todo.append((prefix + name + b"/", real, above | {real}))
+
+    def _kept(self, real: bytes, link: Symlink, is_taken: Callable[[bytes], bool]) -> Symlink | None:
+        """The link, with a text that holds in any other directory too."""
+        parent, top = os.path.dirname(real), self.directory + b"/"
+        target = os.path.normpath(os.path.join(parent, link.target))
+        if not all(path.startswith(top) and is_taken(path[len(top) :]) for path in (real, target, self.resolve(real))):
+            return None
+        text = os.path.relpath(target, parent)
+        return link if os.path.normpath(link.target) == text else msgspec.structs.replace(link, target=text)
 
     def to_tree(self) -> Tree:
         start, first_names = len(self.directory) + 1, dict[int, bytes]()
