@@ -4,9 +4,9 @@ Found by a model that ran real models and run scripts. LAMMPS read nothing, and 
 
 **Cause.** `submit` never looked at its standard input.
 
-**Fix.** A file at offset 0 is the job's input. In `while read ...; done < list` the offset is further on, so loops work as before.
+**Fix.** `submit` takes its input as `run` does, unless the parent process has the same input, as the shell of a `while read` loop has. A file at offset 0 is
+taken even then, for wrappers such as `timeout`. A pipe behind such a wrapper cannot be told from a loop's, so `submit` says that the job does not get it.
 
-**Open.** A pipe or a here-document looks the same as the rest of a piped loop's list. Reading it, as `run` does, would end that loop after its first job,
-and refusing would turn the loop away. `submit` says that the job does not get it, and names the option.
+The first try went by the offset alone, and could only give that note for every pipe and here-document.
 
 **Test.** `tests/cli/test_jobs.py`, `test_submit_takes_a_redirected_file_but_nothing_from_a_loop`.

@@ -150,14 +150,17 @@ def test_submit_takes_a_redirected_file_but_nothing_from_a_loop(towline):
     script = """
         towline submit -n 1 -- cat < deck
         while read line; do towline submit -n 1 -- sh -c "echo $line; cat"; done < deck
-        echo piped | towline submit -n 1 --stdin /dev/stdin -- cat
-        towline submit -n 1 -- cat <<< dropped
+        echo piped | towline submit -n 1 -- cat
+        towline submit -n 1 -- cat <<< here
+        timeout 100 towline submit -n 1 -- cat < deck
+        cat deck | while read line; do id=$(towline submit -n 1 -- sh -c "echo $line; cat"); done
     """
     env = towline.env | {"PATH": f"{towline.program.parent}:{towline.env['PATH']}"}
     said = subprocess.run(["bash", "-ec", script], cwd=towline.cwd, env=env, capture_output=True, text=True, check=True)
-    towline("wait", "1-5")
-    assert [towline("logs", job).stdout for job in "1234"] == ["a\nb\n", "a\n", "b\n", "piped\n"]
-    assert said.stderr.count("add --stdin /dev/stdin") == 1
+    towline("wait", "1-8")
+    got = [" ".join(towline("logs", job).stdout.split()) for job in range(1, 9)]
+    assert got == ["a b", "a", "b", "piped", "here", "a b", "a", "b"]
+    assert said.stderr.count("does not get this pipe") == 1
 
 
 def test_a_column_whose_name_begins_with_member_does_not_merge_their_folders(towline, tmp_path):

@@ -52,12 +52,8 @@ class Join:
                 raise Refusal(f"with the output of {giver}, it would have more than {MAX_ENTRIES:,} files")
             if patterns.choose(path):
                 has_matched = True
-                self._put(
-                    giver,
-                    self._behind_shared_link(top + path, output.files, path),
-                    entry,
-                    is_filled=output.is_filled_template(entry),
-                )
+                place = self._behind_shared_link(top + path, output.files, path)
+                self._put(giver, place, entry, is_filled=output.is_filled_template(entry))
         if not has_matched:
             raise Refusal(f"no file in the output of {giver} matches {pattern}")
 
