@@ -1,5 +1,5 @@
 /* The loop of attempts, and what handlers share: locks, the log and requests to the proxy. */
-#include "call.h"
+#include "times.h"
 #include <signal.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -41,6 +41,11 @@ void hold(struct call *call, struct lock *lock) {
 
 static void release(struct call *call) {
     if (!call->held[0]) return;
+    if (call->intent) {
+        atomic_store_explicit(&call->intent->id, 0, memory_order_release);
+        atomic_store_explicit(&call->intent->thread, 0, memory_order_release);
+        call->intent = 0;
+    }
     if (call->held[1]) unlock(call->held[1]);
     unlock(call->held[0]);
     if (call->may_die)
@@ -116,10 +121,13 @@ long run(struct call *call, long (*handler)(struct call *)) {
         shim_enter();
         call->thread = 0; /* a restore changes it */
         long result = handler(call);
+        if (result == -ENOSPC && call->held[0] && !call->is_disk_full && shim_level() >= 2)
+            result = need(call, (struct request){NO_ROOM, .detail = call->number == SYS_fallocate});
         release(call);
         if (call->ring && send_to_proxy(&(struct request){RING}, 0, 0)) file_table->doorbell = DOORBELL_ALWAYS;
         call->ring = 0;
         if (result == ASK) call->answer = call->path ? send_with_path(call) : send_to_proxy(&call->request, 0, 0);
+        call->is_disk_full |= call->answer == -ENOSPC;
         shim_leave();
         if (result == WAIT && interruptions != shim_interruptions()) return -EINTR;
         if (result == WAIT)
@@ -154,7 +162,8 @@ long prepare_change(struct call *call) {
 }
 
 long hold_token(struct call *call, uint64_t token) {
-    hold(call, &file_table->names);
+    long verdict = hold_names(call);
+    if (verdict) return verdict;
     if (file_table->token < token) return need(call, (struct request){TOKEN, .detail = token});
     file_table->token_uses++;
     return 0;
@@ -232,5 +241,5 @@ long mend_if_torn(struct call *call, struct entry *entry, int64_t size) {
 
 void note_status(struct entry *entry, const struct stat *status) {
     entry->size = status->st_size, entry->unstamped = 0;
-    entry->mtime_ns = status->st_mtim.tv_sec * 1000000000L + status->st_mtim.tv_nsec;
+    entry->mtime_ns = ns_of(status->st_mtim);
 }

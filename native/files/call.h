@@ -51,7 +51,12 @@ enum {
     UNWATCHED,
     IDENTIFY,
     LOCK_OUTSIDE,
-    NOT_IN_MEMORY
+    NOT_IN_MEMORY,
+    MEND,
+    COUNT_BLOCKS,
+    MAKE_WRITABLE,
+    REMOVED_MUCH,
+    NO_ROOM
 };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
 enum { RANK_GIVEN = 1, RANK_GIVEN_NO_FILE }; /* `to` of a request about a path; `from` is then the rank */
@@ -71,6 +76,8 @@ struct call {
     int path_at; /* the request also names this path, if there is one; "" stands for the descriptor itself */
     const char *path;
     struct lock *held[2];
+    struct write_intent *intent;
+    int64_t removed_bytes; /* of the node's disk, which a file keeps that the call has taken its last name from */
     struct entry *wrote; /* the file that the call wrote to, and up to where */
     int64_t end;
     uint64_t signal_mask, closed_id; /* closed_id: the call has finished this file, and only the proxy is waited for */
@@ -80,6 +87,8 @@ struct call {
     int was_tried_unmapped; /* that was tried and was not right, so the paths are mapped this time */
     int is_in_mount; /* the paths are known to lead into a mount, so not to /proc or to an input from outside */
     int cancels; /* the call is a cancellation point of POSIX threads */
+    int is_short; /* a write to one of the job's files has ended early */
+    int is_disk_full; /* the proxy can free no room */
     int ring, raced, thread, waits, appended;
 };
 
@@ -130,6 +139,7 @@ long run_read(struct call *), on_resize(struct call *), on_touch(struct call *);
 long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *), on_close(struct call *);
 long on_sync(struct call *), report_closed(struct call *);
 void close_before_exit(void);
+long run_protect(struct call *), run_remap(struct call *);
 /* write_runs.c */
 void forget_descriptors(void), note_own_pid(void);
 uint64_t descriptor_generation(void); /* grows with each forget_descriptors, and so at a restore */
@@ -142,6 +152,7 @@ long run_write(struct call *call);
 /* names.c */
 long on_open(struct call *), on_make(struct call *), on_link(struct call *), on_unlink(struct call *);
 long on_rename(struct call *), on_execute(struct call *);
+long run_removal(struct call *call, long (*handler)(struct call *));
 /* outside.c */
 long change_name_outside(struct call *call, int at, const char *path);
 long open_outside(struct call *call, const char *path, const struct stat *status);
@@ -150,6 +161,10 @@ long on_opened(struct call *);
 void note_not_found(const char *path);
 /* identities.c. Sets `found` to the entry of a file outside, or to null if it has none. Returns 0 or a verdict. */
 long identify(struct call *call, int at, const char *path, const struct stat *status, struct entry **found);
+/* intents.c. The first two come just before the change, under the lock that guards it. */
+void intend_write(struct call *call, struct entry *entry, int64_t from, int64_t to);
+void intend_naming(struct record what, const char *first, const char *second);
+long hold_names(struct call *call);
 /* guard.c */
 int raise_guard(void);
 /* locks.c */

@@ -26,6 +26,7 @@ static long perform_read(struct call *call, struct entry *entry, int fd) {
     }
     struct attributes *attributes = attributes_of(entry);
     attributes->readers++;
+    attributes->excused = 1;
     result = perform(call);
     if (entry->flags & (STALE | FOREIGN)) attributes->excused = 1;
     attributes->readers--;
@@ -71,6 +72,30 @@ static void stamp_disk(struct entry *entry, int at, const char *path, int flags)
         note_status(entry, &status);
 }
 
+/* The addresses between which this process has shared mappings of the job's files that it could make writable. */
+static _Atomic long mapped_from = LONG_MAX, mapped_to;
+
+static long note_mapped(long at, long bytes) {
+    if (at < 0) return at;
+    for (long from = mapped_from; at < from;) atomic_compare_exchange_weak(&mapped_from, &from, at);
+    for (long to = mapped_to; at + bytes > to;) atomic_compare_exchange_weak(&mapped_to, &to, at + bytes);
+    return at;
+}
+
+long run_remap(struct call *call) {
+    return call->arg[0] >= mapped_from && call->arg[0] < mapped_to ? note_mapped(perform(call), call->arg[2]) : PASS;
+}
+
+static long on_protect(struct call *call) {
+    struct request request = {MAKE_WRITABLE, 0, call->arg[0], end_of(call->arg[0], call->arg[1])};
+    return consent(call, request, file_table->epoch) ?: PASS;
+}
+
+long run_protect(struct call *call) {
+    int may_meet = call->arg[0] >= 0 && call->arg[0] < mapped_to && end_of(call->arg[0], call->arg[1]) > mapped_from;
+    return may_meet && call->arg[2] & PROT_WRITE ? run(call, on_protect) : PASS;
+}
+
 long on_map(struct call *call) {
     struct stat status;
     struct entry *entry = entry_of_fd(call->arg[4], &status);
@@ -86,7 +111,9 @@ long on_map(struct call *call) {
         stamp_disk(entry, call->arg[4], "", AT_EMPTY_PATH);
     }
     note_read(entry, call->arg[4]);
-    return make_present(call, entry, call->arg[5], INT64_MAX) ?: perform_read(call, entry, call->arg[4]);
+    long result = make_present(call, entry, call->arg[5], INT64_MAX) ?: perform_read(call, entry, call->arg[4]);
+    int could_write = call->arg[3] & MAP_SHARED && (SYS(fcntl, call->arg[4], F_GETFL) & O_ACCMODE) == O_RDWR;
+    return could_write ? note_mapped(result, call->arg[1]) : result;
 }
 
 static int is_as_noted(struct entry *entry, const struct stat *status) {
@@ -154,8 +181,15 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
         if (verdict) return verdict;
     }
     if (!file_table->unwatched) entry->used |= USED;
+    if (S_ISDIR(status->st_mode)) intend_naming((struct record){TOUCHED, .id = entry->id}, "", "");
+    if (S_ISREG(status->st_mode)) intend_write(call, entry, from, size < 0 ? to : from);
+    if (from > entry->size) attributes_of(entry)->may_have_holes = 1;
     if (kind == TOUCHED) return touch(call, entry, at, path, flags);
     long result = perform(call);
+    if (result == -ENOSPC || result == -EDQUOT || result == -EFAULT) { /* the call has changed the file's time */
+        entry->unstamped = 1;
+        if (call->number == SYS_fallocate) SYS(ftruncate, at, entry->size);
+    }
     if (result < 0 || (size < 0 && !result)) return result;
     *path ? SYS(newfstatat, at, path, status, flags) : SYS(fstat, at, status);
     note_status(entry, status);
@@ -194,7 +228,7 @@ long change_by_path(struct call *call, int kind, int at, const char *path, int f
     struct stat status;
     long verdict = prepare_change(call);
     if (verdict) return verdict;
-    hold(call, &file_table->names); /* so that the path keeps its meaning */
+    if ((verdict = hold_names(call))) return verdict; /* so that the path keeps its meaning */
     if ((verdict = SYS(newfstatat, at, path, &status, flags))) return verdict;
     struct entry *entry = entry_of(&status);
     if (entry) return change(call, entry, &status, kind, at, path, flags, size);

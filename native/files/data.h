@@ -39,7 +39,9 @@ static inline int is_needed_by_cut(struct entry *entry, int64_t cut, int64_t fro
 static inline void record_write(struct call *call, struct entry *entry, int kind, int64_t from, int64_t to,
                                 int64_t now_ns) {
     struct record what = {kind, .a = from, .b = to, .time_ns = now_ns};
-    if (to <= file_table->small_bytes && !is_vectored(call->number)) what.second_bytes = to - from;
+    int is_flag = to - from <= FLAG_BYTES && entry->flags & MAPPED_ELSEWHERE;
+    call->is_short = !is_vectored(call->number) && to - from < call->arg[2];
+    if ((to <= file_table->small_bytes || is_flag) && !is_vectored(call->number)) what.second_bytes = to - from;
     record(call, entry, what, "", what.second_bytes ? (char *)call->arg[1] : "");
 }
 

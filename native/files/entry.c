@@ -53,6 +53,9 @@ static const struct {
     SAME(dup3),
     SAME(lseek),
     SAME(mmap),
+    SAME(mremap),
+    SAME(mprotect),
+    SAME(pkey_mprotect),
     SAME(flock),
     SAME(ioctl),
     SAME(sendfile),
@@ -203,8 +206,8 @@ static long dispatch(struct call *call) {
     case SYS_symlinkat:
     case SYS_mknodat: return run(call, on_make);
     case SYS_linkat: return run(call, on_link);
-    case SYS_unlinkat: return run(call, on_unlink);
-    case SYS_renameat2: return run(call, on_rename);
+    case SYS_unlinkat: return run_removal(call, on_unlink);
+    case SYS_renameat2: return run_removal(call, on_rename);
     case SYS_newfstatat:
     case SYS_statx: return run_stat(call);
     case SYS_readlinkat: return run(call, on_readlink);
@@ -214,6 +217,9 @@ static long dispatch(struct call *call) {
     case SYS_execveat: return run(call, on_execute);
     case SYS_lseek: return third >= SEEK_END ? run(call, on_seek) : PASS;
     case SYS_mmap: return call->arg[3] & MAP_ANONYMOUS ? PASS : run(call, on_map);
+    case SYS_mremap: return run_remap(call);
+    case SYS_mprotect:
+    case SYS_pkey_mprotect: return run_protect(call);
     case SYS_fsync:
     case SYS_fdatasync: return run(call, on_sync);
     case SYS_flock: return run(call, on_lock);
@@ -319,6 +325,7 @@ __attribute__((used, noinline)) static long from_libc(long a, long b, long c, lo
     case GETCWD: return (long)get_cwd((char *)a, b);
     case FACCESSAT: return with_errno(check_access(a, b, c, d));
     case POSIX_FALLOCATE: return -make_call(&(struct call){SYS_fallocate, {a, 0, b, c}}, 0);
+    case SYS_pkey_mprotect: call.number = (int)d == -1 ? SYS_mprotect : code; break;
     case LUTIMES:
         return utimensat(AT_FDCWD, (char *)a,
                          !times ? NULL

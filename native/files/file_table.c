@@ -12,7 +12,7 @@ char *put_number(char *out, uint64_t number, int base) {
     return out + 1;
 }
 
-static int is_dead(int thread) { /* a zombie has no working directory */
+int file_table_is_dead(int thread) { /* a zombie has no working directory */
     char path[32] = "/proc/", target[1];
     strcpy(put_number(path + strlen(path), thread, 10), "/cwd");
     return SYS(readlink, path, target, 1) == -ENOENT;
@@ -20,11 +20,21 @@ static int is_dead(int thread) { /* a zombie has no working directory */
 
 int file_table_try_lock(struct lock *lock, int thread, int check_owner) {
     int owner = lock->owner;
-    if (owner && !(check_owner && is_dead(owner))) return 0;
+    if (owner && !(check_owner && file_table_is_dead(owner))) return 0;
     if (!atomic_compare_exchange_strong(&lock->owner, &owner, thread)) return 0;
     if (owner) lock->torn = 1;
     return 1;
 }
+
+int file_table_has_dead_writer(struct file_table *file_table) {
+    int thread = file_table->names.owner;
+    if (file_table->names.torn || (thread && file_table_is_dead(thread))) return 1;
+    for (int i = 0; i < WRITE_INTENTS; i++)
+        if ((thread = file_table->write_intents[i].thread) && file_table_is_dead(thread)) return 1;
+    return 0;
+}
+
+void file_table_count_change(struct file_table *file_table) { file_table->changes++; }
 
 static struct entry *probe(struct file_table *file_table, uint64_t inode, uint64_t step) {
     return &file_table->entries[(inode + step * PROBE_STEP) % SLOTS];

@@ -14,7 +14,7 @@
 
 enum { SLOTS = 1 << 20, MAX_FILES = 750000, LOG_BYTES = 8 << 20, BLOCK_BYTES = 1 << 16, MAX_NODES = 1 << 14 };
 enum { LINK_NAMES = 1 << 16, PATH_FACTS = 1 << 15 };
-enum { FILTERS = 2, FILTER_STEPS = 254 };
+enum { FILTERS = 2, FILTER_STEPS = 254, WRITE_INTENTS = 256, FLAG_BYTES = 1024 };
 enum { NO_TOKEN, SHARED_TOKEN, EXCLUSIVE_TOKEN };
 enum { USED = 1, USED_SHARED_MAPPING = 2 }; /* such a mapping can be made writable, which only the file's time shows */
 enum { DOORBELL_OFF, DOORBELL_IF_URGENT, DOORBELL_ALWAYS };
@@ -28,7 +28,8 @@ enum {
     MAPPED = 64, /* other nodes' writes to it are brought here unasked */
     WRITABLE = 128, /* the file is OUTSIDE, but the job may write to it */
     UNREAD = 256, /* the file is OUTSIDE, and only has its `id`: it has not been judged, nor counted in `files` */
-    BROUGHT = 512 /* the file is OUTSIDE, and its size, time, mode and links are shown from this table */
+    BROUGHT = 512, /* the file is OUTSIDE, and its size, time, mode and links are shown from this table */
+    MAPPED_ELSEWHERE = 1024 /* a write of up to FLAG_BYTES travels with the log, and so shows there in its turn */
 };
 
 struct lock {
@@ -66,6 +67,7 @@ struct attributes {
     uint8_t nameless; /* its only link is the hidden one */
     /* On an unwatched node the disk's access time shows a raw read of missing content, unless one of these is set. */
     _Atomic uint8_t excused; /* this library has moved the access time */
+    uint8_t may_have_holes; /* only the proxy can then count its blocks */
     _Atomic int32_t readers; /* calls of this library that may be moving it now */
 };
 
@@ -73,6 +75,28 @@ struct filter {
     uint64_t flags, length;
     struct sock_filter code[FILTER_STEPS];
 };
+
+struct record { /* followed by a name, and then by another, a link's target, the bytes that were written, or new_times
+                 */
+    uint16_t kind, first_bytes;
+    uint32_t second_bytes;
+    uint64_t id;
+    int64_t a, b, time_ns;
+    uint64_t slot;
+};
+SIZE_IN_PYTHON(sizeof(struct record), 48, towline.pilot.files.file_table._RECORD);
+
+/* See intents.c. */
+struct write_intent {
+    _Alignas(64) _Atomic int32_t thread; /* 0: free */
+    _Atomic uint64_t id; /* 0 until the range is set */
+    int64_t from, to;
+};
+struct naming_intent { /* the last one, which may long be finished */
+    struct record what;
+    char first[256], second[256];
+};
+SIZE_IN_PYTHON(sizeof(struct write_intent), 64, towline.pilot.files.file_table.WriteIntent);
 
 struct file_table {
     struct lock names, log_lock;
@@ -101,6 +125,8 @@ struct file_table {
     char changeable[4048]; /* the directories outside in which the job may change names; each ends in "/\0" */
     _Atomic uint8_t link_names[LINK_NAMES]; /* by hash; set before one of the job's symbolic links gets that name */
     _Atomic uint64_t path_facts[PATH_FACTS];
+    struct write_intent write_intents[WRITE_INTENTS];
+    struct naming_intent naming_intent;
 };
 SIZE_IN_PYTHON(sizeof(struct entry), 128, towline.pilot.files.file_table.Entry);
 SIZE_IN_PYTHON(sizeof(struct attributes), 64, towline.pilot.files.file_table.Attributes);
@@ -118,15 +144,6 @@ enum {
 enum { CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED, NOT_FOUND /* to be removed or renamed */ };
 enum { AFRESH = 1 << 16 }; /* beside the mode in CREATED: the call would have emptied or refused an existing file */
 enum { TIMED = 0x100 }; /* in `kind`. Without it, as from the first release, `time_ns` is the file's mtime afterwards */
-struct record { /* followed by a name, and then by another, a link's target, the bytes that were written, or new_times
-                 */
-    uint16_t kind, first_bytes;
-    uint32_t second_bytes;
-    uint64_t id;
-    int64_t a, b, time_ns;
-    uint64_t slot;
-};
-SIZE_IN_PYTHON(sizeof(struct record), 48, towline.pilot.files.file_table._RECORD);
 #define UNCHANGED INT64_MIN /* a time or a mode that TOUCHED leaves as it is */
 struct new_times {
     int64_t atime_ns, mtime_ns;
@@ -134,6 +151,11 @@ struct new_times {
 SIZE_IN_PYTHON(sizeof(struct new_times), 16, towline.pilot.files.own_changes._NEW_TIMES);
 
 int file_table_try_lock(struct lock *lock, int thread, int check_owner);
+int file_table_is_dead(int thread);
+/* Whether a thread has died in a change that the proxy has yet to finish. */
+int file_table_has_dead_writer(struct file_table *file_table);
+/* For a change that the proxy makes in a process's place. */
+void file_table_count_change(struct file_table *file_table);
 struct entry *file_table_find(struct file_table *file_table, uint64_t device, uint64_t inode);
 /* These two need the lock on names. A new entry is found only once the caller has set its `inode`. */
 struct entry *file_table_add(struct file_table *file_table, uint64_t device, uint64_t inode, uint64_t id,

@@ -10,7 +10,7 @@ long identify(struct call *call, int at, const char *path, const struct stat *st
     if (entry && !(entry->flags & OUTSIDE)) return AGAIN; /* the job has made it just now */
     if (entry && entry->id) *found = entry;
     /* With an earlier time it may be a file that has just been fetched, on the inode of one that was removed. */
-    if (*found && status->st_mtim.tv_sec >= entry->mtime_ns / NS_PER_S) return 0;
+    if (*found && ns_of(status->st_mtim) >= entry->mtime_ns) return 0;
     if (!status->st_nlink || file_table_find(file_table, KERNELS_OWN, status->st_dev)) return 0;
     struct request request = {IDENTIFY, .detail = is_link && *path ? OUTSIDE_NAME : OUTSIDE_CONTENT};
     return consent_for_path(call, request, at, path) == ASK ? ASK : 0;

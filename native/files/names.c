@@ -7,7 +7,7 @@
 #include <stdio.h>
 #include <unistd.h>
 
-enum { MAX_SYMLINKS = 40 };
+enum { MAX_SYMLINKS = 40, SECTOR_BYTES = 512, MUCH_BYTES = 1 << 20 };
 #define UNLINKED_DIR "unlinked"
 #define SCRATCH_DIR "scratch"
 
@@ -30,9 +30,8 @@ static struct entry *parent_for(const struct stat *status, const char *name) {
 /* Takes the lock on names, and looks at a path without following its last component. */
 __attribute__((noinline)) static long locate(struct call *call, int at, const char *path, struct place *place) {
     char parent[PATH_MAX + 1];
-    long error = prepare_change(call);
+    long error = prepare_change(call) ?: hold_names(call);
     if (error) return error;
-    hold(call, &file_table->names);
     *place = (struct place){at, path};
     error = SYS(newfstatat, at, path, &place->status, AT_SYMLINK_NOFOLLOW);
     if (error && (error != -ENOENT || !*path)) return call->is_unmapped ? NEEDS_MAPPING : error;
@@ -71,6 +70,8 @@ static long create(struct call *call, struct place *place, uint64_t id, const ch
     if (file_table->files >= MAX_FILES)
         return need(call, (struct request){UNSUPPORTED, place->parent->id, .detail = TOO_MANY_FILES});
     uint64_t descriptors = descriptor_changes();
+    int afresh = call->number == SYS_openat && call->arg[2] & (O_TRUNC | O_EXCL) && shim_level() >= 2 ? AFRESH : 0;
+    intend_naming((struct record){CREATED, .id = id, .a = place->parent->id, .b = afresh}, place->name, "");
     long result = perform(call);
     if (result < 0) return result;
     struct stat *status = &place->status;
@@ -80,8 +81,7 @@ static long create(struct call *call, struct place *place, uint64_t id, const ch
         SYS(newfstatat, place->at, place->path, status, AT_SYMLINK_NOFOLLOW);
     struct entry *entry = file_table_add(file_table, status->st_dev, status->st_ino, id, 0);
     note_status(entry, status);
-    struct record what = {CREATED, .a = place->parent->id, .b = status->st_mode, .time_ns = time_of_change()};
-    if (call->number == SYS_openat && call->arg[2] & (O_TRUNC | O_EXCL) && shim_level() >= 2) what.b |= AFRESH;
+    struct record what = {CREATED, .a = place->parent->id, .b = status->st_mode | afresh, .time_ns = time_of_change()};
     note_created(entry, what.time_ns);
     note_modified(place->parent, what.time_ns);
     attributes_of(entry)->nameless = place->parent->id == UNLINKED_ID;
@@ -202,6 +202,7 @@ long on_link(struct call *call) {
     char kept[32];
     if (!SYS(newfstatat, ROOT_FD, unlinked_path(kept, entry->id), &status, AT_SYMLINK_NOFOLLOW))
         return need(call, (struct request){UNSUPPORTED, new.parent->id, .detail = NAMING_NAMELESS});
+    intend_naming((struct record){LINKED, .id = entry->id, .a = new.parent->id}, new.name, "");
     if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: perform(call))) return result;
     record_naming(call, entry, (struct record){LINKED, .time_ns = time_of_change()}, &new, "");
     return 0;
@@ -215,6 +216,7 @@ static long displace(struct call *call, struct place *place, int64_t now_ns) {
     long result = keep ? SYS(linkat, place->at, place->path, ROOT_FD, unlinked_path(kept, place->entry->id), 0) : 0;
     if (!result && (result = perform(call)) && keep) SYS(unlinkat, ROOT_FD, kept, 0);
     if (result || !place->entry) return result;
+    call->removed_bytes = keep ? place->status.st_blocks * SECTOR_BYTES : 0;
     attributes_of(place->entry)->nameless = keep;
     attributes_of(place->entry)->ctime_ns = now_ns;
     if (S_ISDIR(place->status.st_mode)) file_table_remove(file_table, place->entry);
@@ -258,7 +260,8 @@ long on_unlink(struct call *call) {
         return result ?: change_name_outside(call, place.at, place.path);
     }
     if (!place.entry) return perform(call);
-    struct record what = {REMOVED, .time_ns = time_of_change()};
+    struct record what = {REMOVED, .id = place.entry->id, .a = place.parent->id, .time_ns = time_of_change()};
+    intend_naming(what, place.name, "");
     if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: displace(call, &place, what.time_ns))) return result;
     record_naming(call, place.entry, what, &place, "");
     return 0;
@@ -276,7 +279,9 @@ long on_rename(struct call *call) {
     if ((int)a[4] & ~RENAME_NOREPLACE) return -EINVAL;
     if (old.entry == new.entry) return perform(call);
     if (S_ISLNK(old.status.st_mode)) file_table_note_link(file_table, new.name, "");
-    struct record what = { RENAMED, .b = new.parent->id, .time_ns = time_of_change() };
+    struct record what = {RENAMED, .id = old.entry->id, .a = old.parent->id, .b = new.parent->id};
+    what.time_ns = time_of_change();
+    intend_naming(what, old.name, new.name);
     if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: displace(call, &new, what.time_ns))) return result;
     if (S_ISDIR(old.status.st_mode)) file_table->directory_moves++;
     note_modified(new.parent, what.time_ns);
@@ -284,6 +289,17 @@ long on_rename(struct call *call) {
     if (!file_table->watching) return 0;
     call->closed_id = old.entry->id;
     return AGAIN;
+}
+
+static long report_removed(struct call *call) {
+    return consent(call, (struct request){REMOVED_MUCH, .detail = call->removed_bytes}, file_table->epoch);
+}
+
+/* The program may count on the room of a large file that it has removed or replaced. */
+long run_removal(struct call *call, long (*handler)(struct call *)) {
+    long result = run(call, handler);
+    if (call->removed_bytes >= MUCH_BYTES && shim_level() >= 2) run(call, report_removed);
+    return result;
 }
 
 /* Whether it is a binary from outside the job's directory that will load this library. */

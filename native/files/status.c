@@ -9,7 +9,17 @@ static int64_t sectors_of(int64_t bytes) {
     return (bytes / PAGE_BYTES + (bytes % PAGE_BYTES != 0)) * (PAGE_BYTES / SECTOR_BYTES);
 }
 
-/* Content that is not here yet counts as allocated, or tools would skip it as a hole. */
+/* The node's disk has only the content that was needed here, and tools would skip the rest as a hole. */
+static long count_blocks(struct call *call, struct entry *entry, struct stat *status) {
+    if (S_ISDIR(status->st_mode) && shim_level() >= 2) status->st_size = PAGE_BYTES;
+    if (S_ISLNK(status->st_mode) || !(entry->flags & STALE || shim_level() >= 2)) return 0;
+    status->st_blocks = sectors_of(status->st_size);
+    if (shim_level() < 2 || !shown_attributes(entry).may_have_holes) return 0;
+    long verdict = consent(call, (struct request){COUNT_BLOCKS, entry->id}, call->answer);
+    if (!verdict) status->st_blocks = sectors_of(call->answer - 1);
+    return verdict == ASK ? ASK : 0;
+}
+
 static void show_own(struct entry *entry, struct stat *status, struct timespec *birth) {
     struct attributes shown = shown_attributes(entry);
     status->st_dev = makedev(0, DEVICE_MINOR);
@@ -19,7 +29,6 @@ static void show_own(struct entry *entry, struct stat *status, struct timespec *
     status->st_ctim = timespec_of(shown.ctime_ns);
     *birth = timespec_of(shown.btime_ns);
     if (shown.nameless) status->st_nlink = 0;
-    if (entry->flags & STALE) status->st_blocks = (status->st_size + SECTOR_BYTES - 1) / SECTOR_BYTES;
 }
 
 static void show_outside(struct entry *entry, struct stat *status, struct timespec *birth) {
@@ -88,6 +97,7 @@ static long on_stat(struct call *call) {
         if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
         if (await_batch(entry)) return AGAIN;
         if (S_ISREG(status->st_mode) && (result = mend_if_torn(call, entry, status->st_size))) return result;
+        if ((result = count_blocks(call, entry, status))) return result;
         show_own(entry, status, &birth);
     } else {
         result = identify(call, call->arg[0], (char *)call->arg[1] ?: "", status, &entry);

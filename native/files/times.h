@@ -7,9 +7,21 @@
 
 enum { NS_PER_S = 1000000000 };
 
-static inline int64_t ns_of(struct timespec time) { return time.tv_sec * NS_PER_S + time.tv_nsec; }
+/* Beyond the years 1677 and 2262, a count goes on in whole seconds. Mirrors store/times.py. */
+#define FAR_S 9223370937L
+#define FAR_NS (FAR_S * NS_PER_S)
+#define MOST_FURTHER_S (1L << 40)
+
+static inline int64_t ns_of(struct timespec time) {
+    if (time.tv_sec < FAR_S && time.tv_sec >= -FAR_S) return time.tv_sec * NS_PER_S + time.tv_nsec;
+    int64_t further_s = time.tv_sec > 0 ? time.tv_sec - FAR_S : -FAR_S - time.tv_sec;
+    int64_t ns = FAR_NS + (further_s < MOST_FURTHER_S ? further_s : MOST_FURTHER_S);
+    return time.tv_sec > 0 ? ns : -ns;
+}
 
 static inline struct timespec timespec_of(int64_t ns) {
+    if (ns > FAR_NS) return (struct timespec){FAR_S + (ns - FAR_NS)};
+    if (ns < -FAR_NS) return (struct timespec){-FAR_S + (ns + FAR_NS)};
     int before_1970 = ns % NS_PER_S < 0;
     return (struct timespec){ns / NS_PER_S - before_1970, ns % NS_PER_S + before_1970 * NS_PER_S};
 }

@@ -3,6 +3,7 @@
  * and takes times from the clock. The kernel is still asked for the offset, which any sharer of the descriptor may
  * have moved. */
 #include "data.h"
+#include <sys/resource.h>
 
 enum { RUNS = 8 };
 struct write_run {
@@ -44,6 +45,8 @@ static long continue_run(struct call *call, struct write_run *latest) {
         (known.appends ? !file_table->alone && !(entry->flags & SOLE) : from != offset_of(call)) ||
         is_needed_by_cut(entry, file_table->cut, from, end_of(from, bytes_of(call))))
         return latest->generation = 0, AGAIN;
+    intend_write(call, entry, from, end_of(from, bytes_of(call)));
+    if (from > entry->size) attributes_of(entry)->may_have_holes = 1;
     entry->unstamped = 1;
     if ((result = perform(call)) <= 0) return result;
     entry->mtime_ns = time_of_change();
@@ -69,4 +72,21 @@ static long on_write(struct call *call) {
     return result;
 }
 
-IN_ONE_FRAME long run_write(struct call *call) { return run(call, on_write); }
+/* A write that has filled the disk goes on, since the proxy may be able to free some room. */
+__attribute__((noinline)) static long write_rest(struct call *call, long written) {
+    struct rlimit largest;
+    if (shim_level() < 2 || SYS(getrlimit, RLIMIT_FSIZE, &largest) || largest.rlim_cur != RLIM_INFINITY) return written;
+    for (long last = written; call->is_short; written += last) {
+        call->is_short = 0;
+        call->arg[1] += last;
+        call->arg[2] -= last;
+        call->arg[3] += last;
+        if ((last = run(call, on_write)) <= 0) break;
+    }
+    return written;
+}
+
+IN_ONE_FRAME long run_write(struct call *call) {
+    long result = run(call, on_write);
+    return call->is_short ? write_rest(call, result) : result;
+}

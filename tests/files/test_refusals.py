@@ -239,3 +239,20 @@ async def test_a_cache_outside_is_read_only_for_every_call_and_nothing_is_droppe
     assert f"could not write {cache}/result, since" in job.spaces[0].remark
     await a.shell(f"echo 42 > result; cp result {cache} || true")
     assert f"tried to change {cache}/result" in job.failures.pop()
+
+
+async def test_a_shared_mapping_that_is_made_writable_fails_the_job_though_the_disk_shows_nothing(job):
+    (a,) = await job.start(1)
+    await a("""
+libc, pointer = ctypes.CDLL(None), ctypes.c_void_p
+libc.mmap.restype = libc.mremap.restype = pointer
+os.ftruncate(fd := os.open('data', os.O_RDWR | os.O_CREAT), 1 << 24)
+first, private, second = (libc.mmap(None, 4096, 1, kind, fd, 0) for kind in (1, 2, 1))
+moved = libc.mremap(pointer(second), 4096, 1 << 24, 1)
+""")
+    assert await a("libc.mprotect(pointer(private), 4096, 3)") == 0 and not job.failures
+    for name in ("first", "moved"):
+        await a(f"libc.mprotect(pointer({name}), 4096, 3)")
+        assert "data was changed, or was about to be, through a MAP_SHARED" in job.failures.pop()
+    with pytest.raises(CannotCut, match="mprotect"):
+        await job.cut()

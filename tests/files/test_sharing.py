@@ -301,3 +301,46 @@ async def test_listings_that_are_nested_rewound_or_left_unfinished_give_each_nam
     names = await a(nested)
     assert names == await a("os.listdir('d')") and len(set(names)) == 3001
     assert await a("[os.unlink(entry.path) for entry in os.scandir('d')] and os.listdir('d')") == []
+
+
+async def test_a_socket_is_never_in_the_way_of_another_nodes_change(job):
+    a, b = await job.start(2)
+    await a.shell("mkdir removed replaced new other; : > file")
+    for name in ("removed/s", "replaced/s", "made", "written", "linked", "folder"):
+        await b("__import__('socket').socket(1).bind(name)", name=name)
+    await a.shell("rm -r removed; mv -T new replaced; mkdir made; echo 1 > written; ln file linked; mv other folder")
+    survey = "find . -printf '%p %y\\n' | sort; cat written"
+    assert await b.shell(survey) == await a.shell(survey)
+
+
+async def test_a_flag_in_a_mapping_shows_only_after_the_data_that_was_written_before_it(job):
+    a, b = await job.start(2, delay_s=0.002)
+    await a("data, flag = (os.open(name, os.O_RDWR | os.O_CREAT) for name in 'df'); os.write(data, bytes(4 << 20))")
+    await a("os.write(flag, bytes(1 << 20))")
+    await b("import mmap; maps = [mmap.mmap(os.open(name, 0), 0, prot=mmap.PROT_READ) for name in 'df']")
+    watch = "while maps[which][at] != turn: pass\nseen = maps[0][(4 << 20) - 2]"
+    for turn, (which, at) in enumerate([(1, 0), (1, 500_000), (0, (4 << 20) - 1)] * 3, 1):
+        watching = asyncio.create_task(b(watch, which=which, at=at, turn=turn))
+        write = "os.pwrite(data, byte * ((4 << 20) - 1), 0); os.pwrite((data, flag)[which], byte, at)"
+        await a(write, byte=bytes([turn]), which=which, at=at)
+        await watching
+        assert await b("seen") == turn
+
+
+async def test_the_count_of_blocks_is_the_same_on_all_nodes_and_after_a_move(job):
+    a, b = await job.start(2)
+    await a.shell("head -c 70000 /dev/zero > dense; truncate -s 1G sparse; echo >> sparse; fallocate -l 1M reserved")
+    seen = [await each.shell("du -k dense sparse reserved") for each in (a, b)]
+    (c,) = await job.start(1, await job.cut())
+    assert {*seen, await c.shell("du -k dense sparse reserved")} == {"72\tdense\n4\tsparse\n1024\treserved\n"}
+
+
+async def test_a_time_after_2262_is_kept(job):
+    (job.inputs / "input").touch()
+    os.utime(job.inputs / "input", (far_s := 10_500_000_000, far_s))
+    if (job.inputs / "input").stat().st_mtime != far_s:
+        pytest.skip("this file system cannot hold such a time")
+    a, b = await job.start(2)
+    await a.shell(f"echo 7 > history; mkdir folder; touch -d @{far_s} history folder; chmod 600 history")
+    assert await b.shell("cat history; stat -c %Y input history folder") == "7\n" + f"{far_s}\n" * 3
+    assert {path.stat().st_mtime for path in (await job.fetch()).iterdir()} == {far_s}

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.lab import wait_until
 from tests.support.rig import Rig
 from towline.pilot.contracts import CannotCut
 from towline.pilot.files import filters, guard, tracer, unwatched
@@ -311,3 +312,22 @@ async def test_an_old_kernel_stops_a_look_that_nothing_follows(
     finder = build_with_path(tmp_path, "/left/behind", "raw(SYS_openat, AT_FDCWD, PATH, O_RDONLY | O_CLOEXEC)", link)
     await own_system_on_old_kernel.shell(f"{finder} || true")
     assert "SIGSYS" in job.failures.pop()
+
+
+async def test_a_raw_mapping_never_shows_old_bytes_in_silence(job, kernel):
+    """The process maps the file with a `syscall` instruction of its own."""
+    (job.inputs / "data").write_bytes(b"1" * 100_000)
+    a, b = await job.start(2)
+    await b("""
+import mmap
+code = mmap.mmap(-1, 4096, prot=7)
+code.write(bytes.fromhex('4989ca b809000000 0f05 c3'))
+raw_mmap = ctypes.CFUNCTYPE(*[ctypes.c_long] * 7)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+at = raw_mmap(0, 100_000, mmap.PROT_READ, mmap.MAP_SHARED, os.open('data', 0), 0)
+""")
+    await a("os.pwrite(os.open('data', os.O_RDWR), b'3', 99_999)")
+    if kernel == "old" and unwatched.keeps_access_times(job.path):
+        await asyncio.to_thread(wait_until, lambda: job.failures)
+        assert "data was mapped without going through the C library" in job.failures.pop()
+    else:
+        assert await b("ctypes.string_at(at + 99_999, 1)") == b"3"

@@ -19,6 +19,7 @@ from pathlib import Path
 import msgspec
 
 from towline.cli.common import as_ranges, note, show_live
+from towline.cli.late_inputs import LateInputs
 from towline.client import Client
 from towline.client.session import default_home
 from towline.embedded import EMBEDDED
@@ -59,6 +60,7 @@ class Attendant:
         self._waits: dict[JobId, tuple[str, float]] = {}
         self._told: dict[str, float] = {}  # when each state was last explained
         self._full_since_s: float | None = None
+        self._late_inputs = LateInputs(inputs.values())
         self._showing = threading.Thread(target=self._show_output, daemon=True)
 
     @contextlib.contextmanager
@@ -86,6 +88,7 @@ class Attendant:
                 event = self._events.get(timeout=_WATCH_S)
             except queue.Empty:
                 self._explain_waits()
+                self._late_inputs.look()
                 if self._client.home.deployment.name == EMBEDDED:
                     self._require_daemons()
                     self._require_room()

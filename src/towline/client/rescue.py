@@ -10,6 +10,7 @@ from towline.client.session import Session
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobStatus
 from towline.protocol.looking import Listed
+from towline.store.times import mtime_of
 from towline.store.tree_scan import Scanner
 
 _TRIES = 3  # for a file that changes while it is read
@@ -91,7 +92,7 @@ class _Rescue:
     async def _copy_file(self, path: bytes, listed: Listed, to: bytes) -> None:
         with contextlib.suppress(OSError):
             status = os.lstat(os.path.join(self._inputs, path))
-            if (status.st_size, status.st_mtime_ns) == (listed.size_bytes, listed.mtime_ns):
+            if (status.st_size, mtime_of(status)) == (listed.size_bytes, listed.mtime_ns):
                 return
         os.makedirs(os.path.dirname(to), exist_ok=True)
         with open(to, "xb") as file:

@@ -12,6 +12,7 @@ from blake3 import blake3
 from towline.host.tasks import for_each
 from towline.protocol.base import Digest, Refusal
 from towline.store.api import MAX_CHUNK_BYTES, Writer
+from towline.store.times import mtime_of
 from towline.store.tree import Directory, Entry, Extent, File, HardLink, Progress, Symlink, Tree, is_within, put_tree
 from towline.store.tree_scan import MAX_ENTRIES, Found, Scanned, Scanner
 
@@ -66,7 +67,7 @@ class _Scan:
         if may_link and status.st_nlink > 1 and (first := self.first_names.setdefault(_version(status), path)) != path:
             self.entries.append(HardLink(path, first))
             return
-        file = File(path, stat.S_IMODE(status.st_mode), status.st_mtime_ns, status.st_size)
+        file = File(path, stat.S_IMODE(status.st_mode), mtime_of(status), status.st_size)
         self.entries.append(file)
         self.sources.append(_Source(real, _version(status), file))
 
@@ -82,7 +83,7 @@ class _Scan:
             if b"/" in path and (parent is None or parent.text):
                 raise Refusal(f"a template cannot become {os.fsdecode(path)}, which lies behind a link")
             status = template.stat()
-            self.add_text(File(path, stat.S_IMODE(status.st_mode), status.st_mtime_ns, len(text)), text)
+            self.add_text(File(path, stat.S_IMODE(status.st_mode), mtime_of(status), len(text)), text)
         for real in sorted(outside):
             self.add_found(real, real, outside[real])
 
@@ -94,9 +95,9 @@ class _Scan:
         if found is None:
             self.entries.append(Directory(path))
         elif found.text:
-            self.entries.append(Symlink(path, found.text, found.status.st_mtime_ns))
+            self.entries.append(Symlink(path, found.text, mtime_of(found.status)))
         elif stat.S_ISDIR(found.status.st_mode):
-            self.entries.append(Directory(path, stat.S_IMODE(found.status.st_mode), found.status.st_mtime_ns))
+            self.entries.append(Directory(path, stat.S_IMODE(found.status.st_mode), mtime_of(found.status)))
         else:
             self.add_file(real, path, found.status, may_link=True)
 
@@ -122,7 +123,7 @@ class _Scan:
         if stat.S_ISLNK(status.st_mode):
             self.add_link(real, path, status, parents)
         elif stat.S_ISDIR(status.st_mode):
-            self.entries.append(Directory(path, stat.S_IMODE(status.st_mode), status.st_mtime_ns))
+            self.entries.append(Directory(path, stat.S_IMODE(status.st_mode), mtime_of(status)))
             self.add_children(real, path + b"/", {**parents, real: path})
         elif stat.S_ISREG(status.st_mode):
             self.add_file(real, path, status, may_link=True)
@@ -144,13 +145,13 @@ class _Scan:
             is_astray = walked.startswith((b"/", b"../")) or walked == b".." or real != os.path.join(self.root, path)
             if is_astray and not self.keeps_meaning(real, path, text):
                 text = os.path.relpath(b"/" + inside, b"/" + here)
-            self.entries.append(Symlink(path, text, status.st_mtime_ns))
+            self.entries.append(Symlink(path, text, mtime_of(status)))
         elif (self.root + b"/").startswith(target.rstrip(b"/") + b"/"):
             raise Refusal(f"{os.fsdecode(real)} links to {os.fsdecode(target)}, which contains it")
         elif os.path.isfile(target) or os.path.isdir(target):
             self.add(target, path, parents)
         else:  # dangling, or a device such as /dev/null
-            self.entries.append(Symlink(path, text, status.st_mtime_ns))
+            self.entries.append(Symlink(path, text, mtime_of(status)))
 
 
 def _group_pieces(sources: list[_Source]) -> Iterator[list[_Piece]]:
@@ -179,7 +180,7 @@ def _read_pieces(pieces: list[_Piece]) -> bytes:
 def _above(directory: bytes, name: str, source: Path | bytes) -> Directory:
     """The folder of what is copied to its own absolute path keeps its mode and time. Those further up often change."""
     if isinstance(source, Path) and name.endswith(str(source)) and directory == os.fsencode(os.path.dirname(name)):
-        return Directory(directory, stat.S_IMODE((status := source.parent.stat()).st_mode), status.st_mtime_ns)
+        return Directory(directory, stat.S_IMODE((status := source.parent.stat()).st_mode), mtime_of(status))
     return Directory(directory)
 
 

@@ -16,6 +16,7 @@ from pathlib import Path
 from towline.host.tasks import for_each
 from towline.protocol.base import Digest
 from towline.store.api import Reader
+from towline.store.times import both_times
 from towline.store.tree import Directory, Entry, Extent, File, HardLink, Progress, Symlink, check_tree, cut_extent
 
 CHUNKS_AT_ONCE = 16
@@ -83,7 +84,7 @@ class _Output:
                     os.symlink(entry.target, self.draft_beside(entry.path))
                 else:
                     os.chmod(self.drafts[entry.path], entry.mode & FILE_MODE_BITS)
-                os.utime(self.drafts[entry.path], ns=(entry.mtime_ns, entry.mtime_ns), follow_symlinks=False)
+                os.utime(self.drafts[entry.path], ns=both_times(entry.mtime_ns), follow_symlinks=False)
             real = self.root + entry.path
             try:
                 os.rename(self.drafts[entry.path], real)
@@ -93,7 +94,7 @@ class _Output:
             del self.drafts[entry.path]
         for entry in reversed(self.entries):
             if isinstance(entry, Directory):
-                os.utime(self.root + entry.path, ns=(entry.mtime_ns, entry.mtime_ns))
+                os.utime(self.root + entry.path, ns=both_times(entry.mtime_ns))
                 os.chmod(self.root + entry.path, entry.mode & FILE_MODE_BITS)
 
     def discard_drafts(self) -> None:

@@ -25,6 +25,7 @@ from towline.client.fetching.transfer import (
     status_of,
 )
 from towline.host.removal import remove_tree
+from towline.store.times import both_times, mtime_of
 from towline.store.tree import MAX_NAME_BYTES, Directory, File, Symlink
 from towline.store.tree_out import write_all
 
@@ -225,7 +226,7 @@ class Commit:
             if step.adding.changes_mode:
                 os.chmod(real, file.mode & self._planner.mode_bits)
             if is_whole or (has_no_others and file.size_bytes > step.adding.sent_bytes):
-                os.utime(real, ns=(file.mtime_ns, file.mtime_ns))
+                os.utime(real, ns=both_times(file.mtime_ns))
         self._name(real, step)
         for name in step.names + [name for name in step.also if is_whole and self._is_same_file(name, real)]:
             self._note(name, step, hashed, is_merged=not is_whole)
@@ -279,14 +280,14 @@ class Commit:
                 os.link(twin, draft, follow_symlinks=False)
         if not os.path.lexists(draft):
             os.symlink(link.target, draft)
-        os.utime(draft, ns=(link.mtime_ns, link.mtime_ns), follow_symlinks=False)
+        os.utime(draft, ns=both_times(link.mtime_ns), follow_symlinks=False)
         self._replace(link.path, draft)
         self._record.written[link.path] = Written(link, self._planner.job, link.mtime_ns)
 
     def _note(self, real: bytes, step: FileStep, hashed: str, *, is_merged: bool = False) -> None:
         status = os.lstat(real)
         written = self._record.written[real] = step.written(real, self._planner.job)
-        written.mtime_ns, written.ctime_ns = status.st_mtime_ns, status.st_ctime_ns
+        written.mtime_ns, written.ctime_ns = mtime_of(status), status.st_ctime_ns
         written.fingerprint, written.is_merged = hashed, is_merged
 
 
@@ -305,7 +306,7 @@ def _set_attributes(real: bytes, file: File, mode: int | None) -> None:
     with contextlib.suppress(PermissionError):  # another user's file, which the group may write
         if mode is not None:
             os.chmod(real, mode)
-        os.utime(real, ns=(file.mtime_ns, file.mtime_ns))
+        os.utime(real, ns=both_times(file.mtime_ns))
 
 
 def _change_in_place(step: FileStep, old: File, real: bytes) -> None:

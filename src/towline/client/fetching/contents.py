@@ -16,6 +16,7 @@ from towline.client.fetching.plan import changed_ranges
 from towline.client.fetching.record import Changing, Record, Written, is_as
 from towline.client.fetching.transfer import opened
 from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError, digest_of
+from towline.store.times import mtime_of
 from towline.store.tree import File
 from towline.store.tree_content import StoredContent, extents_within, ranges_of
 
@@ -105,10 +106,10 @@ class Contents:
             with contextlib.suppress(OSError, StoreError):
                 status, known = os.lstat(real := changing.old.path), record.written.get(changing.old.path)
                 is_whole = known and is_as(known.entry, known.mtime_ns, status, real)
-                if is_whole or status.st_mtime_ns == changing.old.mtime_ns or not stat.S_ISREG(status.st_mode):
+                if is_whole or mtime_of(status) == changing.old.mtime_ns or not stat.S_ISREG(status.st_mode):
                     continue
                 if torn := await self._as_left(changing, status):
-                    written = Written(torn, changing.job, status.st_mtime_ns, origin=changing.origin)
+                    written = Written(torn, changing.job, mtime_of(status), origin=changing.origin)
                     written.is_rewritten = not changing.appends
                     written.fingerprint = await asyncio.to_thread(fingerprint, real, torn)
                     record.written[real] = written
@@ -123,7 +124,7 @@ class Contents:
         if not (size == tear == new.size_bytes or size == max(old.size_bytes, tear)):
             return None
         extents = extents_within(new, 0, tear) + extents_within(old, tear, size)
-        torn = File(old.path, stat.S_IMODE(status.st_mode), status.st_mtime_ns, size, extents)
+        torn = File(old.path, stat.S_IMODE(status.st_mode), mtime_of(status), size, extents)
         return torn if await self._common_bytes(old.path, torn) == size else None
 
 

@@ -30,6 +30,7 @@ from towline.client.fetching.view import View
 from towline.host.tasks import uninterrupted
 from towline.protocol.base import Refusal
 from towline.store.api import Reader
+from towline.store.times import mtime_of
 from towline.store.tree import Directory, File, Progress, Symlink, Tree, is_within
 from towline.store.tree_patterns import Patterns
 
@@ -167,7 +168,7 @@ async def _attempt(fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, v
     fetch.total_bytes += sum(extent.length for step in plan.files for extent in step.needed)
     for file in (*plan.present, *(step.old for step in plan.files if step.old)):
         if status := plan.found[file.path]:
-            fetch.copies.add(file, file.path, status.st_mtime_ns)
+            fetch.copies.add(file, file.path, mtime_of(status))
 
     def prepare() -> None:
         left = record.draft_directories

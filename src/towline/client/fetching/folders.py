@@ -6,6 +6,7 @@ import stat
 
 from towline.client.fetching.plan import Plan, Planner
 from towline.client.fetching.record import ModeSet, Record
+from towline.store.times import both_times, mtime_of
 from towline.store.tree import Directory
 
 _MODE_BITS = 0o3777
@@ -59,13 +60,13 @@ class Folders:
         is_unfinished = last is not None and last.wanted < 0
         if real not in self._made and not is_unfinished and before and sent and isinstance(sent.entry, Directory):
             self._apply_chmod(real, sent.entry.mode, directory.mode)
-            mtime_ns = before.st_mtime_ns if directory.mtime_ns == sent.entry.mtime_ns else mtime_ns
+            mtime_ns = mtime_of(before) if directory.mtime_ns == sent.entry.mtime_ns else mtime_ns
         elif real not in self._record.directories:
             return
         elif last and (mode := os.lstat(real).st_mode) & 0o777 in (last.shown & 0o777, directory.mode & 0o777):
             # Elsewhere, keep the set-group-ID bit inherited from a shared project's folder.
             self._set_mode(real, directory.mode, 0 if self._planner.updates else mode & stat.S_ISGID)
-        os.utime(real, ns=(mtime_ns, mtime_ns))
+        os.utime(real, ns=both_times(mtime_ns))
 
     def _apply_chmod(self, real: bytes, sent_mode: int, mode: int) -> None:
         """Makes the job's change of mode once, so that a repeated fetch does not undo the user's next."""

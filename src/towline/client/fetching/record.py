@@ -20,6 +20,7 @@ from blake3 import blake3
 
 from towline.protocol.versions import decode_versioned
 from towline.store.api import StoreError, invalid
+from towline.store.times import mtime_of
 from towline.store.tree import File, Symlink
 
 RECORD_VERSION = 1
@@ -103,7 +104,7 @@ def is_as(entry: File | Symlink, mtime_ns: int, status: os.stat_result, real: by
     """Whether what lies at `real` is this entry, as far as that shows without reading it."""
     if isinstance(entry, Symlink):
         return stat.S_ISLNK(status.st_mode) and os.readlink(real) == entry.target
-    return stat.S_ISREG(status.st_mode) and (status.st_size, status.st_mtime_ns) == (entry.size_bytes, mtime_ns)
+    return stat.S_ISREG(status.st_mode) and (status.st_size, mtime_of(status)) == (entry.size_bytes, mtime_ns)
 
 
 def state_folder() -> Path:

@@ -13,6 +13,7 @@ from towline.client.fetching.plan import FileStep, Plan, Way
 from towline.host.tasks import for_each
 from towline.protocol.base import Digest, Refusal
 from towline.store.api import Reader, digest_of
+from towline.store.times import mtime_of
 from towline.store.tree import Extent, File, cut_extent
 from towline.store.tree_out import CHUNKS_AT_ONCE, write_all
 
@@ -122,7 +123,7 @@ class LocalCopies:
             except (EOFError, OSError):  # if it was the draft that failed, the download will say so
                 return False
             status = os.fstat(source)
-            return (status.st_size, status.st_mtime_ns) == copy.version
+            return (status.st_size, mtime_of(status)) == copy.version
 
 
 class Transfer:

@@ -14,7 +14,9 @@ _FILES_PER_TURN = 128
 
 
 async def audit(replica: Replica) -> None:
-    """Raises Unseen. The processes may run on meanwhile."""
+    """Raises CannotFollow. The processes may run on meanwhile."""
+    if replica.fault:
+        raise replica.fault
     for count, inode in enumerate(list(replica.model.inodes.values())):
         if count % _FILES_PER_TURN == 0:
             await asyncio.sleep(0)

@@ -70,6 +70,8 @@ class Claimed(_Change):
 class Recalled(_Change):
     """The sender needs the file: whoever has claimed it must release, and nobody may claim it again."""
 
+    is_mapped: bool = False
+
 
 class Released(_Change):
     """Ends all of the sender's claims. `id` is the file that was recalled."""
@@ -77,6 +79,10 @@ class Released(_Change):
 
 class Dropped(_Change):
     """No process on the sender has this unlinked file open."""
+
+
+class ShortOfRoom(_Change):
+    """The sender waits until the unlinked files are dropped. `id` is 0."""
 
 
 class Marked(_Change):
@@ -124,7 +130,9 @@ class Stuck(_Change):
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
 _AboutOutside = Semaphore | ReadOutside | SoughtInMemory | RefusedInCache
-Change = NameChange | ContentChange | Claimed | Recalled | Released | Dropped | Marked | Stuck | _AboutOutside
+Change = (
+    NameChange | ContentChange | Claimed | Recalled | Released | Dropped | ShortOfRoom | Marked | Stuck | _AboutOutside
+)
 
 encode_changes = msgspec.msgpack.Encoder().encode
 decode_changes = msgspec.msgpack.Decoder(list[Change]).decode

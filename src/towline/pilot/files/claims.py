@@ -10,7 +10,7 @@ from collections import defaultdict
 from towline.host.tasks import Wakeup
 from towline.pilot.files.changes import Claimed, Recalled, Released
 from towline.pilot.files.exchange import Exchange
-from towline.pilot.files.file_table import FOREIGN, QUIET, SOLE
+from towline.pilot.files.file_table import FOREIGN, MAPPED_ELSEWHERE, QUIET, SOLE
 from towline.pilot.files.model import is_library
 from towline.pilot.files.replica import Replica
 
@@ -43,6 +43,9 @@ class Claims:
 
     async def on_change(self, change: Claimed | Recalled | Released, origin: int) -> None:
         if isinstance(change, Recalled):
+            if change.is_mapped and change.id in self._replica.slots:
+                self._replica.mapped_elsewhere.add(change.id)
+                self._replica.entry(change.id).flags |= MAPPED_ELSEWHERE
             await self._give_up(change.id)
         elif isinstance(change, Released):
             for file_id in self._foreign.pop(origin, ()):
@@ -60,8 +63,8 @@ class Claims:
         await self._released.until(lambda: not self._is_foreign(file_id))
 
     async def forbid(self, file_id: int) -> None:
-        """Once this returns, no node has a claim on the file, or will make one."""
-        self._exchange.flush(Recalled(file_id))
+        """For a file that is to be mapped. Once this returns, no node has a claim on it, or will make one."""
+        self._exchange.flush(Recalled(file_id, is_mapped=True))
         await self._give_up(file_id)
         await self._exchange.settle()
         await self.recall(file_id)

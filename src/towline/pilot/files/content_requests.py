@@ -9,16 +9,19 @@ from towline.pilot.files.audit import check_file
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
 from towline.pilot.files.cut import Cuts
-from towline.pilot.files.errors import Unseen
+from towline.pilot.files.errors import MadeWritable, Unseen
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import MAPPED
+from towline.pilot.files.processes import shared_mappings
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Handlers, Kind, Request
+from towline.pilot.files.spans import Spans
 from towline.pilot.files.tracer import Tracer
 from towline.pilot.files.unobserved import interpreter_of, is_code, reads_by_itself
 from towline.pilot.files.unwatched import Unwatched
 
 _MOST_INTERPRETERS = 6  # scripts that name scripts, as far as Linux follows them, and then a loader
+_PAGE_BYTES = 4096
 _OWN_DESCRIPTORS = re.compile(rb"^/(dev|proc/self|proc/thread-self)/fd/")
 
 
@@ -44,7 +47,9 @@ class ContentRequests:
             Kind.MAP: lambda request: self._keep_current(request.file_id),
             Kind.EXECUTE: self._execute,
             Kind.UNWATCHED: self._go_unwatched,
+            Kind.MAKE_WRITABLE: self._make_writable,
             Kind.UNSEEN: self._check,
+            Kind.COUNT_BLOCKS: self._count_blocks,
         }
 
     async def _go_unwatched(self, _: Request) -> int:
@@ -57,6 +62,30 @@ class ContentRequests:
             raise Unseen(request.given_path, "created")
         await check_file(self._replica, request.file_id)
         await self._exchange.settle()  # messages do not wait for the changes that the check has made
+
+    async def _count_blocks(self, request: Request) -> int:
+        """One more than the bytes of the file's pages that hold data. Thousands of pieces count as no holes."""
+        with self._replica.pinned(request.file_id):
+            async with self._replica.entry(request.file_id).lock:
+                self._replica.drain()
+                inode, pages = self._replica.model.inodes[request.file_id], Spans[None]()
+                if inode.is_reserved or inode.sources.is_many:
+                    return inode.size + 1
+                for start, end, _ in inode.sources.within():
+                    pages.set(start // _PAGE_BYTES, -(-end // _PAGE_BYTES), None)
+                if sum(end - start for start, end, _ in inode.sources.within()) == inode.size:
+                    inode.may_have_holes = self._replica.attributes(inode.id).may_have_holes = False
+        return _PAGE_BYTES * sum(end - start for start, end, _ in pages.within()) + 1
+
+    async def _make_writable(self, request: Request) -> int:
+        """For `mprotect` of a range in which one of the job's files may be mapped."""
+        replica, root = self._replica, bytes(self._replica.root)
+        for start, end, _, path in shared_mappings(b"/proc/%d" % request.thread, root):
+            if start < request.end and request.start < end:
+                file_id = replica.id_of(os.stat(path)) if os.path.exists(path) else None
+                replica.fault = MadeWritable(replica.model.path(file_id) if file_id else path[len(root) + 1 :])
+                self._cuts.on_error(replica.fault)
+        return int(self._header.epoch)
 
     async def _execute(self, request: Request) -> int:
         await self._prepare_to_execute(request.real_path, request.thread, preloaded=bool(request.detail))

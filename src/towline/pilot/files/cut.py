@@ -1,10 +1,12 @@
 """The files as they were at a cut, while the processes run on.
 
 Freezing copies nothing. Until the cut is stored, a process asks before it overwrites what the cut still needs from this
-node's disk, and those bytes are first set aside.
+node's disk, and those bytes are first set aside. If the disk has no room for that, the process waits until they are
+stored. A cut that is not being stored, or makes no progress, is then given up.
 """
 
 import asyncio
+import errno
 import os
 import stat
 import tempfile
@@ -15,9 +17,10 @@ from typing import IO
 import msgspec
 from blake3 import blake3
 
+from towline.host.tasks import Wakeup
 from towline.pilot.contracts import CannotCut
 from towline.pilot.files.audit import audit
-from towline.pilot.files.disk import read_at, write_at
+from towline.pilot.files.disk import read_at, spare_bytes, write_at
 from towline.pilot.files.earlier_versions import EarlierVersions
 from towline.pilot.files.errors import CannotFollow, Unseen
 from towline.pilot.files.model import (
@@ -39,6 +42,7 @@ from towline.store.tree import Directory, Entry, Extent, File, HardLink, Symlink
 
 _SET_ASIDE_BYTES = 1 << 20  # at least, so that a run of small writes asks once
 _FILES_PER_TURN = 256
+UNSTORED_PATIENCE_S, STALLED_PATIENCE_S = 2.0, 20.0
 
 
 class Cuts:
@@ -91,8 +95,12 @@ class FrozenFiles:
         self._spool: IO[bytes] | None = None
         self._spool_bytes = 0
         self._reading = asyncio.Lock()
+        self._progress, self._steps = Wakeup(), 0
+        self._is_storing = self._is_given_up = False
 
     def in_place(self, file_id: int) -> Spans[None]:
+        if self._is_given_up:
+            return Spans()
         if file_id not in self._in_place:
             needed = self._in_place[file_id] = Spans()
             inode = self._view.get(file_id)
@@ -108,27 +116,72 @@ class FrozenFiles:
         own_fd = await self._replica.open(file_id, os.O_RDONLY) if fd is None else os.dup(fd)
         end = min(-(-end // _SET_ASIDE_BYTES) * _SET_ASIDE_BYTES, END)
         try:
-            while needed.first_within(start, end) and self in self._cuts.frozen:
+            while needed.first_within(start, end) and self._is_guarding:
                 async with self._reading:
-                    if first := needed.first_within(start, end):
-                        await self._copy_to_spool(file_id, own_fd, first[0], min(first[1], first[0] + MAX_CHUNK_BYTES))
+                    if not (first := needed.first_within(start, end)) or not self._is_guarding:
+                        break
+                    if await self._copy_to_spool(file_id, own_fd, first[0], min(first[1], first[0] + MAX_CHUNK_BYTES)):
+                        continue
+                await self._await_progress()
         finally:
             os.close(own_fd)
 
-    async def _copy_to_spool(self, file_id: int, fd: int, start: int, end: int) -> None:
-        data = memoryview(bytearray(end - start))
-        self._spool = spool = self._spool or tempfile.TemporaryFile(dir=self._replica.root)  # noqa: SIM115
-        await read_at(fd, data, start)
-        await write_at(spool.fileno(), data, self._spool_bytes)
+    @property
+    def _is_guarding(self) -> bool:
+        return self in self._cuts.frozen and not self._is_given_up
+
+    async def _await_progress(self) -> None:
+        steps = self._steps
+        patience_s = STALLED_PATIENCE_S if self._is_storing else UNSTORED_PATIENCE_S
+        await self._progress.until(lambda: self._steps != steps, patience_s)
+        async with self._reading:
+            if self._steps == steps:
+                self._is_given_up, self._spool = True, None
+                if not self._is_storing:  # or it is still using its view
+                    self._stop_guarding()
+
+    def _note_progress(self) -> None:
+        self._steps += 1
+        self._progress.notify()
+
+    async def yield_room(self, unlinked: set[int]) -> bool:
+        """Returns whether the cut took any room on the disk, once it has been stored or given up."""
+        if takes_room := self._spool is not None or any(map(self._view.get, unlinked)):
+            while self._is_guarding:
+                await self._await_progress()
+        return takes_room
+
+    def _require_whole(self) -> None:
+        if self._is_given_up:
+            raise CannotCut(
+                f"the disk of {self._replica.root} had no room for what the program overwrote or removed before the"
+                " checkpoint was stored. Set the site's node_path to a larger disk"
+            )
+
+    async def _copy_to_spool(self, file_id: int, fd: int, start: int, end: int) -> bool:
+        """False if there is no room."""
+        if spare_bytes(self._replica.root) < end - start:
+            return False
+        await read_at(fd, data := memoryview(bytearray(end - start)), start)
+        try:
+            self._spool = spool = self._spool or tempfile.TemporaryFile(dir=self._replica.root)  # noqa: SIM115
+            await write_at(spool.fileno(), data, self._spool_bytes)
+        except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                return False
+            raise
         self._aside.setdefault(file_id, Spans()).set(start, end, self._spool_bytes - start)
         self._spool_bytes += end - start
         self._in_place[file_id].clear(start, end)
+        return True
 
     async def _read(self, file_id: int, start: int, into: memoryview) -> None:
         end, needed = start + len(into), self.in_place(file_id)
         fd = await self._replica.open(file_id, os.O_RDONLY)
         try:
             async with self._reading:
+                self._require_whole()
+                self._note_progress()
                 for low, high, _ in needed.within(start, end):
                     await read_at(fd, into[low - start : high - start], low)
                 needed.clear(start, end)
@@ -141,6 +194,9 @@ class FrozenFiles:
             os.close(fd)
 
     async def store(self, writer: Writer) -> Digest:
+        self._require_whole()
+        self._is_storing = True
+        self._note_progress()
         try:
             part, fresh = await self._list()
             if earlier := self._cuts.earlier:
@@ -187,6 +243,7 @@ class FrozenFiles:
             if self._cuts.leads:
                 part.ids.append(inode.id)
                 part.entries.append(_entry(path, first_path, inode))
+                part.reserved += [inode.id] * inode.is_reserved
                 part.rewritten += [inode.id] * inode.is_rewritten
                 part.emptied += [inode.id] * (inode.was_emptied and is_input(inode.id))
                 part.history.append(History(inode.btime_ns, inode.atime_ns, inode.changed_ns))
@@ -230,6 +287,8 @@ class FrozenFiles:
                 await asyncio.sleep(0)
 
     def _stop_guarding(self) -> None:
+        self._spool = None  # closed once no copy into it is under way
+        self._note_progress()
         if self in self._cuts.frozen:
             self._cuts.frozen.remove(self)
             self._replica.model.views.remove(self._view)
@@ -238,7 +297,6 @@ class FrozenFiles:
 
     def discard(self) -> None:
         self._stop_guarding()
-        self._spool = None  # closed once no copy into it is under way
 
 
 def _is_for_output(path: bytes, inode: Inode) -> bool:

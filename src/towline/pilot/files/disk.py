@@ -4,8 +4,12 @@ import asyncio
 import errno
 import fcntl
 import os
+import shutil
 import signal
+import stat
 from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
 
 from towline.pilot.files.errors import CannotFollow, readable
 
@@ -16,6 +20,9 @@ _OBSTACLES = {
     errno.ENAMETOOLONG: "has too long a path",
 }
 
+_MOST_RESERVED_BYTES = 256 << 20
+
+_T = TypeVar("_T")
 _Transfer = Callable[[int, list[memoryview], int], int]
 
 
@@ -33,6 +40,28 @@ def open_if_same(at: int, path: bytes, flags: int, inode: int) -> int | None:
         return fd
     os.close(fd)
     return None
+
+
+def past_sockets(change: Callable[[], _T], at: int, path: bytes) -> _T:
+    """Makes another node's change of a name. That node knew of no socket at the path, or in a directory there."""
+    while True:
+        try:
+            return change()
+        except OSError as error:
+            if error.errno not in (errno.EEXIST, errno.ENOTEMPTY, errno.ENOTDIR):
+                raise
+            real = b"/proc/self/fd/%d/%b" % (at, path)
+            paths = [real + b"/" + name for name in os.listdir(real)] if error.errno == errno.ENOTEMPTY else [real]
+            if not (sockets := [each for each in paths if stat.S_ISSOCK(os.lstat(each).st_mode)]):
+                raise
+        for each in sockets:
+            os.unlink(each)
+
+
+def spare_bytes(directory: Path) -> int:
+    """The free room on its disk, beyond a reserve for the program and the proxy."""
+    disk = shutil.disk_usage(directory)
+    return disk.free - min(disk.total // 8, _MOST_RESERVED_BYTES)
 
 
 def is_in_use(fd: int, lease: int) -> bool:

@@ -1,5 +1,14 @@
 """Uses of files that fail the job. The texts are for its owner."""
 
+from pathlib import Path
+
+
+def disk_is_full(root: Path) -> str:
+    return (
+        f"the disk of {root} is full (No space left on device). Each node needs room for what its ranks write or"
+        " read: set the site's node_path, or with no deployment TMPDIR, to a larger disk"
+    )
+
 
 def readable(path: bytes) -> str:
     if path == b"work":
@@ -17,6 +26,14 @@ class Unseen(CannotFollow):
         super().__init__(
             f"{readable(path)} was {deed} without going through the C library, so Towline could not follow it."
             " The usual causes are a statically linked or Go program, a cleared LD_PRELOAD, and raw system calls."
+        )
+
+
+class MadeWritable(CannotFollow):
+    def __init__(self, path: bytes) -> None:
+        super().__init__(
+            f"{readable(path)} was changed, or was about to be, through a MAP_SHARED mapping that the program made"
+            " writable with mprotect, which Towline cannot follow. Use read and write."
         )
 
 

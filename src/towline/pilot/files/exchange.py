@@ -52,6 +52,7 @@ class Exchange:
         self._continuing: set[int] = set()  # the nodes whose last batch is not the end of what they flushed
         self._stager = Stager(replica)
         self._rung = asyncio.Event()
+        replica.on_mended = self.ring
         self._unconfirmed: deque[list[Change]] = deque()
         self._header = replica.file_table.header
         self._header.node = self.node

@@ -9,22 +9,24 @@ import os
 import secrets
 import struct
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from ctypes import c_char, c_char_p, c_int16, c_int32, c_int64, c_uint8, c_uint64, c_void_p
 from pathlib import Path
 from typing import Final
 
 from towline.host.native import NATIVE_DIR
+from towline.store.times import mtime_of
 
 SLOTS, MAX_FILES, LOG_BYTES, BLOCK_BYTES, MAX_NODES = 1 << 20, 750_000, 8 << 20, 1 << 16, 1 << 14
 STALE, FOREIGN, QUIET, SOLE, OUTSIDE, UNLOCKED, MAPPED, WRITABLE, UNREAD, BROUGHT = (1 << bit for bit in range(10))
+MAPPED_ELSEWHERE = 1 << 10
 CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED, NOT_FOUND = range(9)
 TIMED, AFRESH, UNCHANGED = 0x100, 1 << 16, -(2**63)
 
 _LOG_AT: Final = 12288 + 8 * MAX_NODES  # the header, to a whole page
 _ENTRIES_AT: Final = _LOG_AT + LOG_BYTES
 _RECORD = struct.Struct("HHIQqqqQ")
-_SPINS = 50
+_SPINS, _NAME_BYTES = 50, 256
 
 # kind, id, a, b, time_ns, slot, first string, second string
 Record = tuple[int, int, int, int, int, int, bytes, bytes]
@@ -52,6 +54,7 @@ def _library() -> ctypes.PyDLL:
     library.file_table_remove.argtypes = [c_void_p, c_void_p]
     library.file_table_note_link.argtypes = [c_void_p, c_char_p, c_char_p]
     library.file_table_find.restype = library.file_table_add.restype = c_void_p
+    library.file_table_has_dead_writer.argtypes = library.file_table_count_change.argtypes = [c_void_p]
     library.hash_name.argtypes, library.hash_name.restype = [c_uint64, c_char_p], c_uint64
     return library
 
@@ -84,6 +87,31 @@ class Lock(ctypes.Structure):
         self.owner = 0
 
 
+class NamesLock:
+    """If its last owner has died, `mend` is called as soon as the lock is taken."""
+
+    def __init__(self, lock: Lock) -> None:
+        self._lock = lock
+        self.mend: Callable[[], None] | None = None
+
+    @property
+    def torn(self) -> bool:
+        return bool(self._lock.torn)
+
+    async def __aenter__(self) -> None:
+        await self._lock.__aenter__()
+        if self._lock.torn and self.mend:
+            try:
+                self.mend()
+            except BaseException:
+                self._lock.owner = 0
+                raise
+            self._lock.torn = 0
+
+    async def __aexit__(self, *_: object) -> None:
+        self._lock.owner = 0
+
+
 class Entry(ctypes.Structure):
     """Only the proxy changes `flags`, `version` and `present`. The fields from `size` on are guarded by `lock`."""
 
@@ -102,10 +130,10 @@ class Entry(ctypes.Structure):
     )
 
     def note(self, status: os.stat_result) -> None:
-        self.size, self.mtime_ns, self.unstamped = status.st_size, status.st_mtime_ns, False
+        self.size, self.mtime_ns, self.unstamped = status.st_size, mtime_of(status), False
 
     def is_as_noted(self, status: os.stat_result) -> bool:
-        return bool(self.size == status.st_size and (self.unstamped or self.mtime_ns == status.st_mtime_ns))
+        return bool(self.size == status.st_size and (self.unstamped or self.mtime_ns == mtime_of(status)))
 
     def show_present(self, start: int, end: int) -> None:
         first, last = -(-start // BLOCK_BYTES), min(end // BLOCK_BYTES, 2**32 - 1)
@@ -120,8 +148,13 @@ class Attributes(ctypes.Structure):
         *((name, c_int64) for name in ("noted_ns", "atime_ns", "mtime_ns", "ctime_ns", "btime_ns", "read_ns")),
         ("nameless", c_uint8),
         ("excused", c_uint8),
+        ("may_have_holes", c_uint8),
         ("readers", c_int32),
     )
+
+
+class WriteIntent(ctypes.Structure):
+    _fields_ = (("thread", c_int32), ("id", c_uint64), ("start", c_int64), ("end", c_int64), ("unused", c_uint8 * 32))
 
 
 class _Filter(ctypes.Structure):
@@ -151,6 +184,8 @@ class _Trailer(ctypes.Structure):
         ("changeable", c_uint8 * 4048),
         ("link_names", c_uint8 * (1 << 16)),
         ("path_facts", c_uint64 * (1 << 15)),
+        ("write_intents", WriteIntent * 256),
+        ("naming_intent", c_uint8 * (_RECORD.size + 2 * _NAME_BYTES)),
     )
 
 
@@ -167,7 +202,7 @@ class FileTable:
         finally:
             os.close(fd)
         self.header = _Header.from_buffer(self._memory)
-        self.names: Lock = self.header.names
+        self.names = NamesLock(self.header.names)
         self._entries = (Entry * SLOTS).from_buffer(self._memory, _ENTRIES_AT)
         self._attributes = (Attributes * SLOTS).from_buffer(self._memory, _ATTRIBUTES_AT)
         self.trailer = _Trailer.from_buffer(self._memory, _TRAILER_AT)
@@ -233,6 +268,25 @@ class FileTable:
         text = b"\0".join(directories)
         text = text if len(text) + 2 <= len(self.trailer.changeable) else b"/"
         self.trailer.changeable[: len(text)] = text
+
+    @property
+    def has_dead_writer(self) -> bool:
+        return bool(_library().file_table_has_dead_writer(self.address))
+
+    def intents_of_the_dead(self) -> list[WriteIntent]:
+        is_dead = _library().file_table_is_dead
+        intents = ((intent, intent.thread) for intent in self.trailer.write_intents)
+        return [intent for intent, thread in intents if thread and is_dead(thread) and intent.thread == thread]
+
+    def naming_intent(self) -> Record:
+        kind, first_bytes, second_bytes, *numbers = _RECORD.unpack_from(noted := bytes(self.trailer.naming_intent))
+        file_id, a, b, time_ns, slot = numbers
+        first, second = noted[_RECORD.size :][:first_bytes], noted[_RECORD.size + _NAME_BYTES :][:second_bytes]
+        return kind, file_id, a, b, time_ns, slot, first, second
+
+    def count_change(self) -> None:
+        """Makes later messages wait for a change that the proxy has made in a process's place."""
+        _library().file_table_count_change(self.address)
 
     @property
     def has_records(self) -> bool:

@@ -19,6 +19,7 @@ from towline.pilot.files.outside import Outside
 from towline.pilot.files.replica import Replica
 from towline.protocol.software import COPIES, LISTINGS
 from towline.store import tree
+from towline.store.times import mtime_of
 
 _KERNELS_OWN = 2**64 - 1  # in native/files/call.h
 _KERNEL_FILE_SYSTEMS = {b"proc", b"sysfs", b"cgroup", b"cgroup2", b"devpts"}
@@ -86,7 +87,7 @@ class Identities:
         is_changeable = (path + b"/").startswith(self._outside.changeable)
         if entry and entry.id and is_changeable and entry.flags & UNLOCKED:
             return entry.note(status)
-        if entry and entry.id and not entry.flags & UNLOCKED and status.st_mtime_ns >= entry.mtime_ns:
+        if entry and entry.id and not entry.flags & UNLOCKED and mtime_of(status) >= entry.mtime_ns:
             return
         if entry and entry.flags & UNLOCKED:  # a removed file had this inode
             entry = None
@@ -94,7 +95,7 @@ class Identities:
             self._make_room()
             self._unread.append(slot := self._table.add(status, 0, OUTSIDE | UNREAD))
             entry = self._table.entry(slot)
-        entry.mtime_ns = status.st_mtime_ns
+        entry.mtime_ns = mtime_of(status)
         if self._bundle and path.startswith(self._bundle + b"/"):
             self._show_brought(entry, os.fsdecode(path[len(self._bundle) + 1 :]), status)
         elif is_changeable:

@@ -2,6 +2,7 @@
 
 from towline.pilot.files.changes import Change, Linked, NameChange, Renamed, Resized, Wrote
 from towline.pilot.files.content import Content
+from towline.pilot.files.file_table import MAPPED
 from towline.pilot.files.model import is_library
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.spans import END
@@ -33,9 +34,13 @@ class KeptCurrent:
             self._owed.append((change.id, 0, END))
         if not self._owed:
             return False
-        if isinstance(change, Wrote) and self.includes(change.id):
-            change.data = b""  # its bytes are fetched after those that are owed already
         self._waited = change
+        if isinstance(change, (Wrote, Resized)) and self.includes(change.id):
+            may_be_flag = isinstance(change, Resized) or change.data or change.id != self._owed[-1][0]
+            if may_be_flag and self._replica.entry(change.id).flags & MAPPED:
+                return True
+            if isinstance(change, Wrote):
+                change.data = b""  # its bytes are fetched with those that are owed already
         return isinstance(change, NameChange)
 
     def on_applied(self, change: Wrote | Resized) -> None:

@@ -47,6 +47,8 @@ def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]
             model.inodes[file_id].is_rewritten = True
     for file_id in model.inodes.keys() & saved.emptied:
         model.inodes[file_id].was_emptied = True
+    for file_id in model.inodes.keys() & saved.reserved:
+        model.inodes[file_id].is_reserved = True
     if saved.paths:
         _nest_working_directory(replica, saved.paths.directory)
         replica.mounts.write_table()
@@ -62,6 +64,7 @@ def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]
 
 def _set_content(inode: Inode, file: File) -> None:
     inode.size = file.size_bytes
+    inode.may_have_holes = sum(extent.length for extent in file.extents) < file.size_bytes
     for extent in file.extents:
         source = InChunk(extent.chunk, extent.offset - extent.chunk_offset)
         inode.sources.set(extent.offset, extent.offset + extent.length, source)

@@ -65,6 +65,8 @@ class Inode(msgspec.Struct, gc=False):
     mtime_set_ns: int = 0
     was_emptied: bool = False
     shrinks: int = 0  # how often it has been cut short in this incarnation
+    may_have_holes: bool = False
+    is_reserved: bool = False  # room was set aside for it, as by `fallocate`, so its holes count as allocated
 
     @property
     def ctime_ns(self) -> int:
@@ -182,6 +184,9 @@ class Model:
         inode = self.note_modified(change.id, change.time_ns)
         for changed in self.watched.get(change.id, ()) if self.watched else ():
             changed.set(*((change.start, change.end) if isinstance(change, Wrote) else (change.size, END)), None)
+        if (change.start if isinstance(change, Wrote) else change.size) > inode.size:
+            inode.may_have_holes = True
+            inode.is_reserved |= isinstance(change, Wrote) and change.start == change.end
         if isinstance(change, Wrote):
             for start, end in [(change.start, change.end)] if parts is None else parts:
                 inode.sources.set(start, end, source)
@@ -195,6 +200,7 @@ class Model:
                 inode.sources.clear(start, end)
             inode.shrinks += change.size < inode.size
             inode.was_emptied |= not change.size
+            inode.is_reserved &= bool(change.size)
             inode.size, inode.is_rewritten = change.size, True
         if self.on_writing:
             self.on_writing(inode, change)

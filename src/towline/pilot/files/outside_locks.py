@@ -13,6 +13,7 @@ from collections import defaultdict
 
 from towline.pilot.files.file_table import Entry
 from towline.pilot.files.identities import Identities
+from towline.pilot.files.processes import processes_in
 from towline.pilot.files.replica import Replica
 
 _FLOCK = re.compile(rb"^lock:.* FLOCK +\w+ +(READ|WRITE) ", re.MULTILINE)
@@ -57,11 +58,10 @@ class OutsideLocks:
 
 
 def _flocks_outside(root: bytes) -> list[tuple[bytes, os.stat_result, bool]]:
-    """Each process of the job has its directory open as descriptor 800."""
     found = []
-    for process in (b"/proc/" + name for name in os.listdir(b"/proc") if name.isdigit()):
-        with contextlib.suppress(OSError):  # another user's, or it has ended
-            for fd in os.listdir(process + b"/fd") if os.readlink(process + b"/fd/800") == root else ():
+    for process in processes_in(root):
+        with contextlib.suppress(OSError):  # it has ended
+            for fd in os.listdir(process + b"/fd"):
                 with contextlib.suppress(OSError):
                     path = os.readlink(link := process + b"/fd/" + fd)
                     if path.startswith(b"/") and not path.startswith(root + b"/"):

@@ -2,7 +2,7 @@
 
 import struct
 import time
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from towline.pilot.files import file_table
 from towline.pilot.files.changes import (
@@ -26,8 +26,12 @@ def modification_record(file_id: int, time_ns: int) -> Record:
     return file_table.TOUCHED | TIMED, file_id, UNCHANGED, 0, time_ns, 0, b"", _NEW_TIMES.pack(UNCHANGED, time_ns)
 
 
-def changes_from(records: Iterable[Record], slots: dict[int, int]) -> tuple[list[NameChange | ContentChange], bool]:
+def changes_from(
+    records: Iterable[Record], slots: dict[int, int], mapped: Container[int]
+) -> tuple[list[NameChange | ContentChange], bool]:
     """A run of writes becomes one change. Notes each new file's slot.
+
+    Other nodes read the `mapped` files with no call, so there a small write is not joined, and none overtakes another.
 
     Also says whether any record is from the first release's library, which keeps no times but a file's mtime.
     """
@@ -41,7 +45,10 @@ def changes_from(records: Iterable[Record], slots: dict[int, int]) -> tuple[list
             if kind in (file_table.LINKED, file_table.REMOVED, file_table.RENAMED):
                 time_ns = time.time_ns()
         if kind == file_table.WROTE or kind == file_table.APPENDED:
-            if (write := last_write.get(file_id)) and write.end == a:
+            write = last_write.get(file_id)
+            if write and file_id in mapped and (second or write.data or write is not changes[-1]):
+                write = None
+            if write and write.end == a:
                 write.end, write.time_ns = b, time_ns
                 write.data = write.data + second if write.data and second else b""
                 write.appended &= kind == file_table.APPENDED

@@ -26,9 +26,9 @@ from towline.pilot.files.changes import (
     Wrote,
 )
 from towline.pilot.files.cleared import Cleared
-from towline.pilot.files.disk import open_if_same, write_now
+from towline.pilot.files.disk import open_if_same, past_sockets, write_now
 from towline.pilot.files.early_bytes import EarlyBytes
-from towline.pilot.files.errors import Unseen
+from towline.pilot.files.errors import CannotFollow, Unseen
 from towline.pilot.files.file_table import (
     FOREIGN,
     MAPPED,
@@ -44,6 +44,7 @@ from towline.pilot.files.model import ROOT, AtNode, Fresh, Inode, Model, unlinke
 from towline.pilot.files.modes import Modes
 from towline.pilot.files.mounts import Mounts
 from towline.pilot.files.own_changes import changes_from
+from towline.pilot.files.processes import processes_in, shared_mappings
 from towline.pilot.files.short_lived import without_short_lived
 from towline.pilot.files.spans import END, Spans
 from towline.pilot.files.unconfirmed import UnconfirmedByFile
@@ -70,7 +71,10 @@ class Replica:
         self.outbox: list[Change] = []
         self.fresh = Fresh(0)
         self.keeps_all_current = False
+        self.fault: CannotFollow | None = None  # that the disk may not show, and for which no cut may count
+        self.mapped_elsewhere: set[int] = set()
         self.on_written: Callable[[int, bool], None] = lambda file_id, appended: None  # once a drain, for each file
+        self.on_mended: Callable[[], None] = lambda: None
         self.on_own_change: Callable[[Change], None] | None = None
         self._unconfirmed = UnconfirmedByFile()
         self._is_alone = bool(file_table.header.alone)
@@ -106,22 +110,26 @@ class Replica:
         if not self.file_table.has_records:
             return
         records = without_short_lived(self.file_table.take_records(), self.file_table, self.unlinked_fd)
-        changes, any_untimed = changes_from(records, self.slots)
+        changes, any_untimed = changes_from(records, self.slots, self.mapped_elsewhere)
+        self.take(changes, show=any_untimed)
+        for record in records:
+            if record[0] == NOT_FOUND | TIMED:
+                self.cleared.note(record[1], record[7])
+
+    def take(self, changes: Iterable[NameChange | ContentChange], *, show: bool) -> None:
+        """Changes that are on this node's disk already. With `show`, processes have yet to be shown their times."""
         written: dict[int, bool] = {}
         for change in changes:
             if self.on_own_change and (isinstance(change, Created) or change.id in self.model.inodes):
                 self.on_own_change(change)
             if not isinstance(change, (Wrote, Resized, Touched)):
                 self.cleared.note_change(change)
-                self._change_names(change, show=any_untimed)
+                self._change_names(change, show=show)
                 self.outbox.append(change)
             elif change.id in self.model.inodes:
                 self._adopt(change)
                 if isinstance(change, Wrote):
                     written[change.id] = change.appended
-        for record in records:
-            if record[0] == NOT_FOUND | TIMED:
-                self.cleared.note(record[1], record[7])
         for file_id, appended in written.items():
             self.on_written(file_id, appended)
 
@@ -176,6 +184,7 @@ class Replica:
             shown.atime_ns, shown.read_ns = inode.atime_ns, 0
         shown.mtime_ns, shown.ctime_ns, shown.btime_ns = inode.mtime_ns, inode.ctime_ns, inode.btime_ns
         shown.noted_ns = self.entry(inode.id).mtime_ns
+        shown.may_have_holes = inode.may_have_holes
         if shown.id != inode.id:
             shown.nameless, shown.id = inode.id != ROOT and inode.is_nameless, inode.id
         self.note_latest()
@@ -208,10 +217,12 @@ class Replica:
         source = [model.inodes[change.id].links[0][0]] if isinstance(change, Linked) else []
         # Moving a directory changes its entry for "..", which needs the right to write to it.
         moved = [change.id] if isinstance(change, Renamed) and self.is_directory(change.id) else []
-        with self.modes.way_to(*_parents(change), *source, *moved):
+        displaced = [each.id] if (each := self._displaced(change)) and stat.S_ISDIR(each.mode) else []
+        with self.modes.way_to(*_parents(change), *source, *moved, *displaced):
             if isinstance(change, Created):
                 model.change_names(change)
-                self.place(model.inodes[change.id], model.path(change.id))
+                path = model.path(change.id)
+                past_sockets(lambda: self.place(model.inodes[change.id], path), self.root_fd, path)
                 self.show(model.inodes[change.parent])
             else:
                 self._change_names_on_disk(change)
@@ -252,12 +263,13 @@ class Replica:
         if not isinstance(change, Removed) and stat.S_ISLNK(model.inodes[change.id].mode):
             self.file_table.note_link(change.new_name if isinstance(change, Renamed) else change.name)
         if isinstance(change, Linked):
-            self.link(model.path(change.id), path)
+            past_sockets(lambda: self.link(model.path(change.id), path), at, path)
         elif isinstance(change, Renamed):
-            os.rename(path, model.path(change.new_parent, change.new_name), src_dir_fd=at, dst_dir_fd=at)
+            new_path = model.path(change.new_parent, change.new_name)
+            past_sockets(lambda: os.rename(path, new_path, src_dir_fd=at, dst_dir_fd=at), at, new_path)
             self.file_table.trailer.directory_moves += self.is_directory(change.id)
         else:
-            os.rmdir(path, dir_fd=at)
+            past_sockets(lambda: os.rmdir(path, dir_fd=at), at, path)
         if displaced and is_directory:
             self.file_table.remove(self.slots[displaced.id])
 
@@ -320,6 +332,7 @@ class Replica:
             self.drain()
             with self.opened(inode.id, os.O_RDWR) as fd:
                 status, source = self.verify(inode, fd), AtNode(origin)
+                self._require_no_raw_mapping(inode.id, status)
                 if self.may_be_mapped(inode.id):  # a read waits for the batch by itself
                     self.early_bytes.expect(origin)
                 for change in changes:
@@ -390,6 +403,7 @@ class Replica:
     def forget_unlinked(self, file_id: int) -> None:
         self.file_table.remove(self.slots.pop(file_id))
         self.missing.pop(file_id, None)
+        self.mapped_elsewhere.discard(file_id)
         os.unlink(unlinked_name(file_id), dir_fd=self.unlinked_fd)
         self.model.forget_unlinked(file_id)
 
@@ -409,19 +423,43 @@ class Replica:
     def verify(self, inode: Inode, fd: int) -> os.stat_result:
         """Under the file's lock, after a drain: raises Unseen if the file is not as the log left it."""
         status, entry = os.fstat(fd), self.entry(inode.id)
-        if entry.lock.torn:  # a process was killed in a call, which may or may not have happened
-            entry.lock.torn = 0
-            entry.note(status)
-            size, time_ns = status.st_size, time.time_ns()
-            self._adopt(Wrote(inode.id, min(inode.size, size), size, time_ns, appended=True))
-            if size < inode.size:
-                self._adopt(Resized(inode.id, size, time_ns))
-            self.show(inode)
+        if entry.lock.torn:
+            self._finish_torn(inode, status)
         if not entry.is_as_noted(status):
             raise Unseen(self.model.path(inode.id), "changed")
         if self.was_read_unseen(inode.id, status):
             raise Unseen(self.model.path(inode.id), "read")
         return status
+
+    def _finish_torn(self, inode: Inode, status: os.stat_result) -> None:
+        """A process was killed in a call, which may or may not have happened.
+
+        Where the disk had no content, it cannot show whether a write got that far. The write then never happened there.
+        """
+        entry, file_id, size, time_ns = self.entry(inode.id), inode.id, status.st_size, time.time_ns()
+        intents = [intent for intent in self.file_table.trailer.write_intents if intent.id == file_id]
+        overwritten = Spans[None]()
+        for intent in intents:
+            overwritten.set(intent.start, min(intent.end, size), None)
+        for start, end, _ in self.missing[file_id].within() if file_id in self.missing else ():
+            overwritten.clear(start, end)
+        changes: list[ContentChange] = [Wrote(file_id, start, end, time_ns) for start, end, _ in overwritten.within()]
+        changes.append(Wrote(file_id, min(inode.size, size), size, time_ns, appended=True))
+        if size < inode.size:
+            changes.append(Resized(file_id, size, time_ns))
+        if status.st_mode != inode.mode:
+            changes.append(Touched(file_id, time_ns, stat.S_IMODE(status.st_mode), None, None))
+        entry.lock.torn = 0
+        entry.note(status)
+        for change in changes:
+            if self.on_own_change and not (isinstance(change, Wrote) and change.start == change.end):
+                self.on_own_change(change)
+            self._adopt(change)
+        self.show(inode)
+        self.file_table.count_change()
+        self.on_mended()
+        for intent in intents:
+            intent.id, intent.thread = 0, 0
 
     def was_read_unseen(self, file_id: int, status: os.stat_result) -> bool:
         """Whether a raw system call has read the file while its content was not current here."""
@@ -430,6 +468,20 @@ class Replica:
         entry, attributes = self.entry(file_id), self.attributes(file_id)
         is_behind = file_id in self.missing or (self.file_table.header.unwatched and entry.flags & FOREIGN)
         return bool(is_behind and not (entry.used or attributes.readers or attributes.excused))
+
+    def _require_no_raw_mapping(self, file_id: int, status: os.stat_result) -> None:
+        """Before another node's change, which a mapping that this node has not heard of would never show.
+
+        The search is slow, so it takes an access time that no call of the library explains.
+        """
+        if not self.file_table.header.unwatched or self.may_be_mapped(file_id):
+            return
+        shown = self.attributes(file_id)
+        if status.st_atime_ns == _UNREAD_NS or status.st_atime_ns <= shown.btime_ns or shown.excused:
+            return
+        root = bytes(self.root)
+        if any(each[2] == status.st_ino for process in processes_in(root) for each in shared_mappings(process, root)):
+            raise Unseen(self.model.path(file_id), "mapped")
 
     async def expect_no_reads(self, file_id: int) -> None:
         """Marks the file as claimed by another node. Needs the lock on names."""
@@ -440,7 +492,7 @@ class Replica:
         async with entry.lock:
             self.drain()
             with self.opened(file_id, os.O_RDONLY) as fd:
-                self.verify(inode := self.model.inodes[file_id], fd)
+                self._require_no_raw_mapping(file_id, self.verify(inode := self.model.inodes[file_id], fd))
                 entry.flags |= FOREIGN
                 self.restore_times(inode, fd)
 

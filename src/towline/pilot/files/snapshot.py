@@ -78,6 +78,7 @@ class Part(Versioned):
     emptied: list[int] = []  # ids of inputs, as in `Inode.was_emptied`
     outside_ids: dict[bytes, int] = {}  # by path: the inode numbers that `identities.py` could not work out again
     refused: list[bytes] = []  # see `Outside.refused`
+    reserved: list[int] = []  # ids, as in `Inode.is_reserved`
 
 
 Listing = list[tuple[int, Entry, History]]
@@ -102,6 +103,7 @@ class SavedFiles:
     chunk_bytes: dict[Digest, int] = field(default_factory=dict)  # as in `Part`
     cleared: set[bytes] = field(default_factory=set)
     emptied: Sequence[int] = ()
+    reserved: Sequence[int] = ()
 
 
 def is_input(file_id: int) -> bool:
@@ -149,7 +151,9 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     cleared = {path for part in parts for path in part.cleared}
     outside_ids = {path: file_id for part in parts for path, file_id in part.outside_ids.items()}
     outside = OutsideFacts(lead.outside, outside_ids, lead.refused)
-    return SavedFiles(listing, lead.paths, lead.rewritten, outside, lead.earlier, chunk_bytes, cleared, lead.emptied)
+    return SavedFiles(
+        listing, lead.paths, lead.rewritten, outside, lead.earlier, chunk_bytes, cleared, lead.emptied, lead.reserved
+    )
 
 
 def _history_of(entry: Entry) -> History:

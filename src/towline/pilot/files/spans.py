@@ -25,6 +25,11 @@ class Spans(msgspec.Struct, Generic[V], gc=False):
     def __bool__(self) -> bool:
         return bool(self._blocks)
 
+    @property
+    def is_many(self) -> bool:
+        """Whether there are thousands of spans."""
+        return len(self._blocks) > 32
+
     def copy(self) -> "Spans[V]":
         return Spans([block[:] for block in self._blocks])
 

@@ -13,6 +13,7 @@ from ctypes import c_char_p, c_int, c_int64, c_void_p
 
 from towline.host.native import NATIVE_DIR
 from towline.pilot.files.changes import Change, Created, Wrote
+from towline.pilot.files.disk import past_sockets
 from towline.pilot.files.model import UNLINKED, AtNode
 from towline.pilot.files.replica import Replica
 
@@ -83,8 +84,8 @@ class Staged:
                 directory, _, address = self.places[created.id]
                 model.change_names(created)
                 model.change_content(self.writes[created.id], source)
-                slot = place_staged(table.address, directory, address, at, created.name, version, parent == UNLINKED)
-                replica.slots[created.id] = _checked(slot)
+                place = (table.address, directory, address, at, created.name, version, parent == UNLINKED)
+                replica.slots[created.id] = past_sockets(lambda: _checked(place_staged(*place)), at, created.name)  # noqa: B023
 
 
 class Stager:

@@ -1,14 +1,16 @@
 """Frees the space of an unlinked file, once no node has it open and no cut needs it."""
 
 import asyncio
+import contextlib
 import fcntl
 import itertools
 import os
 from collections import Counter
 from collections.abc import Callable
 
+from towline.host.clock import now_s
 from towline.host.tasks import batches
-from towline.pilot.files.changes import Dropped
+from towline.pilot.files.changes import Dropped, ShortOfRoom
 from towline.pilot.files.disk import is_in_use, is_open_elsewhere
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import MAX_FILES
@@ -16,7 +18,7 @@ from towline.pilot.files.model import MOST_NAMELESS_INPUT_BYTES, UNLINKED, unlin
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.snapshot import is_input
 
-_SWEEP_EVERY_S = 0.5
+_SWEEP_EVERY_S, _HURRIED_SWEEP_EVERY_S, _HURRY_S = 0.5, 0.02, 2.0
 _MOST_IN_A_PAUSE = 64
 _FILES_PER_TURN = 64
 _BURST_FILES, _MOST_WAITING, _MOST_WAITING_BYTES = 1000, 100_000, 256 << 20
@@ -29,8 +31,9 @@ class Unlinked:
         self._drops: Counter[int] = Counter()
         self._restored: set[int] = set()  # not yet opened again by the processes that had them
         self._cutting = False
+        self._sweeps, self._hurry_until_s, self._hurried = 0, 0.0, asyncio.Event()
 
-    def _files(self) -> set[int]:
+    def files(self) -> set[int]:
         return set(self._replica.model.inodes[UNLINKED].children.values())
 
     def on_dropped(self, file_id: int) -> None:
@@ -40,15 +43,40 @@ class Unlinked:
         return {file_id for file_id, drops in self._drops.items() if drops == self._exchange.nodes}
 
     async def run(self) -> None:
-        self._restored = earlier = self._files()
+        self._restored = earlier = self.files()
         while True:
-            await asyncio.sleep(_SWEEP_EVERY_S)
+            self._hurried.clear()
+            await asyncio.sleep(_HURRIED_SWEEP_EVERY_S)
+            if now_s() > self._hurry_until_s:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_SWEEP_EVERY_S):
+                        await self._hurried.wait()
             # A file waits for one sweep: a process may have looked its name up just before it went, and still open it.
-            now = self._files()
-            if not self._may_wait(now, len(now) - len(earlier)):
+            now = self.files()
+            if now_s() < self._hurry_until_s or not self._may_wait(now, len(now) - len(earlier)):
                 await self._drop((earlier & now) - self._restored, lambda: self._cutting)
                 await self._forget()
-            earlier = now
+            earlier, self._sweeps = now, self._sweeps + 1
+
+    def hurry(self) -> None:
+        self._hurry_until_s = now_s() + _HURRY_S
+        self._hurried.set()
+
+    async def free_now(self) -> bool:
+        """Waits for the files that neither a process nor a cut needs. Returns whether any has been freed."""
+        if not (files := self.files()):
+            return False
+        self.hurry()
+        self._exchange.flush(ShortOfRoom(0))
+        sweeps = self._sweeps + 3  # one may be under way, and a file waits for another
+        await self._exchange.settle()
+        give_up_s, views = now_s() + _HURRY_S, self._replica.model.views
+        while now_s() < give_up_s and (
+            self._sweeps < sweeps
+            or any(not any(view.get(each) for view in views) for each in files & self._dropped_here)
+        ):
+            await asyncio.sleep(_HURRIED_SWEEP_EVERY_S)
+        return bool(files - self.files())
 
     def _may_wait(self, files: set[int], added: int) -> bool:
         """While the job is removing many small files, freeing them would compete with it for the lock on names."""
@@ -62,7 +90,7 @@ class Unlinked:
         self._cutting, self._restored = True, set()
         self._replica.drain()
         inodes = self._replica.model.inodes
-        largest = sorted(self._files() - self._dropped_here, key=lambda file_id: -inodes[file_id].size)
+        largest = sorted(self.files() - self._dropped_here, key=lambda file_id: -inodes[file_id].size)
         await self._drop(set(largest[:_MOST_IN_A_PAUSE]), lambda: False)
 
     def end_cut(self) -> None:
@@ -80,7 +108,7 @@ class Unlinked:
 
     def _changed_inputs(self) -> set[int]:
         """These go into the output, since the submitter may have a hard link to one. The smallest come first."""
-        inodes = [self._replica.model.inodes[file_id] for file_id in self._files() if is_input(file_id)]
+        inodes = [self._replica.model.inodes[file_id] for file_id in self.files() if is_input(file_id)]
         changed = sorted((inode.size, inode.id) for inode in inodes if inode.mtime_ns != inode.btime_ns)
         totals = itertools.accumulate(size for size, _ in changed)
         return {each[1] for each, total in zip(changed, totals, strict=True) if total <= MOST_NAMELESS_INPUT_BYTES}

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import logging
 import os
 from collections.abc import Iterable, Mapping, Sequence
@@ -22,6 +23,7 @@ from towline.pilot.files.changes import (
     RefusedInCache,
     Released,
     Semaphore,
+    ShortOfRoom,
     SoughtInMemory,
     Stuck,
 )
@@ -31,7 +33,7 @@ from towline.pilot.files.content_requests import ContentRequests
 from towline.pilot.files.cut import Cuts
 from towline.pilot.files.deadlocks import Deadlocks
 from towline.pilot.files.earlier_versions import EarlierVersions
-from towline.pilot.files.errors import CannotFollow, Unseen
+from towline.pilot.files.errors import CannotFollow, Unseen, disk_is_full
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import OUTSIDE, FileTable
 from towline.pilot.files.filters import filters
@@ -43,6 +45,7 @@ from towline.pilot.files.layout import lay_out
 from towline.pilot.files.locks import Locks
 from towline.pilot.files.looking import Looking
 from towline.pilot.files.markers import Markers
+from towline.pilot.files.mending import Mending
 from towline.pilot.files.model import Inode, is_library
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.outside_inputs import NOT_DATA, OutsideInputs
@@ -52,6 +55,7 @@ from towline.pilot.files.packing import Repacking
 from towline.pilot.files.raw_paths import Finder, RawPaths
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
+from towline.pilot.files.room import Room
 from towline.pilot.files.shared_memory import SharedMemory
 from towline.pilot.files.snapshot import OutsideFacts, get_saved, is_input
 from towline.pilot.files.token_holder import TokenHolder
@@ -103,7 +107,10 @@ class Workspace:
 
         tracer = Tracer(self._raw_paths, self._on_error)
         self._content_requests = ContentRequests(replica, exchange, self._claims, content, cuts, tracer, tasks)
+        self._mending = Mending(replica, exchange)
         handlers = {
+            **self._mending.handlers,
+            **Room(replica, cuts, self._unlinked).handlers,
             **self._content_requests.handlers,
             **TurnRequests(file_table, self._token, self._locks, self._deadlocks, self._markers).handlers,
             **OutsideRequests(replica, self._outside, self._inputs, self._identities, self._shared_memory).handlers,
@@ -113,6 +120,7 @@ class Workspace:
         self._laying_out: asyncio.Future[None] | None = None
         self._own_restarts = context.launch.spec.checkpoint == "files"
         self._closed = False
+        self._reported: BaseException | None = None
 
     async def start(self, saved: Sequence[Digest] | None) -> None:
         """`saved` is a tree, then the parts that it was merged from. With the tree alone, scratch starts empty."""
@@ -141,6 +149,8 @@ class Workspace:
         self._exchange.start(self._on_note, self._on_change)
         self._requests.listen(self._context.run_dir / "files.socket")
         self._tasks.start(self._unlinked.run())
+        if context.launch.level >= 2:
+            self._tasks.start(self._mending.run())
 
         wanted = list(replica.missing)
         if sum(replica.model.inodes[file_id].size for file_id in wanted) > _BRING_ALL_BELOW_BYTES:
@@ -264,6 +274,7 @@ class Workspace:
 
     async def settle(self) -> None:
         self._markers.on_parked()
+        await self._mending.mend()
         await self._unlinked.begin_cut()
         await self._exchange.settle()
 
@@ -307,6 +318,8 @@ class Workspace:
     async def _on_change(self, change: Change, origin: int) -> None:
         if isinstance(change, Dropped):
             self._unlinked.on_dropped(change.id)
+        elif isinstance(change, ShortOfRoom):
+            self._unlinked.hurry()
         elif isinstance(change, Marked):
             self._markers.on_marked(change, origin)
         elif isinstance(change, Semaphore):
@@ -329,12 +342,15 @@ class Workspace:
         self._markers.forget(file_id)
 
     def _on_error(self, error: BaseException) -> None:
-        if self._closed:
+        if self._closed or error is self._reported:
             return
+        self._reported = error
         if isinstance(error, Unseen) and self._replica.file_table.names.torn:
             self._context.break_off("a process was killed while it changed a name in the working directory")
         elif isinstance(error, CannotFollow):
             self._context.fail(str(error))
+        elif isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
+            self._context.break_off(disk_is_full(self._replica.root))
         else:
             log.error("the working directory failed", exc_info=error)
             self._context.break_off(f"the working directory failed: {error!r}")

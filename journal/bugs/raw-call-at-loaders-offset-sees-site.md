@@ -1,0 +1,14 @@
+# A raw `openat` at the loader's offset in a page sees the site's files
+
+**Open.** Found by a model that ran the known bugs, with a program that arranges it. By chance it hits about one raw call site in 3,000.
+
+**Cause.** A seccomp filter outlives `exec`, so it knows the loader's calls only by their number and their offset in a page.
+
+| Option | Why not |
+|---|---|
+| A second filter with the loader's real address, once a process has started | It outlives the next `exec` too, and then stops the new loader's calls. A process may have only one listener. |
+| Hand the loader's calls to the proxy as well | A signal handler without `SA_RESTART` then fails `dlopen` with `EINTR` ([files-guard.md](../files-guard.md)). The kernel's flag against that covers only calls that the proxy has already received. |
+| Search programs for a `syscall` at those offsets | The two bytes occur by chance in large programs, and code made at run time is missed. |
+| Also compare the flags | The usual `O_RDONLY` with `O_CLOEXEC` is what the loader passes. |
+
+These were reasoned through, and none was built.

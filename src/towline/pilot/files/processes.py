@@ -1,0 +1,25 @@
+"""Looks at the job's processes on this node. Each has the job's directory open as descriptor 800."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+
+
+def processes_in(root: bytes) -> Iterator[bytes]:
+    """Their directories in /proc."""
+    for process in (b"/proc/" + name for name in os.listdir(b"/proc") if name.isdigit()):
+        with contextlib.suppress(OSError):  # another user's, or it has ended
+            if os.readlink(process + b"/fd/800") == root:
+                yield process
+
+
+def shared_mappings(process: bytes, root: bytes) -> list[tuple[int, int, int, bytes]]:
+    """Of files below `root`: the first address, the one after the last, the inode, and the path."""
+    found = []
+    with contextlib.suppress(OSError), open(process + b"/maps", "rb") as maps:
+        for line in (line for line in maps if root + b"/" in line):
+            addresses, rights, _, _, inode, path = line.rstrip(b"\n").split(None, 5)
+            start, _, end = addresses.partition(b"-")
+            if rights.endswith(b"s") and not path.startswith(root + b"/."):
+                found.append((int(start, 16), int(end, 16), int(inode), path))
+    return found

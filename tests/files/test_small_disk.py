@@ -1,0 +1,70 @@
+"""A job needs only as much of a node's disk as it would by itself. Each case runs on a tmpfs of its own."""
+
+import asyncio
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.files.nodes import running_job
+from towline.pilot.contracts import CannotCut
+from towline.pilot.files import cut
+
+BYTES = 40 << 20  # of 64 MiB
+WRITE = f"""
+with open('restart', mode, buffering=0) as file:
+    assert file.write(value * {BYTES}) == {BYTES}
+"""
+
+
+async def removes_and_writes_again(job):
+    a, _ = await job.start(2)
+    for value in (b"1", b"2", b"3"):
+        await a(WRITE, mode="wb", value=value)
+        await a("os.unlink('restart')")
+    for value in (b"4", b"5"):  # the room is due only once the file is closed
+        await a(WRITE, mode="wb", value=value)
+        await a("fd = os.open('restart', 0); os.unlink('restart'); os.close(fd)")
+    assert (await a.attempt(WRITE + WRITE, mode="ab", value=b"6")).__class__ in (OSError, AssertionError)
+    assert "is full" in job.failures.pop()
+
+
+async def overwrites_what_a_cut_needs(job):
+    (a,) = await job.start(1)
+    await a(WRITE, mode="wb", value=b"1")
+    patience_s, cut.UNSTORED_PATIENCE_S = cut.UNSTORED_PATIENCE_S, 1e6
+    frozen = await job.freeze()
+    writing = asyncio.create_task(a(WRITE, mode="r+b", value=b"2"))
+    await asyncio.sleep(0.5)
+    saved = await job.save(frozen)
+    await writing
+    cut.UNSTORED_PATIENCE_S = patience_s
+    frozen = await job.freeze()
+    await a(WRITE, mode="r+b", value=b"3")
+    with pytest.raises(CannotCut, match=r"had no room.*node_path"):
+        await job.save(frozen)
+    frozen = await job.freeze()
+    await a("os.unlink('restart')")
+    await a(WRITE, mode="wb", value=b"4")
+    with pytest.raises(CannotCut, match="had no room"):
+        await job.save(frozen)
+    await job.stop()
+    assert (await job.fetch(saved) / "restart").read_bytes() == b"1" * BYTES
+
+
+@pytest.mark.parametrize("case", [removes_and_writes_again, overwrites_what_a_cut_needs])
+def test_a_disk_that_holds_the_file_once_is_enough(tmp_path, case):
+    script = f'mount -t tmpfs -o size=64m none "$1" && exec {sys.executable} -m {__name__} "$@"'
+    command = ["unshare", "-rm", "sh", "-c", script, "-", tmp_path, case.__name__]
+    subprocess.run(command, cwd=Path(__file__).parents[2], check=True, timeout=300)
+
+
+async def main(directory, case):
+    async with running_job(Path(directory)) as job:
+        await globals()[case](job)
+        assert not job.failures, job.failures
+
+
+if __name__ == "__main__":
+    asyncio.run(main(*sys.argv[1:]))
