@@ -12,7 +12,7 @@ __all__ = ["shared_home"]
 
 _BIN = Path(sys.executable).parent
 LIBRARIES = MPIS | {"mpich": Mpi({".c": [_BIN / "mpicc"]}, [_BIN / "mpiexec", "-hosts", "127.0.0.1", "-iface", "lo"])}
-PARTS = ["messages", "accesses", "swaps", "unaligned", "watches", "threads", "forcing"]
+PARTS = ["messages", "accesses", "swaps", "unaligned", "watches", "spins", "threads", "forcing"]
 PUT, RGET, ADD, RFETCH_ADD = 0, 3, 4, 8
 
 
@@ -43,3 +43,22 @@ def test_an_access_with_holes_one_byte_outside_the_window_ends_the_job(user, cal
     done = user("run", "-n", 2, "--env", f"CALL={call}", "--env", f"{side}=1", "--", "./model", "outside", status=1)
     assert done.stdout == "up to the edge\n"
     assert "a one-sided call reaches outside the window of rank" in done.stderr
+
+
+@pytest.mark.parametrize("name", ["mpich", "openmpi5"])
+def test_a_script_finds_each_rank_alone_on_its_node(user, name):
+    LIBRARIES[name].build("transfers.c", user.cwd, "-pthread")
+    mpich, open_mpi = (
+        "$PMI_RANK $MPI_LOCALRANKID $MPI_LOCALNRANKS",
+        "$PMIX_RANK $OMPI_COMM_WORLD_NODE_RANK $OMPI_WORLD_LOCAL_SIZE",
+    )
+    user.script("go.sh", f"echo {mpich if name == 'mpich' else open_mpi}; exec ./model")
+    assert sorted(user("run", "-n", 2, "--", "./go.sh").stdout.splitlines()) == ["0 0 1", "1 0 1"]
+
+
+def test_a_flood_is_held_back_near_the_end_of_memory_but_not_for_ever(user):
+    LIBRARIES["mpich"].build("transfers.c", user.cwd, "-pthread")
+    run = "run", "-n", 2, "--memory-per-rank", "80M", "--", "sh", "-c"
+    assert user(*run, "export GO=$TMPDIR/go; (sleep 9; touch $GO) & ./model flood").stdout == "flood\n"
+    impatient = "GO=never TOWLINE_FLOOD_BYTES=0 TOWLINE_FLOOD_PATIENCE=2 ./model flood"
+    assert "rank 1 ran out of memory" in user(*run, impatient, status=1).stderr

@@ -63,6 +63,7 @@ static int register_region(fid_t domain, const void *start, size_t size, uint64_
     *out = pool_alloc(sizeof **out);
     **out = (struct fid_mr){REGION_FID, .key = region_open((void *)start, size)};
     fabric_leave();
+    start_standing_by();
     return 0;
 }
 

@@ -158,5 +158,6 @@ void open_accesses(struct fid_ep *endpoint) {
     fabric_enter();
     if (!is_listening) listen_again();
     is_listening = true;
+    on_standby_poll = sort_completions;
     fabric_leave();
 }

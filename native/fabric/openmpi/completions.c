@@ -7,11 +7,9 @@ static struct queue messages, accesses;
 
 void access_is_done(void *context) { push(&accesses, op_copy(&(struct op){.context = context})); }
 
-/* Returns whether the program's memory has changed. */
-static bool advance(struct queue *wanted) {
-    bool delivers = false;
-    acknowledge_claimed();
-    if (!wanted->head && !completion_peek()) progress();
+static bool has_served;
+
+void sort_completions(void) {
     for (struct op *op; (op = completion_peek());) {
         struct op done = *op;
         completion_drop();
@@ -21,9 +19,18 @@ static bool advance(struct queue *wanted) {
             access_is_done(done.context);
         } else {
             serve_atomic(done.peer);
-            delivers = true;
+            has_served = true;
         }
     }
+}
+
+/* Returns whether the program's memory has changed. */
+static bool advance(struct queue *wanted) {
+    acknowledge_claimed();
+    if (!wanted->head && !completion_peek()) progress();
+    sort_completions();
+    bool delivers = has_served;
+    has_served = false;
     return accesses_have_delivered() || delivers;
 }
 

@@ -36,6 +36,8 @@ void after_reading_messages(void);
 extern struct fid_cq message_queue, access_queue;
 /* Reports an access. Call it between fabric_enter and fabric_leave. */
 void access_is_done(void *context);
+/* Moves the transport's completions to those queues, and carries out the atomic operations among them. */
+void sort_completions(void);
 
 /* accesses.c */
 void offer_accesses(struct fid_domain *domain);

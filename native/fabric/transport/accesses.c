@@ -4,12 +4,15 @@
 
 static uint64_t finished_accesses;
 static bool has_delivered;
+size_t regions_open;
 
 uint64_t region_open(void *start, size_t size) {
+    regions_open++;
     return ticket_for(op_copy(&(struct op){.kind = REGION, .buffer = start, .size = size}));
 }
 
 void region_close(uint64_t key) {
+    regions_open--;
     pool_free(ticket_holder(key), sizeof(struct op));
     ticket_end(key);
 }

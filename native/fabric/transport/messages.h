@@ -106,12 +106,23 @@ bool messages_are_held_up(void);
 /* Makes room for senders that have been held back for long. */
 void messages_relieve(void);
 
+/* room.c */
+int64_t affordable_relief(int64_t wanted_bytes);
+void flood_has_ended(void);
+
+/* waiting.c, for standby.c */
+/* Since the last call, or now. It needs no fabric_enter. */
+bool program_has_polled(void);
+/* One round that counts as no thread's. True if anything moved. */
+bool progress_on_standby(void);
+
 /* parcels.c */
 /* Copies a lent parcel out of its sender's memory. False if the sender must send the bytes instead. */
 bool parcel_borrow(struct op *offer);
 void parcel_ends(struct op *op);
 
 /* accesses.c */
+extern size_t regions_open;
 /* For a frame that has just arrived. Returns the op that takes its bytes, if it has any. */
 struct op *access_arrives(int peer, const struct frame *frame);
 /* For an op that has all of its bytes: a piece of the peer's write, or a read of ours. */

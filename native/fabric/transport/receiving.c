@@ -95,10 +95,10 @@ static int64_t buffer_offers(struct queue *queue, int64_t bytes) {
     return bytes;
 }
 
-/* Makes room for senders that are stuck. Each relief is larger than the last, and only memory limits them. */
+/* Makes room for senders that are stuck. Each relief is larger than the last, until memory is short. */
 static void relieve(void) {
     static int64_t bytes;
-    bytes += limits.relief_bytes;
+    bytes = affordable_relief(bytes + limits.relief_bytes);
     limits.max_window_bytes += bytes;
     limits.growth_bytes += bytes;
     int64_t left = buffer_offers(&unexpected[true], bytes);
@@ -112,7 +112,7 @@ static void relieve(void) {
  * counts as stuck while this process polls and gets no nearer to the end of what that sender has sent. */
 void messages_relieve(void) {
     static int64_t reviewed_ns;
-    if (!small_offers) return;
+    if (!small_offers) return flood_has_ended();
     int64_t review_ns = limits.stuck_ns / REVIEWS_PER_RELIEF;
     if ((uint64_t)(now_ns() - reviewed_ns) < (uint64_t)review_ns) return; /* a move changes the clock */
     int64_t held_ns = has_matched ? review_ns / limits.busy_patience : review_ns;

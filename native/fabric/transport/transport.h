@@ -45,7 +45,7 @@ size_t messages_copied(void);
 struct op *completion_peek(void);
 void completion_drop(void);
 
-/* accesses.c. Only in a job of level 1 or more. An access is carried out when its target next calls `progress`. */
+/* accesses.c. Only in a job of level 1 or more. An access is carried out when its target next polls. */
 /* Returns the key with which peers may read and write this memory. */
 uint64_t region_open(void *start, size_t size);
 void region_close(uint64_t key);
@@ -56,6 +56,12 @@ uint64_t accesses_finished(void);
 void accesses_restart_count(void);
 /* True if accesses have changed this process's memory since the last call. */
 bool accesses_have_delivered(void);
+
+/* standby.c */
+/* Has a thread poll in the program's place while a region is open. Not between fabric_enter and fabric_leave. */
+void start_standing_by(void);
+/* If set, that thread calls it after each poll. */
+extern void (*on_standby_poll)(void);
 
 /* parcels.c. A parcel is a message between two ranks that the MPI library never sees. No two that are under way between
  * a pair may have the same tag. Only in a job of level 1 or more. */

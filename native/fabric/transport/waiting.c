@@ -18,6 +18,7 @@ static __thread struct {
     int64_t counted_until_ns; /* of its present wait. 0 if it is not waiting */
 } thread;
 static int threads;
+static _Atomic bool has_polled, is_asleep;
 void (*on_spinning)(void *caller);
 
 /* An exchange is a send and then a wait for a message. The scheduler charges each with a crossing between sites. */
@@ -92,6 +93,12 @@ static int64_t spin_ns(void) {
     return is_light ? MAX(node->spin_ns, now->tuning.light_spin_ns) : node->spin_ns;
 }
 
+static void sleep_for(int64_t ns) {
+    is_asleep = true;
+    carriers_sleep(ns);
+    is_asleep = false;
+}
+
 static void idle(void) {
     if (!thread.blocking_calls) count_waiting(false);
     if (++thread.empty_polls % POLLS_PER_LOOK) return;
@@ -103,15 +110,26 @@ static void idle(void) {
         if (node->own_cores && thread.empty_polls % (POLLS_PER_LOOK * LOOKS_PER_YIELD_ON_OWN_CORE)) return;
         SYS(sched_yield);
     } else if (messages_are_held_up()) { /* nobody rings when a ring has room again */
-        carriers_sleep(MIN(MAX(idle_ns / 4, SHORTEST_RETRY_NS), LONGEST_RETRY_NS));
+        sleep_for(MIN(MAX(idle_ns / 4, SHORTEST_RETRY_NS), LONGEST_RETRY_NS));
     } else {
-        carriers_sleep(MIN(MAX(idle_ns, SHORTEST_NAP_NS), LONGEST_NAP_NS));
+        sleep_for(MIN(MAX(idle_ns, SHORTEST_NAP_NS), LONGEST_NAP_NS));
     }
     count_waiting(true);
 }
 
+static void note_poll(void) { atomic_store_explicit(&has_polled, true, memory_order_relaxed); }
+
+bool program_has_polled(void) { return atomic_exchange(&has_polled, false) || is_asleep; }
+
+bool progress_on_standby(void) {
+    thread.counted = true;
+    bool moved = carriers_read(ANY_PEER);
+    return messages_write() || moved;
+}
+
 void progress(void) {
     thread.yields = 0;
+    note_poll();
     bool moved = carriers_read(ANY_PEER);
     messages_relieve();
     if (messages_write() || moved)
@@ -121,6 +139,7 @@ void progress(void) {
 }
 
 bool progress_for(int peer) {
+    note_poll();
     bool moved = carriers_read(peer);
     if (messages_write() || moved) end_idling();
     return node->own_cores && !completion_peek();

@@ -265,6 +265,26 @@ static void watches(void) {
     close_window(ALLOCATED, &w);
 }
 
+/* The same with no call at all. */
+static void spins(void) {
+    struct window w = open_window(ALLOCATED, WORLD);
+    double value = 1;
+    MPI_Win_lock_all(MPI_MODE_NOCHECK, w.win);
+    MPI_Barrier(WORLD);
+    if (me == 0) usleep(50000), MPI_Put(&value, 1, MPI_DOUBLE, 1, 0, 1, MPI_DOUBLE, w.win), MPI_Win_flush(1, w.win);
+    while (me == 1 && !*(volatile double *)w.cells) usleep(100);
+    MPI_Win_unlock_all(w.win);
+#ifdef OPEN_MPI
+    MPI_Barrier(WORLD);
+    if (me == 0) {
+        usleep(50000), MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 1, 0, w.win);
+        MPI_Accumulate(&value, 1, MPI_DOUBLE, 1, 8, 1, MPI_DOUBLE, MPI_SUM, w.win), MPI_Win_unlock(1, w.win);
+    }
+    while (me == 1 && !((volatile double *)w.cells)[1]) usleep(100);
+#endif
+    close_window(ALLOCATED, &w);
+}
+
 /* Threads. Each frees or restarts its requests as soon as it sees them complete. */
 
 static void *exchange(void *given) {
@@ -331,6 +351,13 @@ static void outside(void) {
     close_window(CREATED, &w);
 }
 
+/* Rank 0 sends 100 MB in small messages. Rank 1 first waits for the file that $GO names. */
+static void flood(void) {
+    int found;
+    while (me == 1 && access(getenv("GO"), F_OK)) MPI_Iprobe(0, 1, WORLD, &found, MPI_STATUS_IGNORE), usleep(100);
+    EACH(i, 12500) me ? MPI_Recv(in, 1000, MPI_DOUBLE, 0, 0, WORLD, MPI_STATUS_IGNORE) : MPI_Send(out, 1000, MPI_DOUBLE, 1, 0, WORLD);
+}
+
 int main(int count, char **words) {
     int level = getenv("SINGLE") ? MPI_THREAD_SINGLE : MPI_THREAD_MULTIPLE;
     MPI_Init_thread(NULL, NULL, level, &level);
@@ -339,7 +366,8 @@ int main(int count, char **words) {
     for (char **word = words + 1; *word; word++) {
 #define PART(name) \
     if (!strcmp(*word, #name)) name();
-        PART(messages) PART(accesses) PART(swaps) PART(unaligned) PART(watches) PART(threads) PART(forcing) PART(outside)
+        PART(messages) PART(accesses) PART(swaps) PART(unaligned) PART(watches) PART(spins)
+        PART(threads) PART(forcing) PART(outside) PART(flood)
         int faults = wrong;
         MPI_Allreduce(MPI_IN_PLACE, &faults, 1, MPI_INT, MPI_SUM, WORLD);
         if (!me && !faults) puts(*word), fflush(stdout);

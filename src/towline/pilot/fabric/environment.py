@@ -30,7 +30,14 @@ _SETTINGS = {
     "UCX_DEBUG_SIGNO": "0",
     "UCX_MEM_EVENTS": "no",
     "MPI4PY_MPIABI": "mpich",
+    # Scripts find their place on a node by these.
+    "MPI_LOCALRANKID": "0",
+    "MPI_LOCALNRANKS": "1",
+    # Near the end of its memory, a rank holds a flood of small messages back for so many seconds. If nothing has moved
+    # by then, the program may need them buffered, and is better ended as out of memory than left to hang.
+    "TOWLINE_FLOOD_PATIENCE": "600",
 }
+_FLOOD_SHARE = 0.9  # of a rank's memory, up to which it makes room for such messages
 
 # What MPICH is told of the hardware: one processor, and no devices.
 TOPOLOGY_NAME = "topology.xml"
@@ -45,10 +52,14 @@ TOPOLOGY = f"""<?xml version="1.0" encoding="UTF-8"?>
 """
 
 
-def setup_for(counts: Sequence[int], rank: int, parent_port: str | None = None) -> RankSetup:
+def setup_for(
+    counts: Sequence[int], rank: int, parent_port: str | None = None, memory_bytes: int | None = None
+) -> RankSetup:
     """For one process of an MPI_COMM_WORLD that has `counts` of each executable. A spawned one has a `parent_port`."""
     program = next(index for index, end in enumerate(itertools.accumulate(counts)) if rank < end)
     env = {"PMI_RANK": str(rank), "PMI_SIZE": str(sum(counts)), "TOWLINE_APPNUM": str(program)}
+    if memory_bytes:
+        env["TOWLINE_FLOOD_BYTES"] = str(int(memory_bytes * _FLOOD_SHARE))
     if parent_port:
         env |= {"PMI_SPAWNED": "1", "TOWLINE_PARENT_PORT": parent_port}
     return RankSetup(

@@ -58,6 +58,8 @@ def adapted(setup: RankSetup, mpi: Mpi) -> RankSetup:
     env |= _OTHERS | (_LAUNCHER if version == "4" else {}) | {"TOWLINE_OPEN_MPI": version}
     env["OPAL_PKGDATADIR"] = f"{_PARAMETERS['mca_base_component_path']}/texts"
     # Scripts tell ranks apart by these.
-    env |= {"OMPI_COMM_WORLD_RANK": setup.env["PMI_RANK"], "OMPI_COMM_WORLD_SIZE": setup.env["PMI_SIZE"]}
-    env |= {"OMPI_COMM_WORLD_LOCAL_RANK": "0", "OMPI_COMM_WORLD_LOCAL_SIZE": "1"}
+    env |= dict.fromkeys(("OMPI_COMM_WORLD_RANK", "PMIX_RANK"), setup.env["PMI_RANK"])
+    env |= dict.fromkeys(("OMPI_COMM_WORLD_SIZE", "OMPI_WORLD_SIZE", "OMPI_UNIVERSE_SIZE"), setup.env["PMI_SIZE"])
+    env |= dict.fromkeys(("OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK"), "0")
+    env |= dict.fromkeys(("OMPI_COMM_WORLD_LOCAL_SIZE", "OMPI_WORLD_LOCAL_SIZE"), "1")
     return RankSetup(setup.env | env, [NATIVE_DIR / "libtowline-openmpi.so"])

@@ -193,7 +193,9 @@ class Fabric:
 
     def rank_setup(self, rank: int) -> RankSetup:
         if 0 <= rank < len(self._node_of):
-            return environment.setup_for([program.ranks for program in self._context.launch.spec.programs], rank)
+            spec = self._context.launch.spec
+            counts = [program.ranks for program in spec.programs]
+            return environment.setup_for(counts, rank, memory_bytes=spec.size_at(rank).memory_bytes)
         setup = environment.setup_for([1], 0)
         setup.env["TOWLINE_ALONE"] = "1"
         return setup

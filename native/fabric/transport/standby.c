@@ -1,0 +1,52 @@
+/* A program may watch its window with plain reads, or compute for long, while another rank waits to access it. So while
+ * a process has a region open, a thread of Towline's polls whenever the program has not for a while. */
+#include "messages.h"
+#include <pthread.h>
+#include <signal.h>
+
+enum { SHORTEST_NAP_NS = 20000, LONGEST_NAP_NS = 10000000 };
+
+void (*on_standby_poll)(void);
+static bool is_standing_by;
+
+/* False if the thread is to end. */
+static bool serve(bool *has_moved) {
+    shim_await_lease();
+    fabric_enter();
+    is_standing_by = regions_open && own->phase == IN_MPI;
+    *has_moved = is_standing_by && progress_on_standby();
+    if (is_standing_by && on_standby_poll) on_standby_poll();
+    bool goes_on = is_standing_by;
+    fabric_leave();
+    return goes_on;
+}
+
+static void *stand_by(void *unused) {
+    for (long nap_ns = LONGEST_NAP_NS;;) {
+        bool has_moved = false;
+        SYS(nanosleep, &((struct timespec){0, nap_ns}));
+        if (program_has_polled())
+            nap_ns = LONGEST_NAP_NS;
+        else if (serve(&has_moved))
+            nap_ns = has_moved ? SHORTEST_NAP_NS : MIN(2 * nap_ns, LONGEST_NAP_NS);
+        else
+            return NULL;
+    }
+}
+
+/* The thread blocks all signals, which are the program's. Without it, accesses wait for the program to call MPI. */
+void start_standing_by(void) {
+    if (node->ranks == 1 && !spawned_met) return;
+    fabric_expect_threads();
+    fabric_enter();
+    bool is_needed = !is_standing_by;
+    is_standing_by = true;
+    fabric_leave();
+    if (!is_needed) return;
+    sigset_t all, before;
+    pthread_t thread;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before);
+    if (!pthread_create(&thread, NULL, stand_by, NULL)) pthread_detach(thread);
+    pthread_sigmask(SIG_SETMASK, &before, NULL);
+}
