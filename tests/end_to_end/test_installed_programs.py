@@ -322,3 +322,12 @@ def test_a_repeat_under_a_key_is_the_same_job_though_nearby_files_have_changed(l
     first = submit()
     write(top, {"new": ""})
     assert submit()["jobs"] == first["jobs"]
+
+
+def test_a_script_sees_the_name_by_which_it_was_called(run, top, monkeypatch):
+    write(top, {"common/settings": "CASE=default", "warm/settings": "CASE=warm"})
+    script(top / "common/go", b'#!/bin/sh\n. "$(dirname "$0")/settings"\necho "$0 $CASE"\n')
+    (top / "warm/start").symlink_to("../common/go")
+    monkeypatch.setenv("PATH", f"{top}/warm:{os.environ['PATH']}")
+    assert run("../warm/start") == "../warm/start warm\n"
+    assert run("start") == f"{top}/warm/start warm\n"

@@ -3,6 +3,8 @@
 import asyncio
 import os
 import shutil
+import tempfile
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -11,6 +13,7 @@ from tests.programs.test_resolve import member
 from towline.pilot.files.outside_inputs import OutsideInputs
 from towline.pilot.software.cache import MOST_IDLE, SoftwareCache, bundle_name
 from towline.pilot.software.left_behind import LeftBehind, Was
+from towline.programs.survey import survey
 from towline.protocol.software import SURVEY_FILE
 
 
@@ -52,3 +55,11 @@ def test_a_node_keeps_the_software_in_use_and_little_else(tmp_path, monkeypatch,
         if bundle != bundles[0]:
             leave()
     assert sorted(os.listdir(tmp_path)) == [bundle_name(each) for each in (bundles[0], *bundles[-kept - 1 :])]
+
+
+def test_the_survey_knows_what_tmp_lacks_wherever_the_inputs_are(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", "/usr/share")
+    (tmp_path / SURVEY_FILE).write_bytes(survey([Path("/usr/share/inputs")], [], [], [], {}))
+    tempfile.NamedTemporaryFile(dir="/tmp").close()  # so that it looks like another directory, as a site's does
+    left_behind = LeftBehind(tmp_path, "east", {}, has_own_system=True)
+    assert left_behind.was("/tmp/sh.never-made") is left_behind.was("/tmp/.X11-unix/X0") is Was.NOTHING

@@ -7,6 +7,7 @@ import pytest
 
 from tests.programs.test_resolve import brought, compile_c, member, script
 from towline.client import Refusal
+from towline.programs.environment import Shell
 
 SPELLINGS = [
     "$HOME/build/model",
@@ -97,3 +98,68 @@ def test_a_shell_among_the_inputs_is_the_jobs_own(tmp_path):
 def test_a_script_with_a_very_long_line_of_data_is_accepted(tmp_path):
     script(tmp_path / "go", f"#!/bin/sh\n{'a=/1; ' * 100_000}\nsort\n".encode())
     assert any(path.name == "sort" for path in brought(member(tmp_path, "./go", software="mine")))
+
+
+@pytest.mark.parametrize(
+    "command", [["bash", "job.slurm"], ["tcsh", "-f", "job.slurm"], ["sh", "-c", "ksh <job.slurm"]]
+)
+def test_a_file_that_is_given_to_a_shell_is_read_whatever_its_name_and_mode(tmp_path, monkeypatch, command):
+    monkeypatch.delenv("BASH_FUNC_module%%", raising=False)
+    (tmp_path / "job.slurm").write_text("module load tides\n")
+    with pytest.raises(Refusal, match=r"job\.slurm calls `module load`"):
+        member(tmp_path, *command)
+    assert member(tmp_path, "sh", "-c", "cp job.slurm kept")
+
+
+@pytest.mark.parametrize(("shell", "reads"), [("/bin/csh", True), ("/usr/bin/env tcsh", True), ("/bin/csh -ef", False)])
+def test_what_a_shell_reads_unasked_travels(home, tmp_path, monkeypatch, shell, reads):
+    for name in (".cshrc", "settings"):
+        (home / name).write_text("module load tides\n")
+    monkeypatch.setenv("BASH_ENV", str(home / "settings"))
+    script(tmp_path / "in/go", f"#!{shell}\necho\n".encode())
+    found = member(tmp_path / "in", "./go", software="mine")
+    assert (home / ".cshrc" in brought(found)) == reads
+    assert home / "settings" in brought(found) and b"BASH_ENV" in found.bundle["settings.msgpack"]
+
+
+def test_a_command_is_looked_up_as_the_rank_would(home, tmp_path, monkeypatch):
+    for build in ("old", "new/bin", "new"):
+        (home / build).mkdir(parents=True, exist_ok=True)
+        compile_c(home / build, "model", "int main(void) {}")
+    monkeypatch.setenv("PATH", f"{home}/old:/usr/bin:/bin")
+    (tmp_path / "in/link").symlink_to(home / "new/bin")
+    for command, env, expected in [
+        ("model", {"PATH": f"{home}/new/bin"}, "new/bin"),
+        ("model", {"PATH": "../home/new/bin"}, "new/bin"),
+        ("link/../model", {}, "new"),
+    ]:
+        [program] = member(tmp_path / "in", command, env=env).spec.programs
+        assert program.executable == f"root{home}/{expected}/model"
+
+
+def test_a_folder_of_compiled_modules_beside_a_script_travels(home, tmp_path):
+    (home / "fortran").mkdir()
+    compile_c(home, "fortran/kern.cpython-311-x86_64-linux-gnu.so", "", "-shared")
+    (home / "model.py").write_text("import fortran.kern\n")
+    found = member(tmp_path / "in", "/usr/bin/python3", str(home / "model.py"), software="mine")
+    assert any(path.is_relative_to(home / "fortran") for path in brought(found))
+
+
+def test_a_secret_that_an_own_package_names_is_not_dropped_in_silence(home, tmp_path, monkeypatch):
+    for name, text in (("ocean", "import os, forcing"), ("forcing", "os.environ['CASE_KEY']"), ("idle", "'OLD_KEY'")):
+        (home / name).mkdir()
+        (home / name / "__init__.py").write_text(text)
+    monkeypatch.setenv("PYTHONPATH", str(home))
+    monkeypatch.setenv("OLD_KEY", "ssp126")
+    assert member(tmp_path / "in", "/usr/bin/python3", "-m", "ocean")
+    monkeypatch.setenv("CASE_KEY", "ssp585")
+    with pytest.raises(Refusal, match=r"forcing/__init__.py names the variable CASE_KEY"):
+        member(tmp_path / "in", "/usr/bin/python3", "-m", "ocean")
+
+
+def test_with_the_sites_software_only_a_pythons_own_packages_leave_the_path(home, monkeypatch):
+    own, of_a_python = (home / prefix / "lib/python3.11/site-packages" for prefix in ("opt", "venv"))
+    (home / "venv/bin").mkdir(parents=True)
+    (home / "venv/bin/python").touch()
+    monkeypatch.setenv("PYTHONPATH", f"{own}:{of_a_python}:/usr/lib/python3/dist-packages")
+    assert Shell().for_sites_software["PYTHONPATH"] == str(own)

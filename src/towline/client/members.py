@@ -5,7 +5,7 @@ import functools
 import os
 import re
 import subprocess
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -137,11 +137,12 @@ def _member(
         if not stdin:
             bundle.stdin = source
     mpi = resolver.finish()
-    _check_step("before", before, directory, machine, is_judged_here)
-    _check_step("after", after, directory, machine, is_judged_here)
+    which = machine.which_for(env, directory)
+    _check_step("before", before, directory, which, is_judged_here)
+    _check_step("after", after, directory, which, is_judged_here)
     texts = [before or "", after or "", *(word for program in programs for word in program.argv)]
     _refuse_empty_cells(parameters, texts, resolver.code, directory, job.parameters or "")
-    machine.shell.refuse_secrets(resolver.code, directory, texts, env)
+    machine.shell.refuse_secrets(resolver.code, lambda: resolver.imported(texts), directory, texts, env)
     env = machine.shell.tuning | env
     success = optional(job.success_text)
     spec = JobSpec(
@@ -213,12 +214,14 @@ def _refuse_empty_cells(parameters: Values, texts: list[str], code: set[Path], d
             raise Refusal(f"the table has no value for {name!r}, and the job reads {variable}")
 
 
-def _check_step(step: str, command: str | None, directory: Path, machine: Machine, is_judged_here: bool) -> None:
+def _check_step(
+    step: str, command: str | None, directory: Path, which: Callable[[str], str | None], is_judged_here: bool
+) -> None:
     """Refuses a step whose first word is a plain name that is not a command. Other text is left to the shell."""
     first = re.match(r"\s*([\w.+-]+)(\s|$)", command or "")
     if first and first[1].isdecimal():
         raise Refusal(f"`{step}` takes a shell command, and {first[1]!r} is a number")
-    if first and is_judged_here and not machine.which(first[1]) and not _is_the_shells_own(first[1]):
+    if first and is_judged_here and not which(first[1]) and not _is_the_shells_own(first[1]):
         hint = (
             f": write ./{first[1]}"
             if (directory / first[1]).is_file()

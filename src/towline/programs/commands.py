@@ -13,7 +13,7 @@ from towline.programs.bundle import Bundle
 from towline.programs.elf import follow_needs, is_static, linkage
 from towline.programs.machine import Machine
 from towline.programs.mpi import Evidence
-from towline.programs.python import modules_in
+from towline.programs.python import Python, modules_in
 from towline.programs.shell_text import ShellReader, read_script
 from towline.protocol.base import Refusal
 from towline.protocol.software import SITES_COMMAND, SYSTEM_PATH
@@ -37,6 +37,8 @@ class Commands:
 
     def __init__(self, directory: Path, env: Mapping[str, str], machine: Machine, bundle: Bundle) -> None:
         self._directory, self._env, self._machine, self._bundle = directory, env, machine, bundle
+        self.which = machine.which_for(env, directory)
+        self.pythons: set[Python] = set()
         self._carried: dict[str, str | None] = {}
         self._names: set[str] = set()  # the words that a shell would look up on PATH
         self.reader = ShellReader(directory, bundle.env)
@@ -59,6 +61,7 @@ class Commands:
     def add_found_by_scripts(self) -> None:
         """Adds what the scripts source, and the commands in the folders that they put on PATH."""
         reader, done = self.reader, set[Path]()
+        reader.start_bash()
         while True:
             sourced = [path for path in reader.sourced if path not in done]
             paths = {folder / name for folder in reader.searched for name in self._names}
@@ -77,6 +80,7 @@ class Commands:
 
     def add_interpreter(self, text: str) -> None:
         if text.startswith("#!"):
+            self.reader.start_csh(text[2:].partition("\n")[0])
             self.add_words(words_in([text[2:].partition("\n")[0]]))
 
     def add_words(self, words: set[str]) -> None:
@@ -92,7 +96,7 @@ class Commands:
         if "/" in word:
             return self._add(word, self._directory / word)
         self._names.add(word)
-        if not (found := self._machine.which(word)):
+        if not (found := self.which(word)):
             return None
         if name := self._add(word, Path(found).absolute()):
             self._bundle.command_dirs.add(os.path.dirname(os.path.abspath(found)))
@@ -124,6 +128,7 @@ class Commands:
             if bundle.scope.own_system:
                 raise
             return False
+        self.pythons.add(python)
         if module := python.mpi_module:
             bundle.mpi.note(follow_needs(Loaded(str(module), linkage(module)), bundle.library_path), Evidence.PYTHON)
         if bundle.scope.own_system:

@@ -21,6 +21,7 @@ from towline.programs.text_inputs import text_inputs
 from towline.programs.tools import preloaded
 from towline.protocol.base import Refusal
 from towline.protocol.settings import SETTINGS_VERSION, ProcessSettings, Submitter, withheld_remedy
+from towline.protocol.software import SYSTEM_PATH
 
 # These can change a job's results or speed, so its record and --dry-run show them.
 _TUNING = re.compile(
@@ -29,7 +30,7 @@ _TUNING = re.compile(
 # A prefix counts only if no model would choose it. SSH is also sea surface height, and LSF large-scale forcing.
 _OF_THIS_MACHINE = re.compile(
     # The shell and the login
-    r"_|SHLVL|(OLD)?PWD|TMPDIR|HOSTNAME|BASH_ENV|(?i:(https?|ftp|all|no|rsync)_proxy)"
+    r"_|SHLVL|(OLD)?PWD|TMPDIR|HOSTNAME|(?i:(https?|ftp|all|no|rsync)_proxy)"
     r"|WAYLAND_DISPLAY|XAUTHORITY|WINDOWID|TMUX(_PANE)?|KRB5CCNAME|XDG_(RUNTIME_DIR|SEAT|VTNR|SESSION_\w+)"
     r"|SSH_(AUTH_(SOCK|INFO_\d+)|AGENT_\w+|CLIENT|CONNECTION|TTY|ASKPASS\w*|ORIGINAL_COMMAND|USER_AUTH|TUNNEL)"
     r"|GPG_(TTY|AGENT_INFO)|(DBUS|X509|VSCODE)_\w+"
@@ -61,6 +62,7 @@ _OF_THIS_MACHINE = re.compile(
 _SET_BY_LOGINS: dict[str, Callable[[str], object]] = {
     **dict.fromkeys(("TMP", "TEMP", "TEMPDIR"), lambda value: value.startswith("/") and os.path.isdir(value)),
     "ENV": lambda value: value.startswith("/") and os.path.isfile(value),
+    "BASH_ENV": re.compile(rf"^{SYSTEM_PATH.pattern}|(?i:lmod|modules?\b)|/init/\w+$").search,  # it sets `module` up
     "HOST": lambda value: value.partition(".")[0] == os.uname().nodename.partition(".")[0],
     "MAIL": re.compile(r"/var/(spool/)?mail\b").match,
     "DISPLAY": re.compile(r".*:\d+(\.\d+)?").fullmatch,
@@ -69,7 +71,8 @@ _SET_BY_LOGINS: dict[str, Callable[[str], object]] = {
 # These lead to this machine's commands and Python, so they stay behind if the job is to use a site's.
 _PATHS = re.compile(r"PATH|HOME|USER|LOGNAME|SHELL|PYTHON(HOME|USERBASE)|VIRTUAL_ENV|_*CONDA_\w+")
 _SEARCH_PATHS = ("LD_LIBRARY_PATH", "PYTHONPATH")  # of these, only the entries of the system and of Python stay behind
-_OF_AN_INSTALLATION = re.compile(r".*/(site|dist)-packages|/(usr/)?lib\w*(/.*)?")
+_OF_THE_SYSTEM = re.compile(r"/usr/.*/(site|dist)-packages|/(usr/)?lib\w*(/.*)?")
+_PACKAGES = re.compile(r"(.*)/lib\w*/python[\d.]*/(site|dist)-packages")
 _SECRET_NAME = re.compile(
     r"SECRET|PASS(WORD|WD|PHRASE)|CREDENTIAL|TOKEN(?!IZE)|(API|ACCESS|PRIVATE)KEY|^AWS_"
     r"|(^|_)(KEY|AUTH|AUTHORIZATION|COOKIE|WEBHOOK|JWT|BEARER)($|_)|_(PASS|PWD?|PAT|DSN)$|^(BW|OP)_SESSION",
@@ -121,6 +124,12 @@ def _is_of_this_machine(name: str, value: str) -> bool:
     return bool(_SET_BY_LOGINS[name](value) if name in _SET_BY_LOGINS else _OF_THIS_MACHINE.fullmatch(name))
 
 
+def _is_of_an_installation(entry: str) -> bool:
+    """The system's libraries, or the packages of a Python that stays here. What `pip --prefix` installed is neither."""
+    packages = _PACKAGES.fullmatch(entry)
+    return bool(_OF_THE_SYSTEM.fullmatch(entry) or (packages and any(Path(packages[1], "bin").glob("python*"))))
+
+
 class Shell:
     """The submitting process's environment, sorted once for all members of an array."""
 
@@ -142,7 +151,7 @@ class Shell:
         pythons = tuple(os.path.join(top, "") for top in map(self.env.get, ("CONDA_PREFIX", "VIRTUAL_ENV")) if top)
         for name in _SEARCH_PATHS:
             entries = (each for each in env.pop(name, "").split(":") if not each.startswith(pythons))
-            own = (each for each in entries if not _OF_AN_INSTALLATION.fullmatch(each.rstrip("/")))
+            own = (each for each in entries if not _is_of_an_installation(each.rstrip("/")))
             env |= {name: value} if (value := ":".join(own)) else {}
         return env
 
@@ -168,7 +177,12 @@ class Shell:
         return msgspec.msgpack.encode(submitter)
 
     def refuse_secrets(
-        self, code: Collection[Path], inputs: Path, texts: Sequence[str], given: Collection[str]
+        self,
+        code: Collection[Path],
+        imported: Callable[[], set[Path]],
+        inputs: Path,
+        texts: Sequence[str],
+        given: Collection[str],
     ) -> None:
         """Refuses a job that names a variable which looks like a secret, so that the user decides about it.
 
@@ -178,7 +192,7 @@ class Shell:
         if not (secrets := self.secrets.difference(given)):
             return
         folders = {path.parent for path in code if path.suffix == ".py"}
-        paths = sorted({*code, *(module for folder in folders for module in self._modules_in(folder))})
+        paths = sorted({*code, *imported(), *(module for folder in folders for module in self._modules_in(folder))})
         uses = [(str(path), _named_in(path, path.stat().st_mtime_ns, secrets)) for path in paths]
         uses += [("the job's command", _words_among(secrets, os.fsencode("\n".join(texts))))]
         for user, names in (*uses, *self._secrets_in_inputs(inputs)):

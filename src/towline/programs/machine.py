@@ -5,7 +5,7 @@ import functools
 import os
 import shutil
 import subprocess
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from towline.host.elf import is_elf
@@ -34,6 +34,13 @@ class Machine:
         self._checked: set[tuple[object, ...]] = set()
         self.shell = Shell()
         self.installations = Installations(self.shell)
+
+    def which_for(self, env: Mapping[str, str], directory: Path) -> Callable[[str], str | None]:
+        """Looks commands up for a job that may set its own PATH, which the system's folders follow on a node."""
+        if "PATH" not in env:
+            return self.which
+        folders = (os.path.join(directory, entry) for entry in f"{env['PATH']}:{os.defpath}".split(":"))
+        return functools.partial(self.which, path=":".join(map(os.path.normpath, folders)))
 
     def binary(self, path: Path, library_path: LibraryPath) -> Binary:
         key = (self.real_path(path), library_path)

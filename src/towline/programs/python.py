@@ -21,10 +21,11 @@ from towline.protocol.base import Refusal
 _PROBE_S = 60
 _REMEDY = "If every site has the same Python and packages, submit with --software site"
 _IMPORTABLE = (".py", ".pyc", ".so", ".dist-info", ".egg-info", "/__pycache__")
+_EXTENSION = re.compile(r"\w+\.(cpython-[\w-]+|abi3)\.so|(?!lib)\w+\.so")
 _SET_BY_ANY_SHELL = re.compile(r"_|SHLVL|(OLD)?PWD|PS\d|IFS|OPTIND|.*\W.*")
 _OF_A_MANAGER = re.compile(r"_*(PYENV|ASDF|MISE)_")
 _MOST_NAMESPACE_DIRS = 1_000
-_PACKAGE_DIRS = ("site-packages", "dist-packages")
+PACKAGE_DIRS = ("site-packages", "dist-packages")
 _NOT_OF_THE_ENVIRONMENT = ("envs", "pkgs", "conda-bld")  # in conda's base
 
 
@@ -105,7 +106,7 @@ def _directories(found: _Found, installations: Installations) -> Iterator[Part |
             whole += [f"{prefix}/{name}" for name in os.listdir(prefix) if name not in _NOT_OF_THE_ENVIRONMENT]
         elif prefix != found.base_prefix:  # a virtual environment may lie among a project's other files
             whole += [f"{prefix}/{name}" for name in (*STANDARD_DIRECTORIES, "include")]
-    whole += [entry for entry in found.path if entry.endswith(_PACKAGE_DIRS) or not os.path.isdir(entry)]
+    whole += [entry for entry in found.path if entry.endswith(PACKAGE_DIRS) or not os.path.isdir(entry)]
     tops = {os.path.realpath(path) for path in whole}
     for path in dict.fromkeys((*whole, *found.path)):
         real = Path(os.path.realpath(path))
@@ -133,7 +134,9 @@ def _namespaces_in(directory: str) -> list[str]:
         if not waiting:
             break
         waiting += _folders_in(path := waiting.popleft())
-        has_modules = any(Path(path).glob("*.py"))
+        has_modules = any(Path(path).glob("*.py")) or any(
+            _EXTENSION.fullmatch(each.name) for each in Path(path).glob("*.so")
+        )
         while has_modules and len(path) > len(directory.rstrip("/")):
             found.add(path)
             path = os.path.dirname(path)

@@ -13,6 +13,7 @@ from towline.programs.elf import Binary, follow_needs, is_static, linkage
 from towline.programs.machine import Machine
 from towline.programs.modules import refuse_modules, sets_up_modules
 from towline.programs.mpi import Evidence
+from towline.programs.own_modules import own_imports
 from towline.programs.python import modules_in
 from towline.programs.shell_text import read_script
 from towline.programs.vendor import suits_any_vendor
@@ -23,6 +24,9 @@ from towline.protocol.jobs import Mpi, Program
 _INTERPRETER = re.compile(r"(python|pypy|perl|ruby|julia|Rscript|bash|dash|sh|zsh|ksh|t?csh|env)[\d.]*")
 _SYSTEM_DIRS = (Path("/bin"), Path("/usr/bin"))
 _LAUNCHERS = r"(?:mpiexec|mpirun|srun|aprun)(?:\.\w+)?"
+_GIVEN_TO_A_SHELL = re.compile(
+    r"(?<![\w.-])(?:(?:ba|da|k|z|t?c)?sh|perl)(?:[ \t]+-[\w-]+)*[ \t]+<?[ \t]*[\"']?([\w.+/-]{1,255})"
+)
 _LAUNCH_LINE = re.compile(rf"^[ \t]*(?:exec +|time +)?(?:[^\s#=]*/)?({_LAUNCHERS})[ \t]", re.MULTILINE)
 
 
@@ -54,6 +58,8 @@ class Resolver:
             if uses_mpi:
                 self._bundle.add_named_in("\n".join(argv[1:]))
             else:
+                self._add_shells_scripts(" ".join(argv))
+                self._commands.reader.start_csh(" ".join(argv[:3]))
                 self.add_command_line(argv[1:], is_python=path.name.startswith("python"))
         except OSError as error:
             raise Refusal(f"cannot read {error.filename}: {error.strerror}") from None
@@ -75,6 +81,10 @@ class Resolver:
     def own_builds(self) -> set[Path]:
         """The job's programs, and those of their libraries that the system did not bring."""
         return self.code | {path for path in self._libraries if not self._real(path).is_relative_to("/usr/lib")}
+
+    def imported(self, texts: Sequence[str]) -> set[Path]:
+        """The submitter's own Python modules that the job's code or these commands import."""
+        return {path for python in self._commands.pythons for path in own_imports(python, self.code, texts)}
 
     def suits_any_vendor(self) -> bool:
         return suits_any_vendor(self._started, self._libraries)
@@ -114,6 +124,7 @@ class Resolver:
     def _add_mentioned(self, texts: Sequence[str]) -> None:
         """Adds the files that these arguments or script lines name, and what the executable ones need."""
         self._bundle.add_named_in("\n".join(texts))
+        self._add_shells_scripts("\n".join(texts))
         words = words_in(texts)
         paths = {self._directory / word.lstrip("/") for word in words | {word.partition("/")[2] for word in words}}
         if self._bundle.scope.elsewhere:
@@ -129,9 +140,15 @@ class Resolver:
             elif path.suffix in (".sh", ".py") or os.access(path, os.X_OK):
                 self._add_script(path, must_name_interpreter=False)
 
+    def _add_shells_scripts(self, text: str) -> None:
+        """A file that is given to a shell is a script, whatever its name and mode."""
+        for path in (self._directory / name for name in _GIVEN_TO_A_SHELL.findall(text)):
+            if os.path.isfile(path) and self._real(path) not in self.code and not is_elf(path):
+                self._add_script(Path(os.path.normpath(path)), must_name_interpreter=False, is_run=True)
+
     def _refuse_modules(self, text: str, what: str) -> None:
         self._has_modules |= sets_up_modules(text)
-        refuse_modules(text, what, self._machine.which, is_elsewhere=self._bundle.scope.elsewhere)
+        refuse_modules(text, what, self._commands.which, is_elsewhere=self._bundle.scope.elsewhere)
 
     def _add_sourced(self) -> None:
         """A file that a script sources is code, whatever it is called."""
@@ -139,13 +156,16 @@ class Resolver:
         texts = {path: read_script(path) for path in self._commands.reader.sourced if self._real(path) not in self.code}
         works_here = "BASH_FUNC_module%%" in os.environ and not self._bundle.scope.elsewhere
         if not (self._has_modules or works_here or any(map(sets_up_modules, texts.values()))):
-            for path, text in texts.items():  # a login file may end early in a shell that is not interactive
-                self._refuse_modules(re.split(r"\breturn\b", text)[0], str(path))
+            for path in sorted(texts.keys() - self._commands.reader.start_up):
+                # A login file may end early in a shell that is not interactive.
+                self._refuse_modules(re.split(r"\breturn\b", texts[path])[0], str(path))
         self.code |= {self._real(path) for path in texts if not path.name.startswith((".", "activate"))}
 
     def _find(self, name: str) -> tuple[Path, bool]:
-        path = Path(os.path.normpath(self._directory / name))
-        if "/" not in name and not path.is_file() and (installed := self._machine.which(name)):
+        path, spelt = Path(os.path.normpath(self._directory / name)), self._directory / name
+        if self._real(path.parent) != self._real(spelt.parent):  # as in link/../model
+            path = self._real(spelt.parent) / spelt.name
+        if "/" not in name and not path.is_file() and (installed := self._commands.which(name)):
             path = Path(installed).absolute()
         if not path.is_file():
             where = "" if name.startswith("/") else f" in {self._directory}" + ("" if "/" in name else " or on PATH")
@@ -167,7 +187,7 @@ class Resolver:
             self._bundle.add_binary(binary, Evidence.RUN)
         return binary.uses_mpi
 
-    def _add_script(self, path: Path, *, must_name_interpreter: bool) -> bool:
+    def _add_script(self, path: Path, *, must_name_interpreter: bool, is_run: bool = False) -> bool:
         text = read_script(path)
         if must_name_interpreter and not text.startswith("#!"):
             raise Refusal(f"{path} is neither a binary nor a script that starts with a line such as #!/bin/sh")
@@ -175,7 +195,7 @@ class Resolver:
             raise Refusal(f"{path} has Windows line endings, which its interpreter cannot read: run dos2unix on it")
         if must_name_interpreter and is_static(interpreter := next(iter(text[2:].split()), "")):
             raise Refusal(f"{path} is run by {interpreter}, which is statically linked: name a dynamically linked one")
-        if not (text.startswith("#!") or path.suffix in (".sh", ".py")):
+        if not (is_run or text.startswith("#!") or path.suffix in (".sh", ".py")):
             return False
         self.code.add(self._real(path))
         if path.suffix != ".py" and (launch := _LAUNCH_LINE.search(text)):

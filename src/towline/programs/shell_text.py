@@ -38,6 +38,7 @@ _ACTIVATE = re.compile(
 _CONDA_ROOT = re.compile(
     r"(/[\w./+-]+)/(?:(?:conda)?bin/(?:activate|conda|mamba)|etc/profile\.d/(?:conda|mamba)\.c?sh)\b"
 )
+_CSH_WITH_SETTINGS = re.compile(r"(?<![\w.-])t?csh(?![\w./-])(?![ \t]+(?:-\w+[ \t]+)*-\w*f)")
 _DOT_FILE = re.compile(r"(?<![\w.])\.[a-z_]+\b")
 
 
@@ -65,6 +66,22 @@ class ShellReader:
         self.searched: dict[Path, None] = {}  # what the scripts put on PATH
         self.activated: dict[Path, None] = {}  # the `bin` folders of conda environments
         self.sourced: dict[Path, str] = {}  # each with its text as `read` gives it
+        self.start_up: set[Path] = set()  # those of them that a shell reads unasked
+
+    def start_bash(self) -> None:
+        if name := self._env.get("BASH_ENV"):
+            self._start_with(self._directory / self._expanded(name))
+
+    def start_csh(self, command: str) -> None:
+        """If the command starts one that reads its user's settings."""
+        if _CSH_WITH_SETTINGS.search(command):
+            for name in (".tcshrc", ".cshrc"):
+                self._start_with(Path(self._env.get("HOME", "/"), name))
+
+    def _start_with(self, path: Path) -> None:
+        before = set(self.sourced)
+        self._source(path)
+        self.start_up |= self.sourced.keys() - before
 
     def read(self, text: str, script: Path | None = None) -> str:
         """The code without its quotes, and with the values of its variables where they are known."""
@@ -86,6 +103,7 @@ class ShellReader:
                 self.search(*(entries.split() or value.split(":")))
             elif value.startswith(("/", "../")) and _UNKNOWN not in value and len(value) < _LONGEST_LINE:
                 self._paths[name or csh_name] = value
+        self.start_csh(text)
         self._conda_roots |= dict.fromkeys(_CONDA_ROOT.findall(text))
         for name in _SOURCE.findall(text):
             self._source(self._directory / name)

@@ -162,7 +162,8 @@ def survey(
     home = os.path.realpath(os.path.expanduser("~"))
     parents = sorted({str(path.parent) for path in inputs})
     for path in {
-        Path(os.path.realpath(each)) for each in (home, *parents, *searched, *_SYSTEM, *library_dirs, "/dev/shm")
+        Path(os.path.realpath(each))
+        for each in (home, *parents, *searched, *_SYSTEM, *library_dirs, "/dev/shm", "/tmp")
     }:
         for directory in itertools.takewhile(lambda each: each not in known, map(str, (*reversed(path.parents), path))):
             surveyor.visit(directory)

@@ -140,7 +140,9 @@ class JobSoftware:
         """For a rank's first process. Raises OSError."""
         caller = Caller(os.path.realpath(cwd), env.get("LD_LIBRARY_PATH", ""), env.get("LD_PRELOAD", ""))
         try:
-            given = self._view.shown(name) if self._view and not self._first else name
+            given = name
+            if self._view and not self._first:
+                given = await _as_called(self._view, executable, argv0, caller.cwd, env) or self._view.shown(name)
             return await self._start(os.path.realpath(executable), name, given, argv0, caller)
         except CannotShow as error:
             raise OSError(str(error)) from None
@@ -258,3 +260,16 @@ def _on_any_node(directory: str) -> str:
 
 def _words_of(start: Start) -> str:
     return "\0".join([*(f"{key}={value}" for key, value in start.env.items()), "", start.file, *start.words])
+
+
+async def _as_called(view: View, executable: Path, argv0: str, cwd: str, env: Mapping[str, str]) -> str | None:
+    """The path by which the command names a program from the bundle. A script sees it as `$0`, and it may be a link."""
+    real = os.path.realpath(executable)
+    if view.shown(real) == real or view.is_jobs(real):
+        return None
+    folders = [""] if "/" in argv0 else env.get("PATH", "").split(":")
+    for path in (os.path.join(folder, argv0) for folder in folders):
+        with contextlib.suppress(CannotShow, OSError):
+            if (await view.find(os.path.join(view.shown(cwd), path))).shown == view.shown(real):
+                return path
+    return None
