@@ -6,3 +6,4 @@
 | A set that is passed over stalls the model for 5 s | Fixed. The marker's writer was let go only when the cut was settled, which a refused cut never is. It is now let go when the node thaws. The lead also waited for a lease if another node reached a marker during the capture, and now waits only for the nodes that it served; that was seen by reading only. Test: `test_the_writer_of_a_marker_goes_on_at_once_if_its_set_is_passed_over`. |
 | Before Linux 5.8, a raw mapping goes stale in silence | Reproduced with the filter of such kernels, and fixed in part. If another node changes a file whose access time no call of the library explains, the node searches its processes' mappings and fails the job. Searching at every change would stall shared output for tens of milliseconds each time, so a file that the library has read too is still missed. Test: `test_a_raw_mapping_never_shows_old_bytes_in_silence`. |
 | Before Linux 5.8, raw looks reach the node's own files under `--software site` | Open, and not tried. The filter would have to know each C library of the site beforehand, or it would kill sound programs. |
+| A freshly started child hung once in `guard.py` | Tried, and holds. 2,000 processes made raw calls on two nodes, some killed as they started, while the proxy got 5,000 signals a second. None hung, and a reading found no path that leaves a call unanswered. The old cause stays unproven. |

@@ -16,4 +16,5 @@ and every 0.2 s. A parent thus cannot send a message that overtakes the mending.
 
 A process that learns of the death by other means than `wait` may be up to 0.2 s ahead of the other nodes. They then agree.
 
-**Test.** `tests/files/test_killed_writers.py`.
+**Test.** `tests/files/test_killed_writers.py`. Thirty seeds showed that the first version missed one reader: a node that served a file
+after a killed truncation ran into its end. It now mends the file first.

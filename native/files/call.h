@@ -165,6 +165,8 @@ long identify(struct call *call, int at, const char *path, const struct stat *st
 void intend_write(struct call *call, struct entry *entry, int64_t from, int64_t to);
 void intend_naming(struct record what, const char *first, const char *second);
 long hold_names(struct call *call);
+/* links_inward.c. For a linkat that has given EXDEV, with its arguments as the program gave them. */
+long link_inward(int at, const char *path, int new_at, const char *new_path, int flags);
 /* guard.c */
 int raise_guard(void);
 /* locks.c */

@@ -280,12 +280,20 @@ __attribute__((always_inline)) static inline long make_path_call(struct call *ca
     return result == SHIM_NOT_PROC ? make_mapped_call(call) : result;
 }
 
+__attribute__((noinline)) static long make_link(struct call *call) {
+    struct call given = *call;
+    long *a = given.arg;
+    long result = needs_no_mapping(call) ? make_path_call(call) : with_mapped_paths(call, make_path_call);
+    return result == -EXDEV ? link_inward(a[0], (char *)a[1], a[2], (char *)a[3], a[4]) : result;
+}
+
 __attribute__((always_inline)) static inline long make_call(struct call *call, int cancels) {
     await_earlier_changes();
     to_at_form(call);
     call->cancels = cancels != 0;
     if (call->number == SYS_read || call->number == SYS_write)
         return make_mapped_call(call); /* in this frame, for speed */
+    if (call->number == SYS_linkat) return make_link(call);
     if (host_name_call && host_name_call(call->number, call->arg, &call->result)) return call->result;
     return needs_no_mapping(call) ? make_path_call(call) : with_mapped_paths(call, make_path_call);
 }

@@ -1,9 +1,11 @@
 """Processes on different nodes see one directory."""
 
 import asyncio
+import errno
 import mmap
 import os
 import random
+import time
 
 import pytest
 
@@ -315,15 +317,17 @@ async def test_a_socket_is_never_in_the_way_of_another_nodes_change(job):
 
 async def test_a_flag_in_a_mapping_shows_only_after_the_data_that_was_written_before_it(job):
     a, b = await job.start(2, delay_s=0.002)
-    await a("data, flag = (os.open(name, os.O_RDWR | os.O_CREAT) for name in 'df'); os.write(data, bytes(4 << 20))")
+    await a("data, flag = (os.open(name, os.O_RDWR | os.O_CREAT) for name in 'df'); os.write(data, bytes(5 << 20))")
     await a("os.write(flag, bytes(1 << 20))")
     await b("import mmap; maps = [mmap.mmap(os.open(name, 0), 0, prot=mmap.PROT_READ) for name in 'df']")
-    watch = "while maps[which][at] != turn: pass\nseen = maps[0][(4 << 20) - 2]"
-    for turn, (which, at) in enumerate([(1, 0), (1, 500_000), (0, (4 << 20) - 1)] * 3, 1):
+    watch = "while maps[which][at] != turn: pass\nseen = maps[0][(4 << 20) - 1]"
+    for turn, (which, at) in enumerate([(1, 0), (1, 500_000), (0, 4 << 20)] * 3, 1):
         watching = asyncio.create_task(b(watch, which=which, at=at, turn=turn))
-        write = "os.pwrite(data, byte * ((4 << 20) - 1), 0); os.pwrite((data, flag)[which], byte, at)"
-        await a(write, byte=bytes([turn]), which=which, at=at)
-        await watching
+        write = "os.pwrite(data, byte * (4 << 20), 0); os.pwrite((data, flag)[which], byte, at)"
+        writing = asyncio.create_task(a(f"time.sleep(0.05); {write}", byte=bytes([turn]), which=which, at=at))
+        await asyncio.sleep(0.02)
+        time.sleep(0.1)  # the proxies stand still, and so find both writes in one batch
+        await asyncio.gather(writing, watching)
         assert await b("seen") == turn
 
 
@@ -344,3 +348,17 @@ async def test_a_time_after_2262_is_kept(job):
     await a.shell(f"echo 7 > history; mkdir folder; touch -d @{far_s} history folder; chmod 600 history")
     assert await b.shell("cat history; stat -c %Y input history folder") == "7\n" + f"{far_s}\n" * 3
     assert {path.stat().st_mtime for path in (await job.fetch()).iterdir()} == {far_s}
+
+
+async def test_a_hard_link_to_a_file_outside_gives_its_content(job, tmp_path):
+    (common := tmp_path / "common").mkdir()
+    (common / "table").write_text("7")
+    (common / "table").chmod(0o550)
+    (common / "alias").symlink_to("table")
+    (common / "large").touch()
+    os.truncate(common / "large", 257 << 20)
+    a, b = await job.start(2)
+    await a.shell(f"cp -al {common} staged; ln -f {common}/table .; ln -f {common}/table .")
+    assert (await b.attempt("os.link(path, 'table')", path=f"{common}/table")).errno == errno.EEXIST
+    seen = await b.shell("cat table staged/alias; stat -c ' %a %h %Y' table; wc -c < staged/large; ls -A $TMPDIR")
+    assert seen.split() == ["77", "550", "1", str(int((common / "table").stat().st_mtime)), str(257 << 20)]

@@ -436,7 +436,7 @@ def rank_reports():
 class _Obliging(int):
     """Stands for every part that a file request is passed on to."""
 
-    __getattr__ = __call__ = __enter__ = __aenter__ = lambda self, *_, **__: self
+    __getattr__ = __getitem__ = __call__ = __enter__ = __aenter__ = lambda self, *_, **__: self
     __exit__ = lambda *_: None  # noqa: E731
     __aexit__ = lambda *_: asyncio.sleep(0)  # noqa: E731
     __contains__ = lambda _, file_id: file_id < 100  # noqa: E731
@@ -453,7 +453,7 @@ def file_request():
     loop, part = asyncio.new_event_loop(), _Obliging()
     content = ContentRequests(*[part] * 7)
     content._unwatched = part
-    handlers = {**content.handlers, **TurnRequests(*[part] * 5).handlers, **OutsideRequests(*[part] * 3).handlers}
+    handlers = {**content.handlers, **TurnRequests(*[part] * 5).handlers, **OutsideRequests(*[part] * 5).handlers}
     server = file_requests.Requests(part, part, part, part, handlers, part)
     server._socket.close()
     part.path = lambda _: b"name"

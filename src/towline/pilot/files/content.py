@@ -278,6 +278,8 @@ class Content:
                 async with replica.entry(file_id).lock:
                     replica.drain()
                     inode = replica.model.inodes[file_id]
+                    if replica.entry(file_id).lock.torn:
+                        replica.verify(inode, fd)
                     for start, end in ranges:
                         data, spans = bytearray(end - start), inode.sources.within(start, end)
                         await read_at(fd, memoryview(data)[: max(inode.size - start, 0)], start)

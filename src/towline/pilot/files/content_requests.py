@@ -15,13 +15,11 @@ from towline.pilot.files.file_table import MAPPED
 from towline.pilot.files.processes import shared_mappings
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Handlers, Kind, Request
-from towline.pilot.files.spans import Spans
 from towline.pilot.files.tracer import Tracer
 from towline.pilot.files.unobserved import interpreter_of, is_code, reads_by_itself
 from towline.pilot.files.unwatched import Unwatched
 
 _MOST_INTERPRETERS = 6  # scripts that name scripts, as far as Linux follows them, and then a loader
-_PAGE_BYTES = 4096
 _OWN_DESCRIPTORS = re.compile(rb"^/(dev|proc/self|proc/thread-self)/fd/")
 
 
@@ -64,18 +62,14 @@ class ContentRequests:
         await self._exchange.settle()  # messages do not wait for the changes that the check has made
 
     async def _count_blocks(self, request: Request) -> int:
-        """One more than the bytes of the file's pages that hold data. Thousands of pieces count as no holes."""
+        """One more than the file's allocated bytes."""
         with self._replica.pinned(request.file_id):
             async with self._replica.entry(request.file_id).lock:
                 self._replica.drain()
-                inode, pages = self._replica.model.inodes[request.file_id], Spans[None]()
-                if inode.is_reserved or inode.sources.is_many:
-                    return inode.size + 1
-                for start, end, _ in inode.sources.within():
-                    pages.set(start // _PAGE_BYTES, -(-end // _PAGE_BYTES), None)
-                if sum(end - start for start, end, _ in inode.sources.within()) == inode.size:
-                    inode.may_have_holes = self._replica.attributes(inode.id).may_have_holes = False
-        return _PAGE_BYTES * sum(end - start for start, end, _ in pages.within()) + 1
+                inode = self._replica.model.inodes[request.file_id]
+                allocated_bytes = inode.count_allocated()
+                self._replica.attributes(inode.id).may_have_holes = inode.may_have_holes
+        return allocated_bytes + 1
 
     async def _make_writable(self, request: Request) -> int:
         """For `mprotect` of a range in which one of the job's files may be mapped."""

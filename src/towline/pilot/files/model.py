@@ -17,6 +17,7 @@ OUTPUT_TOPS = (TOPS[WORK] + b"/", TOPS[SUBMITTER] + b"/")
 UNLINKED_TOP = TOPS[UNLINKED] + b"/"
 MOST_NAMELESS_INPUT_BYTES = 32 << 20  # in all, of the inputs that are kept after the job has changed and removed them
 SCRATCH_TOP = TOPS[SCRATCH] + b"/"
+_PAGE_BYTES = 4096
 
 
 class AtNode(msgspec.Struct, frozen=True, gc=False):
@@ -75,6 +76,16 @@ class Inode(msgspec.Struct, gc=False):
     @property
     def is_nameless(self) -> bool:
         return self.links[0][0] == UNLINKED
+
+    def count_allocated(self) -> int:
+        """The bytes of its pages that hold data. Thousands of pieces count as no holes."""
+        if self.is_reserved or self.sources.is_many:
+            return self.size
+        data, pages = self.sources.within(), Spans[None]()
+        self.may_have_holes = sum(end - start for start, end, _ in data) < self.size
+        for start, end, _ in data:
+            pages.set(start // _PAGE_BYTES, -(-end // _PAGE_BYTES), None)
+        return _PAGE_BYTES * sum(end - start for start, end, _ in pages.within())
 
     def copy(self) -> "Inode":
         return msgspec.structs.replace(self, children=dict(self.children), sources=self.sources.copy())
