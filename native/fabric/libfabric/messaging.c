@@ -8,6 +8,7 @@
 
 struct wildcard_hooks wildcard_hooks;
 __thread uint64_t last_peeked_tag;
+int (*on_poll)(void);
 
 /* A send never fails with "try again". MPICH injects only answers to what the program asked for, and while it retries
  * an answer it handles no other request, so two ranks that flood each other would both stop. */
@@ -132,6 +133,7 @@ static ssize_t tagged_injectdata(struct fid_ep *ep, const void *bytes, size_t si
 }
 
 static ssize_t read_successes(struct fid_cq *queue, void *out, size_t room) {
+    if (on_poll) on_poll();
     return read_completions(out, room, false);
 }
 

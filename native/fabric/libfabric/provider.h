@@ -38,6 +38,9 @@ extern struct wildcard_hooks {
     void (*reported)(void *context);
 } wildcard_hooks;
 
+/* If set, it is called before the library reads its completions, and outside fabric_enter. */
+extern int (*on_poll)(void);
+
 /* The tag of this thread's last FI_PEEK. */
 extern __thread uint64_t last_peeked_tag;
 

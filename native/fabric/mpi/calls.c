@@ -31,10 +31,8 @@ COUNTED(Recv)
 COUNTED(Sendrecv)
 COUNTED(Sendrecv_replace)
 BLOCKS(Wait)
-BLOCKS(Waitall)
 BLOCKS(Waitany)
 BLOCKS(Waitsome)
-BLOCKS(Probe)
 BLOCKS(Mprobe)
 COUNTED(Scan)
 COUNTED(Exscan)
@@ -74,6 +72,15 @@ static void meet(void) { PMPI_Barrier(MPI_COMM_WORLD, 0, 0, 0, 0, 0, 0, 0, 0, 0,
 
 static bool world_is_open;
 
+static int close_world(void) {
+    if (!world_is_open) return 0;
+    world_is_open = false;
+    collectives_prepare_end();
+    meet();
+    collectives_end();
+    return 0;
+}
+
 /* A profiler's MPI_Init calls PMPI_Init, so this may run twice. At level 0 the ranks then meet twice. */
 static void open_world(void) {
     enum { MPI_THREAD_MULTIPLE = 3 };
@@ -84,6 +91,7 @@ static void open_world(void) {
     if (level == MPI_THREAD_MULTIPLE) fabric_expect_threads();
     prepare_world();
     world_is_open = true;
+    call_when_freed(FREED_LAST, close_world);
     blocking_call_begins();
     collectives_start();
     blocking_call_ends();
@@ -101,16 +109,19 @@ static void open_world(void) {
 BOTH_NAMES(STARTS, Init)
 BOTH_NAMES(STARTS, Init_thread)
 
-static void close_world(void) {
-    if (!world_is_open) return;
-    world_is_open = false;
-    meet();
-    collectives_end();
+/* The library closes the world, after the program's delete callbacks, which may still talk to ranks that are not yet
+ * here. Below level 2 another rank may run older C, which closes it first. */
+EXPORT int PMPI_Finalize(void) {
+    free_what_is_due();
+    if (world_is_open) before_finalize();
+    if (shim_level() < 2) close_world();
+    int error = WHILE_BLOCKING(WHILE_FREEING(LIBRARY(MPI_Finalize)));
+    close_world(); /* MPICH calls no callback while a session is open */
+    return error;
 }
 
-#define ENDS(name) \
-    EXPORT int name(void) { \
-        close_world(); \
-        return WHILE_BLOCKING(HIDDEN(name)()); \
-    }
-BOTH_NAMES(ENDS, Finalize)
+EXPORT int MPI_Finalize(void) {
+    int (*target)(void) = profilers_function("MPI_Finalize") ?: PMPI_Finalize;
+    if (shim_level() < 2) close_world();
+    return target();
+}

@@ -47,6 +47,18 @@ void buffer_free(struct buffer *buffer);
 /* Null unless both are predefined, and go together. */
 fold_function *fold_for(handle type, handle op);
 
+/* communicators.c */
+
+/* Null if all collectives are left to the library, or if `comm` is no communicator. */
+struct known *known_of(handle comm);
+/* Null if this communicator's collectives are left to the library. */
+struct communicator *state_of(struct known *known, bool blocks);
+/* Between these two the state lasts, and so does the library's context, even if the program frees the communicator. */
+void request_is_made(struct known *known);
+void request_is_freed(struct known *known);
+/* Whether the library reduces that type with that operation. It raises no error. */
+bool library_accepts(handle type, handle op);
+
 /* requests.c */
 
 struct pending {
@@ -55,21 +67,23 @@ struct pending {
     struct block *sparse_blocks;
     bool unpacks; /* `out`, at the end */
     bool sizes_differ; /* between this rank's own arguments */
+    struct known *known;
     handle comm, *request_out, request;
     int error;
-    struct pending *next; /* for the use of `keep_advancing` */
+    struct pending *next;
 };
 
 enum { ALL_RANKS = -1 };
-/* Whether the library reduces that type with that operation. It raises no error. */
-bool library_accepts(handle type, handle op);
 /* False if the communicator's collectives are left to the library. */
 bool pending_begin(struct pending *pending, handle comm, handle *request);
 /* A block for each rank, which lasts as long as the call: all of the buffer's, or its one block for that rank alone. */
 const struct block *pending_blocks(struct pending *pending, const struct buffer *buffer, int rank);
 /* Returns an MPI error code: when the call has ended, or if it has a request, when it has begun. */
 int pending_carry_out(struct pending *pending);
-/* Advances a non-blocking call without waiting. True once its request is complete: `pending` may then be gone. */
-bool advance_request(struct pending *pending);
+extern _Atomic int requests_under_way;
+/* Advances the calls that do not block, without waiting. Returns how many have ended. */
+int advance_requests(void);
+/* For those that a program leaves unfinished at its end. None is advanced afterwards. */
+void abandon_requests(void);
 
 #endif

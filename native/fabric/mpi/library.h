@@ -39,6 +39,7 @@
     ({ \
         blocking_call_begins(); \
         int error_ = expression; \
+        if (due_to_be_freed) free_what_is_due(); \
         blocking_call_ends(); \
         after_blocking_call(); \
         error_; \
@@ -54,10 +55,25 @@ void *hidden_symbol(const char *name);
 /* The function of that name that this library hides, unless it is the MPI library's own. */
 void *profilers_function(const char *name);
 
-/* requests.c. In this order, with a barrier on MPI_COMM_WORLD after the first. */
+/* communicators.c. In this order, with a barrier on MPI_COMM_WORLD after the first and after the third. */
 void collectives_start(void);
 void collectives_note_world(void);
+void collectives_prepare_end(void);
 void collectives_end(void);
+/* Sets an attribute, so `function` comes after the delete callbacks of all that are set later. It returns 0. */
+void call_when_freed(handle comm, int (*function)(void));
+/* Communicators that the program has freed, and whose last request has now gone. */
+extern struct known *_Atomic due_to_be_freed;
+void free_what_is_due(void);
+/* How many calls that may free a communicator this thread is in. */
+extern __thread int frees_under_way;
+#define WHILE_FREEING(expression) \
+    ({ \
+        frees_under_way++; \
+        int result_ = expression; \
+        frees_under_way--; \
+        result_; \
+    })
 /* What the library asks the provider to match for a message from `rank` with the tag 0. */
 uint64_t matched_word_of(handle comm, int rank);
 
@@ -65,12 +81,13 @@ uint64_t matched_word_of(handle comm, int rank);
 
 void after_start(void); /* of MPI_Init, even if that has failed */
 void prepare_world(void);
+void before_finalize(void);
 void after_blocking_call(void);
 void let_library_progress(void);
-/* Has the library's progress loop call `advance_request` until that is true. Returns an MPI error code. */
-struct pending;
-int keep_advancing(struct pending *pending);
-/* A library shows a communicator's context id only to the provider, in such a word. */
+/* Has the library's progress loop call `advance_requests` while any are under way. Returns an MPI error code. */
+int keep_advancing(void);
+/* A library shows a communicator's context id only to the provider, in such a word. Some settings hide it. */
+bool shows_contexts(void);
 uint64_t context_in(uint64_t matched_word);
 
 enum { TYPE_INDICES = 256 };

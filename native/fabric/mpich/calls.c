@@ -1,14 +1,15 @@
 /* The MPI calls that the fabric must know about only under MPICH. */
 #include "mpich.h"
+#include <time.h>
 
 BLOCKS(Comm_create_from_group)
 BLOCKS(Comm_spawn)
 BLOCKS(Comm_spawn_multiple)
 BLOCKS(Comm_accept)
 BLOCKS(Comm_connect)
-BLOCKS(Session_finalize)
 BLOCKS(Mrecv)
 BLOCKS(Mrecv_c)
+REPLACES(Session_finalize, WHILE_BLOCKING(WHILE_FREEING(LIBRARY(MPI_Session_finalize, a))))
 
 /* Under mpiexec on one node, another rank's put needs no help from its target, so programs wait for one with this call
  * alone. MPICH does not poll in it. */
@@ -36,11 +37,19 @@ static int leave_alone(int *part) {
     }
 BOTH_NAMES(SPLITS_BY_HARDWARE, Comm_split_type)
 
-/* MPICH reads the wall clock, which would count the hours between two incarnations, and may step back at a move. */
+/* MPICH reads the wall clock, which would count the hours between two incarnations, and may step back at a move. So
+ * only the first value is the wall clock's, which programs take seeds from. As in MPICH, it counts from the full hour. */
 EXPORT double PMPI_Wtime(void) {
-    static int64_t start_ns;
-    start_ns = start_ns ?: now_ns();
-    return (now_ns() - start_ns) / 1e9;
+    static _Atomic int64_t origin_ns;
+    if (!origin_ns) {
+        struct timespec wall;
+        shim_enter(); /* no move may come between the two clocks */
+        clock_gettime(CLOCK_REALTIME, &wall);
+        int64_t hour_began_ns = now_ns() - wall.tv_sec % 3600 * 1000000000L - wall.tv_nsec;
+        shim_leave();
+        atomic_compare_exchange_strong(&origin_ns, &(int64_t){0}, hour_began_ns);
+    }
+    return (now_ns() - origin_ns) / 1e9;
 }
 
 EXPORT double MPI_Wtime(void) { return PMPI_Wtime(); }

@@ -16,6 +16,8 @@ typedef int handle;
 enum { MPI_COMM_WORLD = 0x44000000, MPI_COMM_SELF = 0x44000001, MPI_COMM_NULL = 0x04000000 };
 enum { MPI_DATATYPE_NULL = 0x0c000000, MPI_BYTE = 0x4c00010d, MPI_UINT64_T = 0x4c00083e };
 enum { MPI_MAX = 0x58000001, MPI_ERRORS_RETURN = 0x54000001, MPI_ERR_TRUNCATE = 14 };
+/* The last communicator whose attributes MPI_Finalize deletes while MPI still works. */
+#define FREED_LAST MPI_COMM_WORLD
 #define MPI_IN_PLACE ((void *)-1)
 #define MPI_STATUS_IGNORE ((void *)1)
 

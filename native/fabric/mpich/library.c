@@ -1,4 +1,5 @@
 /* What mpi/library.h asks of each library, for MPICH. A predefined handle holds its kind, its size and its index. */
+#include "fabric/libfabric/provider.h"
 #include "fabric/mpi/collectives.h"
 #include "mpich.h"
 
@@ -13,20 +14,46 @@ void after_blocking_call(void) {}
 
 void let_library_progress(void) { LIBRARY(MPIX_Stream_progress, MPIX_STREAM_NULL); }
 
-static int poll_request(void *task) {
-    enum { MPIX_ASYNC_DONE = 1 };
-    static void *(*state_of_task)(void *);
-    if (!state_of_task) state_of_task = hidden_symbol("PMPIX_Async_get_state");
-    return advance_request(state_of_task(task)) ? MPIX_ASYNC_DONE : 0;
+/* MPI_Waitall aborts if one request is null and another is generalized and unfinished. MPI_Testall does not. */
+static int wait_all(int count, handle *requests, void *statuses) {
+    enum { MPI_REQUEST_NULL = 0x2c000000 };
+    bool has_null = false;
+    for (int i = 0; requests_under_way && requests && i < count; i++) has_null |= requests[i] == MPI_REQUEST_NULL;
+    if (!has_null) return LIBRARY(MPI_Waitall, count, requests, statuses);
+    int error = 0;
+    for (int have_ended = false; !error && !have_ended;)
+        error = LIBRARY(MPI_Testall, count, requests, &have_ended, statuses);
+    return error;
 }
 
-int keep_advancing(struct pending *pending) {
-    return LIBRARY(MPIX_Async_start, poll_request, pending, MPIX_STREAM_NULL);
+REPLACES(Waitall, WHILE_BLOCKING(wait_all(a, (handle *)b, (void *)c)))
+
+static _Atomic bool has_task, is_finalizing;
+
+static int poll_task(void *task) {
+    enum { GOES_ON, MPIX_ASYNC_DONE };
+    if (is_finalizing) return MPIX_ASYNC_DONE;
+    advance_requests();
+    if (requests_under_way) return GOES_ON;
+    has_task = false;
+    return requests_under_way && !atomic_exchange(&has_task, true) ? GOES_ON : MPIX_ASYNC_DONE;
 }
 
-uint64_t context_in(uint64_t matched_word) {
-    enum { TAG_BITS = 31, CONTEXT_BITS = 20 };
-    return matched_word >> TAG_BITS & ((1 << CONTEXT_BITS) - 1);
+int keep_advancing(void) {
+    if (is_finalizing || atomic_exchange(&has_task, true)) return 0;
+    return LIBRARY(MPIX_Async_start, poll_task, NULL, MPIX_STREAM_NULL);
+}
+
+static int advance_at_each_poll(void) {
+    on_poll = advance_requests;
+    return 0;
+}
+
+/* MPI_Finalize first waits for all tasks, and allows no more. Only then does it call the delete callbacks. By then it
+ * takes no locks, so the provider may advance their collectives from inside a poll. */
+void before_finalize(void) {
+    is_finalizing = true;
+    call_when_freed(MPI_COMM_SELF, advance_at_each_poll);
 }
 
 int builtin_size(handle type) { return (unsigned)type >> 24 == 0x4c ? type >> 8 & 0xff : 0; }
@@ -45,5 +72,5 @@ void pack_elements(const void *from, long count, handle type, void *to, long byt
 }
 
 void unpack_elements(const void *from, long bytes, void *to, long count, handle type) {
-    LIBRARY(MPI_Unpack_c, from, bytes, &(long){0}, to, count, type, MPI_COMM_SELF);
+    LIBRARY(MPI_Unpack_c, from, bytes, &(long){0}, to, count, type, MPI_COMM_WORLD);
 }

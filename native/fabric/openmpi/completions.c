@@ -71,7 +71,10 @@ static ssize_t read_messages(char *out, size_t room, bool errors) {
     return count ? (ssize_t)count : more && !errors ? -FI_EAVAIL : -FI_EAGAIN;
 }
 
-static ssize_t read_successes(struct fid_cq *queue, void *out, size_t room) { return read_messages(out, room, false); }
+static ssize_t read_successes(struct fid_cq *queue, void *out, size_t room) {
+    if (on_poll) on_poll();
+    return read_messages(out, room, false);
+}
 
 static ssize_t read_error(struct fid_cq *queue, struct fi_cq_err_entry *out, uint64_t flags) {
     return read_messages((char *)out, 1, true);

@@ -29,6 +29,8 @@ typedef long handle;
 #define MPI_UINT64_T PREDEFINED(ompi_mpi_uint64_t)
 #define MPI_MAX PREDEFINED(ompi_mpi_op_max)
 #define MPI_ERRORS_RETURN PREDEFINED(ompi_mpi_errors_return)
+/* The last communicator whose attributes MPI_Finalize deletes while MPI still works. */
+#define FREED_LAST MPI_COMM_SELF
 #define MPI_IN_PLACE ((void *)1)
 #define MPI_STATUS_IGNORE NULL
 enum { MPI_ERR_TRUNCATE = 15 };

@@ -16,54 +16,45 @@ void after_blocking_call(void) {
 
 /* Progress */
 
-static _Atomic(struct pending *) newly_begun; /* newest first */
-static struct pending *under_way; /* oldest first. Only the thread that `is_polling` uses it */
-static atomic_flag is_polling;
+static __thread int polls_since_turn;
 
 void let_library_progress(void) { HIDDEN(opal_progress)(); }
 
-int keep_advancing(struct pending *pending) {
-    pending->next = newly_begun;
-    while (!atomic_compare_exchange_weak(&newly_begun, &pending->next, pending)) continue;
+static int take_turn(void) {
+    polls_since_turn = 0;
+    return advance_requests();
+}
+
+/* A blocking send only polls the provider, also within the library's own collectives. Neither Towline's nor the
+ * library's calls that do not block would advance meanwhile. */
+static int turn_if_starved(void) {
+    enum { POLLS_PER_TURN = 64 };
+    if (++polls_since_turn % POLLS_PER_TURN == 0) let_library_progress();
     return 0;
 }
 
-static void append_newly_begun(void) {
-    struct pending **end = &under_way;
-    while (*end) end = &(*end)->next;
-    for (struct pending *pending = atomic_exchange(&newly_begun, NULL), *older; pending; pending = older) {
-        older = pending->next;
-        pending->next = *end;
-        *end = pending;
-    }
-}
+int keep_advancing(void) { return 0; }
 
-/* Returns how many have ended. */
-static int poll_requests(void) {
-    if ((!under_way && !newly_begun) || atomic_flag_test_and_set(&is_polling)) return 0;
-    if (newly_begun) append_newly_begun();
-    int ended = 0;
-    for (struct pending **at = &under_way; *at;) {
-        struct pending *next = (*at)->next;
-        if (advance_request(*at)) {
-            *at = next;
-            ended++;
-        } else {
-            at = &(*at)->next;
-        }
-    }
-    atomic_flag_clear(&is_polling);
-    return ended;
-}
+void before_finalize(void) {}
+
+BLOCKS(Probe)
+BLOCKS(Waitall)
+
+/* The room of earlier messages in the attached buffer is free only once the library has read their completions. */
+REPLACES(Bsend, (let_library_progress(), LIBRARY(MPI_Bsend, ARGS())))
+REPLACES(Ibsend, (let_library_progress(), LIBRARY(MPI_Ibsend, ARGS())))
 
 /* The context id is at the top of the word. Where it begins depends on the version, but MPI_COMM_SELF's is always 1. */
 static int context_shift;
+
+bool shows_contexts(void) { return true; }
 
 uint64_t context_in(uint64_t matched_word) { return matched_word >> context_shift; }
 
 void prepare_world(void) {
     context_shift = __builtin_ctzll(matched_word_of(MPI_COMM_SELF, 0));
-    HIDDEN(opal_progress_register)(poll_requests);
+    HIDDEN(opal_progress_register)(take_turn);
+    on_poll = turn_if_starved;
 }
 
 /* Datatypes and operations */

@@ -308,3 +308,13 @@ bool message_cancel(void *context) {
     op_complete(receive);
     return true;
 }
+
+void messages_discard(const struct op *receive) {
+    static struct receipt unread; /* a parcel gives no completion */
+    for (struct op **at = &unexpected[true].head; *at;) {
+        if (matches(receive, *at))
+            match(pull(&unexpected[true], at), &(struct op){.context = &unread, .flags = IS_PARCEL});
+        else
+            at = &(*at)->next;
+    }
+}

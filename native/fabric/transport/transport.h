@@ -40,6 +40,8 @@ void message_receive(const struct op *receive);
 bool message_cancel(void *context);
 /* Keeps a receive from being matched, so that a later message_cancel is sure to succeed. False if it is too late. */
 bool message_withdraw(void *context);
+/* Drops the tagged messages that have come and that `receive` would match. */
+void messages_discard(const struct op *receive);
 /* How many sends and writes were copied and reported as done, but have not left yet. */
 size_t messages_copied(void);
 struct op *completion_peek(void);

@@ -25,6 +25,10 @@ _SETTINGS = {
     "MPIR_CVAR_CH4_IOV_DENSITY_MIN": str(2**31 - 1),
     # It is measured on the wall clock, so a move in the middle of a connect or a spawn would use it up.
     "MPIR_CVAR_CH4_COMM_CONNECT_TIMEOUT": "0",
+    # With the first, a wait in a one-sided call also advances the collectives that do not block. The second keeps it
+    # from ever throttling.
+    "MPIR_CVAR_CH4_PROGRESS_THROTTLE": "1",
+    "MPIR_CVAR_CH4_PROGRESS_THROTTLE_NO_PROGRESS_COUNT": str(2**31 - 1),
     # UCX is linked in and unused. It must not take over signals or the allocator.
     "UCX_HANDLE_ERRORS": "none",
     "UCX_DEBUG_SIGNO": "0",

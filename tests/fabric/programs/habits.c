@@ -1,0 +1,269 @@
+/* What programs do that the stock launchers let pass. The first argument names the case. It is for four ranks. */
+#include "check.h"
+#include <time.h>
+
+enum { LARGE = 1 << 20 }; /* ints: more than any first window */
+static int mine[LARGE], theirs[LARGE], field[LARGE];
+
+static int sum_over(MPI_Comm comm) {
+    int sum;
+    MPI_Allreduce(&(int){me + 1}, &sum, 1, MPI_INT, MPI_SUM, comm);
+    return sum;
+}
+
+static void on_free(MPI_Comm comm, MPI_Comm_delete_attr_function *function) {
+    int key;
+    MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, function, &key, NULL);
+    MPI_Comm_set_attr(comm, key, NULL);
+    MPI_Comm_free_keyval(&key);
+}
+
+static void signal_rank(int to) { MPI_Send(NULL, 0, MPI_INT, to, 9, WORLD); }
+static void await_rank(int from) { MPI_Recv(NULL, 0, MPI_INT, from, 9, WORLD, MPI_STATUS_IGNORE); }
+
+/* Communicators */
+
+static int tidied;
+
+static int tidy_up(MPI_Comm comm, int key, void *value, void *extra) {
+    MPI_Request request;
+    CHECK(sum_over(comm) == 10);
+    MPI_Ibarrier(comm, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    tidied++;
+    return 0;
+}
+
+/* The callback is set before or after the first collective, and a request may outlast the free. Ranks differ in both. */
+static void callbacks(void) {
+    for (int round = 0; round < 48; round++) {
+        MPI_Comm whole, half;
+        MPI_Request requests[2] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+        int is_early = round >> me % 2 & 1, is_held = round >> (2 + me / 2) & 1;
+        if (getenv("THREADS")) is_held = 0; /* MPICH would call the callback with its locks held */
+        MPI_Comm_dup(WORLD, &whole);
+        if (is_early) on_free(whole, tidy_up);
+        if (round < 32) MPI_Barrier(whole);
+        if (!is_early) on_free(whole, tidy_up);
+        if (is_held) MPI_Recv_init(NULL, 0, MPI_INT, left, 0, whole, &requests[0]);
+        if (round / 16 == 1) MPI_Ibarrier(whole, &requests[1]);
+        MPI_Comm_free(&whole);
+        MPI_Wait(&requests[1], MPI_STATUS_IGNORE);
+        if (is_held) MPI_Request_free(&requests[0]);
+        CHECK(tidied == round + 1);
+        MPI_Comm_split(WORLD, me % 2, me, &half);
+        CHECK(sum_over(half) == 4 + me % 2 * 2);
+        MPI_Comm_free(&half);
+    }
+}
+
+/* Rank 0 frees the communicator before the others have begun its sum. They meanwhile use one that may get its context. */
+static void early_free(void) {
+    MPI_Comm comm, next;
+    MPI_Request first, second;
+    int sum, later_sum, one = 1, two = 2;
+    MPI_Comm_dup(WORLD, &comm);
+    if (me) await_rank(0);
+    MPI_Iallreduce(&one, &sum, 1, MPI_INT, MPI_SUM, comm, &first);
+    MPI_Comm_free(&comm);
+    for (int to = 1; !me && to < ranks; to++) signal_rank(to);
+    MPI_Comm_dup(WORLD, &next);
+    MPI_Iallreduce(&two, &later_sum, 1, MPI_INT, MPI_SUM, next, &second);
+    MPI_Wait(&second, MPI_STATUS_IGNORE);
+    MPI_Wait(&first, MPI_STATUS_IGNORE);
+    CHECK(sum == 4 && later_sum == 8);
+    MPI_Comm_free(&next);
+}
+
+static void two_orders(void) {
+    MPI_Comm comms[2];
+    MPI_Request requests[2];
+    int values[2] = {me ? 0 : 35, me ? 0 : 2};
+    for (int i = 0; i < 2; i++) MPI_Comm_dup(WORLD, &comms[i]);
+    if (me) usleep(100000);
+    for (int turn = 0, i = !!me; turn < 2; turn++, i = !i) MPI_Ibcast(&values[i], 1, MPI_INT, 0, comms[i], &requests[i]);
+    MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
+    CHECK(values[0] == 35 && values[1] == 2);
+    for (int i = 0; i < 2; i++) MPI_Comm_free(&comms[i]);
+}
+
+static void self_during_idup(void) {
+    MPI_Comm kept[70], copies[2], made;
+    MPI_Request requests[2];
+    for (int i = 0; i < 70; i++) MPI_Comm_dup(WORLD, &kept[i]); /* all the context ids that MPICH gives at the first try */
+    for (int polls = 0; polls < 12; polls++) {
+        for (int i = 0; i < 2; i++) MPI_Comm_idup(WORLD, &copies[i], &requests[i]);
+        for (int i = 0; !me && i < polls; i++) usleep(5000), MPI_Request_get_status(requests[1], &(int){0}, MPI_STATUS_IGNORE);
+        if (!me) polls % 2 ? MPI_Comm_dup(MPI_COMM_SELF, &made) : MPI_Comm_split(MPI_COMM_SELF, 0, 0, &made);
+        MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
+    }
+}
+
+/* Progress */
+
+static void null_requests(void) {
+    MPI_Request requests[3] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+    for (int way = 0; way < 3; way++) {
+        int sum = 0, index, count, indices[3];
+        if (me) usleep(30000);
+        MPI_Iallreduce(&(int){1}, &sum, 1, MPI_INT, MPI_SUM, WORLD, &requests[1]);
+        if (way == 0) MPI_Waitall(3, requests, MPI_STATUSES_IGNORE);
+        if (way == 1) MPI_Waitany(3, requests, &index, MPI_STATUS_IGNORE);
+        if (way == 2) MPI_Waitsome(3, requests, &count, indices, MPI_STATUSES_IGNORE);
+        CHECK(sum == 4);
+    }
+}
+
+/* Rank 0 is in another call, which ends only after the others' collective has. A scan is the library's own. */
+static void overlapped(int calls, void (*call)(int way), void (*answer)(int way)) {
+    for (int way = 0; way < 2 * calls; way++) {
+        MPI_Request request;
+        mine[0] = 1;
+        if (me) usleep(20000);
+        (way % 2 ? MPI_Iscan : MPI_Iallreduce)(mine, theirs, LARGE / 2, MPI_INT, MPI_SUM, WORLD, &request);
+        if (!me) call(way / 2);
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
+        if (me == 3) answer(way / 2);
+        CHECK(theirs[0] == (way % 2 ? me + 1 : 4));
+        MPI_Barrier(WORLD);
+    }
+}
+
+static void send_field(int way) {
+    if (way == 0) MPI_Send(field, LARGE, MPI_INT, 3, 0, WORLD);
+    if (way == 1) MPI_Ssend(field, 1, MPI_INT, 3, 0, WORLD);
+    if (way == 2) MPI_Sendrecv(field, LARGE, MPI_INT, 3, 0, NULL, 0, MPI_INT, MPI_PROC_NULL, 0, WORLD, MPI_STATUS_IGNORE);
+    if (way == 3) MPI_Sendrecv_replace(field, LARGE, MPI_INT, 3, 0, 3, 9, WORLD, MPI_STATUS_IGNORE);
+}
+
+static void receive_field(int way) {
+    MPI_Recv(field, LARGE, MPI_INT, 0, 0, WORLD, MPI_STATUS_IGNORE);
+    if (way == 3) signal_rank(0);
+}
+
+static void sends(void) { overlapped(4, send_field, receive_field); }
+
+static MPI_Win window;
+static MPI_Group partner;
+
+static void access_window(int way) { MPI_Win_start(partner, 0, window), MPI_Win_complete(window); }
+static void expose_window(int way) { MPI_Win_post(partner, 0, window), MPI_Win_wait(window); }
+static void as_origin(int way) { (way ? expose_window : access_window)(way); }
+static void as_target(int way) { (way ? access_window : expose_window)(way); }
+
+static void epochs(void) {
+    MPI_Group all;
+    MPI_Win_create(field, 4, 4, MPI_INFO_NULL, WORLD, &window);
+    MPI_Comm_group(WORLD, &all);
+    MPI_Group_incl(all, 1, &(int){3 - me}, &partner);
+    overlapped(2, as_origin, as_target);
+    MPI_Win_free(&window);
+}
+
+/* The sender is the last in each barrier, so it never has to wait. */
+static void buffered(void) {
+    static char room[4 * (1000 + MPI_BSEND_OVERHEAD)];
+    MPI_Buffer_attach(room, sizeof room);
+    for (int step = 0; step < 60; step++) {
+        MPI_Request request = MPI_REQUEST_NULL;
+        if (!me && step < 30) MPI_Bsend(field, 1000, MPI_BYTE, 1, 0, WORLD);
+        if (!me && step >= 30) MPI_Ibsend(field, 1000, MPI_BYTE, 1, 0, WORLD, &request);
+        if (me == 1) MPI_Recv(field, 1000, MPI_BYTE, 0, 0, WORLD, MPI_STATUS_IGNORE);
+        if (!me) usleep(5000);
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
+        MPI_Barrier(WORLD);
+    }
+    MPI_Buffer_detach(&(void *){0}, &(int){0});
+}
+
+/* The end */
+
+static int sign_off(MPI_Comm comm, int key, void *value, void *extra) {
+    MPI_Request request;
+    int sum;
+    signal_rank(0);
+    CHECK(sum_over(WORLD) == 10);
+    MPI_Iallreduce(&(int){1}, &sum, 1, MPI_INT, MPI_SUM, WORLD, &request);
+    await_rank(0);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    CHECK(sum == 4);
+    return 0;
+}
+
+/* Rank 0 does before its MPI_Finalize what the others do inside theirs. */
+static void sign_off_when_freed(MPI_Comm comm) {
+    MPI_Request request;
+    if (me) return on_free(comm, sign_off);
+    for (int from = 1; from < ranks; from++) await_rank(from);
+    CHECK(sum_over(WORLD) == 10);
+    MPI_Iallreduce(&(int){1}, &(int){0}, 1, MPI_INT, MPI_SUM, WORLD, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    for (int to = 1; to < ranks; to++) signal_rank(to);
+}
+
+static void self_hook(void) { sign_off_when_freed(MPI_COMM_SELF); }
+static void world_hook(void) { sign_off_when_freed(WORLD); }
+
+/* The root never sends the signal to stop. */
+static void unanswered(void) {
+    static int stop;
+    int value = me ? 0 : 7;
+    if (me) MPI_Ibcast(&stop, 1, MPI_INT, 0, WORLD, &(MPI_Request){0});
+    MPI_Bcast(&value, 1, MPI_INT, 0, WORLD);
+    CHECK(value == 7 && !stop && sum_over(WORLD) == 10);
+}
+
+static int take_last_word(MPI_Comm comm, int key, void *value, void *extra) {
+    MPI_Status status;
+    MPI_Probe(MPI_ANY_SOURCE, MPI_ANY_TAG, comm, &status);
+    return MPI_Recv(field, 1, MPI_INT, status.MPI_SOURCE, status.MPI_TAG, comm, MPI_STATUS_IGNORE);
+}
+
+static void unreceived(void) {
+    MPI_Comm comms[40];
+    for (int i = 0; i < 40; i++) MPI_Comm_dup(WORLD, &comms[i]);
+    for (int i = 0; i < 40; i++) {
+        if (i % 2) on_free(comms[i], take_last_word);
+        for (int tag = 0; tag < 3; tag++) MPI_Send(&me, 1, MPI_INT, right, tag, comms[i]);
+        if (i % 4 > 1) MPI_Probe(left, 2, comms[i], MPI_STATUS_IGNORE);
+        MPI_Comm_free(&comms[i]);
+    }
+    MPI_Send(&me, 1, MPI_INT, right, 5, WORLD);
+    MPI_Probe(left, 5, WORLD, MPI_STATUS_IGNORE);
+}
+
+/* The first value is the wall clock's, but for whole hours. */
+static void first_time(void) {
+    struct timespec before, after;
+    clock_gettime(CLOCK_REALTIME, &before);
+    double first = MPI_Wtime();
+    clock_gettime(CLOCK_REALTIME, &after);
+    double since_s = first - before.tv_sec % 3600 - before.tv_nsec / 1e9;
+    double took_s = after.tv_sec - before.tv_sec + (after.tv_nsec - before.tv_nsec) / 1e9;
+    CHECK(before.tv_sec / 3600 != after.tv_sec / 3600 || (since_s > -1e-3 && since_s < took_s + 1e-3));
+}
+
+int main(int count, char **words) {
+#define CASE(name) \
+    if (!strcmp(words[i], #name)) name(), known++
+    int known = 0;
+    join(getenv("THREADS") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE);
+    for (int i = 1; i < count; i++) {
+        CASE(callbacks);
+        CASE(early_free);
+        CASE(two_orders);
+        CASE(self_during_idup);
+        CASE(null_requests);
+        CASE(sends);
+        CASE(epochs);
+        CASE(buffered);
+        CASE(self_hook);
+        CASE(world_hook);
+        CASE(unanswered);
+        CASE(unreceived);
+        CASE(first_time);
+    }
+    CHECK(known == count - 1);
+    MPI_Finalize();
+    puts("done");
+}
