@@ -146,6 +146,8 @@ class _FrozenFiles(Frozen):
 
 
 class Workspace(_Part):
+    remark = ""
+
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context)
         self._stored: dict[bytes, Digest] = {}
