@@ -13,6 +13,7 @@
 struct node_page {
     _Alignas(64) _Atomic int64_t lease_until_ns; /* on CLOCK_BOOTTIME; the proxy writes it */
     int64_t level; /* written before any process starts */
+    _Atomic int64_t holds_starts; /* a new process waits while this is set, since its parent could not be parked */
 };
 _Static_assert(offsetof(struct node_page, level) == 8, "pilot/page.py has the same layout");
 
@@ -35,6 +36,10 @@ void shim_await_lease(void);
  * this translates its arguments, has `make(call)` make it, and returns the translated result. */
 enum { SHIM_NOT_PROC = -6000 };
 long shim_proc_call(long number, long *arguments, long (*make)(void *), void *call);
+
+/* After a move to another account, these turn this node's id into the one that the program knows, and back. */
+unsigned shim_other_user(unsigned id);
+unsigned shim_other_group(unsigned id);
 
 /* The execve system call, on the software that the job brought. `path` is where the program's `given` one leads on
  * this node. Returns -errno. */

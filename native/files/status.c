@@ -88,6 +88,10 @@ static long on_stat(struct call *call) {
     long result = perform(call);
     if (saw_widened_modes(widenings)) return AGAIN;
     if (result) return call->is_unmapped ? NEEDS_MAPPING : result;
+    uid_t *user = extended ? &more->stx_uid : &status->st_uid;
+    gid_t *group = extended ? &more->stx_gid : &status->st_gid;
+    *user = shim_other_user(*user);
+    *group = shim_other_group(*group);
     struct timespec birth = {0};
     if (extended) from_statx(more, status = &basics, &birth);
     struct entry *entry = entry_of(status);

@@ -26,9 +26,12 @@ EXPORT char *getenv(const char *name) {
 
 EXPORT char *secure_getenv(const char *name) __attribute__((alias("getenv"), nonnull, nothrow, leaf));
 
-/* The process's own account is shown with the submitter's home, which is where the job's settings are. */
+/* The process's own account is shown with the rank's ids, and with the submitter's home and its settings. */
 static struct passwd *with_home(struct passwd *account, const char *home) {
-    if (account && home && account->pw_uid == getuid()) account->pw_dir = (char *)home;
+    if (!account) return 0;
+    account->pw_uid = shim_other_user(account->pw_uid);
+    account->pw_gid = shim_other_group(account->pw_gid);
+    if (home && account->pw_uid == getuid()) account->pw_dir = (char *)home;
     return account;
 }
 
@@ -51,14 +54,14 @@ static int is_submitter(const char *name) {
     return home && !strcmp(home + strlen(home) + 1, name);
 }
 
-EXPORT struct passwd *getpwuid(uid_t id) { return with_home(NEXT(getpwuid)(id), submitter()); }
+EXPORT struct passwd *getpwuid(uid_t id) { return with_home(NEXT(getpwuid)(shim_other_user(id)), submitter()); }
 
 EXPORT struct passwd *getpwnam(const char *name) {
     return is_submitter(name) ? getpwuid(getuid()) : with_home(NEXT(getpwnam)(name), submitter());
 }
 
 EXPORT int getpwuid_r(uid_t id, struct passwd *account, char *room, size_t bytes, struct passwd **result) {
-    int error = NEXT(getpwuid_r)(id, account, room, bytes, result);
+    int error = NEXT(getpwuid_r)(shim_other_user(id), account, room, bytes, result);
     if (!error) with_home(*result, submitter());
     return error;
 }

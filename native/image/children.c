@@ -5,11 +5,20 @@
 #include <stdio.h>
 #include <sys/wait.h>
 
+static struct piped {
+    struct piped *next;
+    FILE *stream;
+    int fd;
+    pid_t pid;
+} * piped;
+static pthread_mutex_t piped_lock = PTHREAD_MUTEX_INITIALIZER;
+
 EXPORT pid_t fork(void) {
     shim_enter();
     pid_t pid = program_pid(NEXT(fork)());
     if (pid == 0) {
         parked_threads = 0;
+        piped_lock = (pthread_mutex_t)PTHREAD_MUTEX_INITIALIZER; /* another thread may have had it */
         forget_revival();
     }
     shim_leave();
@@ -85,41 +94,55 @@ EXPORT int system(const char *command) {
     return status;
 }
 
-static struct piped {
-    struct piped *next;
-    FILE *stream;
-    pid_t pid;
-} * piped;
-static pthread_mutex_t piped_lock = PTHREAD_MUTEX_INITIALIZER;
-
+/* As in libc, a stream stays open across exec unless its mode has `e`, but no later child of popen has it. */
 EXPORT FILE *popen(const char *command, const char *mode) {
-    int ends[2], theirs = *mode == 'r'; /* both an end of the pipe and a descriptor of the child */
-    if (*mode != 'r' && *mode != 'w') return errno = EINVAL, NULL;
+    int ends[2], theirs = strchr(mode, 'r') != 0; /* both an end of the pipe and a descriptor of the child */
+    if (theirs == (strchr(mode, 'w') != 0) || mode[strspn(mode, "rwe")]) return errno = EINVAL, NULL;
     struct piped *entry = malloc(sizeof *entry);
     if (!entry || pipe2(ends, O_CLOEXEC)) return free(entry), NULL;
     posix_spawn_file_actions_t actions;
     posix_spawn_file_actions_init(&actions);
     posix_spawn_file_actions_adddup2(&actions, ends[theirs], theirs);
-    entry->stream = fdopen(ends[!theirs], theirs ? "r" : "w");
-    entry->pid = entry->stream ? start_shell(command, &actions, 0) : -1;
+    FILE *stream = fdopen(ends[!theirs], theirs ? "r" : "w");
+    pthread_mutex_lock(&piped_lock);
+    for (struct piped *other = piped; other; other = other->next)
+        if (other->fd != theirs) posix_spawn_file_actions_addclose(&actions, other->fd);
+    pid_t pid = stream ? start_shell(command, &actions, 0) : -1;
+    if (pid >= 0) {
+        *entry = (struct piped){piped, stream, ends[!theirs], pid};
+        piped = entry;
+        if (!strchr(mode, 'e')) SYS(fcntl, entry->fd, F_SETFD, 0);
+    }
+    pthread_mutex_unlock(&piped_lock);
     posix_spawn_file_actions_destroy(&actions);
     close(ends[theirs]);
-    if (entry->pid < 0) return entry->stream ? fclose(entry->stream) : close(ends[!theirs]), free(entry), NULL;
-    pthread_mutex_lock(&piped_lock);
-    entry->next = piped, piped = entry;
-    pthread_mutex_unlock(&piped_lock);
-    return entry->stream;
+    if (pid >= 0) return stream;
+    free(entry);
+    return stream ? fclose(stream) : close(ends[!theirs]), NULL;
 }
 
-EXPORT int pclose(FILE *stream) {
-    pthread_mutex_lock(&piped_lock);
+/* Returns the child of a stream from popen, which leaves the list; or else 0. */
+static pid_t take_child_of(FILE *stream) {
     struct piped **link = &piped, *entry;
+    pthread_mutex_lock(&piped_lock);
     while ((entry = *link) && entry->stream != stream) link = &entry->next;
     if (entry) *link = entry->next;
     pthread_mutex_unlock(&piped_lock);
-    if (!entry) return NEXT(pclose)(stream);
-    pid_t pid = entry->pid;
+    pid_t pid = entry ? entry->pid : 0;
+    if (entry) SYS(fcntl, entry->fd, F_SETFD, FD_CLOEXEC);
     free(entry);
-    fclose(stream);
-    return await_shell(pid);
+    return pid;
 }
+
+/* In libc these two are one function, so programs mix them up unharmed. */
+EXPORT int fclose(FILE *stream) {
+    pid_t pid = piped ? take_child_of(stream) : 0;
+    int result = NEXT(fclose)(stream), state;
+    if (!pid) return result;
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &state);
+    result = await_shell(pid) ?: result;
+    pthread_setcancelstate(state, 0);
+    return result;
+}
+
+EXPORT int pclose(FILE *stream) __attribute__((alias("fclose")));

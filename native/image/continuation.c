@@ -332,6 +332,7 @@ void note_interrupted_call(ucontext_t *frame, struct interrupted_call *call) {
     } else if (has_just_returned(r) && (result == -EINTR || result > 0)) {
         call->number = call_number(r);
         if (call->number == UNKNOWN_CALL) call->number = wait_note.call_plus_one - 1;
+        if (call->number < 0 && call_seen >> CALL_BITS == r[REG_RIP]) call->number = (unsigned short)call_seen;
     } else {
         if (was_rewound_by_kernel(r) && can_give_eintr(r)) r[REG_RCX] = HANDLER_MAY_RESTART_IT;
         return;

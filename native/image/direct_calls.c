@@ -74,6 +74,10 @@ EXPORT long wrapped_syscall(long number, long a, long b, long c, long d, long e,
     case SYS_sigaltstack: return sigaltstack((void *)a, (void *)b);
     case SYS_rt_sigprocmask: return d == KERNEL_SIGSET_BYTES ? change_mask(a, (void *)b, (void *)c) : fail_with(EINVAL);
     case SYS_prctl: return prctl(a, b, c, d, e);
+    case SYS_getuid: return getuid();
+    case SYS_geteuid: return geteuid();
+    case SYS_getgid: return getgid();
+    case SYS_getegid: return getegid();
     case SYS_getpid: return getpid();
     case SYS_getppid: return getppid();
     case SYS_gettid: return gettid();
@@ -83,9 +87,9 @@ EXPORT long wrapped_syscall(long number, long a, long b, long c, long d, long e,
     case SYS_setpgid: return setpgid(a, b);
     case SYS_setsid: return setsid();
     case SYS_sched_getaffinity:
-    case SYS_sched_setaffinity:
     case SYS_sched_getattr:
     case SYS_sched_setattr: return WITH_HOST_PID(raw_syscall(number, host_task(a), b, c, d, 0, 0));
+    case SYS_sched_setaffinity: return sched_setaffinity(a, b, (void *)c);
     case SYS_prlimit64: return prlimit(a, b, (void *)c, (void *)d);
     case SYS_getrlimit: return getrlimit(a, (void *)b);
     case SYS_setrlimit: return setrlimit(a, (void *)b);
@@ -98,6 +102,11 @@ EXPORT long wrapped_syscall(long number, long a, long b, long c, long d, long e,
     case SYS_msgget: return msgget(a, b);
     case SYS_semget: return semget(a, b, c);
     case SYS_shmget: return shmget(a, b, c);
+    case SYS_msgsnd:
+    case SYS_msgrcv: return pass_on(number, in_use("msg", a), b, c, d, e, f);
+    case SYS_semop:
+    case SYS_semtimedop: return pass_on(number, in_use("sem", a), b, c, d, e, f);
+    case SYS_shmat: return (long)shmat(a, (void *)b, c);
     default: return pass_on(number, a, b, c, d, e, f);
     }
 }

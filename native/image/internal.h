@@ -137,6 +137,8 @@ void resume_interval_timers(void);
 extern _Atomic(struct thread *) parked_threads;
 extern TLS volatile unsigned long outer_registers_used; /* by frames that the program's own handlers interrupted */
 void set_up_parking(void);
+extern TLS volatile unsigned long call_seen; /* what the sender of the park signal saw: see `call_of` */
+enum { CALL_BITS = 16 };
 void wait_for_release(struct thread *self);
 void release_threads(void);
 static inline unsigned long registers_used(const ucontext_t *frame) {
@@ -184,6 +186,16 @@ size_t room_for_pins(char *const *env);
 char *const *with_pins(char *const *env, void *room);
 #define PINNED(env) with_pins(env, __builtin_alloca(room_for_pins(env))) /* a child of vfork may not allocate */
 
+/* objects.c */
+int in_use(const char *kind, int id); /* notes a System V object, and returns its id */
+
+/* owner.c */
+void load_owner(void);
+
+/* thread_end.c */
+int needs_help_to_end(void);
+void help_to_end(void); /* after the program's own destructors */
+
 /* limits.c */
 void set_up_limits(const char *text);
 
@@ -195,6 +207,9 @@ void note_revived(struct thread *thread);
 void note_cached_tids(void);
 void avoid_cached_tids(void);
 void forget_revival(void);
+int has_other_cached_tid(void);
+void note_rank_cores(void);
+const cpu_set_t *within_rank_cores(size_t *size, const cpu_set_t *wanted);
 
 /* clocks.c */
 static const long NS_PER_S = 1000000000;

@@ -39,6 +39,27 @@ EXPORT int msgget(key_t key, int flags) { return NOTED("msg", NEXT(msgget)(key, 
 EXPORT int semget(key_t key, int count, int flags) { return NOTED("sem", NEXT(semget)(key, count, flags)); }
 EXPORT int shmget(key_t key, size_t size, int flags) { return NOTED("shm", NEXT(shmget)(key, size, flags)); }
 
+/* The id may have come from an inline system call, or from outside. A job of an earlier release is not refused late. */
+int in_use(const char *kind, int id) {
+    static TLS int last_id, last_kind;
+    if (shim_level() < 2 || (id == last_id && kind[1] == last_kind)) return id;
+    last_id = id;
+    last_kind = kind[1];
+    return NOTED(kind, last_id);
+}
+
+EXPORT int msgsnd(int id, const void *message, size_t size, int flags) {
+    return NEXT(msgsnd)(in_use("msg", id), message, size, flags);
+}
+EXPORT ssize_t msgrcv(int id, void *message, size_t size, long type, int flags) {
+    return NEXT(msgrcv)(in_use("msg", id), message, size, type, flags);
+}
+EXPORT int semop(int id, struct sembuf *steps, size_t count) { return NEXT(semop)(in_use("sem", id), steps, count); }
+EXPORT int semtimedop(int id, struct sembuf *steps, size_t count, const struct timespec *limit) {
+    return TIMED(limit, NEXT(semtimedop)(in_use("sem", id), steps, count, limit));
+}
+EXPORT void *shmat(int id, const void *address, int flags) { return NEXT(shmat)(in_use("shm", id), address, flags); }
+
 EXPORT mqd_t mq_open(const char *name, int flags, ...) {
     va_list list;
     va_start(list, flags);

@@ -13,13 +13,13 @@ static const long GATHER_LIMIT_NS = 1500000000;
 /* After giving up, the process runs for this long, counted from the next signal. That signal is already pending, and if
  * it started another attempt, the thread that holds the lock would never run one more instruction. */
 static const long RUN_BEFORE_RETRY_NS = 20000000;
-enum { FROM_NEXT_SIGNAL = -1 };
+enum { FROM_NEXT_SIGNAL = -1, FROM_GATHERER = SI_MESGQ };
 static volatile long next_attempt_ns;
 /* The socket exists only while the proxy is parking processes. */
 static const struct sockaddr_un proxy = {AF_UNIX, RUN_DIR "/image.sock"};
 
 _Atomic(struct thread *) parked_threads; /* null unless some thread is gathering */
-TLS volatile unsigned long outer_registers_used;
+TLS volatile unsigned long outer_registers_used, call_seen;
 
 static void give_order(struct thread *thread, int order) {
     thread->order = order;
@@ -56,6 +56,16 @@ static void note_thread(struct thread *self) {
     __sync_fetch_and_or(&report.registers_used, registers_used(self->frame) | outer_registers_used);
 }
 
+/* Where a thread sleeps, above the number of its system call, or 0. The signal takes this along, since the interrupted
+ * registers lack the number, and the code may not show it. Mirrored in parking.py. */
+static unsigned long call_of(int tid) {
+    char path[64], text[256] = "";
+    stpcpy(put_decimal(stpcpy(path, "/proc/self/task/"), tid), "/syscall");
+    read_file(path, text, sizeof text - 1);
+    if (*text < '0' || *text > '9' || !strchr(text, ' ')) return 0;
+    return strtoul(strrchr(text, ' '), 0, 16) << CALL_BITS | (unsigned short)atoi(text);
+}
+
 /* Signals each thread that is not parked yet, and counts them. */
 static int signal_running_threads(void) {
     char entries[1024];
@@ -68,7 +78,9 @@ static int signal_running_threads(void) {
             while (t && t->tid != tid) t = t->next;
             if (!tid || t) continue;
             running++;
-            SYS(tgkill, SYS(getpid), tid, SIG_PARK);
+            siginfo_t info = {.si_signo = SIG_PARK, .si_code = FROM_GATHERER};
+            info.si_ptr = (void *)call_of(tid);
+            SYS(rt_tgsigqueueinfo, SYS(getpid), tid, SIG_PARK, &info);
         }
     }
     SYS(close, dir);
@@ -125,7 +137,7 @@ static int is_time_for_attempt(void) {
 
 static void park(struct thread *self, const siginfo_t *info) {
     /* A gatherer's signal can outlast its cut, and must not start another. */
-    int may_lead = (info->si_code != SI_TKILL || cut_deferred) && is_time_for_attempt();
+    int may_lead = ((info->si_code != SI_TKILL && info->si_code != FROM_GATHERER) || cut_deferred) && is_time_for_attempt();
     /* The vDSO's code cannot be resumed on another kernel. */
     unsigned long within_vdso = self->frame->uc_mcontext.gregs[REG_RIP] - report.vdso;
     cut_deferred = no_cut_depth || in_vdso_relay || within_vdso < vdso_length;
@@ -145,6 +157,7 @@ static void on_park(int signal, siginfo_t *info, void *frame) {
     struct thread self = {.frame = frame};
     int error = errno;
     prepare_thread(frame);
+    call_seen = info->si_code == SI_QUEUE || info->si_code == FROM_GATHERER ? (long)info->si_ptr : 0;
     note_interrupted_call(frame, &self.call);
     park(&self, info);
     continue_call(frame, &self.call);

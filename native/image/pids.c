@@ -91,11 +91,15 @@ EXPORT int sigqueue(pid_t pid, int signal, union sigval value) {
 #define AIMED(function, version, parameters, ...) \
     EXPORT int function parameters { return ATOMICALLY(NEXT_AT(function, version)(host_task(id), ##__VA_ARGS__)); }
 AIMED(sched_getaffinity, "GLIBC_2.3.4", (pid_t id, size_t size, cpu_set_t *set), size, set)
-AIMED(sched_setaffinity, "GLIBC_2.3.4", (pid_t id, size_t size, const cpu_set_t *set), size, set)
 AIMED(sched_getscheduler, 0, (pid_t id))
 AIMED(sched_setscheduler, 0, (pid_t id, int policy, const struct sched_param *settings), policy, settings)
 AIMED(sched_getparam, 0, (pid_t id, struct sched_param *settings), settings)
 AIMED(sched_setparam, 0, (pid_t id, const struct sched_param *settings), settings)
+
+EXPORT int sched_setaffinity(pid_t id, size_t size, const cpu_set_t *set) {
+    set = within_rank_cores(&size, set);
+    return ATOMICALLY(NEXT_AT(sched_setaffinity, "GLIBC_2.3.4")(host_task(id), size, set));
+}
 
 static id_t host_owner(int kind, id_t id) { return kind == PRIO_USER ? id : (id_t)host_task(id); }
 
@@ -121,15 +125,24 @@ static long collect(idtype_t type, id_t id, siginfo_t *info, int options, struct
     return error;
 }
 
-/* Sleeps in a call that takes nothing away, so it does no harm that a restore leaves it with a stale pid. */
+/* The call takes nothing away, so it does no harm if a restore leaves it with a stale pid, or if it is cancelled. */
+static long sleep_until_change(idtype_t type, id_t id, siginfo_t *info, int options) {
+    int before;
+    pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &before);
+    long error = collect(type, id, info, options | WNOWAIT, 0);
+    pthread_setcanceltype(before, 0);
+    return error;
+}
+
 static int await_child(idtype_t type, id_t id, siginfo_t *info, int options, struct rusage *usage) {
+    pthread_testcancel();
     for (;;) {
         long error = ATOMICALLY(collect(type, id, info, options | WNOHANG, usage));
         if (!error && info->si_pid && info->si_code != CLD_EXITED && info->si_status == SIGSYS && files_on_sigsys)
             files_on_sigsys();
         if (!error && info->si_pid && files_on_child_end) files_on_child_end();
         if (!error && (info->si_pid || options & WNOHANG)) return 0;
-        if (error || collect(type, id, info, options | WNOWAIT, 0) == -EINTR) return errno = error ? -error : EINTR, -1;
+        if (error || sleep_until_change(type, id, info, options) == -EINTR) return errno = error ? -error : EINTR, -1;
     }
 }
 

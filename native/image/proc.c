@@ -65,30 +65,33 @@ static int to_host_path(int at, const char *path, char out[LONGEST_PATH]) {
 
 /* ---- files that hold ids ---- */
 
+typedef unsigned id_translator(unsigned id);
+static unsigned known_pid(unsigned pid) { return program_pid(pid); }
+
 /* Copies the id at `*text` to `out` as the program knows it. */
-static char *copy_id(const char **text, char *out) {
-    return put_decimal(out, program_pid(strtol(*text, (char **)text, 10)));
+static char *copy_id(const char **text, char *out, id_translator *translate) {
+    return put_decimal(out, translate(strtol(*text, (char **)text, 10)));
 }
 
 /* Its id, and after the name and the state those of its parent, group and session. */
 static char *translate_stat(const char *text, char *out) {
-    out = copy_id(&text, out);
+    out = copy_id(&text, out, known_pid);
     const char *name_end = strrchr(text, ')');
     if (!name_end || strlen(name_end) < 4) return stpcpy(out, text);
     out = mempcpy(out, text, name_end + 3 - text);
     text = name_end + 3;
     for (int field = 0; field < 3 && *text == ' ' && is_digit(text[1]); field++) {
         *out++ = *text++;
-        out = copy_id(&text, out);
+        out = copy_id(&text, out, known_pid);
     }
     return stpcpy(out, text);
 }
 
 /* A line of `status`, or all of `children`. */
-static char *translate_line(const char **text, char *out, int has_ids) {
+static char *translate_line(const char **text, char *out, id_translator *translate) {
     while (**text && **text != '\n')
-        if (has_ids && is_digit(**text))
-            out = copy_id(text, out);
+        if (translate && is_digit(**text))
+            out = copy_id(text, out, translate);
         else
             *out++ = *(*text)++;
     if (**text) *out++ = *(*text)++;
@@ -99,14 +102,17 @@ static char *translate_status(const char *text, char *out) {
     static const char *const keys[] = {
         "Tgid:", "Pid:", "PPid:", "TracerPid:", "NStgid:", "NSpid:", "NSpgid:", "NSsid:"};
     while (*text) {
-        int has_ids = 0;
-        for (size_t i = 0; i < sizeof keys / sizeof *keys; i++) has_ids |= !strncmp(text, keys[i], strlen(keys[i]));
-        out = translate_line(&text, out, has_ids);
+        id_translator *translate = 0;
+        for (size_t i = 0; i < sizeof keys / sizeof *keys; i++)
+            if (!strncmp(text, keys[i], strlen(keys[i]))) translate = known_pid;
+        if (!strncmp(text, "Uid:", 4)) translate = shim_other_user;
+        if (!strncmp(text, "Gid:", 4)) translate = shim_other_group;
+        out = translate_line(&text, out, translate);
     }
     return out;
 }
 
-static char *translate_children(const char *text, char *out) { return translate_line(&text, out, 1); }
+static char *translate_children(const char *text, char *out) { return translate_line(&text, out, known_pid); }
 
 /* A translated copy is named after the file's path as the program knows it, so that the copy can be made again. */
 static long create_copy(const char *path) {
@@ -253,14 +259,28 @@ static long translate_call(long number, long *arguments, int index, long (*make)
     return result;
 }
 
+/* Under mpiexec the job's input is a pipe, so opening it by name goes on where it was. Here it is a file, which the
+ * proxy has marked with a flag that means nothing for reading. Mirrored in pilot/image/job_input.py. */
+static long open_job_input(const char *path, int flags) {
+    if (*path != '/' || flags & (O_WRONLY | O_TRUNC | O_PATH | O_DIRECTORY | O_NOFOLLOW)) return SHIM_NOT_PROC;
+    const char *number = "";
+    if (!strcmp(path, "/dev/stdin")) number = "0";
+    if (!strncmp(path, "/dev/fd/", 8)) number = path + 8;
+    if (!strncmp(path, "/proc/self/fd/", 14)) number = path + 14;
+    if (!*number || number[strspn(number, "0123456789")]) return SHIM_NOT_PROC;
+    if ((SYS(fcntl, atoi(number), F_GETFL) & (O_ACCMODE | O_SYNC | INT_MIN)) != O_DSYNC) return SHIM_NOT_PROC;
+    return SYS(fcntl, atoi(number), flags & O_CLOEXEC ? F_DUPFD_CLOEXEC : F_DUPFD, 0);
+}
+
 long shim_proc_call(long number, long *arguments, long (*make)(void *), void *call) {
     int index = path_index(number);
     const char *path = index < 0 ? 0 : (char *)arguments[index];
+    long result = number == SYS_openat && path ? open_job_input(path, arguments[2]) : SHIM_NOT_PROC;
+    if (result != SHIM_NOT_PROC) return result;
     int is_exe = number == SYS_readlinkat && path && ends_with(path, path + strlen(path), "exe");
     int rewinds = (number == SYS_lseek && !arguments[1] && (int)arguments[2] == SEEK_SET) ||
                   (number == SYS_pread64 && !arguments[3]);
     if (!is_exe && !(has_other_pids() && (path || rewinds || number == SYS_getdents64))) return SHIM_NOT_PROC;
-    long result = SHIM_NOT_PROC;
     shim_enter(); /* this node's ids must not rest in memory at a cut */
     if (path)
         result = translate_call(number, arguments, index, make, call);

@@ -67,6 +67,7 @@ static void finish_process(void) {
     serve(channel);
     SYS(close, channel);
     load_pids(); /* again, now that all of the rank's threads are in it */
+    note_rank_cores();
     resume_interval_timers();
     run_hooks();
     release_threads();
@@ -114,6 +115,7 @@ __attribute__((optimize("no-stack-protector"))) static void resume(struct handov
     resume_clocks(handover.vdso);
     map_page();
     load_pids();
+    load_owner();
     note_cached_tids();
     resume_process_clocks();
     resume_process_settings();

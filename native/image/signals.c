@@ -95,6 +95,8 @@ static void run_handler(int signal, siginfo_t *info, ucontext_t *frame) {
     struct sigaction *action = &program_actions[program_signal(signal)];
     void (*handler)(int, siginfo_t *, void *) = action->sa_sigaction;
     if (signal == SIGSEGV && cpuid_masked && action->sa_flags & SA_RESETHAND) action->sa_handler = SIG_DFL;
+    if (action == &program_actions[SIG_PARK] && action->sa_flags & SA_RESETHAND)
+        sigaction(SIG_PARK, &(struct sigaction){0}, 0);
     unsigned long outer = outer_registers_used;
     outer_registers_used |= registers_used(frame);
     lasting_interruptions += !(action->sa_flags & SA_RESTART);
@@ -137,8 +139,12 @@ EXPORT int sigaction(int signal, const struct sigaction *wanted, struct sigactio
         action.sa_mask = *HOST_SIGNALS(&action.sa_mask);
         sigaddset(&action.sa_mask, SIG_PARK);
     }
+    if (wanted && signal == SIG_PARK && action.sa_sigaction != deliver) {
+        if (!no_cut_depth) program_actions[signal] = action;
+        action.sa_handler = SIG_IGN; /* this signal's default, which is not its stand-in's */
+    }
     if (NEXT(sigaction)(host_signal(signal), wanted ? &action : 0, old)) return -1;
-    if (old && old->sa_sigaction == deliver) *old = before;
+    if (old && (old->sa_sigaction == deliver || signal == SIG_PARK)) *old = before;
     return 0;
 }
 
@@ -194,7 +200,9 @@ EXPORT int signalfd(int fd, const sigset_t *set, int flags) {
     return shim_active() ? (errno = ENOSYS, -1) : NEXT(signalfd)(fd, set, flags);
 }
 
+/* pilot/files/tracer.py takes the call for SIG_PARK as the sign that the shield is up. */
 void set_up_signals(void) {
+    NEXT(sigaction)(host_signal(SIG_PARK), &(struct sigaction){.sa_handler = SIG_IGN}, 0);
     for (int i = 0; i < SHIELDED_COUNT; i++)
         NEXT(sigaction)(SHIELDED[i], &(struct sigaction){.sa_handler = SIG_IGN}, 0);
 }

@@ -17,7 +17,13 @@ static pthread_key_t area_key;
 
 static stack_t parking_stack(void) { return (stack_t){own_area->stack, 0, sizeof own_area->stack}; }
 
+/* Setting the key again brings the thread back here in the next round of destructors. */
 static void free_area(void *area) {
+    static TLS int rounds;
+    if (needs_help_to_end()) {
+        if (++rounds < PTHREAD_DESTRUCTOR_ITERATIONS && !pthread_setspecific(area_key, area)) return;
+        help_to_end();
+    }
     unsigned long mask = block_signals();
     cancel_wake_up();
     if (!SYS(sigaltstack, &((stack_t){.ss_flags = SS_DISABLE}))) {

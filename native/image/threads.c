@@ -22,6 +22,8 @@ void note_revived(struct thread *thread) {
 
 void forget_revival(void) { own.host_tid = 0; }
 
+int has_other_cached_tid(void) { return own.host_tid != 0; }
+
 void note_cached_tids(void) {
     cached_tid_count = 0;
     for (struct thread *t = parked_threads; t && cached_tid_count < MAX_CACHED_TIDS; t = t->next)
@@ -36,6 +38,34 @@ void avoid_cached_tids(void) {
         own = (struct identity){tid, cached};
         *cached = tid | UNLIKE_ANY_TID | restores % 128 << 22;
     }
+}
+
+/* A runtime such as OpenMP's keeps the numbers of the cores that it found at its start, on another node. */
+static cpu_set_t rank_cores[4];
+
+void note_rank_cores(void) {
+    memset(rank_cores, 0, sizeof rank_cores);
+    SYS(sched_getaffinity, 0, sizeof rank_cores, rank_cores);
+}
+
+/* In a restored process, a set that names any other core gives way to all of the rank's. */
+const cpu_set_t *within_rank_cores(size_t *size, const cpu_set_t *wanted) {
+    if (!restores || !wanted || !CPU_COUNT_S(sizeof rank_cores, rank_cores)) return wanted;
+    for (size_t core = 0; core < 8 * *size; core++) {
+        if (!CPU_ISSET_S(core, *size, wanted) || CPU_ISSET_S(core, sizeof rank_cores, rank_cores)) continue;
+        *size = sizeof rank_cores;
+        return rank_cores;
+    }
+    return wanted;
+}
+
+/* Attributes cannot be copied, so the program's own are changed. With no cores given, they read as naming all. */
+static void keep_to_rank_cores(pthread_attr_t *attributes) {
+    cpu_set_t wanted[4];
+    size_t size = sizeof wanted;
+    if (NEXT_AT(pthread_attr_getaffinity_np, "GLIBC_2.3.4")(attributes, size, wanted)) return;
+    if (CPU_COUNT_S(size, wanted) < 8 * (int)size && within_rank_cores(&size, wanted) != wanted)
+        NEXT_AT(pthread_attr_setaffinity_np, "GLIBC_2.3.4")(attributes, size, rank_cores);
 }
 
 struct start {
@@ -54,6 +84,7 @@ EXPORT int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, v
     struct start *start = malloc(sizeof *start);
     if (!start) return EAGAIN;
     *start = (struct start){function, arg};
+    if (attributes && restores) keep_to_rank_cores((pthread_attr_t *)attributes);
     int error = NEXT(pthread_create)(thread, attributes, start_thread, start);
     if (error) free(start);
     return error;
@@ -140,6 +171,7 @@ EXPORT int pthread_cancel(pthread_t thread) {
 }
 
 EXPORT int pthread_setaffinity_np(pthread_t thread, size_t size, const cpu_set_t *set) {
+    set = within_rank_cores(&size, set);
     return REDIRECT(thread, SYS(sched_setaffinity, tid, size, set),
                     NEXT_AT(pthread_setaffinity_np, "GLIBC_2.3.4")(thread, size, set));
 }
@@ -192,9 +224,20 @@ EXPORT int pthread_mutexattr_setprotocol(pthread_mutexattr_t *attributes, int pr
     return NEXT(pthread_mutexattr_setprotocol)(attributes, protocol == PTHREAD_PRIO_INHERIT ? 0 : protocol);
 }
 
+/* Another thread may be using its cached id, so libc is shown a copy of its description. */
+static int get_others_attributes(pthread_t thread, pthread_attr_t *attributes) {
+    const unsigned *size = dlsym(RTLD_DEFAULT, "_thread_db_sizeof_pthread"); /* for debuggers, since glibc 2.34 */
+    if (!size) return NEXT(pthread_getattr_np)(thread, attributes);
+    _Alignas(64) char copy[*size];
+    memcpy(copy, (void *)thread, *size);
+    *(int *)(copy + ((long)identity_of(thread)->cached_tid - thread)) = host_tid(thread);
+    return NEXT(pthread_getattr_np)((pthread_t)copy, attributes);
+}
+
 /* libc asks for the thread's affinity on the way. A thread that asks about itself can lend libc its real id. */
 EXPORT int pthread_getattr_np(pthread_t thread, pthread_attr_t *attributes) {
-    if (thread != pthread_self() || !own.host_tid) return NEXT(pthread_getattr_np)(thread, attributes);
+    if (!restores || !host_tid(thread)) return NEXT(pthread_getattr_np)(thread, attributes);
+    if (thread != pthread_self()) return get_others_attributes(thread, attributes);
     unsigned long mask = block_signals();
     int cached = *own.cached_tid;
     *own.cached_tid = own.host_tid;

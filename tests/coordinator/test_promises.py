@@ -11,6 +11,7 @@ from tests.simulation.program import Rank, pages_of
 from tests.simulation.rank_processes import RankProcesses
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
+from towline.pilot.image.records import LacksFile
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Timing
@@ -353,6 +354,26 @@ def test_a_restore_that_keeps_failing_on_healthy_pilots_fails_the_job(monkeypatc
     status = scene.status(job)
     assert (status.state, len(status.incarnations)) == ("failed", 4)
     assert status.reason == "it went wrong 3 times in a row on healthy pilots: no room for its memory"
+
+
+def test_a_restore_goes_on_to_a_site_that_has_the_jobs_large_file(monkeypatch):
+    monkeypatch.setattr(RankProcesses, "left_behind", ["/data/forcing"])
+    scene = Scene()
+    job = scene.submit()
+    scene.until_checkpoints(job, 1)
+    load, tried = RankProcesses.load, []
+
+    async def load_at_second_site(rank_processes, phase, saved):
+        context = rank_processes._context
+        tried.append(context.launch.nodes[context.node].endpoint.site)
+        if tried[-1] == tried[0]:
+            raise LacksFile("it lacks /data/forcing")
+        await load(rank_processes, phase, saved)
+
+    monkeypatch.setattr(RankProcesses, "load", load_at_second_site)
+    scene.kill_pilots()
+    scene.until(lambda: scene.record(job).outcome)
+    assert scene.record(job).outcome == "completed" and scene.record(job).has_left_files
 
 
 def test_a_job_that_cannot_be_checkpointed_for_now_says_so_while_it_lasts():

@@ -4,8 +4,10 @@ import asyncio
 import errno
 import fcntl
 import itertools
+import os
 import shlex
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -331,3 +333,19 @@ at = raw_mmap(0, 100_000, mmap.PROT_READ, mmap.MAP_SHARED, os.open('data', 0), 0
         assert "data was mapped without going through the C library" in job.failures.pop()
     else:
         assert await b("ctypes.string_at(at + 99_999, 1)") == b"3"
+
+
+@pytest.mark.skipif(not shutil.which("go"), reason="needs Go")
+async def test_a_go_program_gets_the_jobs_signals_and_not_the_queues(job, tmp_path):
+    env = {"PATH": os.environ["PATH"], "HOME": str(tmp_path), "CGO_ENABLED": "0"}
+    subprocess.run(["go", "build", "-o", tmp_path, Path(__file__).parent / "programs/waiter.go"], env=env, check=True)
+    (a,) = await job.start(1)
+    start = "(globals().update(tool=subprocess.Popen([path], stdout=-1)), int(tool.stdout.readline()))[1]"
+    for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+        await a(start, path=str(tmp_path / "waiter"))
+        assert await a("(tool.send_signal(number), tool.wait(60))[1]", number=int(number)) == -number
+    pid = await a(start, path=str(tmp_path / "waiter"))
+    for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT):
+        os.kill(pid, number)
+    assert await a("(open('go', 'w').close(), tool.wait(60))[1]") == 0
+    assert await a.shell("trap 'echo caught' TERM; busybox kill $$; :") == "caught\n"

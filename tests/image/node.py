@@ -48,6 +48,7 @@ class Job:
     repeats: int = 0
     id: str = field(default_factory=lambda: str(secrets.randbits(48)))  # other tests' jobs share /dev/shm
     epoch: int = 1
+    checkpoint: str = "process"
     store: MemoryStore = field(default_factory=MemoryStore)
     processes: Processes | None = None
     broken: list = field(default_factory=list)
@@ -66,6 +67,7 @@ class Job:
         shutil.copytree(files, self.work, symlinks=True)
         shutil.copytree(self.bundle_source, self.bundle)
         self.spec = JobSpec(programs=[Program(ranks=1, argv=[], executable="", source="site")], inputs="", env=self.env)
+        self.spec.checkpoint = self.checkpoint
         launch = Launch(
             incarnation=Incarnation(self.id, self.epoch),
             user="",

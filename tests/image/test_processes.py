@@ -166,3 +166,18 @@ def test_no_node_is_given_ids_that_a_live_process_or_another_node_has():
         taken = held | set(given)
         given = [pids.next_generation(node, given[-1], taken) for node in range(100)]
         assert len(set(given) - taken - {0}) == 100 and max(given) << 22 < 1 << 31
+
+
+async def test_a_cut_of_the_files_passes_over_a_static_helper_and_holds_what_it_starts(job):
+    job.checkpoint = "files"
+    await job.start("sh", "-c", "busybox sh -c 'echo ready; while :; do /bin/sh -c \"echo >>ticks\"; done'; :")
+    await job.until_printed("ready")
+    (ticks := job.work / "ticks").touch()
+    for _ in range(10):
+        await job.processes.park()
+        size_bytes = ticks.stat().st_size
+        await asyncio.sleep(0.05)
+        assert ticks.stat().st_size == size_bytes
+        job.processes.release()
+        while ticks.stat().st_size == size_bytes:
+            await asyncio.sleep(0.005)

@@ -517,6 +517,16 @@ async def test_a_late_obstacle_lasts_only_after_two_restarts_in_vain(job, monkey
         assert await verdicts_of_three_cuts(job) == [False, False, job.repeats == 2]
 
 
+@pytest.mark.parametrize(("longest_pilot_s", "lasting"), [(100, True), (1000, False)])
+def test_a_step_fails_on_an_obstacle_only_if_no_pilot_could_outlast_it(monkeypatch, longest_pilot_s, lasting):
+    patience = refusals.Patience(0, longest_pilot_s)
+    patience.step_started()
+    for at_s in (10, 45, 90):
+        monkeypatch.setattr(refusals, "now_s", lambda at_s=at_s: at_s)
+        verdict = patience.judge(CannotCut("it holds a socket"))
+    assert verdict.lasting == lasting and "it holds a socket" in str(verdict)
+
+
 async def test_outside_inputs_and_libraries_travel_with_the_image(job, tmp_path):
     (tmp_path / "input").write_text("as it was")
     library = build("answer.c", tmp_path, "-shared", "-fPIC", "-DANSWER=1")

@@ -144,3 +144,13 @@ async def test_pages_that_processes_share_count_once_towards_the_limit(tmp_path)
             failures.append((await run.report(Exited)).failure)
             await run.stop()
     assert failures[0] is None and "ran out of memory" in failures[1]
+
+
+async def test_opening_the_jobs_input_by_name_goes_on_where_it_was(tmp_path):
+    (inputs := tmp_path / "inputs").mkdir()
+    (inputs / "in").write_text("1\n2\n3\n4\n")
+    script = "read a; sleep 0.3; read b </dev/stdin; { read c; cat /dev/stdin; } <in; cat /dev/fd/0; echo $a$b$c"
+    printed, _, _ = await run_with_moves(
+        tmp_path, inputs, "bash", "-c", f"[ $PMI_RANK = 1 ] || {{ {script}; }}", stdin="in"
+    )
+    assert printed.split() == ["1", "2", "3", "4", "3", "4", "121"]

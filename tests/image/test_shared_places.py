@@ -9,7 +9,7 @@ import pytest
 from tests.image.node import Job
 from tests.image.test_resources import start_python
 from towline.pilot.image import open_files
-from towline.pilot.image.records import CannotRestore
+from towline.pilot.image.records import CannotRestore, NameInUse
 
 
 @pytest.fixture
@@ -56,7 +56,7 @@ async def test_a_restore_takes_no_name_from_a_person_or_a_live_job(job, other, n
     name.unlink()
     other.id += "2"
     await start_python(other, making(name, "two"))
-    with pytest.raises(CannotRestore, match="is taken"):
+    with pytest.raises(NameInUse, match="is taken"):
         await job.restore(checkpoint)
     await job.close()
     assert name.read_text() == "two"
@@ -108,6 +108,23 @@ async def test_a_writable_file_that_cannot_travel_must_be_there(job, tmp_path, m
     await start_python(job, f"large = open('{path}', 'wb', 0); large.write(b'data')")
     await job.move()
     checkpoint = await job.cut()
+    assert job.processes.left_behind == [str(path)]
     path.unlink()
     with pytest.raises(CannotRestore, match=f"has {path} open, which is missing"):
         await job.restore(checkpoint)
+
+
+async def test_an_input_that_is_rewritten_with_its_old_size_and_time_is_saved_again(job, tmp_path):
+    def write(text):
+        (tmp_path / "input").write_text(text)
+        os.utime(tmp_path / "input", (5, 5))
+
+    write("one")
+    await start_python(job, f"file = open('{tmp_path}/input')", "print(file.read())")
+    await job.cut()
+    write("two")
+    checkpoint = await job.cut()
+    write("bad")
+    await job.restore(checkpoint)
+    job.go_on()
+    assert await job.output() == "ready\ntwo\n"

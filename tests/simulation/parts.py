@@ -170,6 +170,9 @@ class Workspace(_Part):
     def all_readable(self) -> contextlib.AbstractContextManager[None]:
         return contextlib.nullcontext()
 
+    def may_have_been_signalled(self, since_s: float) -> bool:
+        return False
+
     def prepare_output(self) -> None:
         pass
 

@@ -51,6 +51,8 @@ class FrozenImages(Frozen):
 class RankProcesses:
     """Also its own `processes`."""
 
+    left_behind: list[str] = []
+
     def __init__(self, context: NodeContext, files: Workspace, fabric: Fabric, output: Output, *_: object) -> None:
         self._context, self._spec, self._world = context, context.launch.spec, cast(Place, context.home).world
         self._hosted = output.hosted = hosted = tenant_of(context)

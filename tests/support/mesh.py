@@ -27,7 +27,7 @@ from towline.protocol.orders import Assignment, Launch
 
 PATIENCE_S = 60
 _HOME = SimpleNamespace(
-    path=None, deployment=SimpleNamespace(sites=defaultdict(lambda: SimpleNamespace(gateways=range(4))))
+    path=None, deployment=SimpleNamespace(sites=defaultdict(lambda: SimpleNamespace(gateways=range(4), provider=None)))
 )
 
 

@@ -7,7 +7,7 @@ import ctypes
 import os
 
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN, _MEMFD_CREATE = 424, 434, 319  # on x86-64
-_MFD_CLOEXEC = 1
+_MFD_CLOEXEC, _MFD_ALLOW_SEALING = 1, 2
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -27,5 +27,5 @@ def pidfd_send_signal(pidfd: int, signum: int) -> None:
     _syscall(_PIDFD_SEND_SIGNAL, pidfd, signum, 0, 0)
 
 
-def memfd_create(name: str) -> int:
-    return _syscall(_MEMFD_CREATE, os.fsencode(name), _MFD_CLOEXEC)
+def memfd_create(name: str, *, may_be_sealed: bool = False) -> int:
+    return _syscall(_MEMFD_CREATE, os.fsencode(name), _MFD_CLOEXEC | _MFD_ALLOW_SEALING * may_be_sealed)

@@ -155,6 +155,7 @@ class NodeStored(Record):
     parts: dict[str, Digest]
     size_bytes: int  # the size of all the data in this node's share of the cut
     written_bytes: int
+    left_behind: list[str] = []  # as in `CutStored`
 
 
 class EndCut(Message):

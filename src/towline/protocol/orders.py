@@ -148,6 +148,7 @@ class CutStored(Message):
     pause_s: float = 0.0
     store_s: float = 0.0
     ordered_cut: int | None = None  # of a restart set: the newest cut that had been ordered when it was captured
+    left_behind: list[str] = []  # some of the open files that are too large to travel with it
 
 
 class CutFailed(Message):
@@ -202,6 +203,7 @@ class Broken(Message):
     incarnation: Incarnation
     reason: str
     cause: Literal["pilot", "network", "restore", "data"] = "pilot"
+    lacking_site: str = ""  # it lacks a file that could not travel with the checkpoint
 
 
 class Gone(Message):

@@ -108,6 +108,8 @@ class EventHandlers:
                 self._broke(job)
             case events.JobVacated() if job.gang:
                 self._vacated(job, job.gang)
+                if event.lacking_site:
+                    self._keep_off(job, event.lacking_site)
             case events.JobBlocked() if event.reason != job.blocked:
                 job.blocked = event.reason
                 state.drop_claim(job)
@@ -215,6 +217,14 @@ class EventHandlers:
             if other.claim and job in other.claim.displaced:
                 other.claim.displaced.remove(job)
         self._forget_if_done(job)
+
+    def _keep_off(self, job: Job, name: str) -> None:
+        state = self._state
+        spec = msgspec.structs.replace(job.spec, sites=[site.name for site in job.per_node if site.name != name])
+        if spec.sites and not job.ended and not refusal(state.sites, spec):
+            state.drop_claim(job)
+            job.spec, job.per_node = spec, ranks_per_node(state.sites, spec)
+            job.user.queue, state.changed = None, True
 
     def _forget_if_done(self, job: Job) -> None:
         state = self._state

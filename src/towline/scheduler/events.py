@@ -101,6 +101,7 @@ class JobVacated(Record):
     """
 
     job: JobId
+    lacking_site: str = ""  # it lacks a file that the job has open, so the job keeps to the others if they can hold it
 
 
 class JobBlocked(Record):

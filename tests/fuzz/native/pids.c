@@ -13,8 +13,6 @@
 #define sched_setscheduler shim_sched_setscheduler
 #define sched_getparam shim_sched_getparam
 #define sched_setparam shim_sched_setparam
-#define prlimit shim_prlimit
-#define prlimit64 shim_prlimit64
 #define getpriority shim_getpriority
 #define setpriority shim_setpriority
 #define getppid shim_getppid
@@ -40,6 +38,10 @@ static jmp_buf refused;
 #undef abort
 #include "image/proc.c"
 #include "image/text.c"
+
+const cpu_set_t *within_rank_cores(size_t *size, const cpu_set_t *wanted) { return wanted; }
+unsigned shim_other_user(unsigned id) { return id; }
+unsigned shim_other_group(unsigned id) { return id; }
 
 static const char *file;
 static size_t file_bytes;

@@ -112,6 +112,12 @@ class Checkpoints:
         request = self._answered(job, run, report.cut)
         if active := self._runs.active.get(job.id):
             active.cut_problem = None
+        if report.left_behind and not job.has_left_files:
+            job.has_left_files = True
+            files = ", ".join(report.left_behind)
+            context.narrate(
+                job, "large file", f"its checkpoints leave out {files}, so it can resume only where that is"
+            )
         ordered_cut = report.ordered_cut
         if ordered_cut is None and context.tables.specs[job.id].restart_marker:
             ordered_cut = run.stored_cut  # an older lead does not say, but it keeps no capture past an answer

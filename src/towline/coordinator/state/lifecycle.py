@@ -221,7 +221,7 @@ class Lifecycle:
         self._throttles.advance(job)
         self._announce_obstacle(job)
         if vacated:
-            context.tell(events.JobVacated(job=job.id))
+            context.tell(events.JobVacated(job=job.id, lacking_site=job.run.lacking_site if job.run else ""))
         may_clear = job.id in self.blocked and not (job.held_by or self._throttles.obstacle(job))
         if job.holds_slots or job.candidates or job.ending or may_clear or job.id in self.runs.early:
             self._busy[job.id] = None

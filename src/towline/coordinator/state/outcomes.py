@@ -77,6 +77,9 @@ class Outcomes:
     def broken(self, job: Job, run: Run, report: Broken) -> None:
         if run.is_live:
             run.broken, run.strike = True, report.cause == "restore"
+            run.lacking_site = report.lacking_site
+            if report.lacking_site not in ("", *job.lacking_sites):  # the scheduler will now try the others
+                job.lacking_sites, run.strike = [*job.lacking_sites, report.lacking_site], False
             self._runs.stop(job, _shortened(report.reason))
 
     def vacated(self, job: Job, run: Run) -> str | None:

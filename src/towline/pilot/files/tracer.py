@@ -2,6 +2,7 @@
 
 A thread follows one such program and its children, until each starts a program that loads the shim. A path that would
 lead to the wrong file is replaced for the length of the call, by one in a page that the process is made to map.
+Its signals are translated too: see traced_signals.py.
 """
 
 import asyncio
@@ -9,15 +10,22 @@ import concurrent.futures
 import contextlib
 import ctypes
 import errno
+import fcntl
+import math
 import mmap
 import os
 import signal
 import threading
 from collections.abc import Callable, Sequence
 
+from towline.host.clock import now_s
+from towline.host.descriptors import pidfd_open
+from towline.pilot.files import traced_signals
 from towline.pilot.files.filters import MARK, PATH_CALLS, only_looks
-from towline.pilot.files.raw_paths import EXECVE, Detour, RawPaths
+from towline.pilot.files.raw_paths import EXECVE, Detour, RawPaths, path_given
 from towline.pilot.files.unobserved import reads_by_itself
+from towline.pilot.image import job_input, layout
+from towline.pilot.image.pids import host_pid_for
 
 _GET_REGISTERS, _SET_REGISTERS, _DETACH, _TO_NEXT_CALL, _SEIZE, _INTERRUPT, _LISTEN = (
     12,
@@ -28,10 +36,13 @@ _GET_REGISTERS, _SET_REGISTERS, _DETACH, _TO_NEXT_CALL, _SEIZE, _INTERRUPT, _LIS
     0x4207,
     0x4208,
 )
+_GET_SIGNAL, _SET_SIGNAL = 0x4202, 0x4203
 _OPTIONS = 0x1F  # tell stops at calls from signals; follow fork, vfork and clone; stop after exec
 _AT_CALL, _AFTER_EXEC, _GROUP_STOP = signal.SIGTRAP | 0x80, 4, 128
 _OWN_TRACEES = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD
 _MMAP, _GETPID, _SYSCALL_BYTES = 9, 39, 2
+_SIGACTION, _KILL, _FCNTL, _PIDFD_SEND_SIGNAL, _OPENS = 13, 62, 72, 424, (2, 257)
+_STARTS = (56, 57, 58, EXECVE, 435)  # clone, fork, vfork and clone3
 _NOT_YET_MADE = -errno.ENOSYS  # the result register, at the stop before a call
 _ARGUMENTS = ("rdi", "rsi", "rdx", "r10", "r8", "r9")
 _LOOK_AGAIN_S = 0.1
@@ -53,16 +64,35 @@ class _Registers(ctypes.Structure):
 class Tracer:
     def __init__(self, paths: RawPaths, on_error: Callable[[BaseException], None]) -> None:
         self._paths, self._on_error = paths, on_error
+        self._unfollowed: set[int] = set()  # pidfds
+        self._last_unfollowed_s = -math.inf
+
+    def missed_any_since(self, instant_s: float) -> bool:
+        """Whether a program that could not be traced, and so may have got the queue's signals, has run since then."""
+        return bool(self._unfollowed) or self._last_unfollowed_s >= instant_s
+
+    def _watch_unfollowed(self, thread: int) -> None:
+        def on_end(pidfd: int) -> None:
+            asyncio.get_running_loop().remove_reader(pidfd)
+            os.close(pidfd)
+            self._unfollowed.remove(pidfd)
+            self._last_unfollowed_s = now_s()
+
+        self._last_unfollowed_s = now_s()
+        with contextlib.suppress(OSError):  # it has ended, or the kernel is older than 5.3
+            self._unfollowed.add(pidfd := pidfd_open(thread))
+            asyncio.get_running_loop().add_reader(pidfd, on_end, pidfd)
 
     async def follow(self, thread: int) -> None:
         """Traces a thread that is about to execute a static or Go program.
 
         If the node forbids that, only the guard acts.
         """
-        loop, attached = asyncio.get_running_loop(), concurrent.futures.Future[None]()
+        loop, attached = asyncio.get_running_loop(), concurrent.futures.Future[bool]()
         family = _Family(self._paths, loop, self._on_error)
         threading.Thread(target=family.follow, args=(thread, attached), name="tracer", daemon=True).start()
-        await asyncio.shield(asyncio.wrap_future(attached))
+        if not await asyncio.shield(asyncio.wrap_future(attached)):
+            self._watch_unfollowed(thread)
 
 
 class _Family:
@@ -73,17 +103,21 @@ class _Family:
     ) -> None:
         self._paths, self._loop, self._on_error = paths, loop, on_error
         self._has_started = False
+        self._members: set[int] = set()  # every thread that it has had
+        self._to_unignore: dict[int, list[int]] = {}  # signals, by thread
+        self._leaving: set[int] = set()  # threads that are loading the shim, and have no shield yet
         self._pages: dict[int, int] = {}  # by thread
         self._after_call: dict[int, Callable[[_Registers], None]] = {}  # puts back what was changed for it
 
-    def follow(self, thread: int, attached: concurrent.futures.Future[None]) -> None:
-        if _ptrace(_SEIZE, thread, 0, _OPTIONS) == 0:
+    def follow(self, thread: int, attached: concurrent.futures.Future[bool]) -> None:
+        if is_attached := _ptrace(_SEIZE, thread, 0, _OPTIONS) == 0:
             _ptrace(_INTERRUPT, thread, 0, 0)
-        attached.set_result(None)
+        attached.set_result(is_attached)
         with contextlib.suppress(ChildProcessError):
             while True:
                 thread, status = os.waitpid(-1, _OWN_TRACEES)
                 if os.WIFSTOPPED(status):
+                    self._members.add(thread)
                     request, number = self._on_stop(thread, os.WSTOPSIG(status), status >> 16)
                     _ptrace(request, thread, 0, number)
                 else:
@@ -92,33 +126,81 @@ class _Family:
     def _forget(self, thread: int) -> None:
         self._pages.pop(thread, None)
         self._after_call.pop(thread, None)
+        self._to_unignore.pop(thread, None)
+        self._leaving.discard(thread)
 
     def _on_stop(self, thread: int, number: int, event: int) -> tuple[int, int]:
         """Returns how the thread goes on, and the signal that it gets."""
         if event == _AFTER_EXEC:
             self._forget(thread)
             is_first, self._has_started = not self._has_started, True
-            return _TO_NEXT_CALL if is_first or not _loads_the_shim(thread) else _DETACH, 0
+            if is_first:
+                self._to_unignore[thread] = traced_signals.ignored_as_a_shield(thread)
+            elif _loads_the_shim(thread):
+                self._leaving.add(thread)
+            return _TO_NEXT_CALL, 0
         if event == _GROUP_STOP and number != signal.SIGTRAP:
             return _LISTEN, 0
         if event or number != _AT_CALL:
-            return _TO_NEXT_CALL, 0 if event else number
+            return _TO_NEXT_CALL, 0 if event else self._on_signal(thread, number)
         registers = _Registers()
         _ptrace(_GET_REGISTERS, thread, 0, ctypes.addressof(registers))
         if not self._has_started:
             has_failed = registers.number == EXECVE and registers.rax != _NOT_YET_MADE
             return _DETACH if has_failed else _TO_NEXT_CALL, 0
+        if thread in self._leaving:
+            has_shield = (registers.number, registers.rdi) == (_SIGACTION, layout.PARK_SIGNAL)
+            if not has_shield and registers.number not in _STARTS:
+                return _TO_NEXT_CALL, 0
+            self._forget(thread)
+            return _DETACH, 0
         if put_back := self._after_call.pop(thread, None):
             put_back(registers)
-        elif registers.rax == _NOT_YET_MADE and registers.number in PATH_CALLS:
+        elif registers.rax != _NOT_YET_MADE:
+            return _TO_NEXT_CALL, 0
+        elif self._to_unignore.get(thread):
+            self._unignore(thread, registers)
+        elif registers.number in (_KILL, _PIDFD_SEND_SIGNAL):
+            self._before_signalling(thread, registers)
+        elif registers.number in PATH_CALLS:
             self._before_call(thread, registers)
         _ptrace(_SET_REGISTERS, thread, 0, ctypes.addressof(registers))
         return _TO_NEXT_CALL, 0
 
+    def _on_signal(self, thread: int, number: int) -> int:
+        info = traced_signals.SignalInfo()
+        if self._has_started and _ptrace(_GET_SIGNAL, thread, 0, ctypes.addressof(info)) == 0:
+            number = traced_signals.to_deliver(thread, info, self._members)
+            _ptrace(_SET_SIGNAL, thread, 0, ctypes.addressof(info))
+        return number
+
+    def _unignore(self, thread: int, registers: _Registers) -> None:
+        """Go leaves alone a signal that it finds ignored. The fresh page holds zeros, which ask for the default."""
+        before = _Registers.from_buffer_copy(registers)
+        if thread not in self._pages:
+            return self._map_page(thread, registers, before)
+        _set_arguments(registers, (self._to_unignore[thread].pop(), self._pages[thread], 0, 8, 0, 0))
+        registers.number, self._after_call[thread] = _SIGACTION, lambda after: _repeat_call(after, before)
+
+    def _before_signalling(self, thread: int, registers: _Registers) -> None:
+        arguments = [getattr(registers, name) for name in _ARGUMENTS]
+        if registers.number == _KILL:
+            registers.rdi = host_pid_for(thread, ctypes.c_int(registers.rdi).value)
+            is_for_outsider = registers.rdi != thread and not os.path.exists(f"/proc/{thread}/task/{registers.rdi}")
+        else:
+            is_for_outsider = not registers.rdx  # or else its siginfo names the signal too
+        if is_for_outsider:
+            registers.rsi = traced_signals.stand_in(ctypes.c_int(registers.rsi).value)
+        self._after_call[thread] = lambda after: _set_arguments(after, arguments)
+
     def _before_call(self, thread: int, registers: _Registers) -> None:
         before, arguments = _Registers.from_buffer_copy(registers), [getattr(registers, name) for name in _ARGUMENTS]
         try:
-            if detour := self._ask(thread, registers.rip, registers.number, arguments):
+            if (fd := _job_input_opened(thread, registers.number, arguments)) is not None:
+                closes = arguments[PATH_CALLS[registers.number][1] + 1] & os.O_CLOEXEC
+                _set_arguments(registers, (fd, fcntl.F_DUPFD_CLOEXEC if closes else fcntl.F_DUPFD, 0, 0, 0, 0))
+                registers.number = _FCNTL
+            elif detour := self._ask(thread, registers.rip, registers.number, arguments):
                 if thread not in self._pages:
                     return self._map_page(thread, registers, before)
                 with open(f"/proc/{thread}/mem", "wb", buffering=0) as memory:
@@ -131,7 +213,7 @@ class _Family:
             registers.number = _GETPID
             self._after_call[thread] = lambda after: setattr(after, "rax", result)
             return
-        if only_looks(registers.number, arguments) and self._paths.is_unwatched:  # or the filter may kill it
+        if only_looks(before.number, arguments) and self._paths.is_unwatched:  # or the filter may kill it
             registers.r9 = MARK
         self._after_call[thread] = lambda after: _set_arguments(after, arguments)
 
@@ -143,11 +225,11 @@ class _Family:
 
         def repeat_call(after: _Registers) -> None:
             page = after.rax
-            ctypes.memmove(ctypes.addressof(after), ctypes.addressof(before), ctypes.sizeof(before))
-            after.rax = page
+            _repeat_call(after, before)
             if page > 0:
                 self._pages[thread] = page
-                after.rax, after.rip = before.number, before.rip - _SYSCALL_BYTES
+            else:
+                after.rax, after.rip = page, before.rip
 
         flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
         _set_arguments(registers, (0, mmap.PAGESIZE, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0))
@@ -165,6 +247,19 @@ class _Family:
                 answer.cancel()
                 return None
         return answer.result()
+
+
+def _repeat_call(after: _Registers, before: _Registers) -> None:
+    ctypes.memmove(ctypes.addressof(after), ctypes.addressof(before), ctypes.sizeof(before))
+    after.rax, after.rip = before.number, before.rip - _SYSCALL_BYTES
+
+
+def _job_input_opened(thread: int, number: int, arguments: Sequence[int]) -> int | None:
+    if number in _OPENS:
+        with contextlib.suppress(OSError):  # the call is about to fail by itself
+            where = PATH_CALLS[number]
+            return job_input.descriptor_named(thread, path_given(thread, where, arguments), arguments[where[1] + 1])
+    return None
 
 
 def _set_arguments(registers: _Registers, values: Sequence[int]) -> None:

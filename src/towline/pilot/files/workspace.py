@@ -105,7 +105,7 @@ class Workspace:
         self._glibc_calls, self._has_own_system = GlibcCalls(), False
         self.add_glibcs([SYSTEMS_LOADER])
 
-        tracer = Tracer(self._raw_paths, self._on_error)
+        self._tracer = tracer = Tracer(self._raw_paths, self._on_error)
         self._content_requests = ContentRequests(replica, exchange, self._claims, content, cuts, tracer, tasks)
         self._mending = Mending(replica, exchange)
         handlers = {
@@ -261,6 +261,9 @@ class Workspace:
     def forget_stored(self) -> None:
         """Before a cut that must not build on this incarnation's earlier ones."""
         self._cuts.forget_stored()
+
+    def may_have_been_signalled(self, since_s: float) -> bool:
+        return self._tracer.missed_any_since(since_s)
 
     def prepare_output(self) -> None:
         """Before the final cut, when no process is left."""

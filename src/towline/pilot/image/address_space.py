@@ -12,19 +12,26 @@ import msgspec
 
 from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.open_files import NodeFiles
-from towline.pilot.image.pagemap import MemoryMap, Run, is_nearly_full, open_pagemap, own_and_guard_pages
+from towline.pilot.image.pagemap import (
+    MemoryMap,
+    Run,
+    is_nearly_full,
+    open_pagemap,
+    own_and_guard_pages,
+    shared_pages_in_use,
+)
 from towline.pilot.image.procfs import Region
 from towline.pilot.image.records import Mapping, Place
 from towline.pilot.image.refusals import UnknownState, Unsupported
 from towline.pilot.image.remote_process import RemoteProcess
 
-_MAP_GROWSDOWN, _MAP_NORESERVE, _MADV_WIPEONFORK = 0x100, 0x4000, 18
-_FLAGS = {b"gd": _MAP_GROWSDOWN, b"nr": _MAP_NORESERVE}
+MAP_GROWSDOWN, _MAP_NORESERVE, MADV_WIPEONFORK = 0x100, 0x4000, 18
+_FLAGS = {b"gd": MAP_GROWSDOWN, b"nr": _MAP_NORESERVE}
 _ADVICE = {
     b"hg": mmap.MADV_HUGEPAGE,
     b"nh": mmap.MADV_NOHUGEPAGE,
     b"dc": mmap.MADV_DONTFORK,
-    b"wf": _MADV_WIPEONFORK,
+    b"wf": MADV_WIPEONFORK,
     b"dd": mmap.MADV_DONTDUMP,
     b"sr": mmap.MADV_SEQUENTIAL,
     b"rr": mmap.MADV_RANDOM,
@@ -148,7 +155,8 @@ class AddressSpace:
             if not mapping.source:
                 if is_shared:
                     self.shared.append((region, mapping))
-                return everything if mapping.protection or is_shared or region.own_bytes else []
+                    return shared_pages_in_use(self._remote, region)
+                return everything if mapping.protection or region.own_bytes else []
             if mapping.opened_for_writing and not mapping.source.root:
                 raise Unsupported(
                     f"shares memory through {os.fsdecode(region.path)}. Use private memory or MPI's windows"

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from towline.pilot.contracts import CannotCut
-from towline.pilot.image import event_files, layout, procfs
+from towline.pilot.image import copies, event_files, layout, procfs
 from towline.pilot.image.address_space import AddressSpace, MappedFiles
 from towline.pilot.image.isolation import Isolation
 from towline.pilot.image.limits import read_limits
@@ -67,6 +67,13 @@ class CapturedRank:
     def outside_files(self) -> dict[bytes, os.stat_result]:
         mapped = {path: found for process in self.processes for path, found in process.space.outside_files.items()}
         return mapped | self.files.outside_files
+
+    @property
+    def left_behind(self) -> list[bytes]:
+        """The files that are too large to travel."""
+        writable = (file for file in self.files.files if file.status and file.status.size_bytes and file.spare is None)
+        inputs = [path for path, found in self.outside_files.items() if found.st_size > copies.MAX_COPY_BYTES]
+        return inputs + [file.place.path for file in writable if file.place]
 
 
 @dataclass
@@ -128,7 +135,7 @@ def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, no
     except Unsupported as error:
         raise CannotCut(f"rank {captured.rank} {error}") from None
     image.files, image.pipes, image.sockets = captured.files.files, captured.files.pipes, captured.files.sockets.ends
-    image.memfd_names = captured.files.memfd_names
+    image.memfd_names, image.memfd_seals = captured.files.memfd_names, captured.files.memfd_seals
     captured.files.name_shared_memory(image, node.made_in_shared_memory.get(captured.rank, ()))
 
 

@@ -15,14 +15,19 @@ from typing import BinaryIO
 
 import msgspec
 
-from towline.host.fingerprint import COSTLY_BYTES, Version, fingerprint_of, version_of
+from towline.host.fingerprint import COSTLY_BYTES, Version, fingerprint_of
 from towline.pilot.contracts import CannotCut
 from towline.pilot.image import sparse
-from towline.pilot.image.records import CannotRestore, FileCopy
+from towline.pilot.image.records import FileCopy, LacksFile
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Reader, Writer
 
 MAX_COPY_BYTES = COSTLY_BYTES
+
+
+def _version_of(found: os.stat_result) -> Version:
+    """With the ctime, since a file may be rewritten to the same size and given its old time."""
+    return found.st_dev, found.st_ino, found.st_size, found.st_ctime_ns
 
 
 async def put_file(writer: Writer, file: BinaryIO) -> list[Digest]:
@@ -59,7 +64,7 @@ class Copies:
         earlier, self._stored = self._stored, {}
         stored = {}
         for path, found in files.items():
-            key = (path, version_of(found))
+            key = (path, _version_of(found))
             stored[key] = earlier.get(key) or await self._store_one(writer, *key)
         if stored.keys() - earlier.keys():
             await writer.sync()
@@ -77,7 +82,7 @@ class Copies:
             with open(path, "rb") as file:
                 chunks = await put_file(writer, file) if size_bytes <= MAX_COPY_BYTES else None
             fingerprint = await asyncio.to_thread(fingerprint_of, path, version)
-            if version_of(os.stat(path)) != version:
+            if _version_of(os.stat(path)) != version:
                 raise changed
         except FileNotFoundError:
             raise changed from None
@@ -101,7 +106,7 @@ class Copies:
                         self._stored[path, version] = msgspec.structs.replace(copy, modified=(version[1], version[3]))
                     return path
             if copy.chunks is None:
-                raise CannotRestore(
+                raise LacksFile(
                     f"the job reads {os.fsdecode(copy.path)}, which is missing or different here and too large to"
                     " travel with it. Link it into the job's input directory, or keep the job to one site"
                 )
@@ -117,7 +122,7 @@ class Copies:
 
 def _matching_version(path: bytes, copy: FileCopy) -> Version | None:
     try:
-        _, inode, size_bytes, changed_ns = version = version_of(os.stat(path))
+        _, inode, size_bytes, changed_ns = version = _version_of(os.stat(path))
         untouched = copy.chunks is None and (inode, changed_ns) == copy.modified
         if size_bytes == copy.size_bytes and (untouched or fingerprint_of(path, version) == copy.fingerprint):
             return version

@@ -14,8 +14,10 @@ from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.layout import PAGE_BYTES, SCRATCH_START
 from towline.pilot.image.packing import unpack
 from towline.pilot.image.page_table import RUN, counting_up, run_starts
+from towline.pilot.image.pagemap import Stretch
 from towline.pilot.image.records import CannotRestore, Memory, Pages, ProcessState
 from towline.pilot.image.remote_process import Call, RemoteProcess
+from towline.pilot.image.sharing import are_equal
 from towline.protocol.base import Digest
 from towline.store.api import Data
 
@@ -55,6 +57,18 @@ def filling_for(remote: RemoteProcess, state: ProcessState, windows: Windows) ->
     return _Encoded(remote, state.memory, windows) if state.memory else _OfVersion4(remote, state.pages)
 
 
+def inherit(filling: Filling, template: Filling, kept: Sequence[Stretch]) -> None:
+    """For a fork of the filled `template`, whose pages in `kept` stay wherever they are the right ones."""
+    assert isinstance(filling, _Encoded) and isinstance(template, _Encoded), "version 4 has no templates"
+    filling.inherit(template, kept)
+
+
+def _runs_of(addresses: npt.NDArray[np.int64]) -> npt.NDArray[np.int64]:
+    """A row with the address and length of each run of pages."""
+    starts = run_starts(np.diff(addresses) == PAGE_BYTES)
+    return np.column_stack((addresses[starts], np.diff(starts, append=len(addresses)) * PAGE_BYTES))
+
+
 class _Encoded:
     def __init__(self, remote: RemoteProcess, memory: Memory, windows: Windows) -> None:
         if any(not use.runs or len(use.runs) % RUN.itemsize for use in memory.chunks):
@@ -66,12 +80,23 @@ class _Encoded:
         self._addresses = counting_up(runs["address"], runs["count"], PAGE_BYTES)
         self._slots = counting_up(runs["slot"], runs["count"], 1).astype(np.uint16)
         self._prints = np.zeros(len(self._slots), codec.FINGERPRINT)
+        self._inherited, self._inherited_prints = self._addresses[:0], self._prints[:0]  # by rising address
         self._order = np.argsort(self._addresses, kind="stable")
         pages_before = np.concatenate(([0], np.cumsum(runs["count"], dtype=np.int64)))
         self._firsts = pages_before[np.cumsum([0, *(len(use.runs) // RUN.itemsize for use in memory.chunks)])].tolist()
 
     def addresses(self) -> npt.NDArray[np.int64]:
         return self._addresses[self._order]
+
+    def inherit(self, template: "_Encoded", kept: Sequence[Stretch]) -> None:
+        addresses = template.addresses()
+        starts, ends = np.searchsorted(addresses, np.array(kept, np.int64).reshape(-1, 2)).T
+        indices = counting_up(starts, ends - starts, 1)
+        self._inherited, self._inherited_prints = addresses[indices], template._prints[template._order[indices]]
+        unwanted = np.setdiff1d(self._inherited, self._addresses, assume_unique=True)
+        for address, length in _runs_of(unwanted).tolist() if len(unwanted) else ():
+            self._remote.post(Call.MADVISE, address, length, mmap.MADV_DONTNEED)
+        self._remote.check()
 
     def fill(self, index: int, chunk: Data) -> None:
         end = self._firsts[index + 1]
@@ -85,12 +110,18 @@ class _Encoded:
     def _fill_part(self, chunk: Data, part: slice, offset: int) -> None:
         window, addresses = self._windows.view[offset : offset + _WINDOW_BYTES], self._addresses[part]
         self._prints[part] = codec.decode(self._key, chunk, self._slots[part], window)
-        starts = run_starts(np.diff(addresses) == PAGE_BYTES)
-        lengths = np.diff(starts, append=len(addresses)) * PAGE_BYTES
-        vectors = np.column_stack((addresses[starts], lengths)).tobytes()  # an array of struct iovec
+        if len(self._inherited):
+            nearest = np.searchsorted(self._inherited, addresses).clip(max=len(self._inherited) - 1)
+            is_there = are_equal(self._inherited_prints[nearest], self._prints[part])
+            needed = np.flatnonzero(~is_there | (self._inherited[nearest] != addresses))
+            if not len(needed):
+                return
+            decoded = np.frombuffer(window, np.uint8).reshape(-1, PAGE_BYTES)
+            decoded[: len(needed)], addresses = decoded[needed], addresses[needed]
+        vectors = _runs_of(addresses)  # an array of struct iovec
         with self._remote.session():
-            at = self._remote.write(SCRATCH_START, vectors)
-            if self._remote.call(Call.PREADV, WINDOWS_FD, at, len(starts), offset) != len(addresses) * PAGE_BYTES:
+            at = self._remote.write(SCRATCH_START, vectors.tobytes())
+            if self._remote.call(Call.PREADV, WINDOWS_FD, at, len(vectors), offset) != len(addresses) * PAGE_BYTES:
                 raise CannotRestore("a process could not be given all of its pages")
 
     def check(self) -> None:

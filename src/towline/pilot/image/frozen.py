@@ -19,6 +19,7 @@ from towline.pilot.image.capture import CapturedProcess, CapturedRank
 from towline.pilot.image.copies import Copies, put_file
 from towline.pilot.image.page_table import Chunk, PageTable
 from towline.pilot.image.records import FileCopy, NodeImages
+from towline.pilot.image.sharing import choose_templates
 from towline.protocol.base import Digest
 from towline.store.api import Writer
 
@@ -101,6 +102,10 @@ class FrozenImages:
 
         try:
             await together([store_copies(), *(store_memory(p) for rank in self._ranks for p in rank.processes)])
+            for captured in (captured for captured in self._ranks if len(captured.processes) > 1):
+                live = (process.pid for process in captured.image.processes if process.state)
+                own = {pid: tables[p.remote.pid].pages for pid, p in zip(live, captured.processes, strict=True)}
+                await self._run(choose_templates, captured.image.processes, own)
             manifests = {captured.rank: await self._store_rank(writer, captured, copies) for captured in self._ranks}
         finally:
             self.discard()

@@ -14,7 +14,7 @@ from typing import BinaryIO
 
 import msgspec
 
-from towline.pilot.image import event_files, procfs, sparse
+from towline.pilot.image import epolls, event_files, procfs, sparse
 from towline.pilot.image.copies import MAX_COPY_BYTES
 from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 from towline.pilot.image.paths import Roots
@@ -27,6 +27,7 @@ Identity = tuple[int, int]  # device and inode
 
 _PLAIN_DEVICES = (b"/dev/null", b"/dev/zero", b"/dev/full", b"/dev/random", b"/dev/urandom")
 _MEMFD = b"/memfd:"
+_F_GET_SEALS, _CARRIED_SEALS = 1034, 0x1F  # setting the one on its mode would imply the others
 _MOST_READ_ONLY_SPARE_BYTES = 16 << 20  # a spare is copied while the ranks are parked
 _LOCK = re.compile(rb"^lock:\s+\d+: (\w+) +\w+ +(\w+) +\S+ \S+ (\d+) (\w+)", re.MULTILINE)
 _WATCH = re.compile(rb"tfd: *(\d+) events: *(\w+) data: *(\w+)")
@@ -65,6 +66,7 @@ class OpenFiles:
         self.unnamed_numbers: dict[Identity, int] = {}
         self.written_unnamed: dict[Identity, bytes] = {}  # with what they were called
         self.memfd_names: dict[int, bytes] = {}
+        self.memfd_seals: dict[int, int] = {}
         self._in_shared_memory: set[Identity] = set()
         self.outside_files: dict[bytes, os.stat_result] = {}
         self._stdio = stdio
@@ -155,6 +157,7 @@ class OpenFiles:
         elif path == b"anon_inode:[eventpoll]":
             file.kind = "epoll"
             file.watches = [(int(fd), int(events, 16), int(data, 16)) for fd, events, data in _WATCH.findall(info)]
+            epolls.note_if_quiet(file, remote, fd)
         elif path == b"anon_inode:[timerfd]":
             with remote.session():
                 event_files.note_timer(file, remote.borrow(fd))
@@ -192,6 +195,9 @@ class OpenFiles:
             if not file.place:
                 file.kind, file.number = "unnamed", self.number_unnamed(identity(found), path, writable=writable)
                 self.unnamed[file.number] = self.unnamed[file.number] or self._spill(handle)
+                if path.startswith(_MEMFD):
+                    with open(handle, "rb") as memfd:
+                        self.memfd_seals[file.number] = fcntl.fcntl(memfd, _F_GET_SEALS) & _CARRIED_SEALS
             return
         file.place = self.roots.place(path)
         if file.place.root:

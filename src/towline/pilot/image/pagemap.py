@@ -6,11 +6,12 @@ import mmap
 import os
 import re
 import struct
-from functools import lru_cache
+from functools import cache, lru_cache
 from typing import BinaryIO
 
 import numpy as np
 
+from towline.host.descriptors import memfd_create
 from towline.pilot.image import procfs
 from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.procfs import Region
@@ -21,10 +22,12 @@ Stretch = tuple[int, int]  # start and end
 
 _STEP_BYTES = 256 << 20
 _SMALL_BYTES, _LARGE_BYTES = 4 << 20, 16 << 20
+_LEAST_SPARSE_BYTES = 1 << 20
 _NEGLIGIBLE_PART = 100
 # By the top byte of a page's entry. An own page is in memory or swapped out, and is neither a file's nor a guard.
 _IS_OWN_PAGE = bytes(top >= 0x40 and not top & 0x24 for top in range(256))
 _IS_GUARD_PAGE = bytes(bool(top & 0x04) for top in range(256))
+_IS_RESIDENT = bytes(answer & 1 for answer in range(256))
 _MARKED = re.compile(b"\x01\x01*")  # starting with a literal makes the search many times faster
 
 _PAGEMAP_SCAN, _SCAN = 0xC0606610, struct.Struct("12Q")
@@ -72,6 +75,36 @@ def own_and_guard_pages(remote: RemoteProcess, pagemap: int, region: Region) -> 
             own += more_own
             guards += more_guards
     return own, guards
+
+
+def shared_pages_in_use(remote: RemoteProcess, region: Region) -> list[Run]:
+    """Reading a page of shared memory that nobody has touched would allocate it.
+
+    mincore leaves out pages that are swapped out, or on a disk. So it counts only for memory that has none afterwards.
+    """
+    runs: list[Run] = []
+    if region.size_bytes >= _LEAST_SPARSE_BYTES and region.device in _devices_of_shared_memory():
+        with contextlib.suppress(OSError):  # the process has no room for the answer
+            with remote.scratch_page(_STEP_BYTES // PAGE_BYTES) as answer:
+                for at in range(region.start, region.end, _STEP_BYTES):
+                    length = min(region.end - at, _STEP_BYTES)
+                    remote.call(Call.MINCORE, at, length, answer)
+                    runs += _marked_runs(at, remote.read(answer, length // PAGE_BYTES).translate(_IS_RESIDENT))
+            if sum(length for _, length in runs) < region.size_bytes and not region.own_bytes:
+                again = procfs.regions(procfs.read_smaps(remote.pid))
+                if not any(each.own_bytes for each in again if each.start == region.start):
+                    return runs
+    return [(region.start, region.size_bytes)]
+
+
+@cache
+def _devices_of_shared_memory() -> set[int]:
+    with open(memfd_create("probe"), "rb") as file:
+        devices = {os.fstat(file.fileno()).st_dev}
+    for mount in procfs.read(os.getpid(), "mountinfo").splitlines():
+        if b" - tmpfs " in mount:
+            devices.add(os.makedev(*map(int, mount.split()[2].split(b":"))))
+    return devices
 
 
 def _read_tops(pagemap: int, address: int, length: int) -> bytes:

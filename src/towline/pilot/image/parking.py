@@ -2,10 +2,14 @@
 
 A process's children are looked for only once it is parked, since until then they may come and go. The signal is
 repeated until it works: a process passes it over while it is inside exec, and puts it off inside the vDSO.
+
+A cut of the files alone passes over programs that lack the library, since those cannot change a file. The caller then
+has any process that they start wait until the others are released.
 """
 
 import asyncio
 import contextlib
+import ctypes
 import os
 import socket
 import struct
@@ -21,6 +25,8 @@ from towline.pilot.image.remote_process import RemoteProcess
 _FIRST_RETRY_S, _LAST_RETRY_S = 0.001, 0.02
 _LIMIT_S = 20.0  # a no-cut section may be waiting for a file from another site
 _LIMIT_WITHOUT_SHIM_S = 2.0
+_CALL_BITS = 16
+_sigqueue = ctypes.CDLL(None).sigqueue
 
 
 @dataclass
@@ -41,8 +47,10 @@ class Parked:
             remote.dismiss()
 
 
-async def park_all(run_dir: Path, rank_parent_pid: int, accounted_for: Callable[[Parked], bool]) -> Parked:
-    """`accounted_for` must confirm that every rank is either parked or known to have ended."""
+async def park_all(
+    run_dir: Path, rank_parent_pid: int, accounted_for: Callable[[Parked], bool], *, passes_over: bool
+) -> Parked:
+    """`accounted_for` must confirm that every rank is among the parents in `children`, or known to have ended."""
     if not os.path.exists("/proc/thread-self/children"):
         raise CannotCut("this node's kernel lacks CONFIG_CHECKPOINT_RESTORE. Keep the job off its site", lasting=True)
     parked = Parked()
@@ -55,14 +63,13 @@ async def park_all(run_dir: Path, rank_parent_pid: int, accounted_for: Callable[
             listener.setblocking(False)
             while True:
                 _accept_all(listener, parked)
-                running = _find_running(rank_parent_pid, parked)
+                running = _find_running(rank_parent_pid, parked, passes_over)
                 # Twice, because what ends while the rank parent's children are listed can hide another.
-                if not running and accounted_for(parked) and not _find_running(rank_parent_pid, parked):
+                if not running and accounted_for(parked) and not _find_running(rank_parent_pid, parked, passes_over):
                     return parked
                 _give_up_on(running, now_s() - started_s)
                 for pid in running:
-                    with contextlib.suppress(ProcessLookupError):
-                        os.kill(pid, layout.PARK_SIGNAL)
+                    _sigqueue(pid, layout.PARK_SIGNAL, ctypes.c_ulong(_call_of(pid)))
                 await _accept_until_parked(listener, parked, running, retry_s)
                 retry_s = min(retry_s * 1.3, _LAST_RETRY_S)
         except BaseException:
@@ -96,13 +103,25 @@ def _accept_all(listener: socket.socket, parked: Parked) -> None:
             parked.children[pid] = procfs.children(pid)
 
 
-def _find_running(rank_parent_pid: int, parked: Parked) -> list[int]:
+def _call_of(pid: int) -> int:
+    """Mirrors `call_of` in native/image/park.c."""
+    with contextlib.suppress(OSError, ValueError):  # it is running, or the node does not let its parent look
+        number, *_, address = procfs.read(pid, "syscall").split()
+        return 0 if int(number) < 0 else int(address, 16) << _CALL_BITS | int(number)
+    return 0
+
+
+def _find_running(rank_parent_pid: int, parked: Parked, passes_over: bool) -> list[int]:
     parked.children[rank_parent_pid] = procfs.children(rank_parent_pid)
-    running = []
-    for parent, children in parked.children.items():
+    running, parents = [], [rank_parent_pid, *parked.remotes]
+    for parent in parents:
+        children = parked.children[parent]
         for pid in [pid for pid in children if pid not in parked.remotes]:
             try:
-                if parent == rank_parent_pid or not procfs.stat(pid).ended:
+                if passes_over and not loads_shim(pid):
+                    parked.children[pid] = procfs.children(pid)
+                    parents.append(pid)
+                elif parent == rank_parent_pid or not procfs.stat(pid).ended:
                     running.append(pid)
             except (FileNotFoundError, ProcessLookupError):  # its parent ignores SIGCHLD
                 children.remove(pid)
@@ -117,7 +136,7 @@ def _give_up_on(running: list[int], waited_s: float) -> None:
             status = procfs.table(pid, "status")
             age_s = now_s() - procfs.stat(pid).field(22) / os.sysconf("SC_CLK_TCK")
             has_shim = int(status[b"SigCgt"], 16) & layout.signal_bit(layout.PARK_SIGNAL)
-            if not has_shim and age_s > _LIMIT_WITHOUT_SHIM_S and not _loads_shim(pid):
+            if not has_shim and age_s > _LIMIT_WITHOUT_SHIM_S and not loads_shim(pid):
                 raise CannotCut(
                     f"the job runs {procfs.name(pid)}, which does not load Towline's library: it is linked"
                     " statically, or is setuid. Link it dynamically"
@@ -131,7 +150,10 @@ def _give_up_on(running: list[int], waited_s: float) -> None:
         raise CannotCut("the job's processes did not come to rest")
 
 
-def _loads_shim(pid: int) -> bool:
+def loads_shim(pid: int) -> bool:
     """True also for a process that is starting or ending."""
-    maps = procfs.read(pid, "maps")
+    try:
+        maps = procfs.read(pid, "maps")
+    except PermissionError:  # it is setuid, or has asked not to be looked at
+        return bool(int(procfs.table(pid, "status")[b"SigCgt"], 16) & layout.signal_bit(layout.PARK_SIGNAL))
     return not maps or layout.LIBRARY.name.encode() in maps

@@ -4,12 +4,18 @@ An id is the host's, below a generation. Each node of each incarnation has a gen
 processes of a job have one id: they share $TMPDIR, and name files after their ids.
 """
 
+import contextlib
+import re
 import struct
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from towline.pilot.image import procfs
+from towline.pilot.image.layout import RUN_DIR_FD
+
 MAX_PROCESSES = 1023  # of one rank; the rank parent takes one more entry
+_RANK_VARIABLE = re.compile(rb"(?:^|\0)TOWLINE_RANK=(-?\d+)\0")
 _HOST_PID_BITS = 22
 _GENERATIONS = 511  # and 0, which leaves the host's ids as they are, and so is never for a restored rank
 GENERATIONS_OF_VERSION_5 = range(256)  # such an image does not say which it holds
@@ -52,6 +58,22 @@ class PidTable:
     @staticmethod
     def withdraw(run_dir: Path, rank: int) -> None:
         _path(run_dir, rank).unlink(missing_ok=True)
+
+
+def host_pid_for(asker: int, pid: int) -> int:
+    """Of a process or group that the process `asker` names, though it has no library to translate for it."""
+    with contextlib.suppress(OSError):
+        if abs(pid) >> _HOST_PID_BITS and (rank := rank_of(asker)) is not None:
+            table = _path(Path(f"/proc/{asker}/fd/{RUN_DIR_FD}"), rank).read_bytes()
+            (generation, _), *pairs = struct.iter_unpack("2i", table)
+            host_pid: int = dict(pairs).get(abs(pid), abs(pid) ^ generation << _HOST_PID_BITS)
+            return host_pid if pid > 0 else -host_pid
+    return pid
+
+
+def rank_of(pid: int) -> int | None:
+    found = _RANK_VARIABLE.search(procfs.read(pid, "environ"))
+    return int(found[1]) if found else None
 
 
 def _path(run_dir: Path, rank: int) -> Path:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import re
 import select
@@ -14,7 +15,7 @@ from typing import TypeVar, TypeVarTuple
 
 from towline.host.tasks import together
 from towline.pilot.contracts import CannotCut, Frozen, NodeContext, RankSetup, Stdio
-from towline.pilot.image import baseline, clocks, layout, limits, pages, procfs
+from towline.pilot.image import baseline, clocks, layout, limits, owner, pages, procfs
 from towline.pilot.image.address_space import MappedFiles
 from towline.pilot.image.buffers import Buffer, Buffers
 from towline.pilot.image.capture import (
@@ -32,7 +33,7 @@ from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.open_files import Identity, NodeFiles, OpenFiles, identity
 from towline.pilot.image.parking import Parked, park_all
 from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
-from towline.pilot.image.pids import PidTable, first_generation, generations_of, next_generation
+from towline.pilot.image.pids import PidTable, first_generation, generations_of, next_generation, rank_of
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage
 from towline.pilot.image.refusals import Patience
@@ -43,11 +44,12 @@ from towline.pilot.software import JobSoftware
 from towline.pilot.software.bundles import read_settings
 from towline.protocol.base import Digest
 from towline.protocol.jobs import WRITABLE_VARIABLE
+from towline.protocol.spawned import is_spawned
 
 _THREADS = 64  # they mostly wait for a rank
 _LINGER_POLL_S = 0.05
+_MOST_FILES_NAMED = 3
 _MAY_BE_GLIBC = re.compile(rb"/(ld-|libc[.-]|mapped/)[^/]*$")  # the last is a copy from an earlier restore
-_RANK_VARIABLE = re.compile(rb"(?:^|\0)TOWLINE_RANK=(-?\d+)\0")
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
 
@@ -59,6 +61,7 @@ class _Rank:
     stdio: list[Identity]
     cpu_flags: list[str]
     pids: PidTable
+    ids: owner.Owner = field(default_factory=owner.present)
     time: clocks.RankClocks = field(default_factory=clocks.RankClocks)
     finishing: asyncio.Task[int] = field(init=False)
 
@@ -73,6 +76,12 @@ def _fds(stdio: Stdio) -> list[int]:
 
 def _identities(stdio: Stdio) -> list[Identity]:
     return [identity(os.fstat(fd)) for fd in _fds(stdio)]
+
+
+def _longest_pilot_s(context: NodeContext) -> float:
+    sites = context.home.deployment.sites if context.home else {}
+    allowed = [site for name, site in sites.items() if site.provider and name in (context.launch.spec.sites or sites)]
+    return max((site.wall_limit_s or math.inf for site in allowed), default=math.inf)
 
 
 def _names_in_bundle(images: Iterable[RankImage]) -> Iterator[bytes]:
@@ -105,7 +114,7 @@ class Processes:
         self._rank_parent = RankParent(
             context.run_dir, lambda: context.break_off("the ranks' parent process was killed")
         )
-        self._patience = Patience(context.launch.repeats)
+        self._patience = Patience(context.launch.repeats, _longest_pilot_s(context))
         self._stored_pages = StoredPages()
         self._objects = NodeObjects(context.run_dir)
         self._names = SharedMemoryNames(context)
@@ -113,6 +122,7 @@ class Processes:
         self._saved: SavedNodes | None = None
         self._isolation = Isolation()
         self._ranks: dict[int, _Rank] = {}
+        self.left_behind: list[str] = []
         self._parked = Parked()
         self._frozen: FrozenImages | None = None
         self._release_when_stored = self._are_dead = False
@@ -147,6 +157,8 @@ class Processes:
         flags = baseline.flags_in_use(self._context.launch.cpu_flags)
         if 0 <= rank < self._context.launch.spec.ranks:
             self._patience.program_started()
+        elif not is_spawned(rank):
+            self._patience.step_started()
         self._adopt(rank, _Rank(pid, ending, _identities(stdio), flags, pids), stdio)
 
     async def saved_ranks(self, saved: Sequence[Digest]) -> Collection[int]:
@@ -171,18 +183,22 @@ class Processes:
             ended: asyncio.Future[int] = asyncio.get_running_loop().create_future()
             entry = _Rank(0, ended, _identities(stdio[rank]), image.cpu_flags, PidTable(self._generation))
             if image.processes:
+                entry.ids = image.owner or entry.ids
+                owner.publish(self._context.run_dir, rank, entry.ids)
                 restored = await restoration.restore(rank, image, _fds(stdio[rank]))
                 entry.pid, entry.ending, entry.pids, entry.time = restored
             if image.exit_status is not None:
                 ended.set_result(image.exit_status)
                 entry.pid, entry.ending = 0, ended  # only its orphans were restored
+            if rank in (-1, self._context.launch.spec.ranks) and image.exit_status is None:
+                self._patience.step_started()
             self._adopt(rank, entry, stdio[rank] if image.processes else None)
 
         try:
             await together(load_rank(rank, image) for rank, image in images.items())
             self._names.check_names_are_free()
         finally:
-            self._parked = Parked({p.pid: p for remotes in restoration.remotes for p in remotes.values()})
+            self._parked = Parked({p.pid: p for tree in restoration.trees for p in tree.everyone})
 
     def _adopt(self, rank: int, entry: _Rank, stdio: Stdio | None) -> None:
         """Without `stdio`, it has no processes."""
@@ -215,8 +231,8 @@ class Processes:
         tops = {rank: [pid] if pid and not self._ranks[rank].ending.done() else [] for rank, pid in self.pids().items()}
         for pid in self._orphans():
             with contextlib.suppress(OSError):
-                if found := _RANK_VARIABLE.search(procfs.read(pid, "environ")):
-                    tops.setdefault(int(found[1]), []).append(pid)
+                if (rank := rank_of(pid)) is not None:
+                    tops.setdefault(rank, []).append(pid)
         for family in tops.values():
             for pid in family:
                 family += procfs.children(pid)
@@ -246,13 +262,20 @@ class Processes:
     async def park(self) -> None:
         def accounted_for(parked: Parked) -> bool:
             self._rank_parent.catch_up()
-            return all(entry.ending.done() or entry.pid in parked.remotes for entry in self._ranks.values())
+            return all(entry.ending.done() or entry.pid in parked.children for entry in self._ranks.values())
 
+        context, saves_only_files = self._context, self._context.launch.spec.checkpoint == "files"
+        context.page.hold_starts(saves_only_files)
         try:
-            self._parked = await park_all(self._context.run_dir, self._rank_parent.pid, accounted_for)
-        except CannotCut as error:
-            raise self._patience.judge(error) from None
-        if self._context.launch.spec.checkpoint == "files":
+            self._parked = await park_all(
+                context.run_dir, self._rank_parent.pid, accounted_for, passes_over=saves_only_files
+            )
+        except BaseException as error:
+            context.page.hold_starts(False)
+            if isinstance(error, CannotCut):
+                raise self._patience.judge(error) from None
+            raise
+        if saves_only_files:
             self._patience.succeeded()
 
     async def freeze(self, *, stay_parked: bool) -> Frozen:
@@ -277,6 +300,9 @@ class Processes:
                 raise self._patience.judge(CannotCut(f"a process could not be read ({error}). Try again")) from error
             raise
         self._patience.succeeded()
+        self.left_behind = sorted({path.decode(errors="replace") for rank in ranks for path in rank.left_behind})[
+            :_MOST_FILES_NAMED
+        ]
         self._frozen = frozen
         return frozen
 
@@ -297,6 +323,7 @@ class Processes:
             rank_parent_pid=entry.pids.program_pid(self._rank_parent.pid),
             exit_status=None if entry.pid in self._parked.remotes else entry.ending.result(),
             clocks_ns=entry.time.at(now),
+            owner=entry.ids if self._context.launch.level >= 2 else None,  # older C shows the node's
         )
         return CapturedRank(rank, image, OpenFiles(entry.stdio, files), [])
 
@@ -364,6 +391,7 @@ class Processes:
             return self._context.break_off(str(error))
         self._release_when_stored = self._frozen is not None and not self._frozen.buffers
         if not self._release_when_stored:
+            self._context.page.hold_starts(False)
             self._parked.release()
             self._parked = Parked()
 

@@ -1,14 +1,13 @@
 """The steps that turn a restorer (native/image/restorer.c) into a saved process. Blocking, so for threads."""
 
+import bisect
 import contextlib
 import ctypes
+import itertools
 import mmap
 import os
-import resource
-import signal
-import socket
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import cache
 
 import numpy as np
@@ -16,17 +15,18 @@ import numpy as np
 from towline.pilot.image import layout, limits, procfs
 from towline.pilot.image.filling import Filling
 from towline.pilot.image.layout import SCRATCH_START
+from towline.pilot.image.pagemap import Run, Stretch
 from towline.pilot.image.pending import queue_pending
-from towline.pilot.image.records import CannotRestore, Mapping, Place, ProcessImage, ProcessState, RankImage
+from towline.pilot.image.records import CannotRestore, Mapping, Place, ProcessState, RankImage
 from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.reopen import open_despite_modes
 from towline.pilot.image.timers import create_timers
 
 _MAP_FIXED_NOREPLACE, _MREMAP_TO = 0x100000, 3
 _MADV_GUARD_INSTALL = 102
-_CLONE_PARENT = 0x8000
 _PR_SET_MM, _PR_SET_MM_MAP = 35, 14
 _HUGE_PAGE_BYTES = 2 << 20
+_RESTORER = (layout.RESTORER_START, layout.RESTORER_END)
 _READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
 
 
@@ -56,35 +56,6 @@ def clear(remote: RemoteProcess, image: RankImage) -> list[int]:
     return [start + offset if offset else 0 for offset in _vdso_offsets()]
 
 
-def grow_tree(image: RankImage, remotes: dict[int, RemoteProcess]) -> None:
-    """Forks the rank's other processes from its first, adding each to `remotes` by the id that the program knows."""
-    first = remotes[image.processes[0].pid]
-    for process in image.processes[1:]:
-        parent = remotes.get(process.parent)
-        ours, theirs = socket.socketpair()
-        with theirs:
-            channel = (parent or first).give(theirs.fileno())
-        pid = (parent or first).call(Call.FORK, channel, signal.SIGCHLD | (0 if parent else _CLONE_PARENT))
-        remote = remotes[process.pid] = RemoteProcess(ours, pid)
-        if process.session == process.pid:
-            remote.call(Call.SETSID)
-        elif process.group in remotes and os.getsid(remotes[process.group].pid) == os.getsid(pid):
-            remote.call(Call.SETPGID, 0, remotes[process.group].pid)
-    for process in image.processes:
-        if not process.state:
-            _end(remotes[process.pid], process)
-
-
-def _end(remote: RemoteProcess, process: ProcessImage) -> None:
-    if os.WIFSIGNALED(process.wait_status):
-        resource.prlimit(remote.pid, resource.RLIMIT_CORE, (0, 0))
-        remote.post(Call.RT_SIGPROCMASK, signal.SIG_SETMASK, remote.write(SCRATCH_START, bytes(8)), 0, 8)
-        remote.post(Call.KILL, remote.pid, os.WTERMSIG(process.wait_status))
-    remote.post(Call.EXIT_GROUP, os.WEXITSTATUS(process.wait_status))
-    remote.flush()
-    remote.dismiss()
-
-
 def _give_as_first(remote: RemoteProcess, fd: int) -> None:
     """Takes over `fd`. The remote process has no descriptors yet, so it becomes number 0 there."""
     try:
@@ -99,7 +70,11 @@ def map_memory(
     filling: Filling,
     locate: Callable[[Place], bytes],
     unnamed: Sequence[int],
+    kept: Sequence[Stretch],
 ) -> None:
+    """Of what the process has from the one that it was forked from, only `kept` stays."""
+    for start, size_bytes in _without(0, layout.USER_SPACE_END, sorted([*kept, _RESTORER])):
+        remote.post(Call.MUNMAP, start, size_bytes)
     held: tuple[Place, bool] | None = None  # what the remote process has open as number 0
     bounds = [(mapping.start, mapping.start + mapping.size_bytes) for mapping in state.mappings]
     stored_bytes = (np.diff(np.searchsorted(filling.addresses(), bounds))[:, 0] * layout.PAGE_BYTES).tolist()
@@ -115,9 +90,12 @@ def map_memory(
                 opener = open_despite_modes if mapping.source.root else os.open
                 access = os.O_RDWR if mapping.opened_for_writing else os.O_RDONLY
                 _give_as_first(remote, opener(locate(mapping.source), access))
-            remote.post(Call.MMAP, *place, flags, 0, mapping.offset)
+            for start, size_bytes in _without(mapping.start, mapping.start + mapping.size_bytes, kept):
+                remote.post(Call.MMAP, start, size_bytes, place[2], flags, 0, mapping.offset + start - mapping.start)
         else:
-            for start, size_bytes in _around_restorer(mapping):
+            # ThreadSanitizer blocks all addresses that it has no use for, and so the restorer's too.
+            gaps = kept if mapping.protection or mapping.filled else [_RESTORER]
+            for start, size_bytes in _without(mapping.start, mapping.start + mapping.size_bytes, gaps):
                 remote.post(Call.MMAP, start, size_bytes, place[2], flags | mmap.MAP_ANONYMOUS, -1, 0)
         advice = mapping.advice
         # Memory that is about to be filled anyway faults in several times faster as huge pages.
@@ -129,13 +107,16 @@ def map_memory(
     remote.check()
 
 
-def _around_restorer(mapping: Mapping) -> list[tuple[int, int]]:
-    """ThreadSanitizer blocks all addresses that it has no use for, and so the restorer's too."""
-    start, end = mapping.start, mapping.start + mapping.size_bytes
-    if mapping.protection or mapping.filled:
-        return [(start, mapping.size_bytes)]
-    pieces = (start, min(end, layout.RESTORER_START)), (max(start, layout.RESTORER_END), end)
-    return [(first, last - first) for first, last in pieces if first < last]
+def _without(start: int, end: int, gaps: Sequence[Stretch]) -> Iterator[Run]:
+    """The pieces of a stretch that lie in none of the sorted `gaps`."""
+    for gap_start, gap_end in itertools.islice(gaps, max(0, bisect.bisect(gaps, (start, start)) - 1), None):
+        if gap_start >= end:
+            break
+        if gap_start > start:
+            yield start, gap_start - start
+        start = max(start, gap_end)
+    if start < end:
+        yield start, end - start
 
 
 @cache

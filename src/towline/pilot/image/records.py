@@ -20,6 +20,14 @@ class CannotRestore(Refusal):
         super().__init__(text, "restore")
 
 
+class LacksFile(CannotRestore):
+    """Another site may have it."""
+
+
+class NameInUse(CannotRestore):
+    """By another job on the node, so this will pass."""
+
+
 class Place(msgspec.Struct, frozen=True, array_like=True):
     """A path below one of the roots, or an absolute one if `root` is None."""
 
@@ -107,7 +115,7 @@ class OpenFile(Record):
     offset: int = 0  # for a directory, -1 stands for its end; a timerfd's count of expiries
     place: Place | None = None
     # Which of stdio, or of the rank's pipes, sockets or unnamed files; an eventfd's count; a timerfd's clock; a pidfd's
-    # pid.
+    # pid; 1 for an epoll that has no event waiting.
     number: int = 0
     watches: list[tuple[int, int, int]] = []  # epoll: descriptor, events, data
     setting: bytes = b""  # timerfd: struct itimerspec
@@ -173,6 +181,7 @@ class ProcessState(Record):
     pending_signals: list[int] = []  # version 4 has only their numbers
     pending_infos: list[bytes] = []  # a siginfo_t for each, in order
     cwd_may_be_absent: bool = False  # as for an open file
+    template: int = 0  # the process that it is forked from, to share pages: see sharing.py
 
 
 class ProcessImage(Record):
@@ -204,6 +213,8 @@ class RankImage(Record):
     clocks_ns: dict[int, int] = {}  # as the program would have read them at the cut
     shared_memory_status: dict[int, FileStatus] = {}  # for each of `unnamed` that has a name
     borrowed_names: list[bytes] = []  # those of `shared_memory_names` that the job may change, but did not make
+    owner: tuple[int, int] | None = None  # the user and group ids that it knows
+    memfd_seals: dict[int, int] = {}
 
 
 class NodeImages(Record):

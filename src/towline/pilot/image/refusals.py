@@ -10,6 +10,7 @@ _LASTING_AFTER_CUTS, _LASTING_AFTER_S = 3, 60.0
 _PROBING_S = 2.0
 _TRIAL_S = 300.0
 _RESTARTS_IN_VAIN = 2
+_SHARE_OF_A_PILOT, _UNTIL_FIRST_CUT_S = 0.8, 15.0
 
 
 class Unsupported(Exception):
@@ -35,14 +36,23 @@ class WillStay(CannotCut):
 class Patience:
     """Most obstacles may be gone by the next cut, as a name lookup's socket is. One that stays fails a job in its first
     minutes. Later the job may still outlive it, and fails only once restarts have shown that it gets nowhere.
+
+    A step, such as a download, may outlive its obstacle too, but not one that lasts about as long as any pilot can.
     """
 
-    def __init__(self, repeats: int) -> None:
+    def __init__(self, repeats: int, longest_pilot_s: float = math.inf) -> None:
+        most_s = _SHARE_OF_A_PILOT * longest_pilot_s
+        self._hopeless_s = max(most_s - _UNTIL_FIRST_CUT_S, most_s / 2)
+        self._is_in_step = False
         self._failures = 0
         self._since_s = 0.0
         self._on_trial_until_s = math.inf if repeats >= _RESTARTS_IN_VAIN else -math.inf
 
+    def step_started(self) -> None:
+        self._is_in_step = True
+
     def program_started(self) -> None:
+        self._is_in_step = False
         self._on_trial_until_s = max(self._on_trial_until_s, now_s() + _TRIAL_S)
 
     def succeeded(self) -> None:
@@ -52,8 +62,10 @@ class Patience:
         if not self._failures:
             self._since_s = now_s()
         self._failures += 1
-        limit_s = _PROBING_S if isinstance(error, LikelyToStay) else _LASTING_AFTER_S
-        stayed = self._failures >= _LASTING_AFTER_CUTS and now_s() - self._since_s >= limit_s
-        stayed = stayed or isinstance(error, WillStay)
+        stayed_s = now_s() - self._since_s if self._failures >= _LASTING_AFTER_CUTS else -math.inf
+        limit_s = _PROBING_S if isinstance(error, LikelyToStay) else min(_LASTING_AFTER_S, self._hopeless_s)
+        stayed = stayed_s >= limit_s or isinstance(error, WillStay)
         lasting = error.lasting or (stayed and self._since_s < self._on_trial_until_s)
+        if not lasting and self._is_in_step and stayed_s >= self._hopeless_s:
+            return CannotCut(f"{error}. The step has had this obstacle for most of a pilot's life", lasting=True)
         return CannotCut(f"{error}, {FALLBACK}", lasting=lasting)

@@ -32,10 +32,12 @@ class Call(IntEnum):
     MUNMAP = 11
     RT_SIGPROCMASK = 14
     MREMAP = 25
+    MINCORE = 27
     MADVISE = 28
     GETPID = 39
     BIND = 49
     LISTEN = 50
+    WAIT4 = 61
     KILL = 62
     FCNTL = 72
     FLOCK = 73
@@ -53,7 +55,9 @@ class Call(IntEnum):
     TIMER_GETTIME = 224
     TIMER_DELETE = 226
     EXIT_GROUP = 231
+    EPOLL_WAIT = 232
     EPOLL_CTL = 233
+    WAITID = 247
     PREADV = 295
     MLOCK2 = 325
     MSEAL = 462
@@ -81,15 +85,15 @@ class RemoteProcess:
                 self.dismiss()
 
     @contextlib.contextmanager
-    def scratch_page(self) -> Iterator[int]:
+    def scratch_page(self, size_bytes: int = mmap.PAGESIZE) -> Iterator[int]:
         """A session, with the address of a page of the process's for the calls' arguments and results."""
         flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
         with self.session():
-            address = self.call(Call.MMAP, 0, mmap.PAGESIZE, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0)
+            address = self.call(Call.MMAP, 0, size_bytes, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0)
             try:
                 yield address
             finally:
-                self.call(Call.MUNMAP, address, mmap.PAGESIZE)
+                self.call(Call.MUNMAP, address, size_bytes)
 
     def dismiss(self) -> None:
         """Hangs up, which releases a parked process. Does not block."""

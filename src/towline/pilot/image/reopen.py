@@ -17,7 +17,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
-from towline.pilot.image import event_files, procfs
+from towline.pilot.image import epolls, event_files, procfs
 from towline.pilot.image.layout import SCRATCH_START
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.records import CannotRestore, Descriptor, Lock, OpenFile, Pipe, RankImage
@@ -26,7 +26,6 @@ from towline.pilot.image.sockets import reconnect
 from towline.pilot.image.writable_files import find_again
 
 _ONLY_AT_FIRST_OPEN = os.O_CREAT | os.O_EXCL | os.O_TRUNC | os.O_TMPFILE | os.O_NOFOLLOW | os.O_ASYNC
-_EPOLL_CTL_ADD = 1
 _changing_modes = threading.Lock()  # or one thread would put back a mode that another has loosened
 
 
@@ -71,10 +70,8 @@ def reopen_all(
                 os.close(fd)
     for index, file in enumerate(image.files):
         remote, descriptor = users[index][0]
-        known = {known.number for owner, descriptors in processes if owner is remote for known in descriptors}
-        for fd, events, data in (watch for watch in file.watches if watch[0] in known):
-            event = remote.write(SCRATCH_START, struct.pack("=IQ", events, data))
-            remote.call(Call.EPOLL_CTL, descriptor.number, _EPOLL_CTL_ADD, fd, event)
+        if file.watches:
+            epolls.add_watches(image, file, remote, descriptor.number, next(d for r, d in processes if r is remote))
         if file.kind == "socket" and (address := image.sockets[file.number].listens_at) is not None:
             _listen(remote, descriptor.number, address)
     # Last, since closing any descriptor of a file drops the process's POSIX locks on it.
@@ -138,6 +135,8 @@ def _refill(pipe: Pipe) -> BinaryIO:
 
 def _open(file: OpenFile, path: bytes, stdio: Sequence[int], pid: int) -> int:
     if file.kind == "stdio":
+        if file.flags & (os.O_NONBLOCK | os.O_APPEND) and stat.S_ISFIFO(os.fstat(stdio[file.number]).st_mode):
+            return os.open(f"/proc/self/fd/{stdio[file.number]}", file.flags & ~_ONLY_AT_FIRST_OPEN)
         fd = os.dup(stdio[file.number])
         if file.offset and file.flags & os.O_ACCMODE == os.O_RDONLY:
             os.lseek(fd, file.offset, os.SEEK_SET)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import functools
 import os
 import resource
@@ -19,7 +20,7 @@ from towline.host.tasks import together
 from towline.pilot.contracts import NodeContext
 from towline.pilot.image import clocks, layout, limits, rebuild
 from towline.pilot.image.copies import Copies, get_file
-from towline.pilot.image.filling import WINDOWS_FD, Filling, Windows, filling_for
+from towline.pilot.image.filling import WINDOWS_FD, Filling, Windows, filling_for, inherit
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.pids import GENERATIONS_OF_VERSION_5, PidTable, generations_of, next_generation
 from towline.pilot.image.rank_parent import RankParent
@@ -27,12 +28,15 @@ from towline.pilot.image.records import CannotRestore, NodeImages, Place, Proces
 from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.reopen import reopen_all
 from towline.pilot.image.shared_memory import SharedMemoryNames
+from towline.pilot.image.sharing import stretches_in_common
+from towline.pilot.image.tree import Tree
 from towline.pilot.image.writable_files import find_again, set_status
 from towline.protocol.base import Digest
 from towline.store.api import Reader
 
 _CHUNKS_AT_ONCE, _CHUNKS_AT_ONCE_A_PROCESS = 32, 12
 _FILLS_A_PROCESS = 2  # one chunk is decoded while the process reads the one before
+_SEAL_WRITE, _SEAL_FUTURE_WRITE, _F_ADD_SEALS = 8, 16, 1033
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
 
@@ -80,7 +84,7 @@ class Restored(NamedTuple):
 
 @dataclass
 class Restoration:
-    """The restore of one node's ranks. The caller must dismiss `remotes`, whether or not it succeeds."""
+    """The restore of one node's ranks. The caller must dismiss everyone in `trees`, whether or not it succeeds."""
 
     context: NodeContext
     rank_parent: RankParent
@@ -89,7 +93,7 @@ class Restoration:
     names: SharedMemoryNames
     threads: Executor
     generation: int
-    remotes: list[dict[int, RemoteProcess]] = field(default_factory=list)
+    trees: list[Tree] = field(default_factory=list)
     _resumed_at: clocks.Readings | None = None  # the same for all ranks, so that those who shared a clock still do
     _windows: Windows = field(default_factory=Windows)
     _fetching: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_CHUNKS_AT_ONCE))
@@ -115,29 +119,29 @@ class Restoration:
                 str(layout.RESTORER), ["towline-restorer"], {}, Path("/"), [theirs.fileno(), *stdio[1:]], stack_bytes
             )
             on_error.pop_all()
-        remotes = {image.processes[0].pid: RemoteProcess(ours, pid)}
-        self.remotes.append(remotes)
-        vdso = await self._run(rebuild.clear, remotes[image.processes[0].pid], image)
-        await self._run(rebuild.grow_tree, image, remotes)
-        restored = {remote.pid: known for known, remote in remotes.items()} | {
-            self.rank_parent.pid: image.rank_parent_pid
-        }
-        # The node's own is passed over only if there are more nodes than free generations, and this rank holds it.
-        generation = next_generation(0, self.generation - 1, generations_of(restored.values()))
-        pids = PidTable(generation, image.restores + 1, restored)
-        pids.publish(self.context.run_dir, rank)
-
+        root = RemoteProcess(ours, pid)
+        self.trees.append(tree := Tree(image, root))
+        remotes, vdso = tree.remotes, await self._run(rebuild.clear, root, image)
         found = await together(map(self.copies.find, image.copies))
         copies = {copy.path: path for copy, path in zip(image.copies, found, strict=True)}
         with contextlib.ExitStack() as stack:
             unnamed = [await self._restore_unnamed(rank, image, number, stack) for number in range(len(image.unnamed))]
-            await together(self._restore_memory(remotes[known], states[known], copies, unnamed) for known in states)
+            await self._grow_and_fill(tree, states, copies, unnamed)
+            restored = await self._run(tree.finish, self.rank_parent.pid) | {
+                self.rank_parent.pid: image.rank_parent_pid
+            }
+            # The node's own is passed over only if there are more nodes than free generations, and this rank holds it.
+            generation = next_generation(0, self.generation - 1, generations_of(restored.values()))
+            pids = PidTable(generation, image.restores + 1, restored)
+            pids.publish(self.context.run_dir, rank)
             descriptors = [(remotes[known], state.descriptors) for known, state in states.items()]
             host_pids = {known: remote.pid for known, remote in remotes.items()}
             await self._run(reopen_all, image, descriptors, stdio, self.roots, copies, unnamed, host_pids)
             for number, status in image.shared_memory_status.items():
                 if not _borrowed_name(image, number):
                     set_status(unnamed[number], status.mode, status.modified_ns)
+            for number, seals in image.memfd_seals.items():
+                _seal(unnamed[number], seals)
         self._resumed_at = self._resumed_at or clocks.read_host()
         time = clocks.RankClocks.going_on_from(image.clocks_ns, self._resumed_at)
         time.publish(self.context.run_dir, rank)
@@ -165,7 +169,7 @@ class Restoration:
             file = stack.enter_context(self.names.make_again(rank, names, may_go_unnamed=may_be_input))
         elif views or number in image.memfd_names:
             name = os.fsdecode(image.memfd_names.get(number, b"shared"))
-            file = stack.enter_context(os.fdopen(memfd_create(name), "r+b"))
+            file = stack.enter_context(os.fdopen(memfd_create(name, may_be_sealed=number in image.memfd_seals), "r+b"))
         else:
             file = stack.enter_context(tempfile.TemporaryFile(dir=self.context.data_dir))  # noqa: SIM115
         if (chunks := image.unnamed[number]) is None:
@@ -177,9 +181,29 @@ class Restoration:
             file = stack.enter_context(open(path or borrowed, "r+b"))  # noqa: SIM115
         return file
 
-    async def _restore_memory(
-        self, remote: RemoteProcess, state: ProcessState, copies: dict[bytes, bytes], unnamed: Sequence[BinaryIO]
+    async def _grow_and_fill(
+        self, tree: Tree, states: dict[int, ProcessState], copies: dict[bytes, bytes], unnamed: Sequence[BinaryIO]
     ) -> None:
+        filled: dict[int, tuple[ProcessState, Filling]] = {}
+
+        async def fill(known: int) -> None:
+            state = states[known]
+            template = filled[state.template] if state.template else None
+            filled[known] = state, await self._restore_memory(tree.remotes[known], state, template, copies, unnamed)
+
+        await self._run(tree.grow, filled)
+        while wave := [known for known in states if known in tree.remotes and known not in filled]:
+            await together(map(fill, wave))
+            await self._run(tree.grow, filled)
+
+    async def _restore_memory(
+        self,
+        remote: RemoteProcess,
+        state: ProcessState,
+        template: tuple[ProcessState, Filling] | None,
+        copies: dict[bytes, bytes],
+        unnamed: Sequence[BinaryIO],
+    ) -> Filling:
         def locate(place: Place) -> bytes:
             return self.roots.path(place) if place.root else copies[place.path]
 
@@ -187,13 +211,17 @@ class Restoration:
             await self.roots.materialize(place)
         limits.lift_for_restore(remote.pid)
         filling = await self._run(filling_for, remote, state, self._windows)
-        await self._run(rebuild.map_memory, remote, state, filling, locate, [file.fileno() for file in unnamed])
+        kept = await self._run(stretches_in_common, state, template[0], template[1].addresses()) if template else []
+        await self._run(rebuild.map_memory, remote, state, filling, locate, [file.fileno() for file in unnamed], kept)
+        if template:
+            await self._run(inherit, filling, template[1], kept)
         if state.cwd_may_be_absent:
             await self._run(functools.partial(os.makedirs, state.cwd.path, exist_ok=True))
         await self._run(rebuild.change_directory, remote, self.roots.path(state.cwd))
         await self._run(remote.give, self._windows.buffer.fd, WINDOWS_FD)
         await self._fill(filling)
         remote.post(Call.CLOSE, WINDOWS_FD)
+        return filling
 
     async def _fill(self, filling: Filling) -> None:
         remaining, turns = enumerate(filling.chunks), asyncio.Semaphore(_FILLS_A_PROCESS)
@@ -211,3 +239,11 @@ class Restoration:
 
 def _borrowed_name(image: RankImage, number: int) -> bytes | None:
     return next((path for path in image.borrowed_names if image.shared_memory_names[path] == number), None)
+
+
+def _seal(file: BinaryIO, seals: int) -> None:
+    """A restored mapping is writable while it is filled, which leaves only the weaker seal against writing."""
+    try:
+        fcntl.fcntl(file, _F_ADD_SEALS, seals)
+    except OSError:
+        fcntl.fcntl(file, _F_ADD_SEALS, seals & ~_SEAL_WRITE | _SEAL_FUTURE_WRITE)

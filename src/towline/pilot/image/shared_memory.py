@@ -21,7 +21,7 @@ from typing import BinaryIO
 from towline.pilot.contracts import NodeContext
 from towline.pilot.directories import MEMORY_PATH, account_directory, remove_tree, try_lock
 from towline.pilot.image.node_objects import NOTES, NodeObjects
-from towline.pilot.image.records import CannotRestore
+from towline.pilot.image.records import CannotRestore, NameInUse
 
 _BEGUN = "begun"  # a link whose text is the epoch
 _LOCK_TRIES, _LOCK_RETRY_S = 500, 0.002
@@ -104,7 +104,8 @@ class SharedMemoryNames:
         for file in self._restored:
             for path in () if file.may_go_unnamed else file.paths:
                 if path in wanted or not self._is_free(path, owners.get(path)):
-                    raise CannotRestore(
+                    is_another_jobs = path in owners and not owners[path].directory.name.startswith(self._job)
+                    raise (NameInUse if is_another_jobs else CannotRestore)(
                         f"{os.fsdecode(path)} moves with a rank of the job, but on this node that name is taken. Give"
                         " the file a name that no other rank, job or person uses, or keep it in $TMPDIR"
                     )

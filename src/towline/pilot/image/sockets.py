@@ -83,7 +83,10 @@ class Sockets:
 
 
 def _options(copy: socket.socket) -> dict[int, bytes]:
-    return {option: copy.getsockopt(socket.SOL_SOCKET, option, 16) for option in _OPTIONS}
+    options = {option: copy.getsockopt(socket.SOL_SOCKET, option, 16) for option in _OPTIONS}
+    for option in (socket.SO_SNDBUF, socket.SO_RCVBUF):  # the kernel doubles what it is given
+        options[option] = (copy.getsockopt(socket.SOL_SOCKET, option) // 2).to_bytes(4, "little")
+    return options
 
 
 def _events(copy: socket.socket, wanted: int) -> int:

@@ -11,7 +11,7 @@ import threading
 from typing import BinaryIO
 
 from towline.pilot.image import sparse
-from towline.pilot.image.records import CannotRestore, FileStatus
+from towline.pilot.image.records import FileStatus, LacksFile
 
 _STEP_BYTES = 1 << 20
 _one_at_a_time = threading.Lock()  # several ranks may have the file open
@@ -30,7 +30,7 @@ def find_again(path: bytes, flags: int, saved: FileStatus | None, spare: BinaryI
                 return path
         if not nameless:
             if saved.size_bytes if saved else access == os.O_RDWR:
-                raise CannotRestore(
+                raise LacksFile(
                     f"the job has {os.fsdecode(path)} open, which is missing or shorter here, and was too large to"
                     " travel with it. Keep the file in $TMPDIR, or keep the job to nodes that share that directory"
                 )

@@ -164,6 +164,7 @@ class Checkpoints:
                 pause_s=capture.pause_s,
                 store_s=now_s() - started_s,
                 ordered_cut=ordered_cut,
+                left_behind=written.left_behind,
             )
         )
 

@@ -48,6 +48,7 @@ class Written:
     stored: Stored
     size_bytes: int  # all that it reaches
     written_bytes: int  # of that, what is new
+    left_behind: list[str]
 
 
 class Cutter:
@@ -193,7 +194,7 @@ class Cutter:
         if len(self._written_at) > len(sites):  # so that later cuts do not depend on a site that they no longer use
             self.start_afresh()
         stored = Stored(root=root, sites=sorted(self._written_at))
-        return Written(stored, size_bytes, written_bytes)
+        return Written(stored, size_bytes, written_bytes, max((node.left_behind for node in nodes), key=len))
 
     async def end(self) -> None:
         await self._gang.ask_all(gang.EndCut(attempt=self._attempt))

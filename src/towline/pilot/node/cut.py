@@ -83,6 +83,7 @@ class NodeCut:
         self._parts, self._rank_processes, self._output, self._imaged = parts, rank_processes, output, imaged
         self._at_marker = at_marker
         self._frozen: dict[str, Frozen] = {}
+        self._left_behind: list[str] = []
         self.parked = True
 
     async def park(self) -> gang.CutStatus:
@@ -99,6 +100,7 @@ class NodeCut:
             self._frozen[name] = await part.freeze()
         if self._rank_processes and self._imaged:
             self._frozen[IMAGES] = await self._rank_processes.processes.freeze(stay_parked=stay_parked)
+            self._left_behind = self._rank_processes.processes.left_behind
         self._frozen[_OUTPUT] = self._output.freeze()
         if self._rank_processes and await self._rank_processes.any_ended_badly():
             raise CannotCut("a rank has failed")
@@ -117,7 +119,12 @@ class NodeCut:
         parts = dict(zip(self._frozen, digests, strict=True))
         output, size_bytes = parts.pop(_OUTPUT), sum(writer.sizes.values())
         return gang.NodeStored(
-            site=site, output=output, parts=parts, size_bytes=size_bytes, written_bytes=writer.written_bytes
+            site=site,
+            output=output,
+            parts=parts,
+            size_bytes=size_bytes,
+            written_bytes=writer.written_bytes,
+            left_behind=self._left_behind,
         )
 
     def discard(self) -> None:

@@ -15,6 +15,7 @@ from towline.host.tasks import Tasks, Wakeup, together
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.contracts import CannotCut, NodeContext, Part
+from towline.pilot.image.records import LacksFile, NameInUse
 from towline.pilot.node.arrivals import Arrivals
 from towline.pilot.node.cut import IMAGES, NodeCut, NodeCuts
 from towline.pilot.node.prefetch import PrimedReader
@@ -34,6 +35,7 @@ from towline.store.api import StoreError
 log = logging.getLogger(__name__)
 
 FILES, FABRIC = "files", "fabric"
+SIGNAL_SPREAD_S = 1.0  # a queue signals a pilot's processes one by one
 MARKER_GAP_S = 2.0  # each capture stops all ranks for a few round trips
 
 
@@ -116,12 +118,16 @@ class NodeIncarnation:
         self.context.page.lease_until(self._lease_until_s)
         self._changes.notify()
 
-    def break_off(self, reason: str, cause: Literal["pilot", "network", "restore", "data"] = "pilot") -> None:
+    def break_off(
+        self, reason: str, cause: Literal["pilot", "network", "restore", "data"] = "pilot", lacking_site: str = ""
+    ) -> None:
         """From here on this node helps with no cut and no exit."""
         if not self._broken:
             self._broken = True
             log.warning("broken: %s", reason, extra=self.facts)
-            self._report(Broken(incarnation=self._launch.incarnation, reason=reason, cause=cause))
+            self._report(
+                Broken(incarnation=self._launch.incarnation, reason=reason, cause=cause, lacking_site=lacking_site)
+            )
 
     def _break_here(self, reason: str) -> None:
         """For what went wrong on this node. On a healthy pilot it may well recur, so it is tried only a few times."""
@@ -132,6 +138,10 @@ class NodeIncarnation:
             self._fail(Failure(text=str(error), exit_status=127))
         elif isinstance(error, StoreError):
             self.break_off(f"its data could not be read: {error}", "data")
+        elif isinstance(error, NameInUse):
+            self.break_off(str(error))
+        elif isinstance(error, LacksFile):
+            self.break_off(str(error), "restore", self._launch.nodes[self.context.node].endpoint.site)
         elif not self._broken:
             log.error("the incarnation cannot go on", exc_info=error, extra=self.facts)
             self._break_here(str(error) or repr(error))
@@ -190,6 +200,8 @@ class NodeIncarnation:
                 answer = await self._cuts.step(request)
                 if isinstance(request, gang.EndCut) and self._state.marked and not self._cuts.busy:
                     self._pass_marker_over()
+                if isinstance(request, gang.Freeze):
+                    self._check_shield()
                 if self._broken and not isinstance(request, gang.EndCut):
                     raise Refusal("the incarnation is broken", gang.PASSING)
                 return answer
@@ -276,8 +288,15 @@ class NodeIncarnation:
 
         if all(await together(map(succeeds, self._rank_processes.ranks_of(phase)))):
             await self.files.flush()
+            self._check_shield()
             if not self._broken:
                 self._update(finished=phase)
+
+    def _check_shield(self) -> None:
+        """Once a queue's signal may have reached a program, no cut or exit of this epoch counts."""
+        warned_at_s = self._node_resources.warned_at_s
+        if warned_at_s is not None and self.files.may_have_been_signalled(warned_at_s - SIGNAL_SPREAD_S):
+            self.break_off("the queue's signal may have reached a static or Go program, which this node cannot trace")
 
     async def _watch_memory(self) -> None:
         self._fail(await self._rank_processes.outgrown_memory())

@@ -17,7 +17,7 @@ from towline.pilot.fabric import Fabric, spawn_server
 from towline.pilot.fabric.environment import setup_for
 from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
 from towline.pilot.files import Workspace
-from towline.pilot.image import Processes, layout
+from towline.pilot.image import Processes, job_input, layout
 from towline.pilot.image.limits import lowered
 from towline.pilot.node.cores import CoreClaim
 from towline.pilot.node.environment import build_environment, find_executable
@@ -172,7 +172,7 @@ class RankProcesses:
     @contextlib.contextmanager
     def _stdio(self, rank: int) -> Iterator[Stdio]:
         source = self._stdin if rank == 0 and self._stdin.exists() else Path(os.devnull)  # a program may remove it
-        fds = (os.open(source, os.O_RDONLY), *self._output.open_pipes(rank))
+        fds = (os.open(source, os.O_RDONLY | job_input.MARK * (source == self._stdin)), *self._output.open_pipes(rank))
         try:
             yield Stdio(*fds)
         finally:
@@ -182,6 +182,7 @@ class RankProcesses:
     def _adopt(self, ranks: Sequence[int]) -> None:
         pids, free_cores = self.processes.pids(), iter(self._claim.cores)
         spawned = set(self._fabric.spawned())
+        families = {} if spawned.issuperset(ranks) else self.processes.families()
         for rank in ranks:
             cores = (
                 list(itertools.islice(free_cores, self._spec.size_at(rank).cores)) if rank in self._mpi_ranks else []
@@ -192,6 +193,7 @@ class RankProcesses:
                 self._tasks.start(self._forget_when_ended(rank))
             if pid := pids.get(rank):
                 memory.sacrifice_first(pid)
+            for pid in families.get(rank, ()):
                 self._claim.bind(pid, cores)
 
     async def park(self) -> None:

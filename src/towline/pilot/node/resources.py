@@ -23,6 +23,7 @@ class NodeResources:
     makers: PartMakers = field(default_factory=PartMakers)
     software: SoftwareCache = field(default_factory=SoftwareCache)
     killed_at_s: float | None = None  # set once the queue has warned this proxy
+    warned_at_s: float | None = None  # when it first did
 
     @property
     def cache_dir(self) -> Path:

@@ -67,6 +67,7 @@ class Proxy:
             self._ended.set_result(reason)
 
     def warn(self, killed_in_s: float) -> None:
+        self._node_resources.warned_at_s = self._node_resources.warned_at_s or now_s()
         if self._node_resources.killed_at_s is None or now_s() + killed_in_s < self._node_resources.killed_at_s:
             self._node_resources.killed_at_s = now_s() + killed_in_s
             log.info("warned of a kill in %g s", killed_in_s)

@@ -1,0 +1,52 @@
+"""Signals for a program that tracer.py follows, which has no library to keep the queue's out.
+
+The queue's are dropped. The job's own come as stand-ins (native/image/signals.c), and become the real ones again. What
+the program itself sends to others goes out as a stand-in.
+"""
+
+import contextlib
+import ctypes
+from collections.abc import Container
+
+from towline.pilot.image import layout, procfs
+from towline.pilot.image.parking import loads_shim
+
+_OF_THE_QUEUE = [number for number in layout.SHIELDED if number != layout.PARK_SIGNAL]
+_SENT_BY_A_PROCESS = (0, -1)  # SI_USER and SI_QUEUE
+
+
+class SignalInfo(ctypes.Structure):
+    _fields_ = (
+        *((name, ctypes.c_int) for name in ("number", "errno", "code", "padding", "sender")),
+        ("rest", ctypes.c_int * 27),
+    )
+
+
+def stand_in(number: int) -> int:
+    return layout.FIRST_STAND_IN + layout.SHIELDED.index(number) if number in layout.SHIELDED else number
+
+
+def _is_ignored(thread: int, number: int) -> bool:
+    with contextlib.suppress(OSError):  # it has been killed
+        return bool(int(procfs.table(thread, "status")[b"SigIgn"], 16) & layout.signal_bit(number))
+    return False
+
+
+def ignored_as_a_shield(thread: int) -> list[int]:
+    """Of a program that has just started: those that it inherits as ignored, though its parent did not ignore them."""
+    return [number for number in _OF_THE_QUEUE if not _is_ignored(thread, stand_in(number))]
+
+
+def to_deliver(thread: int, info: SignalInfo, family: Container[int]) -> int:
+    """The signal that the thread gets, or 0. It may change `info`, and marks it: a blocked signal comes by again."""
+    number: int = info.number
+    if info.code not in _SENT_BY_A_PROCESS or info.errno == layout.SENDER_IS_FIXED:
+        return number
+    if number < layout.FIRST_STAND_IN:
+        return 0 if number in _OF_THE_QUEUE and info.sender not in family else number
+    real = layout.program_signal(number)
+    with contextlib.suppress(OSError):
+        if (real == layout.PARK_SIGNAL or _is_ignored(thread, real)) and loads_shim(thread):
+            return number  # a Go program that is linked dynamically sets its handlers through the library
+    info.number, info.errno = real, layout.SENDER_IS_FIXED
+    return real

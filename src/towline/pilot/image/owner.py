@@ -1,0 +1,16 @@
+"""The user and group ids that a rank knows: those of the account that it started in. Mirrors native/image/owner.c."""
+
+import os
+import struct
+from pathlib import Path
+
+Owner = tuple[int, int]
+
+
+def present() -> Owner:
+    return os.getuid(), os.getgid()
+
+
+def publish(run_dir: Path, rank: int, known: Owner) -> None:
+    if known != (real := present()):
+        (run_dir / f"owner-{rank & 0xFFFF_FFFF}").write_bytes(struct.pack("4I", known[0], real[0], known[1], real[1]))
