@@ -1,8 +1,12 @@
 import json
 import subprocess
 
+import pytest
+
 from tests.support.command import TOWLINE
 from tests.support.lab import wait_until
+from towline.client import Client
+from towline.protocol.base import Refusal
 
 
 def status(towline, job):
@@ -58,3 +62,18 @@ def test_a_throttled_array_runs_so_many_members_at_once(towline):
     wait_until(lambda: states() == expected)
     towline("release", 2)
     assert states() == expected and "2 at a time" in status(towline, 2)["reason"]
+
+
+def test_a_job_that_is_removed_before_its_watcher_has_heard_is_given_as_it_ended(towline, tmp_path):
+    towline.script("job.sh", f"until ls {tmp_path}/go > /dev/null 2>&1; do sleep 0.1; done; exit $(($1 - 1))")
+    towline("submit", "-n", 1, "--env", f"TOWLINE_WRITABLE={tmp_path}/go", "--array", "1-2", "./job.sh", "{member}")
+    with Client(towline.env["TOWLINE_HOME"]) as client:
+        updates, too_late = client.watch(["1", "2"]), client.watch(["1", "2"])
+        assert next(updates)[0].ended_at is next(too_late)[0].ended_at is None
+        (tmp_path / "go").touch()
+        towline("wait", "1-2", status=1)
+        towline("remove", "1-2")
+        assert [(job.state, job.exit_status) for job in list(updates)[-1]] == [("completed", 0), ("failed", 1)]
+        towline("down"), towline("up")
+        with pytest.raises(Refusal, match="job 1-2 is gone, and how it ended is no longer known"):
+            list(too_late)

@@ -196,3 +196,21 @@ def test_a_frozen_coordinator_takes_at_most_a_lease_from_a_time_limit():
     scene.faults.strike("coordinator_freeze", "a", 90)
     scene.settle()
     assert scene.status(job).state == "completed"
+
+
+@pytest.mark.parametrize("steps", [12, 100])
+def test_work_at_a_site_that_is_out_of_reach_is_called_lost_only_once_that_is_known(steps):
+    scene = Scene()
+    job = running(scene, steps=steps, ranks=8)
+    for site in "bc":
+        scene.faults._cut("a", site, 400), scene.faults._cut(site, "a", 400)
+    scene.wait(1)
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.until(lambda: not scene.record(job).holds_slots)
+    scene.wait(50)
+    status = scene.status(job)
+    assert status.saving and not status.failed_saves
+    assert "is out of reach, and may have stored its newest work" in status.reason
+    scene.until(lambda: not scene.status(job).saving, limit_s=500, step_s=1)
+    status = scene.status(job)
+    assert (status.state, status.failed_saves) == (("completed", 0) if steps == 12 else ("queued", 1))

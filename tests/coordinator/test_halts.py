@@ -7,6 +7,7 @@ import pytest
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.coordinator.state import runs
+from towline.coordinator.state.lifecycle import Lifecycle
 from towline.protocol import api
 from towline.protocol.levels import FIRST_LEVEL
 from towline.store.server.roots import Roots
@@ -213,3 +214,38 @@ def test_a_failed_job_keeps_its_newest_checkpoint_beside_its_last_files():
     status = scene.status(job)
     assert (status.state, status.partial) == ("failed", True)
     assert steps_in(scene, status.checkpoint.root) <= steps_in(scene, status.snapshot.root) == 20
+
+
+@pytest.mark.parametrize("cancel_after_s", [1, 3 * TIMING.patience_s])
+@pytest.mark.parametrize("held_up", ["Exited", "Halted", "CutStored", "Exited behind a stuck cut"])
+def test_files_whose_report_comes_after_the_end_are_kept_and_shown(held_up, cancel_after_s, monkeypatch):
+    scene = Scene("abc", compute="b")
+    job = scene.submit(steps=12 if "Exited" in held_up else 500, checkpoint_every_s=1000)
+    scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= (5 if "stuck" in held_up else 10))
+    reports = []
+    with monkeypatch.context() as patch:
+        if "stuck" in held_up:
+            scene.copy_s = 5.0
+            scene.ask(api.Steer(action="checkpoint", ids=[job]))
+            scene.until(lambda: scene.record(job).candidates)
+        patch.setattr(Lifecycle, "report", lambda *args: reports.append(type(args[-1]).__name__))
+        if held_up == "Halted":
+            scene.ask(api.Cancel(ids=[job]))
+        elif held_up == "CutStored":
+            scene.ask(api.Steer(action="checkpoint", ids=[job]))
+        if "stuck" in held_up:
+            scene.faults.strike("storage_down", "b", 1)
+            for site in "ac":
+                scene.faults.strike("storage_down", site, 6 * TIMING.patience_s)
+        scene.until(lambda: held_up.split()[0] in reports)
+        scene.faults.strike("site_cut_off", "b", 8 * TIMING.patience_s)
+        scene.wait(cancel_after_s)
+    scene.users[0].cancel(job)
+    scene.until(lambda: scene.record(job).outcome, limit_s=3 * TIMING.patience_s)
+    assert not scene.status(job).partial
+    scene.until(lambda: scene.record(job).output, limit_s=12 * TIMING.patience_s)
+    status = scene.status(job)
+    assert (status.state, status.work_lost, len(status.snapshot.sites)) == ("cancelled", False, 2)
+    assert status.reason in ("cancelled by user0", "cancelled by admin")
+    assert steps_in(scene, status.snapshot.root) >= (12 if "Exited" in held_up else 10)
+    scene.settle()

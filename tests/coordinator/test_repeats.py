@@ -35,3 +35,17 @@ def test_an_unconfirmed_rerun_gives_advice_that_can_be_followed(monkeypatch):
     with pytest.raises(Refusal, match="look in `towline status`") as refused:
         scene.ask(api.Rerun(key="k", ids=[job]))
     assert "--key" not in str(refused.value)
+
+
+def test_a_signal_that_comes_again_is_answered_as_it_was_the_first_time(monkeypatch):
+    monkeypatch.setattr(RankProcesses, "signal_ranks", lambda *_: True, raising=False)
+    scene = Scene(replicas=3)
+    ended, running = scene.submit(steps=30), scene.submit(steps=1000)
+    scene.until(lambda: all(scene.status(job).state == "running" for job in (ended, running)), step_s=0.5)
+    assert scene.ask(api.SendSignal(key="first", ids=[ended], number=10)) == [ended]
+    scene.until(lambda: scene.record(ended).outcome)
+    second = api.SendSignal(key="second", ids=[ended, running], number=10)
+    assert scene.ask(second) == [running]
+    scene.elect(force=True)
+    scene.wait(10)
+    assert scene.ask(second) == [running]

@@ -262,3 +262,27 @@ async def test_a_store_refuses_a_coordinator_of_a_site_that_has_none_in_its_file
     (server,) = stores.closing(Fleet(stores.network("coordinator", "b"))).servers("b")
     with pytest.raises(StoreError, match="lists no coordinator at b"):
         await ask_claim(server)
+
+
+@LAYOUTS
+@pytest.mark.parametrize("first", [None, "c"])
+def test_a_backup_with_no_id_halts_however_late_the_agent_that_knows_better_comes(replicas, first):
+    _, backup, agent = past(replicas)
+    records = backup | {META_KEY: encode(replace(read_meta(backup), id="", is_id_lasting=False))}
+    state = lead(replicas, records)
+    if first:
+        greet(state, first)  # it was put back too
+    for now_s in (1000.0, 1001.0):
+        records |= state.at(now_s).seal().changes
+        state.replicated(state.tables.meta.promised, state.tables.meta.revision)
+    drawn = state.tables.meta.id
+    state = lead(replicas, records)
+    with pytest.raises(Refusal, match="out of date"):
+        greet(state, "b", records_id=agent.records_id)
+    state.at(1000.0).ask(ADMIN, api.AcceptLoss())
+    records |= state.seal().changes
+    state = Coordinator(past(replicas)[0], state.tables.meta.skipped_terms + 1, records, 0.0, 0.0)
+    greet(state, "b", records_id=agent.records_id)
+    assert state.tables.meta.id == (drawn if first else agent.records_id) and state.tables.meta.next_job > 1_000_000
+    with pytest.raises(Refusal, match="another deployment's state"):
+        greet(state, "b", records_id="other")

@@ -100,6 +100,22 @@ async def test_it_says_so_if_that_credential_may_have_a_random_serial_number(sto
         await deploy.revoke(backup, [ANN])
 
 
+@pytest.mark.parametrize("again_at_random", [False, True])
+async def test_a_home_that_never_had_an_earlier_releases_credential_revokes_it(stores, monkeypatch, again_at_random):
+    admin, own = copy_of(stores.home, "admin"), copy_of(stores.home, "own")
+    with monkeypatch.context() as patch:
+        patch.setattr(credentials, "_current_serial", lambda *_: x509.random_serial_number())
+        for person in (ANN, BOB):
+            credentials.issue(own, person)
+        if again_at_random:
+            credentials.issue(admin, ANN)
+    assert await is_served(own, ANN)
+    await deploy.revoke(admin, [ANN])
+    assert not await is_served(own, ANN) and await is_served(own, BOB)
+    credentials.issue(admin, ANN)
+    assert await is_served(admin, ANN)
+
+
 @pytest.mark.parametrize(
     ("earlier", "unheard"), [([ANN], [BOB]), ([ANN, EVE], [BOB]), ([ANN], [BOB, EVE])], ids=["equal", "lower", "higher"]
 )

@@ -120,7 +120,7 @@ class Client:
 
     def watch(self, ids: Sequence[JobId]) -> Iterator[list[JobStatus]]:
         """Yields the jobs now and after each change, until all have ended."""
-        return self._iterate(output.changes(self._session, listed(ids)))
+        return self._iterate(output.changes(self._session, listed(ids), removed_ok=True))
 
     def wait(self, ids: Sequence[JobId], timeout_s: float | None = None) -> list[JobStatus]:
         """Returns once all the jobs have ended, successfully or not, or raises TimeoutError."""
@@ -130,7 +130,7 @@ class Client:
             # The time counts from the first answer, so that a time-out of zero asks "have they ended yet?".
             async with asyncio.timeout(None if timeout_s is None else timeout_s + 2) as limit:
                 deadline_s = None if timeout_s is None else self._loop.time() + timeout_s
-                async for jobs in output.changes(self._session, named):
+                async for jobs in output.changes(self._session, named, removed_ok=True):
                     latest = jobs
                     limit.reschedule(deadline_s)
             return latest
@@ -267,7 +267,8 @@ class Client:
     ) -> dict[JobId, JobStatus]:
         """Each job's first status in which it has ended or `is_done`."""
         done, told = dict[JobId, JobStatus](), set[tuple[JobId, str]]()
-        for update in self.watch([job.id for job in jobs]) if jobs else ():
+        updates = output.changes(self._session, [job.id for job in jobs], removed_ok=True, seen=jobs)
+        for update in self._iterate(updates) if jobs else ():
             for job in update:
                 is_notable = job.state == "running" or (job.saving and not (job.reason or "").endswith(BEING_SAVED))
                 if job.state in ENDED or is_done(job):

@@ -14,6 +14,7 @@ from towline.client.session import Session
 from towline.net.channel import Channel
 from towline.protocol.api import AwaitChange, Changes
 from towline.protocol.base import Incarnation, JobId, Refusal
+from towline.protocol.job_names import as_ranges
 from towline.protocol.jobs import ENDED, IncarnationStatus, JobStatus
 from towline.protocol.snapshot import Follow, Printed, RankOutput
 from towline.store.api import Data
@@ -73,24 +74,36 @@ async def committed(
                 pending.cancel()
 
 
-async def changes(session: Session, ids: Sequence[JobId]) -> AsyncGenerator[list[JobStatus], None]:
-    """Yields the jobs' statuses at once and after each change, until all have ended. Outages are waited out."""
-    news = await session.leader.call(AwaitChange(ids=list(ids)), Changes)
-    jobs = {job.id: job for job in news.jobs}
-    in_outage = False
+async def changes(
+    session: Session, ids: Sequence[JobId], *, removed_ok: bool = False, seen: Sequence[JobStatus] = ()
+) -> AsyncGenerator[list[JobStatus], None]:
+    """Yields the jobs' statuses at once and after each change, until all have ended. Outages are waited out.
+
+    With `removed_ok`, a job that is removed meanwhile is given as it ended, with no files. `seen`: earlier statuses.
+    """
+    jobs, forgotten, in_outage = {job.id: job for job in seen}, list[JobId](), False
+    news = await session.leader.call(AwaitChange(ids=list(ids), removed_ok=bool(seen)), Changes)
     while True:
+        jobs.update((job.id, job) for job in news.jobs)
+        for name, end in news.removed.items():
+            if end.state:
+                files = {"snapshot": None, "checkpoint": None, "partial": False, "lead": None, "starting_lead": None}
+                facts = {"reason": None if end.state == "completed" else "it has since been removed", "saving": False}
+                jobs[name] = msgspec.structs.replace(jobs[name], **msgspec.structs.asdict(end), **files, **facts)
+            elif jobs.pop(name, None):
+                forgotten.append(name)
         yield list(jobs.values())
         if not (unfinished := [job.id for job in jobs.values() if job.state not in ENDED]):
-            return
+            break
         try:
-            news = await session.leader.call(AwaitChange(ids=unfinished, since=news.cursor), Changes)
+            request = AwaitChange(ids=unfinished, since=news.cursor, removed_ok=removed_ok)
+            news, in_outage = await session.leader.call(request, Changes), False
         except ConnectionError:
             if session.on_delay and not in_outage:
                 session.on_delay()
             in_outage = True
-        else:
-            in_outage = False
-            jobs.update((job.id, job) for job in news.jobs)
+    if forgotten:
+        raise Refusal(f"job {as_ranges(forgotten)} is gone, and how it ended is no longer known", "unknown_job")
 
 
 class Follower:

@@ -83,6 +83,7 @@ async def revoke(home: Home, holders: Sequence[Identity]) -> dict[Service, str]:
     if unknown:
         raise Refusal(
             f"this home is from a backup, and {', '.join(unknown)} was revoked since. A newer credential of that name "
-            "is revoked now, unless an earlier release of Towline issued it: then replace all, as operations.md says"
+            "is revoked now. But if an earlier release of Towline issued it, etcd and that release's daemons still "
+            "accept it: then replace all, as operations.md says"
         )
     return {each: reason for each, reason in (unheard | missed).items() if each in others}

@@ -9,13 +9,11 @@ back from a backup can revoke one that was issued since.
 import contextlib
 import datetime
 import ipaddress
-import itertools
 import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import cast
 
-from blake3 import blake3
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -23,7 +21,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from towline.host.disk import replace_file
 from towline.host.home import Home
-from towline.net.revocation import MAX_REVOKED, list_file, revocations_of
+from towline.net.revocation import MAX_REVOKED, is_random, list_file, revocations_of, serials_of
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.identity import Identity, Role
@@ -91,15 +89,9 @@ def issue(home: Home, identity: Identity, hosts: Iterable[str] = ()) -> Path:
     return home.credential(identity)
 
 
-def _serials(identity: Identity) -> Iterator[int]:
-    """Those of its credentials, in the order in which they are issued."""
-    for count in itertools.count():
-        yield int.from_bytes(blake3(repr((identity.role, identity.site, identity.name, count)).encode()).digest(19))
-
-
 def _current_serial(home: Home, identity: Identity) -> int:
     revoked = revocations_of(home).serials
-    return next(serial for serial in _serials(identity) if serial not in revoked)
+    return next(serial for serial in serials_of(identity) if serial not in revoked)
 
 
 def _read(file: Path) -> tuple[Identity, int]:
@@ -122,7 +114,7 @@ def held(home: Home) -> list[Identity]:
 def has_unknown_successor(home: Home, identity: Identity) -> bool:
     """Whether the home's credential is revoked already, and is from a release that drew serial numbers at random."""
     _, serial = _read(home.credential(identity))
-    return serial in revocations_of(home).serials and serial not in itertools.islice(_serials(identity), MAX_REVOKED)
+    return revocations_of(home).is_revoked(identity, serial) and is_random(identity, serial)
 
 
 def revoke(home: Home, files: Iterable[Path]) -> None:
@@ -133,7 +125,12 @@ def revoke(home: Home, files: Iterable[Path]) -> None:
     signer, authority = _load_authority(home)
     known = revocations_of(home)
     found = {file: _read(file) for file in files}
-    added = (_current_serial(home, holder) if serial in known.serials else serial for holder, serial in found.values())
+    added = [
+        _current_serial(home, holder) if known.is_revoked(holder, serial) else serial
+        for holder, serial in found.values()
+    ]
+    # The holder of one random serial number may have others.
+    added += (next(serials_of(holder)) for holder, serial in found.values() if is_random(holder, serial))
     if len(serials := known.serials.union(added)) > MAX_REVOKED:
         raise Refusal(f"at most {MAX_REVOKED:,} credentials can be revoked: replace them all, as operations.md says")
     data = _revocation_list(authority.subject, signer, known.highest_number + 1, serials)

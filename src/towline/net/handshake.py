@@ -123,7 +123,8 @@ class _Tls:
         return identify(self._tls.getpeercert())
 
     def admits_peer(self) -> bool:
-        return self.revocations.admits(self.sock, serial_of(self._tls.getpeercert()))
+        certificate = self._tls.getpeercert()
+        return self.revocations.admits(self.sock, identify(certificate), serial_of(certificate))
 
     def learn(self, revocations: bytes) -> None:
         try:

@@ -6,30 +6,48 @@ to the holders that it names.
 
 An authority's home that is put back from a backup signs lists that lack some entries. Such a list never replaces one
 that has them. The process refuses the holders in both, until `towline revoke` has signed their union.
+
+Earlier releases drew serial numbers at random, so no list may be able to name theirs. Such a certificate is revoked
+together with the first of its holder's `serials_of`.
 """
 
 import contextlib
 import functools
+import itertools
 import logging
 import socket
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
+
+from blake3 import blake3
 
 from towline.host.disk import replace_file
 from towline.host.home import Home
 from towline.protocol.base import Refusal
+from towline.protocol.identity import Identity
 
 log = logging.getLogger(__name__)
 
 MAX_REVOKED = 1000
 MAX_LIST_BYTES = 60_000  # what one flight of a handshake holds
 
-_peers: weakref.WeakKeyDictionary[socket.socket, set[int]] = weakref.WeakKeyDictionary()
+_peers: weakref.WeakKeyDictionary[socket.socket, set[tuple[Identity, int]]] = weakref.WeakKeyDictionary()
 
 
 def list_file(home: Home) -> Path:
     return home.credentials / "revoked.crl"
+
+
+def serials_of(identity: Identity) -> Iterator[int]:
+    """Those of its credentials, in the order in which they are issued."""
+    for count in itertools.count():
+        yield int.from_bytes(blake3(repr((identity.role, identity.site, identity.name, count)).encode()).digest(19))
+
+
+@functools.lru_cache(MAX_REVOKED)
+def is_random(holder: Identity, serial: int) -> bool:
+    return serial not in itertools.islice(serials_of(holder), MAX_REVOKED + 1)
 
 
 def decode_list(data: bytes, authority: bytes) -> tuple[int, frozenset[int]]:
@@ -67,8 +85,8 @@ class Revocations:
         """Raises ValueError if it is no list of this deployment."""
         if not self._take(data):
             return
-        for sock, serials in list(_peers.items()):
-            if not serials.isdisjoint(self.serials):
+        for sock, certificates in list(_peers.items()):
+            if any(itertools.starmap(self.is_revoked, certificates)):
                 with contextlib.suppress(OSError):
                     sock.shutdown(socket.SHUT_RDWR)
         try:
@@ -80,11 +98,14 @@ class Revocations:
         for tell in self.on_change:
             tell()
 
-    def admits(self, sock: socket.socket, serial: int) -> bool:
+    def is_revoked(self, holder: Identity, serial: int) -> bool:
+        return serial in self.serials or (next(serials_of(holder)) in self.serials and is_random(holder, serial))
+
+    def admits(self, sock: socket.socket, holder: Identity, serial: int) -> bool:
         """Whether the certificate is not revoked. If it is revoked later, the socket is shut down."""
-        if serial in self.serials:
+        if self.is_revoked(holder, serial):
             return False
-        _peers.setdefault(sock, set()).add(serial)
+        _peers.setdefault(sock, set()).add((holder, serial))
         return True
 
     def _take(self, data: bytes) -> bool:

@@ -8,7 +8,7 @@ random `once`, and is carried out only once. A user reads and changes only their
 from typing import Literal
 
 from towline.protocol.base import Digest, JobId, Message, PilotId, Record
-from towline.protocol.jobs import JobSpec, JobStatus
+from towline.protocol.jobs import JobSpec, JobState, JobStatus
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.site import LimitsCheck, NodeInfo
 
@@ -67,11 +67,23 @@ class AwaitChange(Message):
     ids: list[JobId]
     since: str = ""  # the cursor of an earlier reply; empty for an answer at once
     wait_s: float = 10.0
+    removed_ok: bool = False  # `ids` are ids that the caller has seen, and one that is gone is no reason to refuse
+
+
+class Removed(Record, omit_defaults=True):
+    """How a job had ended, as in `JobStatus`. With no `state`, that is no longer known."""
+
+    user: str = ""
+    state: JobState | None = None
+    exit_status: int | None = None
+    failed_saves: int = 0
+    work_lost: bool = False
 
 
 class Changes(Record):
     cursor: str
     jobs: list[JobStatus]  # those that changed; all of them if the cursor was empty or another leader's
+    removed: dict[JobId, Removed] = {}
 
 
 class GetStory(Message):

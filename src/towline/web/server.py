@@ -35,7 +35,7 @@ async def start_web(home: Home, own: Identity, address: str, ask: Ask, metrics: 
 
     def admit(request: web.Request) -> Identity:
         certificate = request.get_extra_info("peercert")
-        if serial_of(certificate) in credential.revocations.serials:
+        if credential.revocations.is_revoked(identify(certificate), serial_of(certificate)):
             raise web.HTTPForbidden(text="This credential has been revoked.")
         return identify(certificate)
 

@@ -7,6 +7,7 @@ A lone coordinator's commit may be lost with its disk. So a promise (a new job, 
 is withheld until it is replicated, and the job is shown as it was before.
 """
 
+from collections import OrderedDict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -21,11 +22,12 @@ from towline.protocol import api
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.job_names import is_given_id, name_of
-from towline.protocol.jobs import JobStatus
+from towline.protocol.jobs import ENDED, JobStatus
 
 READ_LEASE_S = 0.5  # about as long as a large state takes to load, which it overlaps
 FIRST_SILENCE_S = READ_LEASE_S * CLOCK_DRIFT
 PAGE_BYTES = 8 << 20
+MAX_REMOVED = 100_000
 WITHHELD = "its newest state is not shown until the store of another site has recorded it"
 
 
@@ -48,6 +50,7 @@ class CommittedStatuses:
         self._statuses: dict[JobId, JobStatus] = {}
         self._changed_in: dict[JobId, int] = {}
         self._of_user: dict[str, dict[JobId, None]] = {}
+        self._removed: OrderedDict[JobId, api.Removed] = OrderedDict()  # for those who wait, and have not heard yet
         self._post({name: views.status(job) for name, job in context.tables.jobs.items()})
 
     def draft(self, batch: Batch) -> None:
@@ -150,8 +153,15 @@ class CommittedStatuses:
         return [name for name in names if self._changed_in[name] > seen]
 
     def changes(self, who: Identity, request: api.AwaitChange) -> api.Changes:
-        names = self.changed_since(self.find(who, request.ids), request.since)
-        return api.Changes(cursor=f"{self._context.term}:{self._postings}", jobs=self.statuses(names))
+        visible = self._statuses if who.role == "admin" else self._of_user.get(who.name, {})
+        removed = {name: self._end_of(who, name) for name in request.ids if request.removed_ok and name not in visible}
+        ids = [name for name in request.ids if name not in removed]
+        names = self.changed_since(self.find(who, ids) if ids or not removed else [], request.since)
+        return api.Changes(cursor=f"{self._context.term}:{self._postings}", jobs=self.statuses(names), removed=removed)
+
+    def _end_of(self, who: Identity, name: JobId) -> api.Removed:
+        end = self._removed.get(name, api.Removed())
+        return end if who.may_see(end.user) else api.Removed()
 
     def to_watch(self, who: Identity, request: api.AwaitChange) -> list[JobId] | None:
         """The jobs to wait for (empty: any), or None if the request can be answered now."""
@@ -171,3 +181,10 @@ class CommittedStatuses:
                 self._of_user.setdefault(status.user, {})[name] = None
             elif removed := self._statuses.pop(name, None):
                 del self._changed_in[name], self._of_user[removed.user][name]
+                self._note_removal(removed)
+
+    def _note_removal(self, job: JobStatus) -> None:
+        end = self._removed[job.id] = api.Removed(user=job.user, state=job.state if job.state in ENDED else None)
+        end.exit_status, end.failed_saves, end.work_lost = job.exit_status, job.failed_saves, job.work_lost
+        if len(self._removed) > MAX_REMOVED:
+            self._removed.popitem(last=False)

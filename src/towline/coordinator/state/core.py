@@ -113,7 +113,7 @@ class Coordinator:
         site = agent.site
         if agent.role != "agent" or site not in self._agents.sites:
             raise Refusal(f"{agent} is not an agent of this deployment", "denied")
-        if self._rollback.is_foreign(hello):
+        if self._rollback.is_foreign(site, hello):
             problem = (
                 f"the `path` of agent {agent.name} at {site} holds another deployment's state: give it an empty one"
             )

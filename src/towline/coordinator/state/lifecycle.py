@@ -135,6 +135,8 @@ class Lifecycle:
                 self.runs.stalled(job, report)
             case orders.Profile():
                 self.runs.profiled(job, report)
+            case orders.CutStored() | orders.Exited() | orders.Halted() if job.outcome:
+                self.outcomes.stored_late(job, run, report)
             case orders.CutStored():
                 self.checkpoints.stored(job, run, report)
             case orders.CutFailed() if report.lasting and run.is_live and job.halting is None:
@@ -223,6 +225,7 @@ class Lifecycle:
         if vacated:
             context.tell(events.JobVacated(job=job.id, lacking_site=job.run.lacking_site if job.run else ""))
         may_clear = job.id in self.blocked and not (job.held_by or self._throttles.obstacle(job))
+        may_clear |= bool(job.wanted_cut) and job.outcome is None
         if job.holds_slots or job.candidates or job.ending or may_clear or job.id in self.runs.early:
             self._busy[job.id] = None
         else:

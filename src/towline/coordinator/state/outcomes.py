@@ -5,8 +5,11 @@
   failed because of that, so the job runs again and uses no retry. That excuse wears out, or a program that takes its
   pilot down with it would never end.
 - Every job ends in `end`, which says in the reason if work is left unsaved. Files that have only one copy by then are
-  not shown, but they are kept, and become the job's output if they ever get their second.
+  not shown, but they are kept, and become the job's output if they ever get their second. So do files whose report
+  comes after the end, from a site that was out of reach: the run stays open for those, as for a job that goes on.
 """
+
+import re
 
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
@@ -15,8 +18,8 @@ from towline.coordinator.state.records import Ending, Job, Outcome, Run
 from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.runs import Runs
 from towline.coordinator.state.saves import holds_all_work
-from towline.protocol.base import JobId
-from towline.protocol.orders import CANNOT_STORE, Broken, Exited, Halted
+from towline.protocol.base import Digest, JobId
+from towline.protocol.orders import CANNOT_STORE, Broken, CutStored, Exited, Halted
 from towline.scheduler import events
 
 MAX_STRIKES = 3
@@ -25,6 +28,7 @@ MAX_REASON_CHARS = 8000
 MAX_SETBACK_CHARS = 300
 _NOT_SAVED = "its newest work could not be saved"
 _KEPT = ". What was stored of it is kept, and `fetch` will give that once it has a second copy"
+_LOSS = re.compile(rf"(.*)[;\n] ?(?:{_NOT_SAVED}|its work since (?:checkpoint \d+|the start) is not kept).*", re.DOTALL)
 
 
 class Outcomes:
@@ -62,17 +66,28 @@ class Outcomes:
             return
         if report.root:
             run.closed = True
-            job.ending = Ending(
-                root=report.root,
-                sources=report.sites,
-                failure=None,
-                exit_status=0,
-                exited_at=self._context.unix_s,
-                halted=True,
-            )
+            job.ending = _files_as_they_stood(report.root, report.sites, self._context.unix_s)
             self._checkpoints.drop_candidates(job)
             self._context.save(job)
         self._runs.stop(job, job.halting.reason)
+
+    def stored_late(self, job: Job, run: Run, report: CutStored | Exited | Halted) -> None:
+        """The job has ended, and its outcome stands. These files are newer than any that it has."""
+        if run.closed or report.root is None:
+            return
+        if not isinstance(report, CutStored):
+            run.closed = True
+        elif run.stored_cut < report.cut <= run.asked_cut:
+            run.stored_cut, run.stored_root, run.stored_sites = report.cut, report.root, report.sites
+        else:
+            return
+        self.drop_ending(job)
+        job.ending = _files_as_they_stood(report.root, report.sites, self._context.unix_s)
+        if job.reason and _LOSS.fullmatch(job.reason):
+            job.reason = job.reason.removesuffix(_KEPT) + _KEPT
+        has_exited = isinstance(report, Exited) and report.failure is None
+        what = "its program had exited 0, and its output is" if has_exited else "newer files are"
+        self._context.narrate(job, "found", f"{what} stored at {' and '.join(report.sites)}")
 
     def broken(self, job: Job, run: Run, report: Broken) -> None:
         if run.is_live:
@@ -125,6 +140,8 @@ class Outcomes:
             )
         copying = self._copying[job.id]
         if copying.durable:
+            if self._runs.unheard_site(job):
+                return  # this is a cut, and the output is committed once: the site may have something newer
             self._replication.record(copying)
             job.output = ending.root
             self._conclude(job, ending)
@@ -188,8 +205,6 @@ class Outcomes:
         self._checkpoints.drop_candidates(job)
         job.outcome, job.reason, job.ended_at = outcome, reason and _shortened(reason), context.unix_s
         job.kept = [] if outcome == "completed" else job.kept[-1:]
-        if job.run:
-            job.run.closed = True
         where = f"its output is durable at {' and '.join(self._replication.holders(job.output))}" if job.output else ""
         context.promise(job.id)
         context.narrate(job, outcome, reason or where)
@@ -201,9 +216,7 @@ class Outcomes:
         job.failed_saves += job.work_lost or job.wanted_cut > 0
         if job.ending is None and job.candidates:
             cut = job.candidates[-1]
-            job.ending = Ending(
-                root=cut.root, sources=cut.sources, failure=None, exit_status=0, exited_at=cut.taken_at, halted=True
-            )
+            job.ending = _files_as_they_stood(cut.root, cut.sources, cut.taken_at)
         elif job.ending and job.ending.root is None:
             self.drop_ending(job)
         why = unsaved or run.end
@@ -226,7 +239,11 @@ class Outcomes:
 
     def _show_late_files(self, job: Job) -> None:
         self.drop_ending(job)
-        job.reason, job.work_lost = (job.reason or "").rpartition(_NOT_SAVED)[0].rstrip("; \n"), False
+        if job.run:
+            job.run.closed = True
+        if loss := _LOSS.fullmatch(job.reason or ""):
+            job.reason = loss[1]
+        job.work_lost = False
         self._context.promise(job.id)
         where = " and ".join(self._replication.holders(job.output or ""))
         self._context.narrate(job, "saved", f"its last files have become durable at {where}")
@@ -238,6 +255,10 @@ class Outcomes:
         return all(replication.storage[site].reachable for site in copying.sources) and not replication.is_stranded(
             copying
         )
+
+
+def _files_as_they_stood(root: Digest, sources: list[str], at: float) -> Ending:
+    return Ending(root=root, sources=sources, failure=None, exit_status=0, exited_at=at, halted=True)
 
 
 def _shortened(text: str) -> str:

@@ -33,6 +33,8 @@ class Meta(Record):
     is_id_lasting: bool = False
     lost_term: int = 0  # while they are behind: the highest term that a site has seen
     lost_id: str = ""  # while they are behind: the id of the records that the sites remember
+    unasked_sites: list[str] = []  # whose agents have not been heard since before the id was drawn
+    other_ids: list[str] = []  # of lost records of this deployment, which some agents still remember
 
 
 class Run(Record, omit_defaults=True):

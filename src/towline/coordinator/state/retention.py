@@ -126,7 +126,7 @@ class Retention:
             note(copying.root, [*copying.sources, *copying.done, *copying.flying])
         for job in tables.jobs.values():
             counted = counted_roots(job, tables.specs[job.id])
-            if job.outcome is not None:
+            if job.outcome is not None and (job.run is None or job.run.closed):
                 ended.update((root, replication.holders(root)) for root in counted)
                 continue
             inputs += input_roots(tables.specs[job.id])
@@ -162,7 +162,7 @@ class Retention:
         )
 
     def _close_gone_runs(self) -> None:
-        """Frees the half-written cut of a job that is held or waits.
+        """Frees the half-written cut of a job that is held, waits or has ended.
 
         The report of a whole one may come late, so the hold ends only after `patience_s` with its sites in reach.
         """

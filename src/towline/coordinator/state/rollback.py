@@ -10,7 +10,7 @@ the coordinator stores the fact and does nothing more, in this term or a later o
   has passed, only unbroken leases are renewed. An incarnation that has one can have no successor.
 - Until the agents have had their say, no user hears of jobs: an id that is given out now might be another job's.
 - A store or an agent that remembers other records is refused, and its evidence is not about these. But records that
-  have no id yet cannot claim to be the deployment's, so they halt.
+  have no id yet, or drew it without asking that agent, cannot claim to be the deployment's, so they halt.
 - The agents that knew of such an epoch may have lost their disks too: `epochs.py` sees that it is not used again.
 """
 
@@ -41,6 +41,7 @@ class RollbackRecovery:
         self._unchecked = set(self._unheard)  # sites that have not shown yet what they were promised
         self._is_vouched_for = not meta.revision  # the stores refuse empty records that are not the first
         self._listens_until_s = math.inf
+        self._has_met_an_agent = False
 
     @property
     def is_in_doubt(self) -> bool:
@@ -79,19 +80,22 @@ class RollbackRecovery:
     def settle(self) -> None:
         """For each batch while it has not halted."""
         self._begin_to_listen()
-        if not self._awaits_agents:
-            self.identity.settle()
+        if not self._first_revision:
+            self.identity.settle([])
+        elif not self._awaits_agents and (self._has_met_an_agent or not self._unchecked):
+            self.identity.settle(sorted(self._unchecked))
 
     def _begin_to_listen(self) -> None:
         if not self._may_catch_up:  # before that, the other sites may not have been started yet
             self._listens_until_s = min(self._listens_until_s, self._context.now_s + self._context.timing.lease_s)
 
-    def is_foreign(self, hello: SiteHello) -> bool:
-        return bool(self.identity.lasting) and self.identity.differs(hello.records_id)
+    def is_foreign(self, site: str, hello: SiteHello) -> bool:
+        return self.identity.is_sure_of(site) and self.identity.differs(hello.records_id)
 
     def check_agent(self, site: str, hello: SiteHello) -> None:
         jobs = self._context.tables.jobs
-        self._check_id(f"the agent at {site}", hello.records_id)
+        self._check_id(f"the agent at {site}", hello.records_id, site)
+        self._has_met_an_agent = True
         if hello.heard_all:
             self._unheard.discard(site)
         # Promises of this term must not make up for lost ones, and a site hears of none before its first hello.
@@ -123,8 +127,10 @@ class RollbackRecovery:
             evidence = f"a store has seen revision {result.highest_revision}, and they are at {self._meta.revision}"
             self._halt(evidence, is_harmless=is_harmless)
 
-    def _check_id(self, who: str, remembered: str) -> None:
-        if self.identity.differs(remembered) and not self.identity.lasting:
+    def _check_id(self, who: str, remembered: str, agents_site: str | None = None) -> None:
+        if agents_site and not self.identity.differs(remembered):
+            self.identity.confirm(agents_site)
+        elif self.identity.differs(remembered) and not self.identity.is_sure_of(agents_site):
             self._halt(
                 f"{who} belongs to other records, this deployment's lost ones or another deployment's",
                 is_harmless=False,
@@ -158,7 +164,8 @@ class RollbackRecovery:
             meta.promised = meta.promised if meta.is_harmless else meta.revision
             meta.behind, meta.is_harmless = None, False
             if meta.lost_id:
-                meta.id, meta.is_id_lasting, meta.lost_id = meta.lost_id, True, ""
+                self.identity.adopt(meta.lost_id)
+                meta.lost_id = ""
 
     def _halt(self, evidence: str, *, is_harmless: bool = True) -> None:
         """Records the evidence and halts.

@@ -128,6 +128,13 @@ class Runs:
             return f"pilot {active.missing_pilot} has not been heard from since its site's agent restarted"
         return active.stalled if active else None
 
+    def unheard_site(self, job: Job) -> str | None:
+        """The site of the job's lead, if it is out of reach and may hold the report of a cut or an exit."""
+        if (run := job.run) is None or run.closed:
+            return None
+        presence = self._agents.sites.get(site := run.nodes[0].endpoint.site)
+        return site if presence and not presence.reachable else None
+
     def jobs_on(self, pilot: str) -> list[JobId]:
         return list(self._on_pilot.get(pilot, ()))
 

@@ -51,7 +51,8 @@ class Saves:
         elif job.ending:
             return  # no such cut will come: the output has the work, and the job ends when that counts
         elif active is None:
-            self.settle(job)
+            if not self._runs.unheard_site(job):
+                self.settle(job)
         elif (
             active.run.phase == "running"
             and active.run.asked_cut == active.run.answered_cut

@@ -19,7 +19,7 @@ from towline.coordinator.state.records import (
     TrafficSample,
     Upload,
 )
-from towline.protocol.base import Refusal, Versioned
+from towline.protocol.base import JobId, Refusal, Versioned
 from towline.protocol.jobs import JobSpec
 from towline.protocol.timeline import RunSpan
 from towline.protocol.versions import check_version
@@ -61,6 +61,7 @@ class Tables:
         self.spans = Table("span", RunSpan)
         self.submissions = Table("submission", Submission)
         self.requests = Table("request", int)  # the revision at which each was carried out
+        self.missed_jobs = Table("missed", list[JobId])  # by request: those that a signal did not reach
         self.uploads = Table("upload", Upload)
         self.copies = Table("copies", Copies)
         self.pins = Table("pin", Pin)

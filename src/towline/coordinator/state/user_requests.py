@@ -128,12 +128,12 @@ class UserRequests:
         return is_new
 
     def _signal(self, who: Identity, request: api.SendSignal) -> list[JobId]:
-        jobs = self._named(who, request.ids)
-        if self.submissions.repeats.knows(who.name, request.key):
-            return [job.id for job in jobs if job.signals]
-        reached = self.lifecycle.signals.send(jobs, request)
-        self.submissions.repeats.add(who.name, request.key)
-        return reached
+        jobs, repeats = self._named(who, request.ids), self.submissions.repeats
+        if not repeats.knows(who.name, request.key):
+            reached = set(self.lifecycle.signals.send(jobs, request))
+            repeats.add(who.name, request.key, [job.id for job in jobs if job.id not in reached])
+        missed = set(repeats.missed_jobs(who.name, request.key))
+        return [job.id for job in jobs if job.id not in missed]
 
     def _withdraw(self, who: Identity, request: api.Withdraw) -> list[JobId]:
         jobs = self.context.tables.jobs

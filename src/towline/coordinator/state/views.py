@@ -44,6 +44,9 @@ class Views:
         if reason := lifecycle.outcomes.waits_for(job):
             return "paused" if lifecycle.outcomes.trouble(job) else "running", reason
         active = lifecycle.runs.active.get(job.id)
+        if active is None and job.wanted_cut and job.held_by and (site := lifecycle.runs.unheard_site(job)):
+            give_up = f"`towline release {job.id}` lets it go on without that"
+            return "queued", f"{site} is out of reach, and may have stored its newest work; {give_up}"
         if active is None and job.wanted_cut and job.candidates:
             trouble = lifecycle.checkpoints.trouble(job)
             return "queued", f"no checkpoint can count: {trouble}" if trouble else "its work is being saved"
