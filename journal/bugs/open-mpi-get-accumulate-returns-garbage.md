@@ -6,7 +6,7 @@ long array.
 **Cause.** A piece of up to 32 elements goes word by word, and is then unpacked from a pointer that has been stepped past it.
 
 **Fix.** `osc_rdma_network_max_amo` is 0, so each accumulate is a get and a put under the target's lock. That alone would have made a new
-bug: an 8-byte `MPI_Compare_and_swap` takes no lock, and could fall between the two, as in any queue lock. So `openmpi/windows.c` marks the
+bug: an 8-byte `MPI_Compare_and_swap` takes no lock, and could fall between the two, as in any queue lock. So `openmpi/transfers.c` marks the
 window as seeing any mix of operations, and swaps take the lock too. The setting applies at every level, since it changes nothing on the
 wire.
 

@@ -12,7 +12,7 @@ __all__ = ["shared_home"]
 
 _BIN = Path(sys.executable).parent
 LIBRARIES = MPIS | {"mpich": Mpi({".c": [_BIN / "mpicc"]}, [_BIN / "mpiexec", "-hosts", "127.0.0.1", "-iface", "lo"])}
-PARTS = ["messages", "accesses", "swaps", "unaligned", "watches", "spins", "threads", "forcing"]
+PARTS = ["messages", "accesses", "swaps", "unaligned", "pairs", "attachments", "watches", "spins", "threads", "forcing"]
 PUT, RGET, ADD, RFETCH_ADD = 0, 3, 4, 8
 
 

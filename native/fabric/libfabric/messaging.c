@@ -10,19 +10,22 @@ struct wildcard_hooks wildcard_hooks;
 __thread uint64_t last_peeked_tag;
 int (*on_poll)(void);
 
+bool (*holds_send_back)(const struct op *send);
+
 /* A send never fails with "try again". MPICH injects only answers to what the program asked for, and while it retries
  * an answer it handles no other request, so two ranks that flood each other would both stop. */
 static ssize_t send_message(uint64_t flags, const void *buffer, size_t size, fi_addr_t to, uint64_t tag, uint64_t data,
                             void *context) {
+    struct op send = {.context = context,
+                      .flags = flags | FI_SEND,
+                      .tag = tag,
+                      .data = data,
+                      .buffer = (char *)buffer,
+                      .room = size,
+                      .size = size,
+                      .peer = peer_at(to)};
     fabric_enter();
-    message_send(&(struct op){.context = context,
-                              .flags = flags | FI_SEND,
-                              .tag = tag,
-                              .data = data,
-                              .buffer = (char *)buffer,
-                              .room = size,
-                              .size = size,
-                              .peer = peer_at(to)});
+    if (!holds_send_back || !holds_send_back(&send)) message_send(&send);
     note_send();
     fabric_leave();
     return 0;

@@ -30,6 +30,8 @@ extern struct fi_ops_msg untagged_calls;
 extern struct fi_ops_tagged tagged_calls;
 extern struct fi_ops_cq completion_calls;
 ssize_t cancel_receive(fid_t endpoint, void *context);
+/* If set, it sees each send first, between fabric_enter and fabric_leave. True if it will make that send itself. */
+extern bool (*holds_send_back)(const struct op *send);
 
 /* For the code of one MPI library that must know what becomes of its receives from any source. Both run between
  * fabric_enter and fabric_leave, and `reported` just before the library gets the completion. */

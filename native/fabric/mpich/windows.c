@@ -56,6 +56,11 @@ MAKES(Win_allocate_shared, a, (int)b, d)
 MAKES(Win_allocate_shared_c, a, b, d)
 REPLACES(Win_free, WHILE_BLOCKING(free_window((handle *)a)))
 
+static bool is_own(handle window, int rank) {
+    const struct window *noted = note_find(&windows, window);
+    return noted && rank == noted->own_rank;
+}
+
 /* Other wrong arguments are left for the library to report. */
 static void check(handle window, int rank, long place, long count, handle type) {
     const struct window *noted = note_find(&windows, window);
@@ -86,6 +91,8 @@ static void check_copy(handle window, int rank, long place, long count, handle t
 static int get_with_request(void *into, long count, handle type, int rank, long place, long target_count,
                             handle target_type, handle window, handle *request) {
     struct buffer origin, target;
+    check(window, rank, place, target_count, target_type);
+    if (is_own(window, rank)) let_library_progress(); /* the wait for such a request would not poll */
     bool is_packed = buffer_describe(&origin, (struct data){into, type, count}, 1) && !origin.is_dense &&
                      buffer_describe(&target, (struct data){"", target_type, target_count}, 1) && target.total_bytes;
     if (!is_packed) return LIBRARY(MPI_Rget_c, into, count, type, rank, place, target_count, target_type, window, request);
@@ -110,18 +117,48 @@ ACCESSES(Rput, check_copy, h)
 ACCESSES(Get, check_copy, h)
 ACCESSES(Accumulate, check, i)
 ACCESSES(Raccumulate, check, i)
-CHECKED(Get_accumulate, check, l, g, h, (int)i, j)
-CHECKED(Get_accumulate_c, check, l, g, h, i, j)
 CHECKED(Fetch_and_op, check, g, d, e, 1, c)
 CHECKED(Compare_and_swap, check, g, e, f, 1, d)
-REPLACES(Rget, (check(h, d, e, (int)f, g), get_with_request((void *)a, (int)b, c, d, e, (int)f, g, h, (handle *)i)))
-REPLACES(Rget_c, (check(h, d, e, f, g), get_with_request((void *)a, b, c, d, e, f, g, h, (handle *)i)))
+REPLACES(Rget, get_with_request((void *)a, (int)b, c, d, e, (int)f, g, h, (handle *)i))
+REPLACES(Rget_c, get_with_request((void *)a, b, c, d, e, f, g, h, (handle *)i))
 
-/* These have one argument more than ARGS. */
-#define FETCHES(name, Count) \
-    EXPORT int name(ARGS(long), handle *request) { \
-        check(l, g, h, (Count)i, j); \
-        return HIDDEN(name)(ARGS(), request); \
+/* A rank's answer to itself comes in pieces, and MPICH drops the rest if one ends inside an element. So a long one is
+ * fetched as plain bytes, and awaited, which needs no other rank. */
+static int fetch(const void *from, long count, handle type, void *into, long result_count, handle result_type, int rank,
+                 long place, long target_count, handle target_type, handle op, handle window, handle *request) {
+    enum { ONE_PIECE_BYTES = 8192, NOBODY = -1 /* MPI_PROC_NULL */ };
+#define FETCH(name, start, elements, element_type, ...) \
+    LIBRARY(name, from, count, type, start, elements, element_type, rank, place, target_count, target_type, op, \
+            window __VA_OPT__(, ) __VA_ARGS__)
+    struct buffer result;
+    check(window, rank, place, target_count, target_type);
+    if (is_own(window, rank) && buffer_describe(&result, (struct data){into, result_type, result_count}, 1) &&
+        result.total_bytes > ONE_PIECE_BYTES) {
+        handle own;
+        buffer_stage(&result, false);
+        buffer_pack_all(&result, MPI_COMM_SELF); /* in case less comes */
+        int error = FETCH(MPI_Rget_accumulate_c, result.bytes, result.total_bytes, MPI_BYTE, &own)
+                        ?: LIBRARY(MPI_Wait, &own, MPI_STATUS_IGNORE);
+        buffer_unpack_all(&result);
+        buffer_free(&result);
+        if (error) return error;
+        rank = NOBODY; /* which gives a request that is complete */
     }
-BOTH_NAMES(FETCHES, Rget_accumulate, int)
-BOTH_NAMES(FETCHES, Rget_accumulate_c, long)
+    return request ? FETCH(MPI_Rget_accumulate_c, into, result_count, result_type, request)
+                   : FETCH(MPI_Get_accumulate_c, into, result_count, result_type);
+}
+
+#define FETCH_ARGUMENTS(Count) (void *)a, (Count)b, c, (void *)d, (Count)e, f, g, h, (Count)i, j, k, l
+REPLACES(Get_accumulate, fetch(FETCH_ARGUMENTS(int), NULL))
+REPLACES(Get_accumulate_c, fetch(FETCH_ARGUMENTS(long), NULL))
+
+/* As REPLACES, for one argument more than ARGS. */
+#define FETCHES(name, Count) \
+    EXPORT int PMPI_##name(ARGS(long), handle *request) { return fetch(FETCH_ARGUMENTS(Count), request); } \
+    EXPORT int MPI_##name(ARGS(long), handle *request) { \
+        static int (*target)(ARGS(long), handle *); \
+        if (!target) target = profilers_function("MPI_" #name) ?: PMPI_##name; \
+        return target(ARGS(), request); \
+    }
+FETCHES(Rget_accumulate, int)
+FETCHES(Rget_accumulate_c, long)

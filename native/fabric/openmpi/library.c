@@ -40,10 +40,6 @@ void before_finalize(void) {}
 BLOCKS(Probe)
 BLOCKS(Waitall)
 
-/* The room of earlier messages in the attached buffer is free only once the library has read their completions. */
-REPLACES(Bsend, (let_library_progress(), LIBRARY(MPI_Bsend, ARGS())))
-REPLACES(Ibsend, (let_library_progress(), LIBRARY(MPI_Ibsend, ARGS())))
-
 /* The context id is at the top of the word. Where it begins depends on the version, but MPI_COMM_SELF's is always 1. */
 static int context_shift;
 

@@ -1,10 +1,9 @@
-/* Mends the calls on windows where Open MPI's path for networks differs from its path within a node. */
+/* Mends the locks and flushes of windows, where Open MPI's path for networks differs from its path within a node. */
 #include "fabric/mpi/collectives.h"
 #include "fabric/mpi/notes.h"
 #include "openmpi.h"
 #include <pthread.h>
 #include <stdlib.h>
-#include <string.h>
 
 /* A rank's own window is read with no poll, so a loop that watches it would never serve another rank's put. */
 #define POLLS_FIRST(expression) (let_library_progress(), WHILE_BLOCKING(expression))
@@ -77,56 +76,3 @@ REPLACES(Win_flush_all, POLLS_FIRST(LIBRARY(MPI_Win_flush_all, a) ?: flush_locke
 REPLACES(Win_flush_local_all,
          POLLS_FIRST(LIBRARY(MPI_Win_flush_local_all, a) ?: flush_locked(HIDDEN(PMPI_Win_flush_local), a)))
 REPLACES(Win_free, WHILE_BLOCKING(free_window((handle *)a)))
-
-/* MPI_Compare_and_swap in version 4 */
-
-/* Part of its ompi_win_t. */
-struct window_fields {
-    handle group;
-    uint16_t flags, flavor;
-    enum { SAME_OR_NO_OPERATION, SAME_OPERATION, ANY_OPERATIONS } accumulates;
-};
-
-/* Every other accumulate is a get and a put under the target's lock (pilot/fabric/other_mpis.py). A swap takes that
- * lock too only if the window may see any mix of operations, which no info can say. */
-static void have_swaps_take_lock(handle window, handle group) {
-    char *at = (char *)window, *end = at + size_as(at, "ompi_win_t") - sizeof(struct window_fields);
-    while (at <= end && *(handle *)at != group) at += sizeof group;
-    if (at <= end) ((struct window_fields *)at)->accumulates = ANY_OPERATIONS;
-}
-
-static long window_attribute(handle window, int key) {
-    long value;
-    LIBRARY(MPI_Win_get_attr, window, key, &value, &(int){0});
-    return value;
-}
-
-/* The library would use a key that a window of one process lacks. The read has it check the arguments. */
-static int swap_in_memory(const void *new, const void *compared, void *old, handle type, long place, handle window) {
-    enum { MPI_WIN_BASE = 7, MPI_WIN_DISP_UNIT = 9 };
-    static uint64_t unused;
-    uint64_t seen, wanted;
-    int error = LIBRARY(MPI_Fetch_and_op, new, &unused, type, 0, place, PREDEFINED(ompi_mpi_op_no_op), window);
-    if (error) return error;
-    long address = window_attribute(window, MPI_WIN_BASE) + place * *(int *)window_attribute(window, MPI_WIN_DISP_UNIT);
-    memcpy(&seen, compared, sizeof seen);
-    memcpy(&wanted, new, sizeof wanted);
-    __atomic_compare_exchange_n((uint64_t *)address, &seen, wanted, false, __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
-    memcpy(old, &seen, sizeof seen);
-    return 0;
-}
-
-static int swap(const void *new, const void *compared, void *old, handle type, int rank, long place, handle window) {
-    handle group;
-    if (is_version_4() && !LIBRARY(MPI_Win_get_group, window, &group)) {
-        int ranks;
-        have_swaps_take_lock(window, group);
-        LIBRARY(MPI_Group_size, group, &ranks);
-        LIBRARY(MPI_Group_free, &group);
-        if (ranks == 1 && !rank && builtin_size(type) == sizeof(uint64_t))
-            return swap_in_memory(new, compared, old, type, place, window);
-    }
-    return LIBRARY(MPI_Compare_and_swap, new, compared, old, type, rank, place, window);
-}
-
-REPLACES(Compare_and_swap, swap((void *)a, (void *)b, (void *)c, d, e, f, g))

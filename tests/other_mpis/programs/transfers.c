@@ -207,11 +207,13 @@ static void accesses(void) {
     int turn = 0;
     EACH(flavor, FLAVORS) {
         struct window w = open_window(flavor, WORLD);
-        EACH(call, CALLS) EACH(size, 4) EACH(here, KINDS) EACH(there, KINDS) {
+        EACH(to_itself, 2) EACH(call, CALLS) EACH(size, 4) EACH(here, KINDS) EACH(there, KINDS) {
+            left = (me + ranks - !to_itself) % ranks, right = (me + !to_itself) % ranks;
             if (++turn % 23 == 0 || getenv("EVERY")) try_access(flavor, &w, call, turn % EPOCHS, here, there, SIZES[size]);
         }
         close_window(flavor, &w);
     }
+    left = (me + ranks - 1) % ranks, right = (me + 1) % ranks;
 }
 
 /* A swap and a fetch of the same word exclude each other, also in a window of one process. */
@@ -248,17 +250,61 @@ static void unaligned(void) {
     close_window(ALLOCATED, &w);
 }
 
-/* Rank 1 watches its own window, with each call in turn, while rank 0 puts there. */
+/* Each rank offers rank 0 a row of pairs, and then reads the least of them back. */
+#define PAIRS_OF(T, type) \
+    EACH(size, 3) { \
+        struct { T value; int at; } own[2000], got[2000] = {0}; \
+        struct window w = open_window(ALLOCATED, WORLD); \
+        int n = (int[]){1, 5, 2000}[size]; \
+        EACH(i, n) own[i].value = -1 - (me + i + 1) % ranks, own[i].at = 100000 + me; \
+        MPI_Win_lock_all(0, w.win); \
+        MPI_Accumulate(own, n, type, 0, 0, n, type, MPI_MINLOC, w.win), MPI_Win_flush(0, w.win), MPI_Barrier(WORLD); \
+        n > 1 ? MPI_Get_accumulate(NULL, 0, MPI_DATATYPE_NULL, got, n, type, 0, 0, n, type, MPI_NO_OP, w.win) \
+              : MPI_Fetch_and_op(own, got, type, 0, 0, MPI_MINLOC, w.win); \
+        MPI_Win_unlock_all(w.win); \
+        EACH(i, n) CHECK(got[i].value == -ranks && (got[i].at - 100000 + i + 2) % ranks == 0 && got[i].at >= 100000, #type " %d of %d", i, n); \
+        close_window(ALLOCATED, &w); \
+    }
+
+static void pairs(void) {
+    PAIRS_OF(short, MPI_SHORT_INT)
+    PAIRS_OF(int, MPI_2INT)
+    PAIRS_OF(long, MPI_LONG_INT)
+    PAIRS_OF(double, MPI_DOUBLE_INT)
+    PAIRS_OF(long double, MPI_LONG_DOUBLE_INT)
+}
+
+/* Rank 1 keeps attaching memory below the region that rank 0 is using. */
+static void attachments(void) {
+    enum { PAGE = 4096 };
+    static char pages[8][2 * PAGE];
+    MPI_Aint start = (MPI_Aint)pages[7];
+    MPI_Request done;
+    MPI_Win win;
+    MPI_Win_create_dynamic(MPI_INFO_NULL, WORLD, &win);
+    MPI_Win_attach(win, pages[7], 8), MPI_Bcast(&start, 1, MPI_AINT, 1, WORLD), MPI_Win_lock_all(0, win);
+    EACH(i, me ? 0 : 300) MPI_Put(out, 1, MPI_DOUBLE, 1, start, 1, MPI_DOUBLE, win), MPI_Win_flush(1, win);
+    MPI_Ibarrier(WORLD, &done);
+    for (int is_done = 0; !is_done; MPI_Test(&done, &is_done, MPI_STATUS_IGNORE)) {
+        EACH(i, me == 1 ? 6 : 0) MPI_Win_attach(win, pages[i], 8);
+        EACH(i, me == 1 ? 6 : 0) MPI_Win_detach(win, pages[i]);
+    }
+    MPI_Win_unlock_all(win), MPI_Win_detach(win, pages[7]), MPI_Win_free(&win);
+}
+
+/* Rank 1 watches its own window, with each call in turn, while rank 0 writes there. */
 static void watches(void) {
     struct window w = open_window(ALLOCATED, WORLD);
     MPI_Win_lock_all(0, w.win);
-    EACH(how, 4) {
-        double value = 1;
+    EACH(how, 5) {
+        double value = 1, seen;
+        MPI_Request request;
         MPI_Barrier(WORLD);
-        if (me == 0) usleep(20000), MPI_Put(&value, 1, MPI_DOUBLE, 1, 8 * how, 1, MPI_DOUBLE, w.win), MPI_Win_flush(1, w.win);
+        if (me == 0) usleep(20000), MPI_Accumulate(&value, 1, MPI_DOUBLE, 1, 8 * how, 1, MPI_DOUBLE, MPI_SUM, w.win), MPI_Win_flush(1, w.win);
         while (me == 1 && !((volatile double *)w.cells)[how]) {
             if (how < 2) (how ? MPI_Win_flush_local : MPI_Win_flush)(1, w.win);
-            if (how >= 2) (how == 3 ? MPI_Win_flush_local_all : MPI_Win_flush_all)(w.win);
+            if (how / 2 == 1) (how == 3 ? MPI_Win_flush_local_all : MPI_Win_flush_all)(w.win);
+            if (how == 4) MPI_Rget(&seen, 1, MPI_DOUBLE, 1, 0, 1, MPI_DOUBLE, w.win, &request), MPI_Wait(&request, MPI_STATUS_IGNORE);
         }
     }
     MPI_Win_unlock_all(w.win);
@@ -367,7 +413,7 @@ int main(int count, char **words) {
 #define PART(name) \
     if (!strcmp(*word, #name)) name();
         PART(messages) PART(accesses) PART(swaps) PART(unaligned) PART(watches) PART(spins)
-        PART(threads) PART(forcing) PART(outside) PART(flood)
+        PART(threads) PART(forcing) PART(outside) PART(flood) PART(pairs) PART(attachments)
         int faults = wrong;
         MPI_Allreduce(MPI_IN_PLACE, &faults, 1, MPI_INT, MPI_SUM, WORLD);
         if (!me && !faults) puts(*word), fflush(stdout);

@@ -1,0 +1,143 @@
+/* Mends the accesses to windows that Open MPI's path for networks gets wrong. */
+#include "fabric/mpi/collectives.h"
+#include "openmpi.h"
+#include <string.h>
+
+/* Version 5 reads how many regions a dynamic window has before it locks their list. If the target attaches one between
+ * the two, the last is missed. The next try reads the list anew, so that error is kept from the handler at first. */
+
+enum { MPI_ERR_RMA_RANGE = 68, MOST_TRIES = 64 };
+static __thread int tries_left;
+
+EXPORT int ompi_errhandler_invoke(void *handler, void *object, int kind, int error, const char *where) {
+    if (tries_left > 0 && error == MPI_ERR_RMA_RANGE) return error;
+    tries_left = 0;
+    return HIDDEN(ompi_errhandler_invoke)(handler, object, kind, error, where);
+}
+
+#define UNTIL_IN_RANGE(call) \
+    ({ \
+        int error_; \
+        tries_left = is_version_4() ? 0 : MOST_TRIES; \
+        while ((error_ = call) == MPI_ERR_RMA_RANGE && tries_left) tries_left--; \
+        tries_left = 0; \
+        error_; \
+    })
+
+/* An accumulate takes the pairs of MPI_MINLOC that have padding, such as MPI_DOUBLE_INT, to lie closer than they do. */
+
+static bool has_padding(handle type) {
+    return type == PREDEFINED(ompi_mpi_double_int) || type == PREDEFINED(ompi_mpi_long_int) ||
+           type == PREDEFINED(ompi_mpi_longdbl_int);
+}
+
+/* The library's path for derived types goes pair by pair, and is right. The type is kept for good. */
+static handle as_derived(handle type) {
+    static _Atomic handle made[TYPE_INDICES];
+    handle derived = made[type_index(type)];
+    if (derived) return derived;
+    LIBRARY(MPI_Type_contiguous, 1, type, &derived);
+    LIBRARY(MPI_Type_commit, &derived);
+    return made[type_index(type)] = derived;
+}
+
+/* MPI_SHORT_INT has its padding inside, which that path cannot handle either. This is MPI_2INT, which is as large, with
+ * the number by which the library chooses an operation's function taken from MPI_SHORT_INT. */
+static handle whole_short_int(void) {
+    static _Atomic handle made;
+    if (made) return made;
+    const char *pair = (char *)PREDEFINED(ompi_mpi_short_int), *whole = (char *)PREDEFINED(ompi_mpi_2int);
+    const void *sample = (void *)as_derived((handle)whole); /* a predefined type does not know its own class */
+    size_t bytes = size_as(sample, "ompi_datatype_t"), number_at = size_as(sample, "opal_datatype_t");
+    char *copy = memcpy(allocate(bytes), whole, bytes);
+    memcpy(copy + number_at, pair + number_at, sizeof(int32_t));
+    return made = (handle)copy;
+}
+
+static bool is_made_of_short_int(handle type) {
+    static handle (*element_of)(handle);
+    if (!element_of) element_of = hidden_symbol("ompi_datatype_get_single_predefined_type_from_args");
+    return type && type != MPI_DATATYPE_NULL && element_of(type) == PREDEFINED(ompi_mpi_short_int);
+}
+
+/* An accumulate that returns nothing passes its origin's type for the result's too. */
+static void mend_pairs(handle *origin, handle *result, handle *target, int target_count, handle op) {
+    handle pair = PREDEFINED(ompi_mpi_short_int);
+    if (target_count > 1 && has_padding(*target)) *target = as_derived(*target);
+    if (target_count <= 0 || !is_made_of_short_int(*target)) return;
+    if (*target != pair || *result != pair || (*origin != pair && op != PREDEFINED(ompi_mpi_op_no_op)))
+        die("over a network, Open MPI cannot accumulate a type that is derived from MPI_SHORT_INT. Use MPI_2INT");
+    *origin = *result = *target = whole_short_int();
+}
+
+#define COPIES(name) REPLACES(name, UNTIL_IN_RANGE(LIBRARY(MPI_##name, ARGS())))
+#define ACCUMULATES(name, ...) REPLACES(name, (mend_pairs(__VA_ARGS__), UNTIL_IN_RANGE(LIBRARY(MPI_##name, ARGS()))))
+COPIES(Put)
+COPIES(Rput)
+COPIES(Get)
+COPIES(Rget)
+ACCUMULATES(Accumulate, &c, &c, &g, f, h)
+ACCUMULATES(Raccumulate, &c, &c, &g, f, h)
+ACCUMULATES(Get_accumulate, &c, &f, &j, i, k)
+ACCUMULATES(Fetch_and_op, &c, &c, &c, 1, f)
+
+/* It has one argument more than ARGS. */
+#define FETCHES(name) \
+    EXPORT int name(ARGS(long), handle *request) { \
+        mend_pairs(&c, &f, &j, i, k); \
+        return UNTIL_IN_RANGE(HIDDEN(name)(ARGS(), request)); \
+    }
+BOTH_NAMES(FETCHES, Rget_accumulate)
+
+/* MPI_Compare_and_swap in version 4 */
+
+/* Part of its ompi_win_t. */
+struct window_fields {
+    handle group;
+    uint16_t flags, flavor;
+    enum { SAME_OR_NO_OPERATION, SAME_OPERATION, ANY_OPERATIONS } accumulates;
+};
+
+/* Every other accumulate is a get and a put under the target's lock (pilot/fabric/other_mpis.py). A swap takes that
+ * lock too only if the window may see any mix of operations, which no info can say. */
+static void have_swaps_take_lock(handle window, handle group) {
+    char *at = (char *)window, *end = at + size_as(at, "ompi_win_t") - sizeof(struct window_fields);
+    while (at <= end && *(handle *)at != group) at += sizeof group;
+    if (at <= end) ((struct window_fields *)at)->accumulates = ANY_OPERATIONS;
+}
+
+static long window_attribute(handle window, int key) {
+    long value;
+    LIBRARY(MPI_Win_get_attr, window, key, &value, &(int){0});
+    return value;
+}
+
+/* The library would use a key that a window of one process lacks. The read has it check the arguments. */
+static int swap_in_memory(const void *new, const void *compared, void *old, handle type, long place, handle window) {
+    enum { MPI_WIN_BASE = 7, MPI_WIN_DISP_UNIT = 9 };
+    static uint64_t unused;
+    uint64_t seen, wanted;
+    int error = LIBRARY(MPI_Fetch_and_op, new, &unused, type, 0, place, PREDEFINED(ompi_mpi_op_no_op), window);
+    if (error) return error;
+    long address = window_attribute(window, MPI_WIN_BASE) + place * *(int *)window_attribute(window, MPI_WIN_DISP_UNIT);
+    memcpy(&seen, compared, sizeof seen);
+    memcpy(&wanted, new, sizeof wanted);
+    __atomic_compare_exchange_n((uint64_t *)address, &seen, wanted, false, __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
+    memcpy(old, &seen, sizeof seen);
+    return 0;
+}
+
+static int swap(const void *new, const void *compared, void *old, handle type, int rank, long place, handle window) {
+    handle group;
+    if (is_version_4() && !LIBRARY(MPI_Win_get_group, window, &group)) {
+        int ranks;
+        have_swaps_take_lock(window, group);
+        LIBRARY(MPI_Group_size, group, &ranks);
+        LIBRARY(MPI_Group_free, &group);
+        if (ranks == 1 && !rank && builtin_size(type) == sizeof(uint64_t))
+            return swap_in_memory(new, compared, old, type, place, window);
+    }
+    return UNTIL_IN_RANGE(LIBRARY(MPI_Compare_and_swap, new, compared, old, type, rank, place, window));
+}
+
+REPLACES(Compare_and_swap, swap((void *)a, (void *)b, (void *)c, d, e, f, g))
