@@ -11,7 +11,8 @@
 #include <sys/times.h>
 #include <sys/wait.h>
 
-enum { CALL_PIDFD_SEND_SIGNAL = 424, CALL_PIDFD_OPEN = 434, KERNEL_SIGSET_BYTES = 8 };
+enum { CALL_PIDFD_SEND_SIGNAL = 424, CALL_PIDFD_OPEN = 434, CALL_CLONE3 = 435 };
+enum { KERNEL_SIGSET_BYTES = 8, IOPRIO_OF_USER = 3 };
 
 int is_monotonic_futex_wait(int operation) {
     enum { LOCK_PI2 = 13 };
@@ -57,7 +58,6 @@ static long pass_on(long number, long a, long b, long c, long d, long e, long f)
     return result;
 }
 
-long wrapped_syscall(long number, long a, long b, long c, long d, long e, long f) __asm__("syscall");
 EXPORT long wrapped_syscall(long number, long a, long b, long c, long d, long e, long f) {
     if (!shim_active()) return NEXT(syscall)(number, a, b, c, d, e, f);
     switch (number) {
@@ -88,7 +88,28 @@ EXPORT long wrapped_syscall(long number, long a, long b, long c, long d, long e,
     case SYS_setsid: return setsid();
     case SYS_sched_getaffinity:
     case SYS_sched_getattr:
-    case SYS_sched_setattr: return WITH_HOST_PID(raw_syscall(number, host_task(a), b, c, d, 0, 0));
+    case SYS_sched_setattr:
+    case SYS_sched_getparam:
+    case SYS_sched_setparam:
+    case SYS_sched_getscheduler:
+    case SYS_sched_setscheduler:
+    case SYS_sched_rr_get_interval:
+    case SYS_get_robust_list:
+    case SYS_migrate_pages:
+    case SYS_move_pages:
+    case SYS_rt_sigqueueinfo:
+    case SYS_process_vm_readv:
+    case SYS_process_vm_writev: return WITH_HOST_PID(raw_syscall(number, host_task(a), b, c, d, e, f));
+    case SYS_kcmp:
+    case SYS_rt_tgsigqueueinfo: return WITH_HOST_PID(raw_syscall(number, host_task(a), host_task(b), c, d, e, f));
+    case SYS_ioprio_get:
+    case SYS_ioprio_set:
+        return WITH_HOST_PID(raw_syscall(number, a, (int)a == IOPRIO_OF_USER ? b : host_task(b), c, 0, 0, 0));
+    case SYS_perf_event_open: return WITH_HOST_PID(raw_syscall(number, a, host_task(b), c, d, e, f));
+    case SYS_fork:
+    case SYS_clone:
+    case CALL_CLONE3: return program_pid(NEXT(syscall)(number, a, b, c, d, e, f));
+    case SYS_waitid: return await_child(a, b, (void *)c ?: &(siginfo_t){0}, d, (void *)e);
     case SYS_sched_setaffinity: return sched_setaffinity(a, b, (void *)c);
     case SYS_prlimit64: return prlimit(a, b, (void *)c, (void *)d);
     case SYS_getrlimit: return getrlimit(a, (void *)b);

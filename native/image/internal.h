@@ -11,6 +11,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -105,6 +106,7 @@ extern TLS volatile struct wait_note { long began_ns, call_plus_one; } wait_note
 
 /* direct_calls.c */
 int is_monotonic_futex_wait(int operation);
+long wrapped_syscall(long number, long a, long b, long c, long d, long e, long f) __asm__("syscall");
 
 /* stacks.c */
 extern TLS volatile int is_prepared;
@@ -176,6 +178,7 @@ void publish_thread_id(int program_tid); /* of the calling thread, which has jus
 int program_pid(int pid);
 int host_pid(int pid);
 int host_task(int id); /* also of a thread */
+int await_child(idtype_t type, id_t id, siginfo_t *info, int options, struct rusage *usage);
 int has_other_pids(void); /* the program's pids differ from this kernel's */
 
 /* environment.c */

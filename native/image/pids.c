@@ -19,6 +19,11 @@ static struct {
 } table;
 _Static_assert(offsetof(typeof(table), pair[1]) == 16, "pilot/image/pids.py reads and writes pairs of ints");
 
+/* Until the first restore, the next `count` host ids from `first_host` on are shown from `first` on, to be short. */
+static struct {
+    int first_host, host_limit, first, count;
+} window;
+
 static long open_table(int flags) {
     char path[64] = RUN_DIR "/pids-", *end = path + strlen(path);
     for (unsigned digits = shim_rank(), i = 0; i < 8; i++, digits <<= 4) *end++ = "0123456789abcdef"[digits >> 28];
@@ -31,6 +36,8 @@ void load_pids(void) {
     SYS(close, fd);
     table.count = bytes > 0 ? (bytes - 1) / sizeof(struct id_pair) : 0; /* all but the two leading numbers */
     if (table.generation < 0) abort();
+    memset(&window, 0, sizeof window);
+    if (table.generation && !table.count) read_file(RUN_DIR "/pid-window", &window, sizeof window);
 }
 
 void publish_thread_id(int program_tid) {
@@ -44,6 +51,8 @@ int program_pid(int pid) {
     if (pid <= 0) return pid;
     for (int i = 0; i < table.count; i++)
         if (table.pair[i].host == pid) return table.pair[i].program;
+    int offset = pid - window.first_host + (pid < window.first_host ? window.host_limit : 0);
+    if (offset < window.count) return window.first + offset;
     return pid | (unsigned)table.generation << HOST_PID_BITS;
 }
 
@@ -53,6 +62,9 @@ int host_pid(int pid) {
     if (pid <= 0) return pid;
     for (int i = 0; i < table.count; i++)
         if (table.pair[i].program == pid) return table.pair[i].host;
+    if (window.count && pid < NOBODY) return pid; /* from a static program or a raw call; none can be stale yet */
+    if (pid >= window.first && pid - window.first < window.count)
+        return (window.first_host + pid - window.first) % window.host_limit;
     return pid >> HOST_PID_BITS == table.generation ? pid & (NOBODY - 1) : NOBODY;
 }
 
@@ -134,7 +146,7 @@ static long sleep_until_change(idtype_t type, id_t id, siginfo_t *info, int opti
     return error;
 }
 
-static int await_child(idtype_t type, id_t id, siginfo_t *info, int options, struct rusage *usage) {
+int await_child(idtype_t type, id_t id, siginfo_t *info, int options, struct rusage *usage) {
     pthread_testcancel();
     for (;;) {
         long error = ATOMICALLY(collect(type, id, info, options | WNOHANG, usage));

@@ -122,7 +122,7 @@ __attribute__((optimize("no-stack-protector"))) static void resume(struct handov
     int flags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM | CLONE_SETTLS;
     for (struct thread *t = parked_threads; t; t = t->next) {
         reviving++;
-        if (t != first && clone(revive, spare_stack(t), flags, t, 0, t->fs) < 0) SYS(exit_group, 125);
+        if (t != first && NEXT(clone)(revive, spare_stack(t), flags, t, 0, t->fs) < 0) SYS(exit_group, 125);
     }
     __asm__ volatile("mov %0, %%rsp\n call *%1" ::"r"(spare_stack(first)), "r"(revive), "D"(first) : "memory");
 }

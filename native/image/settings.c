@@ -69,6 +69,7 @@ EXPORT int prctl(int option, ...) {
     for (int i = 0; i < 4; i++) argument[i] = va_arg(list, long);
     va_end(list);
     if (option == PR_SET_PDEATHSIG) argument[0] = host_signal(argument[0]);
+    if (option == PR_SET_PTRACER && argument[0] > 0) argument[0] = host_pid(argument[0]);
     int result = NEXT(prctl)(option, argument[0], argument[1], argument[2], argument[3]);
     if (option == PR_GET_PDEATHSIG && result == 0) *(int *)argument[0] = program_signal(*(int *)argument[0]);
     return result;

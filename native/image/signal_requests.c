@@ -75,7 +75,7 @@ EXPORT int lio_listio64(int mode, struct aiocb64 *const requests[], int count, s
     return lio_listio(mode, (struct aiocb *const *)requests, count, event);
 }
 
-/* A descriptor can signal a process when it has data. */
+/* A descriptor can signal a process when it has data, and a lock names its holder. */
 EXPORT int fcntl(int fd, int command, ...) {
     va_list list;
     va_start(list, command);
@@ -84,6 +84,9 @@ EXPORT int fcntl(int fd, int command, ...) {
     if (command == F_SETSIG) argument = host_signal(argument);
     if (command == F_SETOWN) argument = host_pid(argument);
     int result = NEXT(fcntl)(fd, command, argument);
+    struct flock *lock = (void *)argument;
+    if (!result && (command == F_GETLK || command == F_OFD_GETLK) && lock->l_type != F_UNLCK)
+        lock->l_pid = program_pid(lock->l_pid);
     return command == F_GETSIG ? program_signal(result) : command == F_GETOWN ? program_pid(result) : result;
 }
 

@@ -160,8 +160,8 @@ os.write(hidden, b'done')"""
 
 
 def test_no_node_is_given_ids_that_a_live_process_or_another_node_has():
-    given, held = [pids.first_generation(node) for node in range(100)], set(range(100))
-    assert set(given) == held
+    given, held = [pids.first_generation(node) for node in range(100)], set(range(102))
+    assert set(given) == held - {1, 2}  # the windows lie in those
     for _ in range(600):
         taken = held | set(given)
         given = [pids.next_generation(node, given[-1], taken) for node in range(100)]

@@ -105,7 +105,7 @@ async def test_a_script_has_the_limits_that_it_sets(tmp_path):
 
 async def test_nodes_give_out_different_ids_and_a_helper_of_the_before_step_moves(tmp_path):
     """The nodes of a test share the host's ids, so it looks at the part that tells them apart."""
-    show = "sh -c 'echo $(($$ >> 22))'"
+    show = "sh -c 'ionice -p $$ >/dev/null && echo $(($$ >> 22))'"
     before = f"(until [ -e {tmp_path}/go ]; do sleep 0.05; done; echo > helped) >/dev/null 2>&1 &"
     script = f"{show}; touch {tmp_path}/ready$PMI_RANK; until [ -e helped ]; do sleep 0.05; done; {show}"
     async with Rig(tmp_path / "rig") as rig:
@@ -154,3 +154,20 @@ async def test_opening_the_jobs_input_by_name_goes_on_where_it_was(tmp_path):
         tmp_path, inputs, "bash", "-c", f"[ $PMI_RANK = 1 ] || {{ {script}; }}", stdin="in"
     )
     assert printed.split() == ["1", "2", "3", "4", "3", "4", "121"]
+
+
+OWN_IDS = """
+import ctypes, fcntl, os, socket, struct
+libc, pid = ctypes.CDLL(None), os.getpid()
+fcntl.lockf(file := open(f"lock.{pid}", "w"), fcntl.LOCK_EX)
+if (child := libc.syscall(57)) == 0:
+    os._exit(struct.unpack("hhqqi", fcntl.fcntl(file, fcntl.F_GETLK, struct.pack("hhqqi", 1, 0, 0, 0, 0)))[4] != pid)
+peer = struct.unpack("3i", socket.socketpair()[0].getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
+print(pid < 10**7, os.waitpid(child, 0) == (child, 0), peer == pid, os.path.exists("/proc/1"))
+"""
+
+
+async def test_ids_beyond_the_first_node_are_short_and_hold_in_rare_calls(tmp_path):
+    async with Rig(tmp_path) as rig:
+        run = rig.launch(await rig.spec(4, sys.executable, "-c", OWN_IDS), await rig.add_nodes(*"aaaa"))
+        assert await rig.printed(await run.report(Exited)) == "True True True True\n" * 4

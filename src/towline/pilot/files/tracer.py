@@ -14,6 +14,7 @@ import fcntl
 import math
 import mmap
 import os
+import re
 import signal
 import threading
 from collections.abc import Callable, Sequence
@@ -42,6 +43,7 @@ _AT_CALL, _AFTER_EXEC, _GROUP_STOP = signal.SIGTRAP | 0x80, 4, 128
 _OWN_TRACEES = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD
 _MMAP, _GETPID, _SYSCALL_BYTES = 9, 39, 2
 _SIGACTION, _KILL, _FCNTL, _PIDFD_SEND_SIGNAL, _OPENS = 13, 62, 72, 424, (2, 257)
+_AIMED_AT_A_PROCESS = (_KILL, 121, 124, 203, 204, 302, 434)  # getpgid, getsid, affinities, prlimit64 and pidfd_open
 _STARTS = (56, 57, 58, EXECVE, 435)  # clone, fork, vfork and clone3
 _NOT_YET_MADE = -errno.ENOSYS  # the result register, at the stop before a call
 _ARGUMENTS = ("rdi", "rsi", "rdx", "r10", "r8", "r9")
@@ -160,8 +162,8 @@ class _Family:
             return _TO_NEXT_CALL, 0
         elif self._to_unignore.get(thread):
             self._unignore(thread, registers)
-        elif registers.number in (_KILL, _PIDFD_SEND_SIGNAL):
-            self._before_signalling(thread, registers)
+        elif registers.number in (*_AIMED_AT_A_PROCESS, _PIDFD_SEND_SIGNAL):
+            self._before_aiming(thread, registers)
         elif registers.number in PATH_CALLS:
             self._before_call(thread, registers)
         _ptrace(_SET_REGISTERS, thread, 0, ctypes.addressof(registers))
@@ -182,13 +184,16 @@ class _Family:
         _set_arguments(registers, (self._to_unignore[thread].pop(), self._pages[thread], 0, 8, 0, 0))
         registers.number, self._after_call[thread] = _SIGACTION, lambda after: _repeat_call(after, before)
 
-    def _before_signalling(self, thread: int, registers: _Registers) -> None:
+    def _before_aiming(self, thread: int, registers: _Registers) -> None:
         arguments = [getattr(registers, name) for name in _ARGUMENTS]
-        if registers.number == _KILL:
+        if registers.number in _AIMED_AT_A_PROCESS:
             registers.rdi = host_pid_for(thread, ctypes.c_int(registers.rdi).value)
+        if registers.number == _KILL:
             is_for_outsider = registers.rdi != thread and not os.path.exists(f"/proc/{thread}/task/{registers.rdi}")
         else:
-            is_for_outsider = not registers.rdx  # or else its siginfo names the signal too
+            is_for_outsider = (
+                registers.number == _PIDFD_SEND_SIGNAL and not registers.rdx
+            )  # or else its siginfo names the signal too
         if is_for_outsider:
             registers.rsi = traced_signals.stand_in(ctypes.c_int(registers.rsi).value)
         self._after_call[thread] = lambda after: _set_arguments(after, arguments)
@@ -200,7 +205,9 @@ class _Family:
                 closes = arguments[PATH_CALLS[registers.number][1] + 1] & os.O_CLOEXEC
                 _set_arguments(registers, (fd, fcntl.F_DUPFD_CLOEXEC if closes else fcntl.F_DUPFD, 0, 0, 0, 0))
                 registers.number = _FCNTL
-            elif detour := self._ask(thread, registers.rip, registers.number, arguments):
+            elif detour := _to_host_process(thread, registers.number, arguments) or self._ask(
+                thread, registers.rip, registers.number, arguments
+            ):
                 if thread not in self._pages:
                     return self._map_page(thread, registers, before)
                 with open(f"/proc/{thread}/mem", "wb", buffering=0) as memory:
@@ -252,6 +259,13 @@ class _Family:
 def _repeat_call(after: _Registers, before: _Registers) -> None:
     ctypes.memmove(ctypes.addressof(after), ctypes.addressof(before), ctypes.sizeof(before))
     after.rax, after.rip = before.number, before.rip - _SYSCALL_BYTES
+
+
+def _to_host_process(thread: int, number: int, arguments: Sequence[int]) -> Detour | None:
+    with contextlib.suppress(OSError):  # the call is about to fail by itself
+        if found := re.fullmatch(rb"/proc/(\d{7,10})(/.*|)", path := path_given(thread, PATH_CALLS[number], arguments)):
+            return Detour(PATH_CALLS[number][1], path, b"/proc/%d%s" % (host_pid_for(thread, int(found[1])), found[2]))
+    return None
 
 
 def _job_input_opened(thread: int, number: int, arguments: Sequence[int]) -> int | None:

@@ -10,6 +10,7 @@ import struct
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 from towline.pilot.image import procfs
 from towline.pilot.image.layout import RUN_DIR_FD
@@ -18,11 +19,34 @@ MAX_PROCESSES = 1023  # of one rank; the rank parent takes one more entry
 _RANK_VARIABLE = re.compile(rb"(?:^|\0)TOWLINE_RANK=(-?\d+)\0")
 _HOST_PID_BITS = 22
 _GENERATIONS = 511  # and 0, which leaves the host's ids as they are, and so is never for a restored rank
+_SHORT_IDS, _WINDOW_FILE = range(1 << _HOST_PID_BITS, 10**7), "pid-window"
 GENERATIONS_OF_VERSION_5 = range(256)  # such an image does not say which it holds
 
 
 def first_generation(node: int) -> int:
-    return node and next_generation(node - 1, 0, ())
+    """The first node keeps the host's ids."""
+    return node and next_generation(node - 1, 0, generations_of(_SHORT_IDS[:: 1 << _HOST_PID_BITS]))
+
+
+class Window(NamedTuple):
+    """At a job's start, so many of a node's next ids have at most seven digits, like any of Linux's own.
+
+    Programs make room for no more in a file's name.
+    """
+
+    first_host: int = 0
+    host_limit: int = 0
+    first: int = 0
+    size: int = 0
+
+    @classmethod
+    def of(cls, node: int, nodes: int, next_host_pid: int) -> "Window":
+        host_limit, share = int(Path("/proc/sys/kernel/pid_max").read_text()), len(_SHORT_IDS) // (nodes - 1)
+        return cls(next_host_pid, host_limit, _SHORT_IDS[(node - 1) * share], min(share, host_limit))
+
+    def publish(self, run_dir: Path) -> None:
+        if not (path := run_dir / _WINDOW_FILE).exists():  # or else processes may be reading it
+            path.write_bytes(struct.pack("4i", *self))
 
 
 def next_generation(node: int, last: int, held: Collection[int]) -> int:
@@ -41,8 +65,19 @@ class PidTable:
     generation: int = 0
     restores: int = 0
     restored: dict[int, int] = field(default_factory=dict)  # the program's id by the host's
+    window: Window = field(default_factory=Window)
+
+    @property
+    def generations_held(self) -> set[int]:
+        first_and_last = (self.window.first, self.window.first + self.window.size)
+        return {self.generation, *generations_of([*self.restored.values(), *first_and_last])}
 
     def program_pid(self, host_pid: int) -> int:
+        if (
+            self.window.size
+            and (offset := (host_pid - self.window.first_host) % self.window.host_limit) < self.window.size
+        ):
+            return self.window.first + offset
         return self.restored.get(host_pid, host_pid | self.generation << _HOST_PID_BITS)
 
     def publish(self, run_dir: Path, rank: int) -> None:
@@ -64,9 +99,13 @@ def host_pid_for(asker: int, pid: int) -> int:
     """Of a process or group that the process `asker` names, though it has no library to translate for it."""
     with contextlib.suppress(OSError):
         if abs(pid) >> _HOST_PID_BITS and (rank := rank_of(asker)) is not None:
-            table = _path(Path(f"/proc/{asker}/fd/{RUN_DIR_FD}"), rank).read_bytes()
-            (generation, _), *pairs = struct.iter_unpack("2i", table)
+            run_dir = Path(f"/proc/{asker}/fd/{RUN_DIR_FD}")
+            (generation, _), *pairs = struct.iter_unpack("2i", _path(run_dir, rank).read_bytes())
             host_pid: int = dict(pairs).get(abs(pid), abs(pid) ^ generation << _HOST_PID_BITS)
+            if not pairs and abs(pid) in _SHORT_IDS and (run_dir / _WINDOW_FILE).exists():
+                window = Window(*struct.unpack("4i", (run_dir / _WINDOW_FILE).read_bytes()))
+                if 0 <= (offset := abs(pid) - window.first) < window.size:
+                    host_pid = (window.first_host + offset) % window.host_limit
             return host_pid if pid > 0 else -host_pid
     return pid
 

@@ -33,7 +33,7 @@ from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.open_files import Identity, NodeFiles, OpenFiles, identity
 from towline.pilot.image.parking import Parked, park_all
 from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
-from towline.pilot.image.pids import PidTable, first_generation, generations_of, next_generation, rank_of
+from towline.pilot.image.pids import PidTable, Window, first_generation, next_generation, rank_of
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage
 from towline.pilot.image.refusals import Patience
@@ -151,7 +151,11 @@ class Processes:
             env.pop("LD_LIBRARY_PATH", None)
         env |= {name: value for name, value in start.env.items() if value}
         self._names.begin()
-        if (pids := PidTable(self._generation)).generation:
+        context, pids = self._context, PidTable(self._generation)
+        if self._generation and self._saved is None:
+            pids.window = Window.of(context.node, len(context.launch.nodes), self._rank_parent.pid)
+            pids.window.publish(context.run_dir)
+        if self._generation:
             pids.publish(self._context.run_dir, rank)
         pid, ending = await self._rank_parent.spawn(file, argv, env, cwd, _fds(stdio), settings=self._settings)
         flags = baseline.flags_in_use(self._context.launch.cpu_flags)
@@ -311,8 +315,7 @@ class Processes:
         self._stored_pages = StoredPages()
 
     def _empty_node(self) -> NodeImages:
-        tables = [entry.pids for entry in self._ranks.values()]
-        held = {table.generation for table in tables}.union(*(generations_of(t.restored.values()) for t in tables))
+        held = {each for entry in self._ranks.values() for each in entry.pids.generations_held}
         return NodeImages(version=IMAGE_VERSION, ranks={}, generation=self._generation, generations_held=sorted(held))
 
     def _empty_capture(self, rank: int, entry: _Rank, now: clocks.Readings, files: NodeFiles) -> CapturedRank:
