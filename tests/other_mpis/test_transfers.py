@@ -37,9 +37,19 @@ def test_the_program_expects_what_stock_gives(tmp_path):
     assert LIBRARIES["mpich"].run(tmp_path / "in", 2, "./model", *parts)[0].splitlines() == parts
 
 
-@pytest.mark.parametrize(("call", "side"), [(PUT, "ABOVE"), (RGET, "BELOW"), (ADD, "BELOW"), (RFETCH_ADD, "ABOVE")])
-def test_an_access_with_holes_one_byte_outside_the_window_ends_the_job(user, call, side):
-    LIBRARIES["mpich"].build("transfers.c", user.cwd, "-pthread")
+@pytest.mark.parametrize(
+    ("name", "call", "side"),
+    [
+        ("mpich", PUT, "ABOVE"),
+        ("mpich", RGET, "BELOW"),
+        ("mpich", ADD, "BELOW"),
+        ("mpich", RFETCH_ADD, "ABOVE"),
+        ("openmpi4", PUT, "BELOW"),
+        ("openmpi5", RFETCH_ADD, "BELOW"),
+    ],
+)
+def test_an_access_with_holes_one_byte_outside_the_window_ends_the_job(user, name, call, side):
+    LIBRARIES[name].build("transfers.c", user.cwd, "-pthread")
     done = user("run", "-n", 2, "--env", f"CALL={call}", "--env", f"{side}=1", "--", "./model", "outside", status=1)
     assert done.stdout == "up to the edge\n"
     assert "a one-sided call reaches outside the window of rank" in done.stderr
@@ -62,3 +72,8 @@ def test_a_flood_is_held_back_near_the_end_of_memory_but_not_for_ever(user):
     assert user(*run, "export GO=$TMPDIR/go; (sleep 9; touch $GO) & ./model flood").stdout == "flood\n"
     impatient = "GO=never TOWLINE_FLOOD_BYTES=0 TOWLINE_FLOOD_PATIENCE=2 ./model flood"
     assert "rank 1 ran out of memory" in user(*run, impatient, status=1).stderr
+
+
+def test_the_thread_sanitizer_finds_no_race_with_a_put(user):
+    LIBRARIES["mpich"].build("transfers.c", user.cwd, "-pthread", "-fsanitize=thread")
+    assert user("run", "-n", 2, "--env", "SINGLE=1", "--", "./model", "busy").stdout == "busy\n"

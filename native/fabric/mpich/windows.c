@@ -1,11 +1,9 @@
 /* One-sided calls under MPICH. It carries out most of them in its own handlers, which check no bounds, so the origin
  * checks each against the size of the target's window. */
+#include "fabric/mpi/bounds.h"
 #include "fabric/mpi/collectives.h"
-#include "fabric/mpi/notes.h"
 #include "mpich.h"
 #include <limits.h>
-#include <stdio.h>
-#include <stdlib.h>
 
 BLOCKS(Win_lock)
 BLOCKS(Win_unlock)
@@ -16,73 +14,15 @@ BLOCKS(Win_flush_all)
 BLOCKS(Win_flush_local)
 BLOCKS(Win_flush_local_all)
 
-struct window {
-    struct note note;
-    int ranks, own_rank;
-    struct part {
-        long bytes, unit_bytes;
-    } parts[];
-};
+REPLACES(Win_free, WHILE_BLOCKING((forget_bounds((handle *)a), LIBRARY(MPI_Win_free, a))))
 
-static struct notes windows;
-
-int PMPI_Allgather(ARGS(long));
-
-static int note_window(handle window, handle comm, struct part own) {
-    int ranks;
-    if (shim_level() < 2) return 0;
-    LIBRARY(MPI_Comm_size, comm, &ranks);
-    struct window *noted = allocate(sizeof *noted + ranks * sizeof own);
-    *noted = (struct window){{window}, ranks};
-    LIBRARY(MPI_Comm_rank, comm, &noted->own_rank);
-    note_add(&windows, &noted->note);
-    return PMPI_Allgather((long)&own, sizeof own, MPI_BYTE, (long)noted->parts, sizeof own, MPI_BYTE, comm, 0, 0, 0, 0,
-                          0);
-}
-
-static int free_window(handle *window) {
-    if (window) free(note_take(&windows, *window));
-    return LIBRARY(MPI_Win_free, window);
-}
-
-#define MAKES(name, bytes, unit_bytes, comm) \
-    REPLACES(name, WHILE_BLOCKING(LIBRARY(MPI_##name, ARGS()) \
-                                      ?: note_window(*(handle *)f, comm, (struct part){bytes, unit_bytes})))
-MAKES(Win_create, b, (int)c, e)
-MAKES(Win_create_c, b, c, e)
-MAKES(Win_allocate, a, (int)b, d)
-MAKES(Win_allocate_c, a, b, d)
-MAKES(Win_allocate_shared, a, (int)b, d)
-MAKES(Win_allocate_shared_c, a, b, d)
-REPLACES(Win_free, WHILE_BLOCKING(free_window((handle *)a)))
-
-static bool is_own(handle window, int rank) {
-    const struct window *noted = note_find(&windows, window);
-    return noted && rank == noted->own_rank;
-}
-
-/* Other wrong arguments are left for the library to report. */
 static void check(handle window, int rank, long place, long count, handle type) {
-    const struct window *noted = note_find(&windows, window);
-    struct buffer target;
-    if (!noted || rank < 0 || rank >= noted->ranks || place < 0) return;
-    if (!buffer_describe(&target, (struct data){"", type, count}, 1) || !target.total_bytes) return;
-    long lower = 0, span = target.type_bytes;
-    if (!target.is_dense) LIBRARY(MPI_Type_get_true_extent_x, type, &lower, &span);
-    __int128 first = (__int128)place * noted->parts[rank].unit_bytes + lower;
-    __int128 last = first + (__int128)(count - 1) * target.type_extent;
-    if (MIN(first, last) >= 0 && MAX(first, last) + span <= noted->parts[rank].bytes) return;
-    char cause[128];
-    snprintf(cause, sizeof cause, "a one-sided call reaches outside the window of rank %d, which has %ld bytes", rank,
-             noted->parts[rank].bytes);
-    die(cause);
+    check_bounds(window, rank, place, count, type, BOTH_ENDS);
 }
 
 /* A put or get of a predefined type is the transport's, which checks it at the target. */
 static void check_copy(handle window, int rank, long place, long count, handle type) {
-    const struct window *noted = builtin_size(type) ? note_find(&windows, window) : NULL;
-    bool is_transports = noted && rank >= 0 && rank < noted->ranks && rank != noted->own_rank && noted->parts[rank].bytes;
-    if (!is_transports) check(window, rank, place, count, type);
+    if (!builtin_size(type) || !has_memory_elsewhere(window, rank)) check(window, rank, place, count, type);
 }
 
 /* Where the origin has holes and the target none, MPICH unpacks only when the window is flushed, which is after the
@@ -95,7 +35,8 @@ static int get_with_request(void *into, long count, handle type, int rank, long 
     if (is_own(window, rank)) let_library_progress(); /* the wait for such a request would not poll */
     bool is_packed = buffer_describe(&origin, (struct data){into, type, count}, 1) && !origin.is_dense &&
                      buffer_describe(&target, (struct data){"", target_type, target_count}, 1) && target.total_bytes;
-    if (!is_packed) return LIBRARY(MPI_Rget_c, into, count, type, rank, place, target_count, target_type, window, request);
+    if (!is_packed)
+        return LIBRARY(MPI_Rget_c, into, count, type, rank, place, target_count, target_type, window, request);
     handle whole, with_hole;
     long lower, span;
     LIBRARY(MPI_Type_contiguous_c, target_count, target_type, &whole);

@@ -1,4 +1,5 @@
 /* Mends the accesses to windows that Open MPI's path for networks gets wrong. */
+#include "fabric/mpi/bounds.h"
 #include "fabric/mpi/collectives.h"
 #include "openmpi.h"
 #include <string.h>
@@ -70,20 +71,25 @@ static void mend_pairs(handle *origin, handle *result, handle *target, int targe
     *origin = *result = *target = whole_short_int();
 }
 
-#define COPIES(name) REPLACES(name, UNTIL_IN_RANGE(LIBRARY(MPI_##name, ARGS())))
-#define ACCUMULATES(name, ...) REPLACES(name, (mend_pairs(__VA_ARGS__), UNTIL_IN_RANGE(LIBRARY(MPI_##name, ARGS()))))
-COPIES(Put)
-COPIES(Rput)
-COPIES(Get)
-COPIES(Rget)
-ACCUMULATES(Accumulate, &c, &c, &g, f, h)
-ACCUMULATES(Raccumulate, &c, &c, &g, f, h)
-ACCUMULATES(Get_accumulate, &c, &f, &j, i, k)
-ACCUMULATES(Fetch_and_op, &c, &c, &c, 1, f)
+/* The library checks only the upper end of an access. */
+static void check(handle window, int rank, long place, int count, handle type) {
+    if (type && !builtin_size(type)) check_bounds(window, rank, place, count, type, LOWER_END);
+}
+
+#define ACCESSES(name, ...) REPLACES(name, (__VA_ARGS__, UNTIL_IN_RANGE(LIBRARY(MPI_##name, ARGS()))))
+ACCESSES(Put, check(h, d, e, f, g))
+ACCESSES(Rput, check(h, d, e, f, g))
+ACCESSES(Get, check(h, d, e, f, g))
+ACCESSES(Rget, check(h, d, e, f, g))
+ACCESSES(Accumulate, check(i, d, e, f, g), mend_pairs(&c, &c, &g, f, h))
+ACCESSES(Raccumulate, check(i, d, e, f, g), mend_pairs(&c, &c, &g, f, h))
+ACCESSES(Get_accumulate, check(l, g, h, i, j), mend_pairs(&c, &f, &j, i, k))
+ACCESSES(Fetch_and_op, mend_pairs(&c, &c, &c, 1, f))
 
 /* It has one argument more than ARGS. */
 #define FETCHES(name) \
     EXPORT int name(ARGS(long), handle *request) { \
+        check(l, g, h, i, j); \
         mend_pairs(&c, &f, &j, i, k); \
         return UNTIL_IN_RANGE(HIDDEN(name)(ARGS(), request)); \
     }

@@ -1,4 +1,5 @@
 /* Mends the locks and flushes of windows, where Open MPI's path for networks differs from its path within a node. */
+#include "fabric/mpi/bounds.h"
 #include "fabric/mpi/collectives.h"
 #include "fabric/mpi/notes.h"
 #include "openmpi.h"
@@ -61,11 +62,10 @@ static int flush_locked(int (*flush)(), handle window) {
 
 static int free_window(handle *window) {
     if (window) free(note_take(&windows, *window));
+    forget_bounds(window);
     return LIBRARY(MPI_Win_free, window);
 }
 
-BLOCKS(Win_create)
-BLOCKS(Win_allocate)
 REPLACES(Win_lock, POLLS_FIRST(lock(a, b, c, d)))
 REPLACES(Win_unlock, POLLS_FIRST(unlock(a, b)))
 REPLACES(Win_lock_all, POLLS_FIRST(LIBRARY(MPI_Win_lock_all, a, b)))

@@ -34,9 +34,12 @@ static void *stand_by(void *unused) {
     }
 }
 
-/* The thread blocks all signals, which are the program's. Without it, accesses wait for the program to call MPI. */
+__attribute__((weak, visibility("default"))) void __tsan_init(void);
+
+/* The thread blocks all signals, which are the program's. Without it, accesses wait for the program to call MPI.
+ * ThreadSanitizer would take its writes for races with the program. */
 void start_standing_by(void) {
-    if (node->ranks == 1 && !spawned_met) return;
+    if (__tsan_init || (node->ranks == 1 && !spawned_met)) return;
     fabric_expect_threads();
     fabric_enter();
     bool is_needed = !is_standing_by;

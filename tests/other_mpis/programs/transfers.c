@@ -311,7 +311,19 @@ static void watches(void) {
     close_window(ALLOCATED, &w);
 }
 
-/* The same with no call at all. */
+/* A put arrives while its target is busy. */
+static void busy(void) {
+    struct window w = open_window(CREATED, WORLD);
+    out[99] = 1;
+    MPI_Win_fence(0, w.win);
+    MPI_Put(out, 100, MPI_DOUBLE, right, 0, 100, MPI_DOUBLE, w.win);
+    if (!me) usleep(100000);
+    MPI_Win_fence(0, w.win);
+    CHECK(w.cells[99] == 1, "%g", w.cells[99]);
+    close_window(CREATED, &w);
+}
+
+/* Rank 1 watches its window with no call at all. */
 static void spins(void) {
     struct window w = open_window(ALLOCATED, WORLD);
     double value = 1;
@@ -413,7 +425,7 @@ int main(int count, char **words) {
 #define PART(name) \
     if (!strcmp(*word, #name)) name();
         PART(messages) PART(accesses) PART(swaps) PART(unaligned) PART(watches) PART(spins)
-        PART(threads) PART(forcing) PART(outside) PART(flood) PART(pairs) PART(attachments)
+        PART(threads) PART(forcing) PART(outside) PART(flood) PART(pairs) PART(attachments) PART(busy)
         int faults = wrong;
         MPI_Allreduce(MPI_IN_PLACE, &faults, 1, MPI_INT, MPI_SUM, WORLD);
         if (!me && !faults) puts(*word), fflush(stdout);
