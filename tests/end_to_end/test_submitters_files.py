@@ -200,12 +200,13 @@ def test_a_private_key_among_the_inputs_leaves_only_on_purpose(run, top):
 def test_a_brought_folder_shows_the_submitters_times_modes_and_links(run, top):
     write(top, {"kit/new/a": "1", "kit/old/deep/b": "22", "single/file": ""})
     (top / "kit/latest").symlink_to(top / "kit/new")
+    (top / "kit/out").symlink_to(top / "single/file")
     (top / "kit/alias").symlink_to("latest")
     os.link(top / "kit/new/a", top / "kit/twin")
     (top / "kit/old").chmod(0o750)
-    for age, name in enumerate(("kit/old", "kit/new", "kit/latest", "single"), 1):
+    for age, name in enumerate(("kit/old", "kit/new", "kit/latest", "single", "kit/out"), 1):
         os.utime(top / name, (age * 1e8, age * 1e8), follow_symlinks=False)
-    look = "cd ../kit; stat -c '%n %a %h %Y' old new latest twin; stat -c '%a %Y' ../single; readlink latest alias"
+    look = "cd ../kit; stat -c '%n %a %h %Y' old new latest out twin; stat -c '%a %Y' ../single; readlink latest alias"
     look += "; ls -t; stat -c %s latest; [ twin -ef new/a ]; echo $?"
     stock = subprocess.check_output(["sh", "-c", look], cwd=top / "in", text=True)
     assert run("--bring", top / "kit", "--bring", top / "single/file", "--", "sh", "-c", look) == stock

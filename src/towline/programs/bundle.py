@@ -1,10 +1,13 @@
 """The files that travel with one job, besides its input directory. protocol/software.py has their layout."""
 
+import contextlib
 import os
+import stat
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 from blake3 import blake3
 
 from towline.host.elf import SYSTEM_LIBRARY_DIRS, Loaded
@@ -22,7 +25,7 @@ from towline.programs.text_inputs import text_inputs
 from towline.programs.tools import preloaded
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import WRITABLE_VARIABLE, Mpi
-from towline.protocol.settings import SETTINGS_FILE, SUBMITTER_FILE
+from towline.protocol.settings import SETTINGS_FILE, SUBMITTER_FILE, TIMES_FILE
 from towline.protocol.software import (
     BUNDLE_PATH,
     COPIES,
@@ -33,6 +36,7 @@ from towline.protocol.software import (
     Software,
     encode_software,
 )
+from towline.store.times import mtime_of
 
 Files = dict[str, Path | bytes]  # by name in the bundle; a path may be a directory
 
@@ -322,7 +326,17 @@ def notes_for(contents: Collection[Contents], inputs: Collection[Path], machine:
         submitter = shell.notes(each.command_dirs if is_sites else (), with_home=each.scope.own_system)
         others = neighbours(each.parts, inputs, shell.umask)
         notes[each] = {SUBMITTER_FILE: submitter, **surveyed, **{COPIES + path: Path(path) for path in others}}
+        notes[each][TIMES_FILE] = _times_of({path for part in each.parts for path in (*part.links, *part.left_behind)})
     return notes
+
+
+def _times_of(paths: Iterable[str]) -> bytes:
+    times = {}
+    for path in sorted(paths):
+        with contextlib.suppress(OSError):
+            if not stat.S_ISDIR((status := os.lstat(path)).st_mode):  # a cache's time would make each bundle a new one
+                times[os.fsencode(path)] = mtime_of(status)
+    return msgspec.msgpack.encode(times)
 
 
 def _survey_for(contents: Iterable[Contents], inputs: Collection[Path], machine: Machine) -> Files:

@@ -9,6 +9,7 @@ from towline.protocol.versions import decode_versioned
 SETTINGS_VERSION = 1
 SETTINGS_FILE = "settings.msgpack"
 SUBMITTER_FILE = "submitter.msgpack"
+TIMES_FILE = "times.msgpack"  # by path: the modification times of links, and of files that are only listed
 
 
 class ProcessSettings(Versioned):

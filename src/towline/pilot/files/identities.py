@@ -14,9 +14,12 @@ from collections import Counter, deque
 from collections.abc import Mapping
 from pathlib import Path
 
+import msgspec
+
 from towline.pilot.files.file_table import BROUGHT, OUTSIDE, UNLOCKED, UNREAD, Entry, hash_name
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.replica import Replica
+from towline.protocol.settings import TIMES_FILE
 from towline.protocol.software import COPIES, LISTINGS
 from towline.store import tree
 from towline.store.times import mtime_of
@@ -127,6 +130,13 @@ class Identities:
         links = Counter(entry.target for entry in entries if isinstance(entry, tree.HardLink))
         return links + Counter(os.path.dirname(entry.path) for entry in entries if isinstance(entry, tree.Directory))
 
+    @functools.cached_property
+    def _times_beside_tree(self) -> dict[bytes, int]:
+        assert self._bundle
+        with contextlib.suppress(FileNotFoundError), open(self._bundle + os.fsencode(f"/{TIMES_FILE}"), "rb") as file:
+            return msgspec.msgpack.decode(file.read(), type=dict[bytes, int])
+        return {}
+
     def _show_brought(self, entry: Entry, name: str, status: os.stat_result) -> None:
         """`name` is the path in the bundle. The number is set last, since processes take no lock."""
         assert self._bundle
@@ -140,6 +150,7 @@ class Identities:
         if brought and not isinstance(brought, tree.HardLink) and _KINDS[type(brought)] == kind:
             mode = mode if isinstance(brought, tree.Symlink) else kind | brought.mode
             links, shown.mtime_ns = 1 + stat.S_ISDIR(kind) + self._further_links[brought.path], brought.mtime_ns
+        shown.mtime_ns = shown.mtime_ns or self._times_beside_tree.get(os.fsencode(name.removeprefix(COPIES)), 0)
         shown.read_ns = mode | links << 32
         entry.size = _DIRECTORY_BYTES if stat.S_ISDIR(kind) else status.st_size
         if stat.S_ISLNK(kind):
