@@ -5,7 +5,7 @@ Found by a model running the known bugs. Blocking sends at a rank that waited fo
 **Cause.** A receiver makes ever more room for a sender of small messages that is held back, since some programs count on that. Nothing
 bounded it.
 
-**Fix.** `native/fabric/transport/room.c` gives each relief an eighth of what is left below 90% of the rank's limit, or of the node's
+**Fix.** `native/fabric/transport/room.c` gives each relief an eighth of what is left until 16 MB below the rank's limit, or of the node's
 memory. At the end the sender waits. A program that needs more buffered cannot be told from one whose receiver is waiting for a slow third
 rank, so after 10 minutes without progress the room grows again, and the job fails as before and does not hang.
 

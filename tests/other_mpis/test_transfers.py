@@ -14,6 +14,20 @@ _BIN = Path(sys.executable).parent
 LIBRARIES = MPIS | {"mpich": Mpi({".c": [_BIN / "mpicc"]}, [_BIN / "mpiexec", "-hosts", "127.0.0.1", "-iface", "lo"])}
 PARTS = ["messages", "accesses", "swaps", "unaligned", "pairs", "attachments", "watches", "spins", "threads", "forcing"]
 PUT, RGET, ADD, RFETCH_ADD = 0, 3, 4, 8
+NEARLY_FULL = """
+from mpi4py import MPI
+world, block, count = MPI.COMM_WORLD, bytearray(8000), 5000
+if world.rank:
+    used_kb = int(open("/proc/self/status").read().split("RssAnon:")[1].split()[0])
+    state = b"x" * ((880 << 20) - (used_kb << 10))
+for _ in range(0 if world.rank else count):
+    world.Send(block, 1)
+world.Barrier()
+for _ in range(count if world.rank else 0):
+    world.Recv(block, 0)
+if world.rank:
+    print("done")
+"""
 
 
 @pytest.fixture
@@ -77,3 +91,8 @@ def test_a_flood_is_held_back_near_the_end_of_memory_but_not_for_ever(user):
 def test_the_thread_sanitizer_finds_no_race_with_a_put(user):
     LIBRARIES["mpich"].build("transfers.c", user.cwd, "-pthread", "-fsanitize=thread")
     assert user("run", "-n", 2, "--env", "SINGLE=1", "--", "./model", "busy").stdout == "busy\n"
+
+
+def test_a_rank_with_little_memory_left_still_buffers_what_fits(user):
+    (user.cwd / "m.py").write_text(NEARLY_FULL)
+    assert user("run", "-n", 2, "--memory-per-rank", "1000M", "--", sys.executable, "m.py").stdout == "done\n"

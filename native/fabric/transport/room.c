@@ -22,7 +22,7 @@ void flood_has_ended(void) { refusals = 0; }
 
 /* A relief may cost four times its size, and leaves as much again. See pilot/fabric/environment.py for the settings. */
 int64_t affordable_relief(int64_t wanted_bytes) {
-    enum { SHARE = 8, NODE_RESERVE_SHARE = 20 };
+    enum { SHARE = 8, NODE_RESERVE_SHARE = 100 };
     int64_t rank_room = setting("TOWLINE_FLOOD_BYTES", INT64_MAX) - bytes_in("/proc/self/status", "RssAnon:");
     int64_t node_bytes = bytes_in("/proc/meminfo", "MemTotal:");
     int64_t node_room = bytes_in("/proc/meminfo", "MemAvailable:") - node_bytes / NODE_RESERVE_SHARE;

@@ -41,7 +41,7 @@ _SETTINGS = {
     # by then, the program may need them buffered, and is better ended as out of memory than left to hang.
     "TOWLINE_FLOOD_PATIENCE": "600",
 }
-_FLOOD_SHARE = 0.9  # of a rank's memory, up to which it makes room for such messages
+_FLOOD_RESERVE_BYTES = 16 << 20  # of a rank's memory, which such messages leave free. At most a tenth
 
 # What MPICH is told of the hardware: one processor, and no devices.
 TOPOLOGY_NAME = "topology.xml"
@@ -63,7 +63,7 @@ def setup_for(
     program = next(index for index, end in enumerate(itertools.accumulate(counts)) if rank < end)
     env = {"PMI_RANK": str(rank), "PMI_SIZE": str(sum(counts)), "TOWLINE_APPNUM": str(program)}
     if memory_bytes:
-        env["TOWLINE_FLOOD_BYTES"] = str(int(memory_bytes * _FLOOD_SHARE))
+        env["TOWLINE_FLOOD_BYTES"] = str(memory_bytes - min(_FLOOD_RESERVE_BYTES, memory_bytes // 10))
     if parent_port:
         env |= {"PMI_SPAWNED": "1", "TOWLINE_PARENT_PORT": parent_port}
     return RankSetup(
