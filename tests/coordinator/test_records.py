@@ -146,6 +146,7 @@ def test_the_largest_submission_fits_one_commit_and_its_removal_leaves_no_record
     scene = Scene()
     scene.submit(steps=1)
     scene.settle()
+    scene.wait(100)  # for the periodic records of that job: its traffic, and what the scheduler has learned
     before, spec = set(scene.control.records), scene.users[0].specs[0]
     commits = []
     scene.checker.committed = commits.append

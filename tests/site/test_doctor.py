@@ -65,3 +65,12 @@ def test_it_shows_why_the_test_pilot_was_refused(describe, start_daemons, monkey
 def wait_for_agent(home):
     with Client(home.path) as client:
         wait_until(lambda: client.sites()[0].reachable and not client.sites()[0].problem)
+
+
+def test_a_submission_that_fails_once_is_no_refusal(describe, start_daemons, monkeypatch, tmp_path):
+    monkeypatch.setattr("towline.doctor.host.IN_MEMORY", ())
+    submit = f"mkdir {tmp_path}/tried 2> /dev/null && exit 1; sleep 1; echo no such account >&2; exit 2"
+    home = describe(CommandConfig(submit=submit, list="true", cancel="true", poll_s=0.2), max_queued_pilots=1)
+    start_daemons(home)
+    wait_for_agent(home)
+    assert "no such account" in verdicts(examine(home))["here", "test pilot"][1]

@@ -16,19 +16,21 @@ import threading
 import time
 
 import boto3
+import msgspec
 import pytest
 from botocore.parsers import ResponseParserError
 from botocore.stub import Stubber
 from moto.ec2.exceptions import EC2ClientError
 from moto.ec2.models.instances import InstanceBackend
 from moto.server import ThreadedMotoServer
+from msgspec.structs import replace
 
 from tests.support.halo import halo_job
 from tests.support.lab import wait_until
 from towline.client import Client
 from towline.embedded import describe_local
-from towline.protocol.deployment import AgentConfig, StoreConfig, Timing
-from towline.protocol.providers import Ec2Config, PilotRequest
+from towline.protocol.deployment import AgentConfig, Deployment, StoreConfig, Timing
+from towline.protocol.providers import Ec2Config, PilotRequest, SlurmConfig
 from towline.site.providers import handover, open_provider
 from towline.site.providers.base import QueueError, QueueRefusal
 
@@ -163,12 +165,18 @@ async def test_a_worker_that_loses_its_agent_after_the_handover_ends_itself(clou
 
 async def test_user_data_holds_no_secret_and_a_stranger_at_the_workers_address_gets_none(cloud, describe):
     home = describe(cloud.config())
+    here = home.deployment.sites["here"]
+    other = SlurmConfig(env={"SLURM_JWT": "hush"}, setup=["export LICENCE=hush"])
+    home.deployment.sites["there"] = replace(here, provider=other)
+    home.save(home.deployment)
     provider = open_provider(home, "here")
     await provider.submit(PilotRequest(id="p", nodes=1))
     (instance,) = cloud.running()
     packed = cloud.boot_script(instance["InstanceId"]).split("tar -xz\n")[1].split("END\n")[0]
     with tarfile.open(fileobj=io.BytesIO(base64.b64decode(packed))) as archive:
         assert archive.getnames() == ["deployment.toml", "credentials/authority.crt"]
+        assert b"hush" not in (text := archive.extractfile("deployment.toml").read())
+        assert msgspec.toml.decode(text, type=Deployment).sites["here"] == here
 
     stolen = cloud.directory / "stolen"
     with socket.create_server((instance["PrivateIpAddress"], cloud.config().handover_port)) as server:

@@ -44,6 +44,14 @@ def test_a_submission_that_timed_out_is_found_by_name():
     assert (rig.submitted, rig.pilots["p"].state) == (["p"], "queued")
 
 
+def test_a_submission_that_timed_out_is_no_problem_once_the_queue_lists_the_pilot():
+    rig = Rig()
+    rig.submit_times_out = True
+    rig.order(request())
+    rig.advance(600)
+    assert rig.problem is None
+
+
 def test_a_submission_that_failed_is_repeated_once_the_queue_is_back():
     rig = Rig()
     rig.queue_down = True

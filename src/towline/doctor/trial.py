@@ -35,10 +35,11 @@ _LITTLE_MEMORY_BYTES = 500_000_000  # for each rank
 def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Finding]:
     """Tries all sites at the same time, since each may have a long queue."""
     with Client(home.path) as client:
-        old_problems = {status.name: status.problem for status in client.sites()}
-        # An old problem may have been mended, but the agent tries again within `patience_s`.
-        retried_at_s = time.monotonic() + 1.25 * home.deployment.timing.patience_s
+        # A problem may pass, or have been mended already. The agent tries again within `patience_s`.
+        lasting_s = 1.25 * home.deployment.timing.patience_s
         limits_s = dict.fromkeys(sites, time.monotonic() + wait_s)
+        well_at_s = dict.fromkeys(sites, time.monotonic())
+        old_pilots = {pilot.id for pilot in client.pilots(include_ended=True) if pilot.state == "ended"}
         started: set[str] = set()
         ids: list[str] = []
         try:
@@ -52,8 +53,12 @@ def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Find
                     if status.incarnations and site not in started:
                         started.add(site)
                         limits_s[site] = time.monotonic() + _RUN_WITHIN_S
-                    is_current = problems[site] != old_problems[site] or time.monotonic() > retried_at_s
-                    is_refused = site not in started and problems[site] and is_current
+                    is_refused = False
+                    if site in started or not problems[site]:
+                        well_at_s[site] = time.monotonic()
+                    else:
+                        is_lasting = time.monotonic() > well_at_s[site] + lasting_s
+                        is_refused = is_lasting or _has_failed_a_pilot(client, site, old_pilots)
                     if status.state in ENDED or is_refused or time.monotonic() > limits_s[site]:
                         del jobs[site]
                         if status.state == "completed":
@@ -65,6 +70,12 @@ def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Find
             if ids:
                 client.cancel(ids)
                 client.remove([job.id for job in client.wait(ids, _RUN_WITHIN_S)])
+
+
+def _has_failed_a_pilot(client: Client, site: str, old_pilots: set[str]) -> bool:
+    pilots = (pilot for pilot in client.pilots(include_ended=True) if pilot.site == site and pilot.id not in old_pilots)
+    ended = (pilot for pilot in pilots if pilot.state == "ended" and pilot.started_at is None)
+    return any(pilot.reason.startswith(("refused", "lost")) for pilot in ended)
 
 
 def _submit(client: Client, site: str) -> str:

@@ -37,6 +37,7 @@ class Requests:
         self._hidden_wait_s = timing.patience_s
         self._poll_problem: str | None = None
         self._submit_problem: str | None = None
+        self._is_unclear = False  # that problem is no refusal, so it passes once the queue has taken a pilot
 
     @property
     def problem(self) -> str | None:
@@ -80,6 +81,7 @@ class Requests:
         self._under_way -= 1
         if result.error is not None:
             self.setback(f"a pilot could not be submitted: {result.error}", now_s)
+            self._is_unclear = not result.refused
         if not (pilot := self._pilots.get(result.pilot)):
             return
         pilot.submitted_at_s, pilot.misses = now_s, 0
@@ -89,7 +91,7 @@ class Requests:
             self._pilots.end(pilot, "refused", result.error or "", now_s)
 
     def setback(self, problem: str, now_s: float) -> None:
-        self._submit_problem = problem
+        self._submit_problem, self._is_unclear = problem, False
         if now_s >= self._paused_until_s:  # requests that fail together count once
             self._pause_s = min(max(2 * self._pause_s, self._timing.lease_s / 20), self._timing.patience_s)
             self._paused_until_s = now_s + self._pause_s
@@ -137,6 +139,7 @@ class Requests:
             pilot.submission = "accepted"
         if pilot.listed is None:
             self._hidden_wait_s = self._timing.patience_s
+            self._submit_problem = None if self._is_unclear else self._submit_problem
         self._pilots.listed(pilot, listed, self._polled_at_s, now_s)
 
     def _missed(self, pilot: Pilot, others_show: bool, now_s: float) -> None:

@@ -18,7 +18,9 @@ from typing import Any, TypeVar
 
 import boto3
 import botocore.config
+import msgspec
 from botocore.exceptions import ClientError
+from msgspec.structs import replace
 
 from towline.host.clock import now_s
 from towline.net import sockets
@@ -133,12 +135,14 @@ HOME=$PWD "${{become[@]}}" {shlex.join(watcher)}{listen} -- {proxy}
 
     @functools.cached_property
     def _packed_home(self) -> str:
-        """The deployment and the authority's certificate, neither of which is secret."""
+        """The authority's certificate, and the deployment without other sites' providers, which may hold secrets."""
         home, packed = self._site.home, io.BytesIO()
+        sites = {name: replace(site, provider=None) for name, site in home.deployment.sites.items()}
+        deployment = replace(home.deployment, sites=sites | {self._site.name: self._site.config})
+        files = {home.file: msgspec.toml.encode(deployment), home.authority: home.authority.read_bytes()}
         with tarfile.open(fileobj=packed, mode="w:gz") as archive:
-            for file in (home.file, home.authority):
+            for file, data in files.items():
                 entry = tarfile.TarInfo(str(file.relative_to(home.path)))
-                data = file.read_bytes()
                 entry.size, entry.mode = len(data), 0o600
                 archive.addfile(entry, io.BytesIO(data))
         # The time in gzip's header is zeroed: EC2 takes a repeated token only with the very same request.
