@@ -3,9 +3,11 @@
 import concurrent.futures
 import os
 import stat
+import subprocess
 
 import pytest
 
+from tests.support.command import TOWLINE
 from towline.deploy import daemons
 from towline.embedded import describe_local
 from towline.host import supervisor
@@ -77,3 +79,24 @@ def test_a_daemon_that_exits_as_it_starts_is_named_with_its_last_words(home):
     home.resolve(home.deployment.sites["local"].stores[0].path).write_text("a file in its folder's place")
     with pytest.raises(Refusal, match=r"store-local-0 did not start.*cannot open its storage"):
         daemons.start_services(home, services(home.deployment), lambda _: None)
+
+
+def test_the_daemons_restart_and_remove_works_on_a_disk_that_others_have_filled(towline, tmp_path):
+    """The home holds the logs, the coordinator's records and the store."""
+    script = """
+    set -e; mkdir home; mount -t tmpfs -o size=200m none home; export TOWLINE_HOME=$PWD/home
+    trap '"$0" down' EXIT
+    fill() { cat /dev/zero >> home/fill || true; }
+    gets() { for _ in $(seq 1000); do eval "$1" && return; sleep 0.1; done; echo "never: $1"; exit 1; }
+    store() { for pid in $(cat /proc/$supervisor/task/*/children); do grep -l towline.store /proc/$pid/cmdline; done; }
+    "$0" submit -n 1 --input work -- sh -c 'head -c 40M /dev/urandom > big'; "$0" wait 1
+    fill; "$0" down; fill; "$0" up
+    read supervisor < home/run/*.pid
+    first=$(store | cut -d/ -f3) || true; fill; kill -9 $first
+    gets 'store | grep -qv /$first/'
+    "$0" remove 1
+    gets '[ $(df --output=avail home | tail -1) -gt 30000 ]'
+    """
+    command = ["unshare", "--mount", "bash", "-c", script, TOWLINE]
+    done = subprocess.run(command, cwd=tmp_path, env=towline.env, capture_output=True, text=True, timeout=400)
+    assert done.returncode == 0, done.stdout + done.stderr

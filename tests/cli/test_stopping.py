@@ -12,8 +12,10 @@ import pytest
 
 from tests.support.command import TOWLINE
 from tests.support.lab import wait_until
+from towline.embedded import describe_local
 from towline.host.home import Home
 from towline.host.supervisor import running_pid
+from towline.protocol.deployment import LinkConfig, Timing
 from towline.protocol.providers import PilotRequest
 from towline.site.saved_state import KnownPilot, SavedState, write_saved_state
 
@@ -99,6 +101,28 @@ def test_down_has_the_jobs_on_local_pilots_checkpointed_first(towline, tmp_path)
     (tmp_path / "go").touch()
     towline("wait", 1)
     assert (tmp_path / "starts").read_text() == "once\n"
+
+
+def test_down_waits_until_the_cut_counts_and_says_if_it_cannot(towline, tmp_path):
+    home = describe_local(towline.home, ["a", "b"], timing=Timing(lease_s=8, patience_s=100))
+    home.deployment.sites["b"].provider, home.deployment.sites["b"].agents = None, []
+    home.deployment.links = [LinkConfig(between=("a", "b"), rtt_ms=1, bytes_s=1e7)]
+    home.save(home.deployment)
+    towline("up")
+    script = f"head -c 40M /dev/urandom > state; touch {tmp_path}/began; sleep 1000"
+    towline("submit", "-n", 1, "--env", f"TOWLINE_WRITABLE={tmp_path}", "--", "sh", "-c", script)
+    wait_until((tmp_path / "began").exists)
+    text = home.file.read_text()
+    home.file.write_text(text.replace("[sites.a]", "[sites.a] an edit that is half done"))
+    assert "not every job" not in towline("down").stderr
+    assert "checkpoint 1 is durable at a and b" in (towline.home / "logs" / "coordinator-a-0.log").read_text()
+
+    home.file.write_text(text)
+    towline("up")
+    wait_until(lambda: json.loads(towline("status", 1, "--json").stdout)["state"] == "running")
+    daemons = psutil.Process(running_pid(home)).children()
+    next(each for each in daemons if "towline.coordinator" in each.cmdline()).suspend()
+    assert "not every job could be checkpointed" in towline("down").stderr
 
 
 def test_down_ends_a_pilot_that_an_earlier_supervisor_left(towline):

@@ -14,7 +14,7 @@ from tests.support.rig import Rig
 from towline.protocol.base import Endpoint, Incarnation
 from towline.protocol.deployment import Timing
 from towline.protocol.orders import Broken, Exited, Gone, Stalled, Started, Stop
-from towline.protocol.pilot import Release
+from towline.protocol.pilot import Redeploy, Release
 
 
 def sleepers(node):
@@ -143,5 +143,14 @@ async def test_the_next_proxy_clears_up_after_a_killed_one(rig):
 async def test_an_orphan_ends_itself(tmp_path):
     async with Rig(tmp_path, timing=Timing(lease_s=1, orphan_s=3)) as rig:
         [node] = await rig.add_nodes("a")
+        rig.stop_agents()
+        assert await asyncio.to_thread(node.process.wait, 30) == 0
+
+
+async def test_a_proxy_goes_by_the_orphan_s_of_its_agents_newest_file(tmp_path):
+    async with Rig(tmp_path, timing=Timing(lease_s=1, orphan_s=3600)) as rig:
+        [node] = await rig.add_nodes("a")
+        rig.home.deployment.timing.orphan_s = 3
+        node.channel.send(Redeploy(deployment=msgspec.json.encode(rig.home.deployment)))
         rig.stop_agents()
         assert await asyncio.to_thread(node.process.wait, 30) == 0

@@ -65,7 +65,7 @@ _STAND_INS: list[tuple[object, object]] = [
     (fleet.Fleet, stores.SparingFleet),
     (requests.Requests, stores.WatchedRequests),
     (index.connect, disks.connect),
-    (ballast.Ballast, lambda _: SimpleNamespace(commit=lambda db, transaction: transaction())),
+    (ballast.Ballast, lambda _: SimpleNamespace(commit=lambda db, transaction, **_: transaction())),
     (sqlite.read_whole, disks.read_whole),
     (sqlite.move_aside, disks.move_aside),
     (pack.is_shared, lambda _: True),

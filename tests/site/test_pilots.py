@@ -294,3 +294,20 @@ def test_a_released_pilot_counts_against_the_limits_until_the_queue_has_let_go_o
     assert rig.submitted == ["old"]
     rig.advance(POLL_S)
     assert rig.submitted == ["old", "new"]
+
+
+def test_an_agent_that_no_coordinator_leases_to_cancels_no_pilot_for_its_silence():
+    """It may have been replaced: its successor has taken over one pilot, and submitted another."""
+    rig = Rig()
+    rig.run_pilot("taken")
+    rig.renews = False
+    rig.give(ev.Disconnection())
+    rig.lose(("taken", 0), died=None)
+    rig.queue["new"] = Listed(id="new", state="running", nodes=1)
+    rig.advance(10 * TIMING.patience_s)
+    rig.renews = True
+    rig.connect()  # as it may for a moment, while its successor restarts
+    rig.advance(TIMING.lease_s / 2)
+    assert not rig.cancelled
+    rig.advance(TIMING.lease_s)
+    assert sorted(rig.cancelled) == ["new", "taken"]

@@ -144,13 +144,16 @@ def up(sites: tuple[str, ...], foreground: bool, resume: bool) -> None:
 @click.option("--stay", is_flag=True, help="Until `up --resume`, even if cron or systemd runs `up`. For a backup.")
 def down(stay: bool) -> None:
     """Stop this host's daemons. Jobs are kept, and go on after `up`."""
-    home = Home(default_home())
+    home = supervisor.as_started(Home(default_home()))
     if stay:
         home.make_private("run")
         replace_file(supervisor.stay_down_marker(home), b"")
-    waiting = "waiting for the jobs that run on this host to be checkpointed"
+    waiting = "waiting for the jobs that run on this host to be checkpointed. Ctrl-C leaves the daemons running"
     if supervisor.running_pid(home) and not vacate_local_pilots(home, lambda: note(waiting)):
-        note("not every job could be checkpointed in time. Those go on from their newest checkpoint")
+        note(
+            "not every job could be checkpointed, which takes a coordinator and the stores of two sites."
+            " Those may go on from an earlier checkpoint"
+        )
     was_running = supervisor.stop(home)
     left = settle_pilots(home)
     note("the daemons have stopped" if was_running else "no daemons of this deployment run on this host")

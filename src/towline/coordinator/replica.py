@@ -19,7 +19,7 @@ from towline.net.network import Network
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.site import RenewLease, SiteHello, SiteNews
+from towline.protocol.site import RenewLease, SaveWork, SiteHello, SiteNews
 
 log = logging.getLogger(__name__)
 
@@ -28,7 +28,7 @@ CANCEL_WAIT_S = 2.0
 REST_S = 0.2
 MAX_PLAN_PAUSE_S = 60.0
 
-_AgentMessage = SiteHello | RenewLease | SiteNews
+_AgentMessage = SiteHello | RenewLease | SiteNews | SaveWork
 _ADVICE: dict[type, str] = {
     api.Submit: "the jobs may run, but are not acknowledged, so submit them again with the same --key",
     api.Rerun: "the new jobs may run, but are not acknowledged, so look in `towline status` before another try",
@@ -138,6 +138,8 @@ class Replica:
             if previous not in (None, channel):
                 previous.close("another connection has taken over for this site")
             return _once_committed(leader, welcome)
+        if isinstance(message, SaveWork):
+            return _once_committed(leader, leader.apply(lambda state: state.save_work(agent, message)))
         if leader.agents.get(agent.site) is not channel:
             channel.close("it has not said hello to this leader")
             raise not_leader()

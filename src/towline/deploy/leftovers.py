@@ -2,21 +2,23 @@
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Callable
 
 from towline.host.clock import now_s
 from towline.host.home import Home
 from towline.host.services import Service, services
 from towline.net import sockets
-from towline.protocol.base import Refusal
+from towline.net.leader import LeaderConnection
+from towline.net.network import Network
+from towline.protocol.base import JobId, Refusal
 from towline.protocol.providers import LocalConfig
+from towline.protocol.site import SaveWork, Saving
 from towline.site.providers import open_provider
 from towline.site.providers.base import Site
 from towline.site.providers.local import LocalProvider
 from towline.site.saved_state import load_saved_state
 
-_USUAL_S = 2.0
+_USUAL_S, _FAILOVER_S, _LOOK_EVERY_S = 2.0, 8.0, 0.05
 
 
 def _agents_here(home: Home) -> list[Service]:
@@ -25,24 +27,43 @@ def _agents_here(home: Home) -> list[Service]:
 
 
 def vacate_local_pilots(home: Home, on_delay: Callable[[], object]) -> bool:
-    """Before the daemons stop: has the jobs saved that run as processes of this host. False if time ran out."""
-    sites = {each.site for each in _agents_here(home)}
-    providers = [
-        LocalProvider(Site(home, site))
-        for site in sites
-        if isinstance(home.deployment.sites[site].provider, LocalConfig)
-    ]
-    for provider in providers:
+    """Before the daemons stop: has the jobs saved that run as processes of this host. False if some work is not."""
+    agents = {each.site: each for each in _agents_here(home)}
+    local = [each for site, each in agents.items() if isinstance(home.deployment.sites[site].provider, LocalConfig)]
+
+    async def vacate_all() -> bool:
+        asyncio.get_running_loop().call_later(_USUAL_S, on_delay)
+        return all(await asyncio.gather(*(_vacate(home, agent) for agent in local)))
+
+    return asyncio.run(vacate_all())
+
+
+async def _vacate(home: Home, agent: Service) -> bool:
+    """A stopped job is not yet safe: its cut has one copy, in a store that may be about to stop too."""
+    provider = LocalProvider(Site(home, agent.site))
+    if not provider.pilots:
+        return True
+    leader = LeaderConnection(Network(home, agent.identity), _FAILOVER_S)
+
+    async def ask(asked_for: list[JobId] | None) -> dict[JobId, Saving] | None:
+        with contextlib.suppress(OSError, Refusal):
+            async with asyncio.timeout(max(_FAILOVER_S, home.deployment.timing.lease_s)):
+                return await leader.call(SaveWork(pilots=provider.pilots, asked_for=asked_for), dict[JobId, Saving])
+        return None
+
+    with contextlib.closing(leader):
+        first = await ask(None)
         provider.give_notice()
-    began_s, is_late = now_s(), False
-    while not all(provider.is_vacated for provider in providers):
-        if now_s() > began_s + home.deployment.timing.patience_s:
-            return False
-        if now_s() > began_s + _USUAL_S and not is_late:
-            is_late = True
-            on_delay()
-        time.sleep(0.02)
-    return True
+        until_s = now_s() + (_USUAL_S if first is None else home.deployment.timing.patience_s)
+        while True:
+            is_vacated = provider.is_vacated
+            if (jobs := await ask(list(first)) if first else {}) is None:
+                return False
+            if is_vacated and not any(job.is_unsaved for job in jobs.values()):
+                return not first or all(job.failed_saves == first[name].failed_saves for name, job in jobs.items())
+            if now_s() > until_s and not any(job.is_being_copied for job in jobs.values()):
+                return False
+            await asyncio.sleep(_LOOK_EVERY_S)
 
 
 def settle_pilots(home: Home) -> dict[str, list[str]]:

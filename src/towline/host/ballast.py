@@ -1,4 +1,4 @@
-"""Room set aside for a database of records, so that a `remove` can be recorded on a disk that others have filled.
+"""Room set aside for a database, so that a `remove` can be recorded on a disk that others have filled.
 
 Without it, the deletion that would make room waits for a commit that waits for room.
 """
@@ -29,14 +29,14 @@ class Ballast:
         self._database, self._path = database, database.with_suffix(".ballast")
         self._refill_at_s = -math.inf
 
-    def commit(self, db: sqlite3.Connection, transaction: Callable[[], T]) -> T:
+    def commit(self, db: sqlite3.Connection, transaction: Callable[[], T], *, may_use: bool = True) -> T:
         """Runs `transaction`, and on a full disk again with more room, for as long as there is some to give."""
         step_bytes = 0
         while True:
             try:
                 result = transaction()
             except sqlite3.Error as error:
-                if not is_full(error) or (step_bytes and not self._give_up(step_bytes)):
+                if not (may_use and is_full(error)) or (step_bytes and not self._give_up(step_bytes)):
                     raise
                 step_bytes = 2 * step_bytes or _STEP_BYTES
                 self._refill_at_s = now_s() + _REFILL_EVERY_S

@@ -22,7 +22,9 @@ from towline.host.clock import now_s
 from towline.host.home import Home
 from towline.host.removal import remove_tree
 from towline.host.services import Service, services
+from towline.host.toml import read_toml
 from towline.protocol.base import Refusal
+from towline.protocol.deployment import Deployment
 
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _RESTART_AFTER_S = 2.0
@@ -31,6 +33,18 @@ _GRACE_S = 5.0
 
 def _pid_file(home: Home) -> Path:
     return home.path / "run" / f"supervisor-{socket.gethostname()}.pid"
+
+
+def _started_with(home: Home) -> Path:
+    return _pid_file(home).with_suffix(".toml")
+
+
+def as_started(home: Home) -> Home:
+    """The home with the deployment.toml that the running daemons have read. An edit is copied in before `down`."""
+    with contextlib.suppress(OSError, Refusal):
+        if running_pid(home):
+            home.deployment = read_toml(_started_with(home), Deployment)
+    return home
 
 
 def log_file(home: Home) -> Path:
@@ -111,18 +125,29 @@ def _supervise(home: Home, chosen: Sequence[Service], temporary: bool) -> None:
     handles = {}  # kept so that Popen does not reap what `_reap` must see
     while True:
         for service in [service for service, at_s in due_s.items() if at_s <= now_s()]:
-            del due_s[service]
-            handles[service] = service.start(home, prepare=_end_with_parent)
-            running[handles[service].pid] = service
+            try:
+                handles[service] = service.start(home, prepare=_end_with_parent)
+            except (OSError, subprocess.SubprocessError) as error:
+                _say(f"{end_notice(service)} 1, since it could not be started: {error}")
+                due_s[service] = now_s() + _RESTART_AFTER_S
+            else:
+                del due_s[service]
+                running[handles[service].pid] = service
         ready = select.select([heard, 0] if temporary else [heard], [], [], _RESTART_AFTER_S / 4 if due_s else None)[0]
         if 0 in ready or (ready and set(os.read(heard, 4096)) - passing):
             break
         for pid, status in _reap():
             if service_ended := running.pop(pid, None):
                 handles[service_ended].returncode = status
-                print(f"{time.ctime()}: {end_notice(service_ended)} {status}", flush=True)
+                _say(f"{end_notice(service_ended)} {status}")
                 due_s[service_ended] = now_s() + _RESTART_AFTER_S
     _end_descendants(set(running))
+
+
+def _say(text: str) -> None:
+    """A log that takes no writes must not end the supervisor, which would take every daemon with it."""
+    with contextlib.suppress(OSError):
+        os.write(sys.stdout.fileno(), f"{time.ctime()}: {text}\n".encode(errors="replace"))
 
 
 def _end_with_parent() -> None:
@@ -167,7 +192,7 @@ def main() -> None:
     args = parser.parse_args()
     home = Home(args.home)
     home.make_private("run")
-    with _pid_file(home).open("a") as pid_file:
+    with open(os.open(_pid_file(home), os.O_WRONLY | os.O_CREAT, 0o600), "w") as pid_file:
         for _ in range(20):  # `running_pid` takes the lock for a moment
             with contextlib.suppress(BlockingIOError):
                 fcntl.flock(pid_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -175,8 +200,12 @@ def main() -> None:
             time.sleep(0.01)
         else:
             sys.exit(f"towline: the daemons of {home.path} already run on this host")
-        pid_file.truncate(0)
-        print(os.getpid(), file=pid_file, flush=True)
+        print(f"{os.getpid():<10}", file=pid_file, flush=True)  # over the last one, which takes no room on a full disk
+        try:
+            _started_with(home).write_bytes(home.file.read_bytes())
+        except OSError:
+            with contextlib.suppress(OSError):
+                _started_with(home).unlink()
         ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
         if args.pilot:
             with open(home.path / "logs" / "pilots-local.log", "ab") as log:

@@ -127,6 +127,22 @@ class SiteOrders(Message):
     promise: int = 0  # as in SiteLease. It is sent as soon as it is made, with no orders
 
 
+class SaveWork(Message):
+    """From `towline down`, with the agent's credential, on a connection of its own. -> dict[JobId, Saving]
+
+    Asks for a checkpoint of each job on these pilots of the agent's site, as `towline checkpoint` does.
+    """
+
+    pilots: list[PilotId]
+    asked_for: list[JobId] | None = None  # the jobs of the first answer. With these, it only asks how far they are
+
+
+class Saving(Record):
+    failed_saves: int  # as in JobStatus: if it rises, the work was lost
+    is_unsaved: bool
+    is_being_copied: bool  # to a second site, and that has not been stuck for `patience_s`
+
+
 class Watch(Message):
     """From one of a site's agents to another. -> AgentView"""
 

@@ -51,7 +51,7 @@ class Leases:
         self._gone: dict[JobId, int] = {}  # the newest epoch of each job that was reported Gone
         self._leased: set[Incarnation] = set()
         self._nodes: dict[Incarnation, set[NodeKey]] = {}  # as the last renewal named them
-        self.leased_until_s = float("-inf")
+        self.leased_until_s = self._leased_since_s = float("-inf")
         self._granted_at: tuple[int, int] | None = None  # the term and revision of a lease that covers later launches
 
     def assume_leased(self, now_s: float) -> None:
@@ -71,6 +71,8 @@ class Leases:
         named = set(self._nodes)
         unbroken = self._leased if now_s < self.leased_until_s else set()
         self._leased = named & unbroken if lease.unbroken_only else named
+        if now_s >= self.leased_until_s:
+            self._leased_since_s = now_s
         self.leased_until_s = asked_at_s + lease.lease_s
         self._granted_at = None if lease.unbroken_only or lease.revision is None else (lease.term, lease.revision)
         for incarnation, run in list(self.runs.items()):
@@ -82,6 +84,10 @@ class Leases:
         for incarnation, since_s in self._missing_s.items():
             if self._is_past(incarnation) or now_s > since_s + self._patience_s:
                 self._report(Broken(incarnation=incarnation, reason=f"{self._site} has none of its ranks"))
+
+    def is_established(self, now_s: float) -> bool:
+        """Whether it has had the site's lease for longer than a replaced agent gets it while its successor restarts."""
+        return self._leased_since_s + self._lease_s <= now_s < self.leased_until_s
 
     def grant(self, node: NodeKey, asked: list[Incarnation], now_s: float) -> NodeLease:
         left_s = max(0.0, self.leased_until_s - now_s)

@@ -4,6 +4,8 @@
 - While heartbeats flow, only the queue's explicit word ends it, and not before a kill that it was warned of.
 - A silent pilot ends as soon as anything explains the silence, and after `patience_s` if nothing does.
   The coordinator hears of the silence sooner, and moves the jobs that have less to lose than to wait.
+- Silence counts only while the agent `is_trusted`. One that no coordinator leases to may have been replaced, and then
+  the pilots that it does not hear are its successor's.
 - That a pilot has ended is no proof that its processes have. Only the end of a lifeline is.
 """
 
@@ -27,7 +29,7 @@ class Pilots:
         self.live: dict[PilotId, Pilot] = {}
         self.ended: dict[PilotId, Pilot] = {}
         self.links: dict[int, NodeKey] = {}
-        self.wants_poll = False
+        self.wants_poll = self.is_trusted = False
         self.leaving: dict[PilotId, Pilot] = {}  # they have ended, but the queue may still count them
         self._timing, self._do, self._on_change = timing, do, on_change
         self._to_cancel: dict[PilotId, Pilot] = {}
@@ -147,10 +149,11 @@ class Pilots:
             detail = "it vanished from the queue"
         elif pilot.nodes and quiet and ends_at_s is not None and now_s > ends_at_s:
             detail = "it fell silent when its time was up"
-        elif silence_s > timing.patience_s:
+        elif self.is_trusted and silence_s > timing.patience_s:
             detail = f"a proxy has been silent for {silence_s:.0f} s"
         elif (
-            pilot.state == "queued"
+            self.is_trusted
+            and pilot.state == "queued"
             and pilot.starting_at_s is not None
             and now_s - pilot.starting_at_s > _START_PATIENCES * timing.patience_s + setup_s
         ):

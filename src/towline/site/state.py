@@ -79,7 +79,7 @@ class AgentState:
     def handle(self, event: ev.Event, now_s: float) -> list[ev.Instruction]:
         if now_s - self._review_at_s > self._timing.lease_s / 4:
             self.pilots.excuse_silence(now_s)
-        self._now_s = now_s
+        self._now_s, self.pilots.is_trusted = now_s, self.leases.is_established(now_s)
         self._apply(event, now_s)
         if now_s >= self._review_at_s:
             self._review(now_s)

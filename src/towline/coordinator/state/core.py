@@ -23,6 +23,7 @@ from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.rollback import RollbackRecovery
 from towline.coordinator.state.room import Room
+from towline.coordinator.state.site_saves import save_work
 from towline.coordinator.state.store_maintenance import StoreMaintenance
 from towline.coordinator.state.submissions import Submissions
 from towline.coordinator.state.tables import Tables
@@ -34,7 +35,7 @@ from towline.protocol.base import JobId, Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.identity import Identity
 from towline.protocol.orders import Report
-from towline.protocol.site import SiteHello, SiteLease, SiteNews, Welcome
+from towline.protocol.site import SaveWork, Saving, SiteHello, SiteLease, SiteNews, Welcome
 from towline.protocol.store import Collected, Keep, Usage
 from towline.scheduler import instructions as plans
 from towline.scheduler.core import Scheduler
@@ -163,6 +164,10 @@ class Coordinator:
         for pilot in news.pilots:
             self._pilots.update(agent.site, pilot)
         self._take_reports(agent, news.reports)
+
+    def save_work(self, agent: Identity, request: SaveWork) -> dict[JobId, Saving]:
+        self._rollback.require_current()
+        return save_work(self.context, self._lifecycle, agent.site, request)
 
     def agent_left(self, site: str) -> None:
         self._agents.disconnected(site)

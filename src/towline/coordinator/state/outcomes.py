@@ -180,6 +180,9 @@ class Outcomes:
     def trouble(self, job: Job) -> str | None:
         return self._copying[job.id].trouble if job.id in self._copying else None
 
+    def stuck_for_s(self, job: Job) -> float:
+        return self._copying[job.id].stuck_for_s() if job.id in self._copying else 0.0
+
     def forget(self, name: JobId) -> None:
         if copying := self._copying.pop(name, None):
             self._replication.end(copying)

@@ -38,7 +38,6 @@ class Proxy:
         self._instance = secrets.token_hex(8)
         self._uplink = Uplink(network, self)
         self._hosted: dict[Incarnation, HostedLaunch] = {}
-        self._leased_until_s: dict[Incarnation, float] = {}
         self._early = EarlyLaunches(node_resources, self._free_slots, self._report)
         self._reports: dict[Incarnation, dict[type, Report]] = {}
         self._stopped: dict[Incarnation, None] = {}  # oldest first
@@ -74,9 +73,9 @@ class Proxy:
             self._uplink.send(Warned(killed_in_s=killed_in_s))
 
     async def vacate(self, killed_in_s: float) -> None:
-        """Returns once no job here has a lease. Each has then been saved and stopped, or no coordinator can save it."""
+        """Returns once every job here has been stopped. Only the coordinator knows when their cuts count."""
         self.warn(killed_in_s)
-        while any(self._leased_until_s.get(each, 0.0) > now_s() for each in self._hosted):
+        while self.incarnations():
             await asyncio.sleep(_VACATED_EVERY_S)
 
     def join(self) -> Join:
@@ -98,7 +97,6 @@ class Proxy:
     def extend_lease(self, incarnation: Incarnation, until_s: float) -> None:
         if (hosted := self._hosted.get(incarnation)) and not hosted.stopping:
             hosted.on_node.lease_until(until_s)
-            self._leased_until_s[incarnation] = until_s
 
     def obey(self, message: NodeOrders | Release) -> None:
         if isinstance(message, Release):
@@ -169,7 +167,6 @@ class Proxy:
     async def _evict(self, incarnation: Incarnation, hosted: HostedLaunch) -> None:
         await hosted.stop()
         del self._hosted[incarnation]
-        self._leased_until_s.pop(incarnation, None)
         self._forget(incarnation)
         self._early.advance()
         log.info("stopped", extra=hosted.on_node.facts)

@@ -15,7 +15,7 @@ from towline.net.channel import Channel
 from towline.net.network import STAGGER_S, Network
 from towline.net.race import first_success
 from towline.protocol.base import Endpoint, Incarnation, Message, Refusal
-from towline.protocol.deployment import Deployment
+from towline.protocol.deployment import Deployment, Timing
 from towline.protocol.pilot import RELEASED, Join, NodeLease, NodeOrders, Redeploy, Release, RenewNodeLease
 
 log = logging.getLogger(__name__)
@@ -37,10 +37,14 @@ class Node(Protocol):
 class Uplink:
     def __init__(self, network: Network, node: Node) -> None:
         self._network, self._node = network, node
-        self._timing = network.deployment.timing
         self._channels: list[Channel] = []  # the joined one, and any whose Join is under way
         self._renew_now = asyncio.Event()
         self._heard_s = now_s()
+
+    @property
+    def _timing(self) -> Timing:
+        """The agent may have sent a new deployment."""
+        return self._network.deployment.timing
 
     def send(self, message: Message) -> None:
         """Lost while there is no agent; the next Join makes up for it."""

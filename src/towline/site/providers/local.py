@@ -34,7 +34,7 @@ class _Proxy:
 
     @property
     def may_have_work(self) -> bool:
-        """A proxy catches VACATE_SIGNAL until it has had that signal and has nothing left to save."""
+        """A proxy catches VACATE_SIGNAL until it has had that signal and has no job left."""
         with contextlib.suppress(OSError):
             caught = Path(f"/proc/{self.pid}/status").read_text().partition("SigCgt:")[2].split()[0]
             return bool(int(caught, 16) >> (VACATE_SIGNAL - 1) & 1) and self.alive
@@ -114,6 +114,10 @@ class LocalProvider:
         if not nodes or not all(proxy.alive for proxy in pilot.proxies):
             return Listed(id=id, state="ended", nodes=nodes, end="lost", detail=f"a proxy exited; see {self._log}")
         return Listed(id=id, state="running", nodes=nodes, ends_in_s=left_s)
+
+    @property
+    def pilots(self) -> list[PilotId]:
+        return list(self._pilots)
 
     def give_notice(self) -> None:
         """Has the jobs on all pilots checkpointed and stopped, as before a preemption."""

@@ -174,12 +174,12 @@ class ChunkTable:
         with self.changing_files(digests):
             self.dying.update(digests)
             try:
-                freed_bytes = await self.index.change(delete)
+                freed_bytes = await self.index.change(delete, frees_room=True)
             except StoreError as error:
                 if error.code != "full":
                     raise
                 await self.delete_blobs(with_files)  # makes room for the index to record it
-                freed_bytes = await self.index.change(delete)
+                freed_bytes = await self.index.change(delete, frees_room=True)
             finally:
                 self.dying -= Counter(digests)
             for digest in digests:

@@ -126,7 +126,7 @@ class Collector:
         if self._current is collection:
             ended = [astuple(hold) for hold in known if has_ended(hold)]
             self._current, self._last_swept = None, collection.ticket.partition("/")[0]
-            await self._index.change(lambda db: db.executemany(f"DELETE {_OF_HOLD}", ended).rowcount)
+            await self._index.change(lambda db: db.executemany(f"DELETE {_OF_HOLD}", ended).rowcount, frees_room=True)
         return freed_bytes
 
     async def _spare_for(self, missed_roots: Iterable[Digest]) -> int:
@@ -136,7 +136,7 @@ class Collector:
             await index.forget(found_again)
         if new := [key for key in keys if key not in index.facts]:
             [(highest,)] = await asyncio.to_thread(index.query, "SELECT coalesce(max(rowid), 0) FROM chunks")
-            await asyncio.gather(*(index.put_fact(key, highest) for key in new))
+            await asyncio.gather(*(index.put_fact(key, highest, frees_room=True) for key in new))
         return max((index.facts[key] for key in keys), default=0)
 
     async def _all_pages(self) -> AsyncIterator[list[Any]]:

@@ -23,6 +23,7 @@ from typing import Any, TypeVar
 
 from blake3 import blake3
 
+from towline.host.ballast import Ballast
 from towline.host.clock import now_s
 from towline.host.disk import sync_directory
 from towline.host.sqlite import MAX_VARIABLES, create_private, is_damaged, is_full, move_aside
@@ -32,6 +33,7 @@ from towline.store.api import StoreError
 
 INDEX_VERSION = 2
 INDEX_FILE, MIRROR_FILE = "index.sqlite", "mirror.sqlite"  # in the server's `path`
+_FULL_VACUUM = 1
 
 
 def _own_size(row: str) -> str:
@@ -119,7 +121,10 @@ def set_aside_if_damaged(path: Path, prepare: Change[object]) -> None:
 
 
 def _prepare(db: sqlite3.Connection, path: Path) -> None:
-    db.executescript("PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")
+    """Writes nothing to an index that is up to date, so that it opens on a full disk."""
+    if db.execute("PRAGMA auto_vacuum").fetchone()[0] != _FULL_VACUUM:
+        db.execute(f"PRAGMA auto_vacuum = {_FULL_VACUUM}")
+    db.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")
     db.execute(f"PRAGMA journal_size_limit = {16 << 20}")
     version = db.execute("PRAGMA user_version").fetchone()[0]
     check_version(path, version, INDEX_VERSION, oldest=0)
@@ -168,6 +173,7 @@ class Index:
         self._reading, self._scanning = threading.Lock(), threading.Lock()
         self._thread = ThreadPoolExecutor(1, "index")
         self._waiting: list[tuple[Change[Any], asyncio.Future[Any]]] = []  # bounded by the requests in progress
+        self._ballast, self._waiting_frees_room = Ballast(path), False
         self._committer: asyncio.Task[None] | None = None
         self.size_bytes, self.chunk_count = 0, 0
         self.facts: dict[str, Any] = {}
@@ -231,16 +237,20 @@ class Index:
             correction = "UPDATE totals SET size_bytes = size_bytes + ?, chunks = chunks + ?"
             await self.change(lambda db: db.execute(correction, miscount).rowcount)
 
-    def change(self, change: Change[T]) -> asyncio.Future[T]:
-        """Takes its place in line at once. The future is done when the change is on disk."""
+    def change(self, change: Change[T], *, frees_room: bool = False) -> asyncio.Future[T]:
+        """Takes its place in line at once. The future is done when the change is on disk.
+
+        On a full disk, only a commit with a change that `frees_room` may use the ballast. It is then run again.
+        """
+        self._waiting_frees_room |= frees_room
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
         self._waiting.append((change, future))
         if self._committer is None or self._committer.done():
             self._committer = asyncio.create_task(self._commit_waiting())
         return future
 
-    async def put_fact(self, key: str, value: object) -> None:
-        await self.change(lambda db: put_fact(db, key, value))
+    async def put_fact(self, key: str, value: object, *, frees_room: bool = False) -> None:
+        await self.change(lambda db: put_fact(db, key, value), frees_room=frees_room)
         self.facts[key] = value
 
     async def note(self, key: str, value: object) -> None:
@@ -252,17 +262,18 @@ class Index:
                 raise
 
     async def forget(self, keys: Sequence[str]) -> None:
-        await self.change(lambda db: db.executemany("DELETE FROM checked_facts WHERE key = ?", zip(keys)).rowcount)
+        sql = "DELETE FROM checked_facts WHERE key = ?"
+        await self.change(lambda db: db.executemany(sql, zip(keys)).rowcount, frees_room=True)
         for key in keys:
             self.facts.pop(key, None)
 
     async def _commit_waiting(self) -> None:
         while batch := self._waiting:
-            self._waiting = []
-            changes = [change for change, _ in batch]
+            commit = functools.partial(self._commit, [change for change, _ in batch], self._waiting_frees_room)
+            self._waiting, self._waiting_frees_room = [], False
             self._committing_since_s, changed_before = now_s(), self._writer.total_changes
             try:
-                results = await asyncio.get_running_loop().run_in_executor(self._thread, self._commit, changes)
+                results = await asyncio.get_running_loop().run_in_executor(self._thread, commit)
             except Exception as error:
                 for _, future in batch:
                     if not future.done():
@@ -275,13 +286,17 @@ class Index:
                     self._commits_s.append(now_s() - self._committing_since_s)
             self._committing_since_s = math.inf
 
-    def _commit(self, changes: list[Change[Any]]) -> list[Any]:
-        try:
+    def _commit(self, changes: list[Change[Any]], frees_room: bool) -> list[Any]:
+        def transaction() -> tuple[list[Any], tuple[int, int]]:
             with self._writer:
                 self._writer.execute("BEGIN")
                 results = [change(self._writer) for change in changes]
                 totals = self._writer.execute(_TOTALS).fetchone()
                 self._before_commit()
+            return results, totals
+
+        try:
+            results, totals = self._ballast.commit(self._writer, transaction, may_use=frees_room)
         except (sqlite3.Error, UnicodeError) as error:
             raise self._failure(error) from None
         self.size_bytes, self.chunk_count = totals

@@ -200,8 +200,8 @@ class Packs:
 
     async def forget(self, packs: Iterable[str]) -> None:
         """For files that seem to be absent. They are not deleted, and are indexed again if they come back."""
-        names = [(pack,) for pack in packs]
-        await self._store.index.change(lambda db: db.executemany("DELETE FROM packs WHERE name = ?", names).rowcount)
+        names, sql = [(pack,) for pack in packs], "DELETE FROM packs WHERE name = ?"
+        await self._store.index.change(lambda db: db.executemany(sql, names).rowcount, frees_room=True)
 
     async def sweep(self, has_ended: Callable[[Hold], bool], lasts: Callable[[Digest], bool]) -> int:
         """After the chunks have been swept. Returns the bytes freed."""
