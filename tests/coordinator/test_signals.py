@@ -48,6 +48,47 @@ def test_signals_that_a_restart_undoes_come_again_at_about_the_same_steps(scene,
         assert abs(again - first) < 10
 
 
+@pytest.mark.parametrize("pause", ["no lease", "parked"])
+def test_a_repeated_signal_does_not_wait_out_an_earlier_pause(scene, pause):
+    job = scene.submit(ranks=2, steps=100, checkpoint_every_s=1000)
+    until_step(scene, 10)
+    if pause == "parked":
+        scene.faults.strike("storage_down", "a", 200)
+        scene.ask(api.Steer(action="hold", ids=[job]))
+        scene.wait(20)
+        scene.ask(api.Steer(action="release", ids=[job]))
+    else:
+        scene.faults.strike("coordinator_crash", "a", 60)
+    until_step(scene, 60)
+    send(scene, job)
+    until_step(scene, 70)
+    scene.kill_pilots()
+    scene.settle()
+    (_, first), (_, again) = scene.got
+    assert abs(again - first) < 10
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_signals_that_have_had_to_wait_keep_their_distance(scene, is_held):
+    job = scene.submit(ranks=1, steps=200, checkpoint_every_s=1000)
+    until_step(scene, 90)
+    send(scene, job)
+    until_step(scene, 95)
+    if is_held:
+        scene.ask(api.Steer(action="hold", ids=[job]))
+        scene.until(lambda: not scene.record(job).holds_slots)
+    else:
+        scene.kill_pilots()
+        scene.until(lambda: scene.record(job).epoch == 2 and scene.record(job).run.phase == "running")
+    for _ in range(3):
+        scene.wait(2)
+        assert send(scene, job) == [job]
+    scene.ask(api.Steer(action="release", ids=[job]))
+    scene.settle()
+    steps = [step for epoch, step in scene.got if epoch == 2]
+    assert len(set(steps)) == len(steps) == 3 + (not is_held)
+
+
 def test_a_signal_to_a_held_job_comes_with_its_launch(scene):
     job = scene.submit(ranks=1, steps=30, checkpoint_every_s=1000)
     until_step(scene, 25)

@@ -34,6 +34,7 @@ class Signal(Message):
     incarnation: Incarnation
     numbers: list[int]
     times_s: list[float] = []  # of the first so many: how long the ranks must have run before they get each again
+    sent_at: list[float] = []  # the Unix time at which the user sent each; 0 if that is not known
 
 
 class Launch(Message):

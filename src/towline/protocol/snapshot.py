@@ -33,7 +33,7 @@ class Snapshot(Record):
     parts: dict[str, list[Digest]] = {}  # what only a restore reads, by the name of the part that wrote it
     phase: Phase = "ranks"  # what was running
     signals: int = 0  # how many of the user's signals the processes have had
-    ran_s: float = 0.0  # since the `ranks` phase began, by a clock that goes on from the cut as the ranks' own does
+    ran_s: float = 0.0  # in the `ranks` phase, without pauses
 
 
 class Follow(Message):

@@ -29,7 +29,7 @@ def assignments(tables: Tables, shares: Sequence[Share]) -> list[Assignment]:
 
 
 def signal_order(job: Job, incarnation: Incarnation) -> Signal:
-    return Signal(incarnation=incarnation, numbers=job.signals, times_s=job.signal_times_s)
+    return Signal(incarnation=incarnation, numbers=job.signals, times_s=job.signal_times_s, sent_at=job.signals_sent_at)
 
 
 def launch_of(

@@ -190,6 +190,7 @@ class Job(Record, omit_defaults=True):
     roomless_runs: int = 0  # this and `awaited_bytes` count since the last checkpoint, as `roomless.py` says
     awaited_bytes: int = 0
     signal_key: str = ""  # of the last request, which may come again
+    signals_sent_at: list[float] = []
 
     @property
     def epoch(self) -> int:

@@ -34,6 +34,8 @@ class Signals:
             raise Refusal(f"job {full.id} has had {MAX_SIGNALS:,} signals, which is the most", "full")
         for job in jobs:
             if job.signal_key != request.key:
+                unknown = [0.0] * (len(job.signals) - len(job.signals_sent_at))
+                job.signals_sent_at = [*job.signals_sent_at, *unknown, self._context.unix_s]
                 job.signals, job.signal_key = [*job.signals, request.number], request.key
                 self._context.narrate(job, "signalled", f"{signal.Signals(request.number).name} goes to its ranks")
                 if job.holds_slots:
@@ -58,7 +60,7 @@ class Signals:
             if is_from_files or not any(job.signal_times_s[index : index + 1]):
                 self._give_up(job, index, "the processes that it was meant for are gone")
         if is_from_files:
-            job.signals, job.signal_times_s = [], []
+            job.signals, job.signal_times_s, job.signals_sent_at = [], [], []
 
     def exited(self, job: Job, run: Run) -> None:
         for index in range(run.signalled, len(job.signals)) if job.ending and job.ending.failure is None else ():

@@ -13,6 +13,7 @@ from towline.host.backoff import growing_waits
 from towline.host.clock import Stopwatch, now_s
 from towline.pilot.contracts import CannotCut, Part
 from towline.pilot.lead.gang import Gang
+from towline.pilot.lead.run_clock import RunClock
 from towline.pilot.node.cut import site_to_write
 from towline.pilot.node.incarnation import FABRIC, FILES
 from towline.protocol import gang
@@ -60,7 +61,7 @@ class Cutter:
         self._attempt = 0
         self._turn = asyncio.Lock()
         self._phase: Phase = "before"
-        self._ranks_began_s: float | None = None  # as if they had never been restarted
+        self.clock = RunClock(self._timing.lease_s)
         self._whole_owed = False
         self._written_at: set[str] = set()  # by the cuts that the next may build on
 
@@ -74,11 +75,7 @@ class Cutter:
             self._phase = phase
             await self._gang.ask_all(gang.Begin(phase=phase))
             if phase == "ranks":
-                self._ranks_began_s = now_s() - self._gang.own.ran_s
-
-    @property
-    def ran_s(self) -> float:
-        return 0.0 if self._ranks_began_s is None else now_s() - self._ranks_began_s
+                self.clock.begin(self._gang.own.ran_s)
 
     async def signal_next(self, number: int) -> None:
         """Signals all ranks. No cut falls in between, so a restore knows whether the signal must be sent again."""
@@ -124,6 +121,7 @@ class Cutter:
         park = gang.Park(attempt=attempt, final=final, whole=self._whole_owed)
         async with asyncio.timeout(None if final else self._timing.patience_s):
             statuses = await self._gang.ask_all(park, gang.CutStatus)
+            self.clock.note("parked", holds=True)
             steps.note("park")
             if park.whole:
                 self._whole_owed, self._written_at = False, set()
@@ -137,9 +135,10 @@ class Cutter:
         steps.note("settle")
         await self._gang.ask_all(gang.Freeze(attempt=attempt, stay_parked=stay_parked))
         steps.note("freeze")
-        pause_s, ran_s = now_s() - started_s, self.ran_s
+        pause_s, ran_s = now_s() - started_s, self.clock.ran_s
         if not stay_parked:
             await self._gang.ask_all(gang.Thaw(attempt=attempt))
+            self.clock.note("parked", holds=False)
         return Capture(attempt, self._phase, final, pause_s, self._gang.own.signals, ran_s, steps)
 
     async def store(
@@ -198,6 +197,7 @@ class Cutter:
 
     async def end(self) -> None:
         await self._gang.ask_all(gang.EndCut(attempt=self._attempt))
+        self.clock.note("parked", holds=False)
 
     @contextlib.asynccontextmanager
     async def _ended_on_refusal(self) -> AsyncIterator[None]:

@@ -215,6 +215,7 @@ class Lead:
         while True:
             await asyncio.sleep(self._beat_s)
             beats = beats + 1 if (reason := self._stall()) else 0
+            self._cutter.clock.note("stalled", holds=reason is not None)
             leased = all(state.leased for state in self._states)
             connecting = leased and now_s() < self._connected_by_s and 0 < beats < _CONNECTING_BEATS
             if reason != reported and not connecting:

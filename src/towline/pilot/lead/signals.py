@@ -11,6 +11,8 @@ from towline.protocol.snapshot import Phase
 
 # The work before a signal may take a little longer this time: so many seconds, and this share of it.
 _LATER_S, _LATER_SHARE = 0.25, 0.05
+_LONGEST_GAP_S = 30.0  # that is kept between signals which have had to wait
+_LEAST_NAP_S = 0.02
 
 
 class Signals:
@@ -45,10 +47,24 @@ class Signals:
             number, first_s = self._order.numbers[index], sum(self._order.times_s[index : index + 1])
             if first_s and number != NO_SIGNAL:
                 await self._changes.until(lambda: self._phase != "before")
-                due_s = first_s + _LATER_S + _LATER_SHARE * max(0.0, first_s - own.ran_s)
-                await asyncio.sleep(max(0.0, due_s - self._cutter.ran_s))
+                await self._until(first_s + _LATER_S + _LATER_SHARE * max(0.0, first_s - own.ran_s))
+            elif number != NO_SIGNAL:
+                await self._until(self._soonest_s(index))
             if self._phase != "ranks":
                 self._missed.append(index)
             await self._cutter.signal_next(number if self._phase == "ranks" else NO_SIGNAL)
-            self._times_s[index] = self._cutter.ran_s
+            self._times_s[index] = self._cutter.clock.ran_s
             self._tell()
+
+    def _soonest_s(self, index: int) -> float:
+        """A program takes two signals of one kind for one, unless they come as far apart as they were sent."""
+        order = self._order
+        last = next((each for each in reversed(range(index)) if order.numbers[each] == order.numbers[index]), None)
+        if last is None or index >= len(order.sent_at) or not order.sent_at[last]:
+            return 0.0
+        last_s = self._times_s.get(last, sum(order.times_s[last : last + 1]))
+        return last_s + min(order.sent_at[index] - order.sent_at[last], _LONGEST_GAP_S)
+
+    async def _until(self, ran_s: float) -> None:
+        while self._phase == "ranks" and (left_s := ran_s - self._cutter.clock.ran_s) > 0:
+            await asyncio.sleep(max(left_s, _LEAST_NAP_S))
