@@ -1,18 +1,22 @@
 """Starting a deployment on one machine: in a race, in an open folder, slowly, and on a Python that lacks some calls."""
 
 import concurrent.futures
+import math
 import os
 import stat
 import subprocess
 
+import msgspec
 import pytest
 
 from tests.support.command import TOWLINE
 from towline.deploy import daemons
 from towline.embedded import describe_local
 from towline.host import supervisor
+from towline.host.home import Home
 from towline.host.services import services
 from towline.protocol.base import Refusal
+from towline.protocol.deployment import Deployment
 
 
 def test_first_submissions_at_once_all_succeed(towline):
@@ -100,3 +104,11 @@ def test_the_daemons_restart_and_remove_works_on_a_disk_that_others_have_filled(
     command = ["unshare", "--mount", "bash", "-c", script, TOWLINE]
     done = subprocess.run(command, cwd=tmp_path, env=towline.env, capture_output=True, text=True, timeout=400)
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_inf_in_the_file_means_no_limit_and_reaches_the_pilots(home):
+    home.deployment.timing.orphan_s = home.deployment.sites["local"].wall_limit_s = math.inf
+    home.save(home.deployment)
+    read = Home(home.path).deployment
+    assert read.sites["local"].wall_limit_s is None
+    assert msgspec.json.decode(msgspec.json.encode(read), type=Deployment) == read

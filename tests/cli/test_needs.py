@@ -52,6 +52,16 @@ def test_no_job_starts_from_the_files_of_one_that_failed(user):
     assert "which failed" in user("wait", *submit(user, "cat a", "--input-from", f"{failed}:a"), status=1).stderr
 
 
+def test_jobs_that_are_run_again_together_wait_for_each_other(user, tmp_path):
+    [first] = submit(user, f"test -e {tmp_path}/mended; echo whole > a", "--env", f"TOWLINE_WRITABLE={tmp_path}")
+    [second] = submit(user, "cat a", "--input-from", f"{first}:a")
+    user("wait", second, status=1)
+    (tmp_path / "mended").touch()
+    again = user("rerun", "--failed", second, first).stdout.split()
+    user("wait", *again)
+    assert "".join(user("logs", job).stdout for job in again) == "whole\n"
+
+
 def test_files_arrive_with_their_paths_and_outlast_their_sources(user, tmp_path):
     (user.cwd / "grid").write_text("own\n")
     script = "mkdir h; echo {member} > h/a.nc; echo x > h/b.txt; echo grid{member} > grid; ln -s h/a.nc latest"

@@ -4,6 +4,7 @@ import pytest
 
 from tests.simulation.users import User, Wish
 from tests.support.scene import Scene
+from towline.coordinator.state import runs
 from towline.protocol import api
 from towline.store.server.forwarding import Forwarder
 
@@ -214,3 +215,28 @@ def test_work_at_a_site_that_is_out_of_reach_is_called_lost_only_once_that_is_kn
     scene.until(lambda: not scene.status(job).saving, limit_s=500, step_s=1)
     status = scene.status(job)
     assert (status.state, status.failed_saves) == (("completed", 0) if steps == 12 else ("queued", 1))
+
+
+def test_remove_waits_for_the_slots_that_an_ended_job_still_holds():
+    scene = Scene("ab", compute="b")
+    job = running(scene, steps=20)
+    scene.until(lambda: scene.record(job).ending, step_s=0.001)
+    scene.faults.strike("agent_crash", "b", 30)
+    scene.until(lambda: scene.record(job).outcome)
+    assert scene.record(job).holds_slots
+    scene.checker.committed = lambda changes: None  # its users remove nothing
+    scene.ask(api.Remove(ids=[job]))
+
+
+def test_a_placement_that_comes_to_nothing_drops_no_cut(monkeypatch):
+    scene = Scene("ab", compute="b")
+    job = running(scene)
+    scene.faults.strike("storage_down", "a", 150)
+    scene.ask(api.Steer(action="checkpoint", ids=[job]))
+    scene.until(lambda: scene.record(job).candidates)
+    refused = []
+    monkeypatch.setattr(runs, "assignments", lambda *_: refused.append(True) or [])
+    scene.kill_pilots()
+    scene.until(lambda: refused)
+    scene.until_checkpoints(job, 1)
+    assert scene.record(job).epoch == 1

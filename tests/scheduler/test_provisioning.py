@@ -181,3 +181,20 @@ def test_a_site_is_kept_to_the_overlap_that_its_user_allows(overlap_nodes, most_
     changes = sorted(each for p in pilots for each in ((p.start_s, p.nodes), (p.end_s or 1e9, -p.nodes)))
     assert max(itertools.accumulate(nodes for _, nodes in changes)) <= most_nodes
     assert outcome.summary.makespan_s < most_hours * HOUR_S
+
+
+def test_no_part_of_a_gang_is_held_where_narrower_pilots_cannot_make_it_whole():
+    bench = Bench(a=site(node_limit=8, max_pilots=2, max_nodes_per_pilot=4, wall_limit_s=86400))
+
+    def answer(order):
+        if not isinstance(order, RequestPilot):
+            return None
+        if order.nodes <= 2:
+            return bench.running("a", order.pilot, order.nodes)
+        refusal = ended("a", order.pilot, "refused")
+        refusal.news.most_nodes = 2
+        return refusal
+
+    bench.scheduler.tell(bench.now_s, events.JobSubmitted(job="1", user="ada", ranks=8))
+    bench.wait(HOUR_S, answer)
+    assert bench.scheduler.state.sites["a"].running_nodes == 0

@@ -311,3 +311,14 @@ def test_an_agent_that_no_coordinator_leases_to_cancels_no_pilot_for_its_silence
     assert not rig.cancelled
     rig.advance(TIMING.lease_s)
     assert sorted(rig.cancelled) == ["new", "taken"]
+
+
+def test_a_short_patience_ends_no_pilot_that_is_starting_or_between_two_heartbeats(monkeypatch):
+    monkeypatch.setattr(TIMING, "patience_s", 1.0)
+    rig = Rig()
+    rig.queue["p"] = Listed(id="p", state="running", nodes=1)
+    rig.advance(2 * POLL_S)
+    rig.join(("p", 0))
+    rig.beating.clear()
+    rig.advance(TIMING.lease_s / 10)
+    assert rig.pilots["p"].state == "running"

@@ -86,9 +86,13 @@ class Replica:
         if isinstance(request, api.AwaitChange):
             return await _await_change(leader, who, request)
         with REQUEST_SECONDS.labels(type(request).__name__).time():
+            if isinstance(request, api.Remove):  # after a failover, an ended job keeps its slots for up to a lease
+                await _await_stop(
+                    leader, leader.read(lambda state: state.ended_with_slots(who, request.ids)), MAX_WAIT_S
+                )
             answer = await _ask(leader, who, request)
             if isinstance(request, api.Cancel):
-                await _await_stop(leader, [job.id for job in answer])
+                await _await_stop(leader, [job.id for job in answer], CANCEL_WAIT_S)
             return answer
 
     def metrics(self) -> bytes:
@@ -211,9 +215,9 @@ async def _await_change(leader: Leader, who: Identity, request: api.AwaitChange)
     return await _ask(leader, who, request)
 
 
-async def _await_stop(leader: Leader, names: list[str]) -> None:
+async def _await_stop(leader: Leader, names: list[str], limit_s: float) -> None:
     """A cancelled job's ranks are usually dead by the time that its user hears back."""
-    until_s = now_s() + CANCEL_WAIT_S
+    until_s = now_s() + limit_s
     while now_s() < until_s:
         jobs = leader.read(lambda state: state.tables.jobs)
         names = [name for name in names if name in jobs and jobs[name].holds_slots]

@@ -3,6 +3,7 @@
 An address is `host:port` or `unix:PATH`. Relative paths, those of Unix sockets too, start at the home directory.
 """
 
+import math
 import re
 from collections.abc import Iterator
 from typing import Annotated, Literal
@@ -13,6 +14,7 @@ from towline.protocol.base import Endpoint
 from towline.protocol.providers import ProviderConfig
 
 DEPLOYMENT_VERSION = 1
+_LONGEST_S = 1e9
 
 Address = Annotated[str, msgspec.Meta(pattern=r"^(unix:.+|\S+:[0-9]{1,5})$")]
 Count = Annotated[int, msgspec.Meta(ge=1)]
@@ -29,6 +31,11 @@ class Timing(Config):
     patience_s: Positive = 90.0  # how long a silent site or pilot is waited for before its jobs restart elsewhere
     idle_pilot_s: float = 300.0  # how long a pilot that nothing needs is kept
     orphan_s: Positive = 900.0  # a pilot that has had no agent for this long ends itself
+
+    def __post_init__(self) -> None:
+        """Pilots are sent the deployment as JSON, which has no `inf`."""
+        for name in self.__struct_fields__:
+            setattr(self, name, min(getattr(self, name), _LONGEST_S))
 
 
 class CoordinatorConfig(Config):
@@ -96,6 +103,10 @@ class SiteConfig(Config):
     uplink_bytes_s: float | None = None
     node_bytes_s: float | None = None
     storage_bytes_s: float | None = None
+
+    def __post_init__(self) -> None:
+        if self.wall_limit_s == math.inf:
+            self.wall_limit_s = None
 
 
 class LinkConfig(Config):

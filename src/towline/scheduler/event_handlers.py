@@ -3,8 +3,6 @@
 import itertools
 import math
 
-import msgspec
-
 from towline.protocol.site import UNMASKED, PilotNews
 from towline.scheduler import costs, events, moves
 from towline.scheduler.admission import ranks_per_node, refusal
@@ -238,7 +236,7 @@ class EventHandlers:
     def _pilot_changed(self, site: Site, news: PilotNews, *, outdated: bool) -> None:
         state = self._state
         if news.most_nodes and news.most_nodes < site.config.max_nodes_per_pilot:
-            site.config = msgspec.structs.replace(site.config, max_nodes_per_pilot=news.most_nodes)
+            site.narrow_pilots(news.most_nodes)
         pilot = state.pilots.get(news.id)
         was_queued = news.id in site.queued
         if pilot is None:

@@ -6,6 +6,8 @@ import math
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
+import msgspec
+
 from towline.protocol.base import PilotId
 from towline.protocol.deployment import SiteConfig
 from towline.scheduler.estimates import TELLING_BYTES, Bandwidth, Rate, Waits
@@ -145,6 +147,12 @@ class Site:
     def open(self) -> bool:
         """Whether jobs may be placed and pilots requested here."""
         return self.reachable and not self.drained and not self.over_budget
+
+    def narrow_pilots(self, most_nodes: int) -> None:
+        """The queue has refused wider ones, so `max_pilots` of them may no longer reach the node limit."""
+        self.config = msgspec.structs.replace(self.config, max_nodes_per_pilot=most_nodes)
+        self.stated_node_limit = min(self.stated_node_limit, self.config.max_pilots * most_nodes)
+        self.heed_grants()
 
     def heed_grants(self) -> None:
         self.node_limit = int(min(self.stated_node_limit, self.grants.most_nodes))

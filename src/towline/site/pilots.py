@@ -149,13 +149,13 @@ class Pilots:
             detail = "it vanished from the queue"
         elif pilot.nodes and quiet and ends_at_s is not None and now_s > ends_at_s:
             detail = "it fell silent when its time was up"
-        elif self.is_trusted and silence_s > timing.patience_s:
+        elif self.is_trusted and quiet and silence_s > timing.patience_s:
             detail = f"a proxy has been silent for {silence_s:.0f} s"
         elif (
             self.is_trusted
             and pilot.state == "queued"
             and pilot.starting_at_s is not None
-            and now_s - pilot.starting_at_s > _START_PATIENCES * timing.patience_s + setup_s
+            and now_s - pilot.starting_at_s > _START_PATIENCES * max(timing.patience_s, timing.lease_s) + setup_s
         ):
             detail = f"it started, but only {len(pilot.nodes)} of its proxies reached the agent"
         else:

@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import functools
 import math
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
@@ -25,6 +26,7 @@ from towline.store.api import Data, StoreError
 from towline.store.connections import Connections
 from towline.store.server_list import ServerList
 from towline.store.spanning import Spanning
+from towline.store.stragglers import Pace, WatchedFetch
 from towline.store.wire import MAX_LEADER_HEADER_BYTES, Chunks, Header, Take, Wire, decode
 
 DOUBT_S = 0.5  # without any answer, after which a server is probed
@@ -33,6 +35,7 @@ _STEP_S = 0.05
 _PROBE_EVERY_S = 1.0
 _UNHINDERED = Bulk(Urgency.RESCUE, is_paced=False)  # such connections are kept open, for small requests too
 _DIALLED_WHILE_BORROWING = 4
+_MOST_CONNECTIONS_TRIED = 4
 
 T = TypeVar("T")
 
@@ -64,6 +67,7 @@ class Server:
         self._spanning = spanning
         self._copies_cross_link = network.identity.role == "store" and network.identity.site != site
         self._pools: dict[Bulk, Connections] = {}
+        self._paces: dict[Urgency | None, Pace] = defaultdict(Pace)
         self.connections = self._pool(_UNHINDERED)
         self._probe_at_s: float | None = None
         self._timed_out = False
@@ -184,6 +188,8 @@ class Server:
     async def _exchange(
         self, request: Message, chunks: Sequence[Data], take: Take, *, fresh: bool = False, oldest: bool = False
     ) -> Header:
+        if self._copies_cross_link and isinstance(request, Get) and request.digests:
+            return await self._fetch_across_link(request, take)
         connections = self._connections_of(request)
         wire = await (self._dial() if fresh else connections.take(oldest=oldest))
         try:
@@ -193,6 +199,24 @@ class Server:
             raise
         connections.give_back(wire)
         return answer
+
+    async def _fetch_across_link(self, request: Get, take: Take) -> Header:
+        """See `stragglers.py`. A call whose connection is closed ends only once `take` is no longer running."""
+        for tries_left in reversed(range(_MOST_CONNECTIONS_TRIED)):
+            connections = self._connections_of(request)
+            wire = await connections.take()
+            try:
+                with WatchedFetch(self._paces[request.urgency], take, wire.close if tries_left else None) as fetch:
+                    answer = await wire.call(request, (), fetch.take)
+            except BaseException as error:
+                wire.close()
+                if not (fetch.was_ended and isinstance(error, OSError)):
+                    raise
+            else:
+                if not fetch.was_ended:
+                    connections.give_back(wire)
+                return answer
+        raise AssertionError
 
     async def _ask(
         self,

@@ -110,6 +110,10 @@ class Coordinator:
             self._rollback.require_checked()
         return self._user_requests.answer(who, request)
 
+    def ended_with_slots(self, who: Identity, names: list[JobId]) -> list[JobId]:
+        jobs = filter(None, map(self.tables.jobs.get, names))
+        return [job.id for job in jobs if job.outcome and job.holds_slots and who.may_see(job.user)]
+
     def hello(self, agent: Identity, hello: SiteHello) -> Welcome:
         site = agent.site
         if agent.role != "agent" or site not in self._agents.sites:

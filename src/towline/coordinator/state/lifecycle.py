@@ -235,13 +235,18 @@ class Lifecycle:
     def _place(self, job: Job, plan: plans.PlaceJob) -> None:
         if job.holds_slots:
             raise AssertionError(f"job {job.id} was placed while epoch {job.epoch} may still have ranks")
-        if job.outcome is None and job.halting is None and self._obstacle(job) is None:
+        if (
+            job.outcome is None
+            and job.halting is None
+            and self._obstacle(job) is None
+            and self.runs.has_nodes_for(plan)
+        ):
             self.checkpoints.drop_candidates(job)
             self.outcomes.drop_ending(job)
             self._saves.settle(job)
             self._context.save(job)
-            if self.runs.place(job, plan):
-                return self.signals.restart(job)
+            self.runs.place(job, plan)
+            return self.signals.restart(job)
         self.runs.early.call_off(job)
         self._announce_obstacle(job)
         self._context.tell(events.JobVacated(job=job.id))

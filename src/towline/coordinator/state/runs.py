@@ -84,12 +84,14 @@ class Runs:
         elif run.stay_parked and not (job.held_by or job.halting):
             self.unpark(job)  # it was parked for a move that an earlier leader's scheduler planned
 
-    def place(self, job: Job, order: PlaceJob) -> bool:
+    def has_nodes_for(self, order: PlaceJob) -> bool:
+        nodes = assignments(self._context.tables, order.shares)
+        return bool(nodes) and not any(node.pilot in self.missing_pilots for node in nodes)
+
+    def place(self, job: Job, order: PlaceJob) -> None:
         """Stores the next epoch. The caller has dropped whatever the last one left uncommitted."""
         context = self._context
         nodes = assignments(context.tables, order.shares)
-        if not nodes or any(node.pilot in self.missing_pilots for node in nodes):
-            return False
         if sorted(rank for node in nodes for rank in node.ranks) != list(range(context.tables.specs[job.id].ranks)):
             raise AssertionError(f"the placement of job {job.id} does not cover each rank once")
         if job.run is None and not job.epochs_before:
@@ -109,7 +111,6 @@ class Runs:
             context.narrate(job, "outdated", OLD_CODE)
         context.garbage_marks += 1
         self._activate(job, run)
-        return True
 
     def leased_at(self, site: str) -> dict[Incarnation, list[tuple[PilotId, int]]]:
         """The live incarnations at the site, each with its nodes there."""

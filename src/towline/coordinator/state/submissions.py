@@ -45,6 +45,7 @@ class _Pending:
     forerunners: Sequence[Job]
     listed: bool  # one root lists all the specs' roots. Its digest is worked out here, so the list is complete
     once: str
+    reruns: Sequence[JobId]
     copying: list[Copying] = field(default_factory=list)
     durable: list[Copying] = field(default_factory=list)
 
@@ -118,10 +119,12 @@ class Submissions:
         *,
         listed: bool = False,
         once: str = "",
+        reruns: Sequence[JobId] = (),
     ) -> list[JobId] | int:
         """Returns the jobs if the key is known, and else the ticket of an AnswerSubmission to come.
 
         `forerunners`, if any, has for each spec the ended job from whose newest checkpoint it goes on.
+        `reruns`, if any, has for each the job that it repeats. A new job that needs one of those waits for its repeat.
         """
         check_key(key)
         name = submission_name(user, key)
@@ -143,7 +146,7 @@ class Submissions:
             roots = deque([digest_of_list(roots_of(specs))] if listed else roots_of(specs))
             roots.extend(job.kept[-1].root for job in forerunners)
             self._pending[name] = _Pending(
-                self._context.new_ticket(), user, specs, uploaded_to, roots, forerunners, listed, once
+                self._context.new_ticket(), user, specs, uploaded_to, roots, forerunners, listed, once, reruns
             )
             self._changed[name] = None
             self._retention.note_used([name])
@@ -233,11 +236,11 @@ class Submissions:
         for copying in pending.durable:
             for root in roots_of(pending.specs) if pending.listed else [copying.root]:
                 self._replication.record(dataclasses.replace(copying, root=root))
-        jobs = []
+        jobs, repeats = [], {old: str(tables.meta.next_job + index) for index, old in enumerate(pending.reruns)}
         for index, spec in enumerate(pending.specs):
             job = Job(id=str(tables.meta.next_job), user=pending.user, submitted_at=context.unix_s, submission=name)
             tables.meta.next_job += 1
-            tables.specs.put(job.id, spec)
+            tables.specs.put(job.id, _needing(spec, repeats) if repeats and spec.waits else spec)
             where = " and ".join(self._replication.holders(spec.inputs))
             context.narrate(job, "submitted", f"submitted by {job.user}; its inputs are durable at {where}")
             if pending.forerunners:
@@ -271,3 +274,11 @@ class Submissions:
         if isinstance(answer, Refusal) and answer.code in ("storage", "lost"):
             self._retention.give_up_upload(name, str(answer))
         self._context.instruct(AnswerSubmission(pending.ticket, answer))
+
+
+def _needing(spec: JobSpec, new_ids: dict[JobId, JobId]) -> JobSpec:
+    def renamed(jobs: list[JobId]) -> list[JobId]:
+        return [new_ids.get(job, job) for job in jobs]
+
+    input_from = [replace(taken, jobs=renamed(taken.jobs)) for taken in spec.input_from]
+    return replace(spec, needs=renamed(spec.needs), input_from=input_from)

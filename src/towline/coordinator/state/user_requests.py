@@ -167,6 +167,10 @@ class UserRequests:
         return jobs
 
     def _rerun(self, who: Identity, request: api.Rerun) -> list[JobId] | int:
+        if (known := self.submissions.known(who.name, request.key)) and self.submissions.repeats.knows(
+            who.name, request.key
+        ):
+            return known
         jobs = self._ended(who, request.ids, "run again")
         changes = {"max_time_s": request.max_time_s, "memory_per_rank_bytes": request.memory_per_rank_bytes}
         changes = {name: value for name, value in changes.items() if value is not None}
@@ -182,7 +186,8 @@ class UserRequests:
                 why = "has completed" if job.outcome == "completed" else "has no checkpoint"
                 raise Refusal(f"job {job.id} {why}, so it can only be run again from the start", "no_checkpoint")
         forerunners = jobs if request.from_checkpoint else ()
-        return self.submissions.submit(who.name, request.key, specs, None, forerunners, once=request.key)
+        reruns = [job.id for job in jobs]
+        return self.submissions.submit(who.name, request.key, specs, None, forerunners, once=request.key, reruns=reruns)
 
     def _steer(self, who: Identity, request: api.Steer) -> list[JobStatus]:
         jobs, controls = self._named(who, request.ids), self.lifecycle.controls

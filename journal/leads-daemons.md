@@ -1,0 +1,40 @@
+# Leads in the daemons
+
+Suspected bugs that had no case, and what became of each.
+
+## Fixed
+
+| Lead | See |
+|---|---|
+| A cut's candidates are dropped before the placement can still refuse | [refused-placement-drops-a-cut](bugs/refused-placement-drops-a-cut.md) |
+| `most_nodes` does not lower the site's limit | [narrowed-pilots-hold-part-of-a-gang](bugs/narrowed-pilots-hold-part-of-a-gang.md) |
+| After a failover, completed jobs keep their slots and refuse `remove` | [remove-refuses-a-completed-job](bugs/remove-refuses-a-completed-job.md). The slots still wait for the lease. |
+| `rerun --failed A B`, where B needs A | [rerun-of-a-chain-fails-at-once](bugs/rerun-of-a-chain-fails-at-once.md) |
+| `wall_limit_s = inf` | [inf-in-the-deployment-stops-pilots](bugs/inf-in-the-deployment-stops-pilots.md) |
+| With `patience_s = 4` pilots never join | [short-patience-ends-sound-pilots](bugs/short-patience-ends-sound-pilots.md) |
+| Two deployments with one `s3_url` | Earlier: [two-deployments-share-one-s3-url](bugs/two-deployments-share-one-s3-url.md) |
+| All three coordinators stop leading on the way to 150,000 jobs | Earlier: [slow-load-leaves-no-leader](bugs/slow-load-leaves-no-leader.md). Not run again. |
+
+## Tried, and holding
+
+| Lead | What was seen |
+|---|---|
+| A user's older file, after every store has changed its address | `logs`, `fetch` and `run` work, on real daemons. |
+| A purge of both copies of an output | `fetch` exits 1 and puts no file under its name. `status` says that every copy is destroyed. |
+| 100 members of 100,000 ranks with programs of different sizes | 4 s in the scheduler on nodes of 128 slots, within a lease. The time grows with the nodes of a job, and smaller nodes were not tried. |
+REPLICA
+## Read, but not tried
+
+| Lead | Judgement |
+|---|---|
+| A backfilled job whose cuts fail holds reserved slots | It does, until a cut works or it ends. Stopping it would lose its work. One that can never be cut gets no loan. |
+| A job that the scheduler takes for `starting` is stopped with no cut | It takes a report of the start that is late or lost. Without a lease such ranks change nothing, so about a lease of work is at stake. |
+| Stops with no cut for a spent budget, a full quota or a cut that would queue | The work since the last checkpoint is done again. `end` names it if the job ends there. |
+| `over_budget` is kept for a term, and forgotten at a failover | It is judged afresh from the stored hours. What stays unused is the time to wind up. |
+| A batch site that has granted nothing is never taken for full | Its requests are bounded by `max_pilots`, and hold no nodes. |
+| A refusal from `sbatch` with "to contact" or "temporarily" | It is tried again after growing pauses, and shown in `sites`. A request that may have been accepted must not count as refused. |
+
+## Not tried
+
+S3 chunks that count on their ETag; stores of mixed releases; a saturated link that cuts a cancel short; a member that waited 25 s for slots, and a link
+that stays booked; SIGILL at a site that lacks an instruction; etcd 3.6.
