@@ -22,7 +22,8 @@ Suspected bugs that had no case, and what became of each.
 | A user's older file, after every store has changed its address | `logs`, `fetch` and `run` work, on real daemons. |
 | A purge of both copies of an output | `fetch` exits 1 and puts no file under its name. `status` says that every copy is destroyed. |
 | 100 members of 100,000 ranks with programs of different sizes | 4 s in the scheduler on nodes of 128 slots, within a lease. The time grows with the nodes of a job, and smaller nodes were not tried. |
-REPLICA
+| A replica is removed just after "member votes" | Not in nine restarts of three real replicas, each stopped as soon as the last had voted. A host that had been silent rather than down was not tried. |
+
 ## Read, but not tried
 
 | Lead | Judgement |
