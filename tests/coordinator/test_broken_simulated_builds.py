@@ -196,6 +196,8 @@ def a_store_loses_power():
     scene, job = running()
     for server in scene.stores.servers[scene.site_of(job)]:
         server.stop(1, power_off=True)
+        for _ in range(20):  # each time, a file that is not synced is lost only by an even chance
+            server.disk.lose_power()
     scene.settle()
 
 
