@@ -3,6 +3,8 @@
 import itertools
 import math
 
+import msgspec
+
 from towline.protocol.site import UNMASKED, PilotNews
 from towline.scheduler import costs, events, moves
 from towline.scheduler.admission import ranks_per_node, refusal
