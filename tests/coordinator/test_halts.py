@@ -92,7 +92,10 @@ def test_a_cancel_ends_in_time_with_the_newest_checkpoint_if_the_files_cannot_be
     assert (status.state, status.partial, status.snapshot) == ("cancelled", False, status.checkpoint)
     assert "could not be saved" in status.reason and status.work_lost
     scene.settle()
-    assert scene.status(job).partial == (fault == "storage_full")  # then its own site had stored them
+    later = scene.status(job)
+    assert (later.state, later.checkpoint.root) == ("cancelled", status.checkpoint.root)
+    assert later.partial == (fault == "storage_full")  # then its own site had stored them
+    assert later.partial or (later.snapshot == later.checkpoint and "could not be saved" in later.reason)
 
 
 @pytest.mark.parametrize("then", ["wait", "failover"])

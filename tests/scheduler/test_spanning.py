@@ -97,8 +97,8 @@ def test_a_bandwidth_that_is_only_guessed_keeps_no_job_from_spanning(uplink_byte
     bench = Bench(a=site(uplink_bytes_s=uplink_bytes_s), b=site())
     bench.grant(bench.submit("1", 2, max_slowdown=2))
     bench.tell(events.JobStarted(job="1"))
-    departures = only(CutJob, bench.tell(profiled(exchanges_per_s=1, sent_bytes_s=40e9)))
-    assert bool(departures) == bool(uplink_bytes_s)
+    told = bench.tell(profiled(exchanges_per_s=1, sent_bytes_s=40e9))
+    assert bool(only(CutJob, told)) == bool(uplink_bytes_s) and not only(StopJob, told)
 
 
 def test_a_spanning_job_does_not_leave_for_like_sites_that_it_has_not_tried():
