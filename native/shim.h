@@ -29,6 +29,8 @@ int shim_rank(void);
 int shim_level(void);
 /* A path to this incarnation's sockets and shared pages. After a restore it leads to the new incarnation's. */
 const char *shim_run_dir(void);
+/* While this is on, the thread's CLOCK_REALTIME reads as CLOCK_MONOTONIC, which leaves out the time of a move. */
+void shim_steady_wall_clock(int is_steady);
 /* Returns once the lease is good. Call it before delivering a message or changing a file. */
 void shim_await_lease(void);
 

@@ -134,3 +134,29 @@ EXPORT int gethostbyname_r(const char *name, struct hostent *entry, char *buffer
                            int *cause) {
     return gethostbyname2_r(name, AF_INET, entry, buffer, room, found, cause);
 }
+
+/* A program's own socket, such as that for MPI_Comm_join, fails if its ranks are at two sites. Only Towline knows why.
+ */
+
+static bool is_at_other_site(const struct sockaddr *to, socklen_t bytes) {
+    char path[128], wanted[ADDRESS_BYTES], address[ADDRESS_BYTES] = "";
+    if (getnameinfo(to, bytes, wanted, sizeof wanted, NULL, 0, NI_NUMERICHOST)) return false;
+    snprintf(path, sizeof path, "%s/far-addresses", shim_run_dir());
+    shim_enter();
+    long fd = SYS(open, path, O_RDONLY | O_CLOEXEC);
+    while (strcmp(address, wanted) && SYS(read, fd, address, ADDRESS_BYTES) == ADDRESS_BYTES) continue;
+    SYS(close, fd);
+    shim_leave();
+    return !strcmp(address, wanted);
+}
+
+EXPORT int connect(int fd, __CONST_SOCKADDR_ARG to, socklen_t bytes) {
+    static bool has_said;
+    int result = NEXT(connect)(fd, to, bytes), cause = errno;
+    bool has_no_route = result && (cause == ENETUNREACH || cause == EHOSTUNREACH || cause == ETIMEDOUT);
+    if (has_no_route && !has_said && shim_active() && (has_said = is_at_other_site(to.__sockaddr__, bytes)))
+        complain("the program connects to one of its ranks at another site, to which this node has no route. For "
+                 "MPI_Comm_join or other sockets between ranks, keep the job at one site: give --site once");
+    errno = cause;
+    return result;
+}

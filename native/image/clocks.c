@@ -59,7 +59,13 @@ typedef void *timezone_argument;
 #else
 typedef struct timezone *timezone_argument;
 #endif
-EXPORT int clock_gettime(clockid_t clock, struct timespec *now) { return THEN_PARK(NEXT(clock_gettime)(clock, now)); }
+static TLS int wall_clock_is_steady;
+EXPORT void shim_steady_wall_clock(int is_steady) { wall_clock_is_steady = is_steady; }
+
+EXPORT int clock_gettime(clockid_t clock, struct timespec *now) {
+    if (clock == CLOCK_REALTIME && wall_clock_is_steady) clock = CLOCK_MONOTONIC;
+    return THEN_PARK(NEXT(clock_gettime)(clock, now));
+}
 EXPORT int gettimeofday(struct timeval *now, timezone_argument zone) {
     return THEN_PARK(NEXT(gettimeofday)(now, zone));
 }

@@ -1,6 +1,11 @@
 """Callbacks, overlapped calls and untidy ends, which run under each MPI's own launcher, run under Towline too."""
 
+import subprocess
+import sys
+from pathlib import Path
+
 import pytest
+from msgspec.structs import replace
 
 from tests.other_mpis.installations import MPIS, PROGRAMS, Mpi
 from tests.other_mpis.test_collectives import built
@@ -18,7 +23,7 @@ MPICH_4 = Mpi(
 STOCK = MPIS | {"mpich": MPICH_4}
 CASES = {
     "communicators": ["callbacks", "early_free", "two_orders"],
-    "progress": ["null_requests", "sends", "epochs", "buffered"],
+    "progress": ["null_requests", "sends", "epochs", "buffered", "in_turn"],
     "end": ["unreceived", "self_hook"],
     "unanswered": ["unanswered"],
 }
@@ -34,10 +39,12 @@ NOT_UNDER_STOCK = {
 @pytest.fixture
 def habits(tmp_path, built):
     def build(name, *cases, env=None):
-        if name != "mpich":
-            return built(name, HABITS, 4, [], *cases, env=env)
-        MPICH_4.build(HABITS, tmp_path / name)
-        return spec_of(4, tmp_path / name / "model", *cases, env=env)
+        if name == "mpich":
+            MPICH_4.build(HABITS, tmp_path / name)
+            spec = spec_of(4, tmp_path / name / "model", *cases, env=env)
+        else:
+            spec = built(name, HABITS, 4, [], *cases, env=env)
+        return replace(spec, built_with={"mpich": "earlier", "intel": "intel"}.get(name, ""))
 
     return build
 
@@ -57,8 +64,66 @@ async def test_as_under_its_own_launcher(tmp_path, habits, name, kind):
     assert await passes(tmp_path, habits(name, *CASES[kind], env={"THREADS": "1"}), [("a", [0, 1, 2, 3])])
 
 
-async def test_mpichs_clock_its_idups_and_its_callbacks_on_the_world(tmp_path, habits):
-    assert await passes(tmp_path, habits("mpich", "first_time", "self_during_idup", "world_hook"))
+async def test_what_only_mpich_does(tmp_path, habits):
+    cases = "first_time", "odd_reductions", "self_during_idup", "wrong_lengths", "world_hook"
+    assert await passes(tmp_path, habits("mpich", *cases))
+
+
+@pytest.mark.parametrize("name", MPIS)
+async def test_a_broadcast_may_be_shorter_than_its_room(tmp_path, habits, name):
+    assert await passes(tmp_path, habits(name, "short_broadcasts", "wrong_lengths"))
+
+
+@pytest.mark.parametrize(("name", "expected"), [("mpich", "refused 1"), ("intel", "accepted 1"), ("own", "refused 4")])
+def test_a_program_gets_the_ways_of_the_mpi_that_it_was_built_with(towline, name, expected):
+    (STOCK.get(name) or Mpi({".c": [Path(sys.prefix, "bin", "mpicc")]}, [])).build(HABITS, towline.cwd)
+    done = towline("run", "-n", 4, "--", "./model", "aliases", "no_dimension")
+    assert done.stdout == f"{expected} done\n" * 4
+    assert ("Pass MPI_IN_PLACE" in done.stderr) == expected.startswith("refused")
+
+
+UNWEIGHTED = """
+use mpi_f08
+type(MPI_Comm) :: ring
+integer :: me, before, after
+logical :: weighted
+call MPI_Init()
+call MPI_Comm_rank(MPI_COMM_WORLD, me)
+call MPI_Dist_graph_create_adjacent(MPI_COMM_WORLD, 1, [mod(me + 3, 4)], MPI_UNWEIGHTED, 1, [mod(me + 1, 4)], &
+                                    MPI_UNWEIGHTED, MPI_INFO_NULL, .false., ring)
+call MPI_Dist_graph_neighbors_count(ring, before, after, weighted)
+if (.not. weighted) print '(a)', 'done'
+call MPI_Finalize()
+end
+"""
+
+
+async def test_mpich_4s_mpi_f08_knows_unweighted(tmp_path):
+    (tmp_path / "ring.f90").write_text(UNWEIGHTED)
+    MPICH_4.build(tmp_path / "ring.f90", tmp_path / "in")
+    assert await passes(tmp_path, spec_of(4, tmp_path / "in" / "model"))
+
+
+LEAKS = """
+#include <dlfcn.h>
+#include <locale.h>
+#include <mpi.h>
+#include <stdlib.h>
+static void lose(int bytes) { for (int i = 0; bytes && i < 10; i++) { void *volatile block = malloc(bytes); } }
+int main(int count, char **words) {
+    setlocale(LC_ALL, ""), dlopen("libz.so.1", RTLD_NOW), MPI_Init(0, 0), lose(atoi(words[1]));
+    return MPI_Finalize();
+}
+"""
+
+
+def test_the_address_sanitizer_finds_the_programs_leaks_and_no_others(towline):
+    (towline.cwd / "leaks.c").write_text(LEAKS)
+    subprocess.run(["mpicc.mpich", "-w", "-fsanitize=address", "leaks.c"], cwd=towline.cwd, check=True)
+    script = "export LC_ALL=C.UTF-8; ./a.out $((PMI_RANK * 1000)); echo $PMI_RANK $?"
+    done = towline("run", "-n", 2, "--", "sh", "-c", script)
+    assert sorted(done.stdout.splitlines()) == ["0 0", "1 1"]
+    assert done.stderr.count("LeakSanitizer: detected memory leaks") == 1
 
 
 @pytest.mark.parametrize("settings", ["TAG_BITS=25 MPIR_CVAR_CH4_OFI_RANK_BITS=14", "ENABLE_TAGGED=0"])

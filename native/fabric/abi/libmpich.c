@@ -11,6 +11,15 @@ RENAMED(class)
 RENAMED(code)
 RENAMED(string)
 
+/* mpi_f08 passes these on for the two constants. MPICH 4 set them in MPI_Init. */
+extern int *const MPI_UNWEIGHTED, *const MPI_WEIGHTS_EMPTY;
+int *MPIR_C_MPI_UNWEIGHTED, *MPIR_C_MPI_WEIGHTS_EMPTY;
+
+__attribute__((constructor)) static void name_weights(void) {
+    MPIR_C_MPI_UNWEIGHTED = MPI_UNWEIGHTED;
+    MPIR_C_MPI_WEIGHTS_EMPTY = MPI_WEIGHTS_EMPTY;
+}
+
 /* MPI::Op::Init. Its function takes the datatype as an object. */
 struct cxx_handle {
     void **methods;

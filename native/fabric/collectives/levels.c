@@ -208,8 +208,8 @@ void come_down(struct planner *p) {
 }
 
 void plan_broadcast(struct planner *p) {
-    p->plan.is_large = p->call->count >= 2 * p->tuning->slice_bytes;
-    make_levels(p, p->call->count);
+    p->plan.is_large = p->call->count >= large_broadcast_bytes(p->tuning);
+    make_levels(p, p->call->has_fixed_shape ? 0 : p->call->count);
     choose_owners(p);
     for (int level = 1; level <= p->top; level++) spread(p, level, true);
     come_down(p);

@@ -44,8 +44,12 @@ struct call {
     long count; /* of the elements in one rank's block */
     /* By rank, where blocks differ: both if it `is_varied`, and `receives` for an ALLGATHER. Otherwise null. */
     const struct block *sends, *receives;
-    bool avoids_bundles; /* set for an ALLTOALLV when bundles have lately saved no rank a message */
+    bool avoids_bundles; /* as in an ALLTOALLV when bundles have lately saved no rank a message */
+    bool has_fixed_shape; /* a small broadcast then passes between the same ranks, whatever its length */
 };
+
+/* From this size on a broadcast is sliced. */
+static inline long large_broadcast_bytes(const struct tuning *tuning) { return 2 * tuning->slice_bytes; }
 
 enum base { INPUT, OUTPUT, SCRATCH, BASES };
 struct spot {

@@ -9,7 +9,7 @@ enum { NUMBER_BITS = 24, ORDINAL_BITS = 20 }; /* of a parcel's tag, below the co
 union note {
     struct {
         uint8_t operand_mode, sender_mode;
-        bool modes_differ, bundles_pay;
+        bool modes_differ, bundles_pay : 1, was_truncated : 1; /* the last only from level 2 */
         int32_t generation;
     };
     uint64_t word;
@@ -80,7 +80,9 @@ static void send_step(struct run *run, const struct step *step) {
     note.modes_differ = run->modes_differ;
     note.generation = run->heard_generation;
     note.bundles_pay = run->bundles_pay;
+    note.was_truncated = run->too_long && !is_varied(run->call.collective) && shim_level() >= 2;
     struct parcel parcel = parcel_of(run, run->next_step);
+    parcel.size -= run->missing_bytes;
     if (step->bundles.count) parcel.size = bundle_select(bundles_of(run, step), step->rank, parcel.buffer, parcel.size);
     parcel_send(&parcel, note.word, !run->plan->plan.spares_receiver);
 }
@@ -91,8 +93,10 @@ static void take_note(struct run *run, const struct step *step, const struct rec
     run->modes_differ |= note.modes_differ || note.sender_mode != run->mode;
     run->bundles_pay |= note.bundles_pay;
     run->heard_generation = MAX(run->heard_generation, note.generation);
-    run->too_long |= receipt->size > step->bytes;
+    run->too_long |= receipt->size > step->bytes || note.was_truncated;
     run->too_short |= receipt->size < step->bytes;
+    if (run->too_short && run->call.collective == BROADCAST && !run->plan->plan.is_large)
+        run->missing_bytes = step->bytes - receipt->size;
 }
 
 /* `thread_mode` is the one that the thread has now. */
@@ -204,6 +208,9 @@ static bool start_steps(struct run *run) {
     recent->is_running = true;
     run->call.avoids_bundles = run->call.collective == ALLTOALLV && c->unbundled_calls;
     c->unbundled_calls -= run->call.avoids_bundles;
+    /* In the libraries, a rank of these two waits only for the root. With a relay it would wait for its node. */
+    if (run->call.collective == GATHERV || run->call.collective == SCATTERV)
+        run->call.avoids_bundles = shim_level() >= 2;
     run->plan = plan_acquire(c, &run->call);
     const struct plan *plan = &run->plan->plan;
     run->bundles_pay = plan->bundles_pay;

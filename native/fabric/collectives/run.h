@@ -45,6 +45,7 @@ struct run {
     bool blocks;
 
     bool too_long, too_short; /* some message did not fit this rank's own arguments */
+    size_t missing_bytes; /* of a small broadcast: how many fewer it passes on than this rank has room for */
     int awaited; /* the only peer on another node that the call waits for, or NO_PEER or ANY_PEER */
 
     uint32_t number;

@@ -34,10 +34,14 @@ BLOCKS(Wait)
 BLOCKS(Waitany)
 BLOCKS(Waitsome)
 BLOCKS(Mprobe)
-COUNTED(Scan)
-COUNTED(Exscan)
-COUNTED(Reduce_scatter)
-COUNTED(Reduce_scatter_block)
+#define REDUCES_AS(name) REPLACES(name, WHILE_BLOCKING(REDUCING(LIBRARY(MPI_##name, ARGS()))))
+#define REDUCES(name) \
+    REDUCES_AS(name) \
+    IF_WIDE_COUNTS(REDUCES_AS(name##_c))
+REDUCES(Scan)
+REDUCES(Exscan)
+REDUCES(Reduce_scatter)
+REDUCES(Reduce_scatter_block)
 COUNTED(Alltoallw)
 COUNTED(Neighbor_allgather)
 COUNTED(Neighbor_allgatherv)
@@ -99,9 +103,19 @@ static void open_world(void) {
     collectives_note_world();
 }
 
+/* A library's start and end lose some memory, partly in components that are gone when a sanitizer looks for leaks. */
+void __lsan_disable(void) __attribute__((weak)), __lsan_enable(void) __attribute__((weak));
+#define EXCUSING_LEAKS(expression) \
+    ({ \
+        if (__lsan_disable) __lsan_disable(); \
+        int outcome_ = expression; \
+        if (__lsan_enable) __lsan_enable(); \
+        outcome_; \
+    })
+
 #define STARTS(name) \
     EXPORT int name(ARGS(long)) { \
-        int error = WHILE_BLOCKING(HIDDEN(name)(ARGS())); \
+        int error = WHILE_BLOCKING(EXCUSING_LEAKS(HIDDEN(name)(ARGS()))); \
         after_start(); \
         if (!error) open_world(); \
         return error; \
@@ -115,7 +129,7 @@ EXPORT int PMPI_Finalize(void) {
     free_what_is_due();
     if (world_is_open) before_finalize();
     if (shim_level() < 2) close_world();
-    int error = WHILE_BLOCKING(WHILE_FREEING(LIBRARY(MPI_Finalize)));
+    int error = WHILE_BLOCKING(WHILE_FREEING(EXCUSING_LEAKS(LIBRARY(MPI_Finalize))));
     close_world(); /* MPICH calls no callback while a session is open */
     return error;
 }

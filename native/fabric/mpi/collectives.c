@@ -17,6 +17,14 @@ enum { LONGEST_BINOMIAL_BYTES = 2048 }; /* as in MPICH, whose sums are kept to t
 
 static bool is_rank(const struct layout *layout, int rank) { return rank >= 0 && rank < layout->ranks; }
 
+/* As in MPICH, the rank takes no part in the call. */
+static int refuse_alias(handle comm) {
+    enum { MPI_ERR_BUFFER = 1 };
+    complain("a collective's input and output are one buffer. Pass MPI_IN_PLACE, or set MPIR_CVAR_COLL_ALIAS_CHECK=0");
+    LIBRARY(MPI_Comm_call_errhandler, comm, MPI_ERR_BUFFER);
+    return MPI_ERR_BUFFER;
+}
+
 static int barrier(handle comm, handle *request) {
     BEGIN(comm, request);
     *call = (struct call){ALLREDUCE, .count = 1};
@@ -29,9 +37,11 @@ static int broadcast(struct data data, int root, handle comm, handle *request) {
         return LEFT_TO_LIBRARY;
     *call = (struct call){BROADCAST, root, .extent = 1, .count = pending.out.total_bytes};
     buffer_stage(&pending.out, false);
-    if (root == layout->me) buffer_pack_all(&pending.out, comm);
+    pending.may_be_short = accepts_short_broadcasts();
+    if (root == layout->me || pending.may_be_short) buffer_pack_all(&pending.out, comm);
     pending.unpacks = root != layout->me;
     pending.run.output = pending.out.bytes;
+    if (pending.may_be_short && !request && shim_level() >= 2) return pending_broadcast_any_length(&pending);
     return pending_carry_out(&pending);
 }
 
@@ -47,6 +57,7 @@ static int reduce(enum collective collective, const void *input, struct data out
     if (!input || (has_output ? !output.start || output.start == MPI_IN_PLACE : input == MPI_IN_PLACE))
         return LEFT_TO_LIBRARY;
     if (!(pending.run.fold = fold_for(output.type, op))) return LEFT_TO_LIBRARY;
+    if (has_output && input == output.start && rejects_aliases()) return refuse_alias(comm);
     *call = (struct call){collective, root, PAIRED, builtin_size(output.type), output.count};
     int power_of_two = 1 << (31 - __builtin_clz(layout->ranks));
     if (collective == REDUCE && (call->count * call->extent <= LONGEST_BINOMIAL_BYTES || call->count < power_of_two))
@@ -60,6 +71,23 @@ static int reduce(enum collective collective, const void *input, struct data out
 
 /* Calls with a block for each rank. */
 
+/* Whether `own` is given as that very block of `all`. */
+static bool is_alias(const struct buffer *own, const struct buffer *all, int index) {
+    if (!own->data.count || !own->is_dense || own->data.type != all->data.type) return false;
+    return own->data.start == buffer_given_block(all, index) && own->block_bytes == buffer_block(all, index).bytes &&
+           rejects_aliases();
+}
+
+/* A rank whose own arguments disagree still takes part, so that the others end. It goes by the size that it sends, and
+ * receives into a copy, which it drops. */
+static void compare_sizes(struct pending *pending) {
+    struct buffer *out = &pending->out;
+    pending->sizes_differ = pending->in.block_bytes != out->block_bytes;
+    if (!pending->sizes_differ) return;
+    out->block_bytes = pending->in.block_bytes;
+    out->total_bytes = out->blocks * out->block_bytes;
+}
+
 /* Sets the input to this rank's block, which `in` describes unless it is in its place in the output. */
 static void stage_own_input(struct pending *pending, bool is_in_place, handle comm) {
     int me = pending->run.communicator->layout.me;
@@ -67,14 +95,14 @@ static void stage_own_input(struct pending *pending, bool is_in_place, handle co
         buffer_pack(&pending->out, me, comm);
         pending->run.input = pending->out.bytes + buffer_block(&pending->out, me).at;
     } else {
-        buffer_stage(&pending->in, false);
+        buffer_stage(&pending->in, pending->in.data.start == pending->out.data.start);
         buffer_pack_all(&pending->in, comm);
         pending->run.input = pending->in.bytes;
     }
 }
 
 static void stage_output(struct pending *pending) {
-    buffer_stage(&pending->out, false);
+    buffer_stage(&pending->out, pending->sizes_differ);
     pending->run.output = pending->out.bytes;
     pending->unpacks = true;
 }
@@ -84,9 +112,12 @@ static int allgather(struct data in, struct data out, handle comm, handle *reque
     bool is_in_place = in.start == MPI_IN_PLACE;
     if (!is_in_place && !buffer_describe(&pending.in, in, 1)) return LEFT_TO_LIBRARY;
     if (!buffer_describe(&pending.out, out, layout->ranks) || !pending.out.total_bytes) return LEFT_TO_LIBRARY;
+    if (is_alias(&pending.in, &pending.out, layout->me)) return refuse_alias(comm);
+    if (!is_in_place && !out.is_varied) compare_sizes(&pending);
     stage_output(&pending);
     stage_own_input(&pending, is_in_place, comm);
-    pending.sizes_differ = !is_in_place && pending.in.total_bytes != buffer_block(&pending.out, layout->me).bytes;
+    if (!is_in_place && pending.in.total_bytes != buffer_block(&pending.out, layout->me).bytes)
+        return pending_refuse_sizes(&pending);
     *call = (struct call){ALLGATHER, .extent = 1, .count = out.counts ? 1 : buffer_block(&pending.out, 0).bytes};
     if (out.counts) call->receives = pending_blocks(&pending, &pending.out, ALL_RANKS);
     return pending_carry_out(&pending);
@@ -98,8 +129,11 @@ static int alltoall(struct data in, struct data out, handle comm, handle *reques
     if (!buffer_describe(&pending.in, is_in_place ? out : in, layout->ranks)) return LEFT_TO_LIBRARY;
     if (!buffer_describe(&pending.out, out, layout->ranks) || (!out.counts && !pending.out.total_bytes))
         return LEFT_TO_LIBRARY;
+    bool is_same = in.start == out.start && in.type == out.type && in.count == out.count && in.counts == out.counts;
+    if (is_same && in.start && pending.out.total_bytes && rejects_aliases()) return refuse_alias(comm);
+    if (!out.is_varied) compare_sizes(&pending);
     stage_output(&pending);
-    buffer_stage(&pending.in, is_in_place);
+    buffer_stage(&pending.in, is_in_place || in.start == out.start);
     buffer_pack_all(&pending.in, comm);
     pending.run.input = pending.in.bytes;
     if (out.counts) {
@@ -108,7 +142,6 @@ static int alltoall(struct data in, struct data out, handle comm, handle *reques
         call->receives = pending_blocks(&pending, &pending.out, ALL_RANKS);
     } else {
         *call = (struct call){ALLTOALL, .extent = 1, .count = buffer_block(&pending.out, 0).bytes};
-        pending.sizes_differ = pending.in.total_bytes != pending.out.total_bytes;
     }
     return pending_carry_out(&pending);
 }
@@ -123,14 +156,16 @@ static bool describe_rooted(struct pending *pending, struct buffer *own, struct 
     if (is_root && !buffer_describe(all, all_data, layout->ranks)) return false;
     if (is_in_place) own->block_bytes = own->total_bytes = buffer_block(all, root).bytes;
     pending->run.call = (struct call){.root = root, .extent = 1, .count = own->total_bytes};
-    if (all_data.is_varied) return true;
-    pending->sizes_differ = is_root && own->total_bytes != buffer_block(all, root).bytes;
-    return own->total_bytes;
+    if (all_data.is_varied || !own->total_bytes) return all_data.is_varied;
+    if (is_root) compare_sizes(pending);
+    pending->run.call.count = own->total_bytes;
+    return true;
 }
 
 static int gather(struct data in, struct data out, int root, handle comm, handle *request) {
     BEGIN(comm, request);
     if (!describe_rooted(&pending, &pending.in, in, &pending.out, out, root)) return LEFT_TO_LIBRARY;
+    if (root == layout->me && is_alias(&pending.in, &pending.out, root)) return refuse_alias(comm);
     if (root == layout->me) stage_output(&pending);
     stage_own_input(&pending, in.start == MPI_IN_PLACE, comm);
     call->collective = out.is_varied ? GATHERV : GATHER;
@@ -145,6 +180,7 @@ static int scatter(struct data in, struct data out, int root, handle comm, handl
     BEGIN(comm, request);
     if (!describe_rooted(&pending, &pending.out, out, &pending.in, in, root)) return LEFT_TO_LIBRARY;
     if (root == layout->me) {
+        if (is_alias(&pending.out, &pending.in, root)) return refuse_alias(comm);
         buffer_stage(&pending.in, false);
         buffer_pack_all(&pending.in, comm);
         pending.run.input = pending.in.bytes;
@@ -175,8 +211,8 @@ static int scatter(struct data in, struct data out, int root, handle comm, handl
 #define UNLESS_LIBRARYS(request, attempt) ((request) && !TAKES_VARIED_REQUESTS ? LEFT_TO_LIBRARY : attempt)
 
 #define BCAST(T, R) broadcast(PLAIN(T, a, b, c), d, e, R(f))
-#define ALLREDUCE_CALL(T, R) reduce(ALLREDUCE, (void *)a, PLAIN(T, b, c, d), e, 0, f, R(g))
-#define REDUCE_CALL(T, R) reduce(REDUCE, (void *)a, PLAIN(T, b, c, d), e, f, g, R(h))
+#define ALLREDUCE_CALL(T, R) REDUCING(reduce(ALLREDUCE, (void *)a, PLAIN(T, b, c, d), e, 0, f, R(g)))
+#define REDUCE_CALL(T, R) REDUCING(reduce(REDUCE, (void *)a, PLAIN(T, b, c, d), e, f, g, R(h)))
 #define ALLGATHER_CALL(T, R) allgather(PLAIN(T, a, b, c), PLAIN(T, d, e, f), g, R(h))
 #define ALLGATHERV(T, R) UNLESS_LIBRARYS(R(i), allgather(PLAIN(T, a, b, c), VARIED(T, d, e, f, g), h, R(i)))
 #define ALLTOALL_CALL(T, R) alltoall(PLAIN(T, a, b, c), PLAIN(T, d, e, f), g, R(h))

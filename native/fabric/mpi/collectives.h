@@ -36,6 +36,8 @@ bool buffer_describe(struct buffer *buffer, struct data data, int blocks);
 void buffer_stage(struct buffer *buffer, bool always);
 /* `at` counts from `bytes`, and is valid once the buffer is staged. */
 struct block buffer_block(const struct buffer *buffer, int index);
+/* Where the program keeps that block. */
+char *buffer_given_block(const struct buffer *buffer, int index);
 /* These do nothing unless the bytes are a copy. */
 void buffer_pack(struct buffer *buffer, int index, handle comm);
 void buffer_pack_all(struct buffer *buffer, handle comm);
@@ -67,6 +69,7 @@ struct pending {
     struct block *sparse_blocks;
     bool unpacks; /* `out`, at the end */
     bool sizes_differ; /* between this rank's own arguments */
+    bool may_be_short; /* what comes need not fill its room */
     struct known *known;
     handle comm, *request_out, request;
     int error;
@@ -80,6 +83,9 @@ bool pending_begin(struct pending *pending, handle comm, handle *request);
 const struct block *pending_blocks(struct pending *pending, const struct buffer *buffer, int rank);
 /* Returns an MPI error code: when the call has ended, or if it has a request, when it has begun. */
 int pending_carry_out(struct pending *pending);
+/* Instead: for a blocking broadcast whose ranks need not know its length, and for a call that cannot begin. */
+int pending_broadcast_any_length(struct pending *pending);
+int pending_refuse_sizes(struct pending *pending);
 extern _Atomic int requests_under_way;
 /* Advances the calls that do not block, without waiting. Returns how many have ended. */
 int advance_requests(void);

@@ -69,15 +69,17 @@ void buffer_stage(struct buffer *buffer, bool always) {
     buffer->varied = blocks;
 }
 
-static char *given_block(const struct buffer *buffer, int index) {
-    return buffer->data.start + (buffer->varied ? buffer->varied[buffer->blocks + index].at
-                                                : index * buffer->data.count * buffer->type_extent);
+char *buffer_given_block(const struct buffer *buffer, int index) {
+    const struct data *data = &buffer->data;
+    if (buffer->varied) return data->start + buffer->varied[buffer->blocks + index].at;
+    long elements = data->is_varied ? entry_of(data, data->offsets, index) : index * data->count;
+    return data->start + elements * buffer->type_extent;
 }
 
 void buffer_pack(struct buffer *buffer, int index, handle comm) {
     struct block block = buffer_block(buffer, index);
     if (!buffer->is_staged || !block.bytes) return;
-    pack_elements(given_block(buffer, index), block.bytes / buffer->type_bytes, buffer->data.type,
+    pack_elements(buffer_given_block(buffer, index), block.bytes / buffer->type_bytes, buffer->data.type,
                   buffer->bytes + block.at, block.bytes, comm);
 }
 
@@ -89,8 +91,8 @@ void buffer_unpack_all(struct buffer *buffer) {
     for (int i = 0; buffer->is_staged && i < buffer->blocks; i++) {
         struct block block = buffer_block(buffer, i);
         if (!block.bytes) continue;
-        unpack_elements(buffer->bytes + block.at, block.bytes, given_block(buffer, i), block.bytes / buffer->type_bytes,
-                        buffer->data.type);
+        unpack_elements(buffer->bytes + block.at, block.bytes, buffer_given_block(buffer, i),
+                        block.bytes / buffer->type_bytes, buffer->data.type);
     }
 }
 

@@ -90,6 +90,15 @@ int keep_advancing(void);
 bool shows_contexts(void);
 uint64_t context_in(uint64_t matched_word);
 
+/* Whether the program's own MPI lets a broadcast's root send less than the others have room for. */
+bool accepts_short_broadcasts(void);
+/* Whether it reports a collective whose input and output are the same buffer. */
+bool rejects_aliases(void);
+/* Turns a type and an operation that only the program's own MPI takes into a pair with the same effect. */
+void adapt_reduction(long *type, long *op);
+/* For a wrapper of any reduction. */
+#define REDUCING(expression) (adapt_reduction(&d, &e), expression)
+
 enum { TYPE_INDICES = 256 };
 enum { FIRST_OP = 1, SUM_OP = 3, LAST_OP = 12 }; /* the predefined reductions, as `op_index` numbers them */
 /* 0 unless the type is predefined and has no holes. */

@@ -32,7 +32,8 @@ const struct block *pending_blocks(struct pending *pending, const struct buffer 
 /* As under MPICH, a block with a count of its own may be shorter than its room. */
 static int conclude(struct pending *pending) {
     const struct run *run = &pending->run;
-    bool is_wrong = pending->sizes_differ || run->too_long || (run->too_short && !is_varied(run->call.collective));
+    bool may_be_short = pending->may_be_short || is_varied(run->call.collective);
+    bool is_wrong = pending->sizes_differ || run->too_long || (run->too_short && !may_be_short);
     if (pending->unpacks && !is_wrong) buffer_unpack_all(&pending->out);
     buffer_free(&pending->in);
     buffer_free(&pending->out);
@@ -144,8 +145,37 @@ static int begin_request(const struct pending *given) {
 }
 
 int pending_carry_out(struct pending *pending) {
-    if (pending->sizes_differ) return end_blocking(pending);
     if (pending->request_out) return begin_request(pending);
     run_to_end(&pending->run);
+    return end_blocking(pending);
+}
+
+int pending_refuse_sizes(struct pending *pending) {
+    pending->sizes_differ = true;
+    return end_blocking(pending);
+}
+
+/* All ranks must make the same plan, so the first has a shape that no length changes. It carries a small broadcast
+ * whole. For a large one it carries nothing, and the length and then the bytes follow. */
+int pending_broadcast_any_length(struct pending *pending) {
+    const struct run whole = pending->run;
+    const struct layout *layout = &whole.communicator->layout;
+    long length = whole.call.count, most_small = large_broadcast_bytes(layout->tuning) - 1;
+    struct run *run = &pending->run;
+    run->call.count = MIN(length, most_small);
+    run->call.has_fixed_shape = true;
+    if (whole.call.root == layout->me && length > most_small) run->missing_bytes = most_small;
+    run_to_end(run);
+    if (run->missing_bytes < (size_t)run->call.count) return end_blocking(pending);
+    *run = whole;
+    run->call.count = sizeof length;
+    run->output = &length;
+    run_to_end(run);
+    pending->sizes_differ = length > whole.call.count;
+    *run = whole;
+    run->call.count = length;
+    if (pending->sizes_differ) run->output = allocate(length);
+    run_to_end(run);
+    if (pending->sizes_differ) free(run->output);
     return end_blocking(pending);
 }

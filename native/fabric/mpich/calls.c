@@ -3,10 +3,7 @@
 #include <time.h>
 
 BLOCKS(Comm_create_from_group)
-BLOCKS(Comm_spawn)
-BLOCKS(Comm_spawn_multiple)
 BLOCKS(Comm_accept)
-BLOCKS(Comm_connect)
 BLOCKS(Mrecv)
 BLOCKS(Mrecv_c)
 REPLACES(Session_finalize, WHILE_BLOCKING(WHILE_FREEING(LIBRARY(MPI_Session_finalize, a))))
@@ -38,7 +35,8 @@ static int leave_alone(int *part) {
 BOTH_NAMES(SPLITS_BY_HARDWARE, Comm_split_type)
 
 /* MPICH reads the wall clock, which would count the hours between two incarnations, and may step back at a move. So
- * only the first value is the wall clock's, which programs take seeds from. As in MPICH, it counts from the full hour. */
+ * only the first value is the wall clock's, which programs take seeds from. As in MPICH, it counts from the full
+ * hour. */
 EXPORT double PMPI_Wtime(void) {
     static _Atomic int64_t origin_ns;
     if (!origin_ns) {

@@ -34,8 +34,8 @@ void make_idup_nonblocking(void) {
 
 /* An unfinished MPI_Comm_idup may hold MPICH's table of context ids. A call that makes a communicator from one of a
  * single rank then retries for ever, since it has no message to wait for and so never advances the MPI_Comm_idup.
- * If MPICH takes locks, as for MPI_THREAD_MULTIPLE, it releases them between tries and yields. So from a program's first
- * MPI_Comm_idup on it takes them. MPI_Finalize turns them off, and they must stay off in its callbacks. */
+ * If MPICH takes locks, as for MPI_THREAD_MULTIPLE, it releases them between tries and yields. So from a program's
+ * first MPI_Comm_idup on it takes them. MPI_Finalize turns them off, and they must stay off in its callbacks. */
 void poll_if_mpich_spins(void *caller) {
     Dl_info mpich, owner;
     if (!dladdr(dlsym(RTLD_NEXT, "PMPIX_Stream_progress"), &mpich) || !dladdr(caller, &owner)) return;

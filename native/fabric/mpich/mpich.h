@@ -8,6 +8,13 @@ enum { MPIX_STREAM_NULL = 0x3c000000, MPI_ANY_SOURCE = -2, MPI_COMM_TYPE_HW_UNGU
 /* pmi.c */
 void slab_is_done(void);
 
+/* earlier.c. The MPI that the program was built with, as programs/mpi.py found it at submission. */
+enum origin { UNKNOWN, SAME, EARLIER, INTEL };
+enum origin origin(void);
+
+/* dynamic.c */
+extern __thread bool spawn_is_too_long;
+
 /* idup.c */
 void make_idup_nonblocking(void);
 void poll_if_mpich_spins(void *caller);

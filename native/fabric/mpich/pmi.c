@@ -75,8 +75,9 @@ static void ask_to_spawn(int tries, const char *request, size_t length, char *ve
 
 /* The proxy's verdict is "+" (started), "?" (ask again), or why it refuses. */
 static void answer_spawn(const char *request, size_t length) {
-    char verdict[400];
-    for (int tries = 0;; tries++) {
+    char verdict[400] = "MPI_Comm_spawn failed: MPICH cannot pass on 1,000 words, counting each argument, 8 for each "
+                        "command and 2 for each info key. Put the arguments in a file, or spawn in several calls";
+    for (int tries = 0; !spawn_is_too_long; tries++) {
         ask_to_spawn(tries, request, length, verdict, sizeof verdict);
         if (*verdict != '?') break;
         usleep(SPAWN_RETRY_US);

@@ -2,7 +2,7 @@
  *
  * MPICH 5 probes a communicator as it frees it, and ends the job if a message is left. Earlier versions and Intel MPI
  * let that pass, and programs count on it. A message may arrive at any moment up to that probe, and a delete callback
- * may still receive it. So it is the probe itself that drops such messages. */
+ * may still receive it. So it is the probe itself that drops such messages, unless the program is MPICH 5's own. */
 #include "fabric/libfabric/provider.h"
 #include "mpich.h"
 
@@ -16,7 +16,7 @@ static ssize_t receive_described(struct fid_ep *ep, const struct fi_msg_tagged *
     bool takes_any = message->addr == FI_ADDR_UNSPEC && message->ignore & 1;
     if (!takes_any || (flags & (FI_PEEK | FI_CLAIM)) != FI_PEEK) return plain.recvmsg(ep, message, flags);
     last_ignored_bits = message->ignore;
-    if (!frees_under_way || program_probes) return plain.recvmsg(ep, message, flags);
+    if (!frees_under_way || program_probes || origin() == SAME) return plain.recvmsg(ep, message, flags);
     fabric_enter();
     messages_discard(&(struct op){.tag = message->tag, .ignore = message->ignore, .peer = ANY_PEER});
     fabric_leave();

@@ -55,6 +55,12 @@ void prepare_world(void) {
 
 /* Datatypes and operations */
 
+bool accepts_short_broadcasts(void) { return true; }
+
+bool rejects_aliases(void) { return false; }
+
+void adapt_reduction(long *type, long *op) {}
+
 static int combiner_of(handle type) {
     int integers, addresses, types, combiner = -1;
     LIBRARY(MPI_Type_get_envelope, type, &integers, &addresses, &types, &combiner);

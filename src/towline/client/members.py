@@ -150,6 +150,7 @@ def _member(
         inputs=_NOT_STORED,
         bundle=_NOT_STORED,
         mpi=mpi,
+        built_with=resolver.built_with(),
         input_path=str(directory),
         name=fill(job.name, values) or os.path.basename(programs[0].argv[0]),
         member=number,

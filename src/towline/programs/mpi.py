@@ -9,10 +9,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from towline.programs import parts
-from towline.programs.elf import OPEN_MPI_LIBRARY, Binary
+from towline.programs.elf import OPEN_MPI_LIBRARY, Binary, LibraryPath, find_library
 from towline.programs.parts import Part
 from towline.protocol.base import Refusal
-from towline.protocol.jobs import Mpi
+from towline.protocol.jobs import BuiltWith, Mpi
 from towline.protocol.software import OPEN_MPI_COMPONENTS
 
 # The components of Open MPI that a rank may load. The rest are for launchers, or for other networks.
@@ -63,6 +63,19 @@ class MpiChoice:
         best = max(self._uses, key=lambda use: (use.evidence, use.mpi == "intel", use.mpi == "mpich"), default=None)
         intel = next((use for use in self._uses if use.mpi == "intel"), None)
         return intel if intel and best and best.mpi == "mpich" else best
+
+    def built_with(self, library_path: LibraryPath) -> BuiltWith:
+        """By the library that the deciding binary would load on this machine."""
+        if not (use := self.decide()):
+            return ""
+        users = [use.binary.own, *use.binary.libraries.values()]
+        wanted = ((name, user) for user in users for name in user.linkage.needed if name in use.binary.mpi_names)
+        if not (library := next(filter(None, (find_library(*each, library_path) for each in wanted)), None)):
+            return ""
+        if _holds(library.path, rb"Intel\(R\) MPI Library"):
+            return "intel"
+        is_current = _holds(library.path, rb"MPI_Abi_get_version") and not _holds(library.path, rb"\x005\.0\.[01]\0")
+        return "same" if is_current else "earlier"
 
 
 def refuse_other_mpichs(binary: Binary) -> None:

@@ -18,7 +18,7 @@ from towline.programs.python import modules_in
 from towline.programs.shell_text import read_script
 from towline.programs.vendor import suits_any_vendor
 from towline.protocol.base import Refusal
-from towline.protocol.jobs import Mpi, Program
+from towline.protocol.jobs import BuiltWith, Mpi, Program
 
 # These run what their arguments name, and are taken from where they are installed.
 _INTERPRETER = re.compile(r"(python|pypy|perl|ruby|julia|Rscript|bash|dash|sh|zsh|ksh|t?csh|env)[\d.]*")
@@ -88,6 +88,9 @@ class Resolver:
 
     def suits_any_vendor(self) -> bool:
         return suits_any_vendor(self._started, self._libraries)
+
+    def built_with(self) -> BuiltWith:
+        return self._bundle.mpi.built_with(self._bundle.library_path)
 
     def finish(self) -> Mpi:
         bundle = self._bundle

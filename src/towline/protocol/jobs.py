@@ -12,6 +12,8 @@ PROJECT_NAME = re.compile(r"\w[\w .:/@+-]{0,79}")
 
 JobState = Literal["queued", "starting", "running", "paused", "completed", "failed", "cancelled"]
 Mpi = Literal["mpich", "intel", "openmpi4", "openmpi5"]  # "mpich" also covers other MPIs of its ABI, and no MPI
+# Which MPI of MPICH's ABI a program has at home, beside Towline's. Empty if unknown. See native/fabric/mpich/earlier.c.
+BuiltWith = Literal["", "same", "earlier", "intel"]
 ENDED: frozenset[JobState] = frozenset({"completed", "failed", "cancelled"})
 BEING_SAVED = "; its work is being saved"  # how the reason of a held or ending job ends while nothing holds that up
 WRITABLE_VARIABLE = "TOWLINE_WRITABLE"  # names the directories outside its own that a job may change
@@ -97,6 +99,7 @@ class JobSpec(Record):
     # These tell a repeat from other work, and are set only under a key that the user chose.
     content_id: str = ""  # a hash of all the bundle's bytes, in the place of `software_id`
     needs_id: str = ""  # a hash of `needs` and `input_from` as the user wrote them
+    built_with: BuiltWith = ""
 
     @property
     def waits(self) -> bool:

@@ -176,6 +176,93 @@ static void buffered(void) {
     MPI_Buffer_detach(&(void *){0}, &(int){0});
 }
 
+/* Rank 3 shares a node with rank 2. Each enters a call only after the other has left it. */
+static void in_turn(void) {
+    int all[4] = {0}, counts[] = {1, 1, 1, 1}, places[] = {0, 1, 2, 3}, own = -1;
+    if (me == 3) await_rank(2);
+    MPI_Gatherv(&me, 1, MPI_INT, all, counts, places, MPI_INT, 0, WORLD);
+    if (me == 2) signal_rank(3), await_rank(3);
+    MPI_Scatterv(all, counts, places, MPI_INT, &own, 1, MPI_INT, 0, WORLD);
+    if (me == 3) signal_rank(2);
+    CHECK(own == me);
+}
+
+/* Arguments */
+
+/* What lies beyond the root's length stays as it was, also in a type with holes. */
+static void short_broadcasts(void) {
+    static const int LENGTHS[] = {1, 100, 3000, 8191, 8192, 20000, 300000};
+    MPI_Datatype spaced;
+    MPI_Type_create_resized(MPI_INT, 0, 2 * sizeof(int), &spaced);
+    MPI_Type_commit(&spaced);
+    for (int stride = 1; stride <= 2; stride++)
+        for (int sent = 0; sent < 7; sent++)
+            for (int room = sent; room < 7; room++) {
+                int root = room % ranks, length = LENGTHS[sent], count = me == root ? length : LENGTHS[room];
+                for (int i = 0; i < count; i++) field[i * stride] = me == root ? i : -me - 1;
+                MPI_Bcast(field, count, stride == 1 ? MPI_INT : spaced, root, WORLD);
+                for (int i = 0; i < count; i++) CHECK(field[i * stride] == (i < length ? i : -me - 1));
+            }
+}
+
+/* Only rank 1 holds something true. */
+#define LOGICAL(T, type) \
+    for (int way = 0; way < 4; way++) { \
+        T flag = me == 1 ? 2 : 0, any = 5; \
+        MPI_Request request = MPI_REQUEST_NULL; \
+        if (way == 0) MPI_Allreduce(&flag, &any, 1, type, MPI_LOR, WORLD); \
+        if (way == 1) MPI_Iallreduce(&flag, &any, 1, type, MPI_LXOR, WORLD, &request); \
+        if (way == 2) MPI_Scan(&flag, &any, 1, type, MPI_LOR, WORLD); \
+        if (way == 3) MPI_Reduce_local(&flag, &any, 1, type, MPI_LAND); \
+        MPI_Wait(&request, MPI_STATUS_IGNORE); \
+        CHECK(any == (way < 2 || me == 1 || (way == 2 && me))); \
+    }
+
+static void odd_reductions(void) {
+    char letter = 'a' + me, last;
+    MPI_Allreduce(&letter, &last, 1, MPI_CHARACTER, MPI_MAX, WORLD);
+    CHECK(last == 'd');
+    LOGICAL(int, MPI_INTEGER)
+    LOGICAL(short, MPI_INTEGER2)
+    LOGICAL(long, MPI_INTEGER8)
+    LOGICAL(char, MPI_CHARACTER)
+    LOGICAL(float, MPI_REAL)
+    LOGICAL(double, MPI_DOUBLE_PRECISION)
+}
+
+static int error_class(int error) { return MPI_Error_class(error, &error), error; }
+
+/* A rank with wrong arguments gets its error, the others end, and later calls are right. */
+static void wrong_lengths(void) {
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    int error = MPI_Gather(mine, 10, MPI_INT, theirs, me ? 10 : 1, MPI_INT, 0, WORLD);
+    CHECK(error_class(error) == (me ? MPI_SUCCESS : MPI_ERR_TRUNCATE) && sum_over(WORLD) == 10);
+    error = MPI_Alltoall(mine, me ? 10 : 20, MPI_INT, theirs, 10, MPI_INT, WORLD);
+    CHECK((me || error_class(error) == MPI_ERR_TRUNCATE) && sum_over(WORLD) == 10);
+    error = MPI_Bcast(mine, me ? 1 : 10, MPI_INT, 0, WORLD);
+    CHECK(error_class(error) == (me ? MPI_ERR_TRUNCATE : MPI_SUCCESS) && sum_over(WORLD) == 10);
+}
+
+/* Where the program's MPI lets input and output be one buffer, the result is right. Otherwise it is an error. */
+static void aliases(void) {
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    for (int i = 0; i < LARGE; i++) field[i] = me;
+    int error = MPI_Alltoall(field, LARGE / 4, MPI_INT, field, LARGE / 4, MPI_INT, WORLD);
+    for (int i = 0; !error && i < LARGE; i++) CHECK(field[i] == i / (LARGE / 4));
+    CHECK(error_class(MPI_Allreduce(field, field, 1, MPI_INT, MPI_SUM, WORLD)) == error_class(error));
+    CHECK(error_class(MPI_Allgather(field + me, 1, MPI_INT, field, 1, MPI_INT, WORLD)) == error_class(error));
+    printf("%s ", !error ? "accepted" : error_class(error) == MPI_ERR_BUFFER ? "refused" : "?");
+}
+
+static void no_dimension(void) {
+    MPI_Comm grid, part;
+    int total;
+    MPI_Cart_create(WORLD, 1, &ranks, &(int){0}, 0, &grid);
+    MPI_Cart_sub(grid, &(int){0}, &part);
+    MPI_Allreduce(&(int){part != MPI_COMM_NULL}, &total, 1, MPI_INT, MPI_SUM, WORLD);
+    printf("%d ", total);
+}
+
 /* The end */
 
 static int sign_off(MPI_Comm comm, int key, void *value, void *extra) {
@@ -257,6 +344,12 @@ int main(int count, char **words) {
         CASE(sends);
         CASE(epochs);
         CASE(buffered);
+        CASE(in_turn);
+        CASE(short_broadcasts);
+        CASE(odd_reductions);
+        CASE(wrong_lengths);
+        CASE(aliases);
+        CASE(no_dimension);
         CASE(self_hook);
         CASE(world_hook);
         CASE(unanswered);

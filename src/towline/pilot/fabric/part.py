@@ -28,6 +28,7 @@ _REPORTED_PAIRS_PER_RANK = 8
 _MOST_EARLY_LANES = 32  # dialled before a message needs them. A dial between sites takes several round trips
 _PARCELS_SHARE = 8  # the rings for small collectives may take this fraction (1/8) of the free memory
 _ADDRESSES, _ADDRESS_BYTES = "addresses", 256  # by rank, for native/fabric/host_name.c
+_FAR_ADDRESSES = "far-addresses"  # of the nodes at other sites
 
 
 class Traffic(Record):
@@ -123,6 +124,7 @@ class Fabric:
             self._prepare_collectives(free_bytes)
         (context.run_dir / environment.TOPOLOGY_NAME).write_text(environment.TOPOLOGY)
         (context.run_dir / _ADDRESSES).write_bytes(b"".join(map(_address_entry, self._hosts_by_rank())))
+        (context.run_dir / _FAR_ADDRESSES).write_bytes(b"".join(map(_address_entry, self._hosts_at_other_sites())))
         self._listen_for_reports()
         others = set(range(len(context.launch.nodes))) - {context.node}
         if others:
@@ -167,6 +169,11 @@ class Fabric:
         addresses = [node.endpoint.address for node in self._context.launch.nodes]
         hosts = ["localhost" if each.startswith(UNIX) else split_address(each)[0] for each in addresses]
         return [hosts[node] for node in self._node_of]
+
+    def _hosts_at_other_sites(self) -> set[str]:
+        nodes, hosts = self._context.launch.nodes, self._hosts_by_rank()
+        here = nodes[self._context.node].endpoint.site
+        return {host for host, node in zip(hosts, self._node_of, strict=True) if nodes[node].endpoint.site != here}
 
     def _no_room(self) -> str:
         return (

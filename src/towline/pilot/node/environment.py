@@ -52,6 +52,8 @@ def build_environment(
         env["PATH"] = _search_path(bundle / "bin", env["PATH"])
     if spec.member is not None:
         env["TOWLINE_MEMBER"] = str(spec.member)
+    if spec.built_with:
+        env["TOWLINE_BUILT_WITH"] = spec.built_with
     preloads = _search_path(*(path for setup in setups for path in setup.preload), env.get("LD_PRELOAD"))
     libraries = _search_path(
         *(path for setup in setups for path in setup.library_dirs),
