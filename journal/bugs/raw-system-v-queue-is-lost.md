@@ -6,6 +6,6 @@ Found by a model running the known bugs. A queue that an inline call had made wa
 
 **Fix.** Those that use one are noted too, for jobs of this release.
 
-An object that is both made and used by inline calls alone is still not seen.
+An object that only inline calls touch is found by the kernel's record of its last user, if that process is alive at the cut.
 
 **Test.** `tests/image/test_families.py`.

@@ -70,12 +70,11 @@ EXPORT int posix_spawn_file_actions_addclosefrom_np(posix_spawn_file_actions_t *
     return fd == sysconf(_SC_OPEN_MAX) ? 0 : NEXT(posix_spawn_file_actions_addclosefrom_np)(actions, fd);
 }
 
-static pid_t start_shell(const char *command, const posix_spawn_file_actions_t *actions, const sigset_t *mask) {
+static pid_t start_shell(const char *command, const posix_spawn_file_actions_t *actions,
+                         const posix_spawnattr_t *attributes) {
     pid_t pid;
-    posix_spawnattr_t attributes = {0};
-    if (mask) attributes.__flags = POSIX_SPAWN_SETSIGMASK, attributes.__ss = *mask;
     char *argv[] = {"sh", "-c", (char *)command, 0};
-    return (errno = posix_spawn(&pid, "/bin/sh", actions, &attributes, argv, environ)) ? -1 : pid;
+    return (errno = posix_spawn(&pid, "/bin/sh", actions, attributes, argv, environ)) ? -1 : pid;
 }
 
 static int await_shell(pid_t pid) {
@@ -84,13 +83,42 @@ static int await_shell(pid_t pid) {
     return status;
 }
 
+/* While any thread is in `system`, the process ignores these. Returns those that the program does not ignore itself. */
+static sigset_t count_systems(int change) {
+    static const int signals[] = {SIGINT, SIGQUIT};
+    static struct sigaction actions[2];
+    static int count;
+    sigset_t heeded = {0};
+    pthread_mutex_lock(&piped_lock);
+    for (int i = 0; i < 2; i++) {
+        if (!count) sigaction(signals[i], &(struct sigaction){.sa_handler = SIG_IGN}, &actions[i]);
+        if (!(count + change)) sigaction(signals[i], &actions[i], 0);
+        if (actions[i].sa_handler != SIG_IGN) sigaddset(&heeded, signals[i]);
+    }
+    count += change;
+    pthread_mutex_unlock(&piped_lock);
+    return heeded;
+}
+
+static void end_cancelled_system(void *pid) {
+    kill(*(pid_t *)pid, SIGKILL);
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, 0);
+    await_shell(*(pid_t *)pid);
+    count_systems(-1);
+}
+
 EXPORT int system(const char *command) {
     if (!command || !shim_active()) return NEXT(system)(command);
-    sigset_t before;
-    sigprocmask(SIG_BLOCK, &(sigset_t){{BIT(SIGCHLD)}}, &before);
-    pid_t pid = start_shell(command, 0, &before);
-    int status = pid < 0 ? W_EXITCODE(127, 0) : await_shell(pid);
-    sigprocmask(SIG_SETMASK, &before, 0);
+    posix_spawnattr_t attributes = {.__flags = POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF};
+    attributes.__sd = count_systems(1);
+    sigprocmask(SIG_BLOCK, &(sigset_t){{BIT(SIGCHLD)}}, &attributes.__ss);
+    pid_t pid = start_shell(command, 0, &attributes);
+    int status = W_EXITCODE(127, 0);
+    pthread_cleanup_push(end_cancelled_system, &pid);
+    if (pid >= 0) status = await_shell(pid);
+    pthread_cleanup_pop(0);
+    count_systems(-1);
+    sigprocmask(SIG_SETMASK, &attributes.__ss, 0);
     return status;
 }
 

@@ -8,7 +8,7 @@
 #include <sys/mman.h>
 #include <sys/statfs.h>
 
-enum { LONGEST_PATH = 128, ID_DIGITS = 10, TEXT_BYTES = 1 << 20 };
+enum { LONGEST_PATH = 128, ID_DIGITS = 10, TEXT_BYTES = 1 << 20, TICKS_PER_S = 100, FIELDS_UNTIL_START = 16 };
 
 static int is_digit(char c) { return c >= '0' && c <= '9'; }
 
@@ -73,8 +73,41 @@ static char *copy_id(const char **text, char *out, id_translator *translate) {
     return put_decimal(out, translate(strtol(*text, (char **)text, 10)));
 }
 
-/* Its id, and after the name and the state those of its parent, group and session. */
+/* The rank's time since boot goes on after a move. Mirrored in clocks.py. */
+static long to_rank_ticks(long host_ticks) {
+    long ticks = host_ticks + clock_offset_ns(CLOCK_BOOTTIME) / (NS_PER_S / TICKS_PER_S);
+    return ticks > 0 ? ticks : 0;
+}
+
+/* Monitors tell a process from a later one of the same id by its start, so a restored one keeps that. */
+static char *copy_start(const char **text, char *out, int pid) {
+    char path[64];
+    long ticks = to_rank_ticks(strtol(*text, (char **)text, 10));
+    put_decimal(stpcpy(put_decimal(stpcpy(path, RUN_DIR "/start-"), (unsigned)shim_rank()), "-"), pid);
+    read_file(path, &ticks, sizeof ticks);
+    return put_decimal(out, ticks);
+}
+
+static char *translate_uptime(const char *text, char *out) {
+    long ticks = take_decimal(&text) * TICKS_PER_S;
+    ticks = to_rank_ticks(ticks + take_decimal(&text));
+    out = stpcpy(put_decimal(out, ticks / TICKS_PER_S), ticks % TICKS_PER_S < 10 ? ".0" : ".");
+    return stpcpy(stpcpy(put_decimal(out, ticks % TICKS_PER_S), " "), text);
+}
+
+/* /proc/stat has the time of day of the boot. */
+static char *translate_boot(const char *text, char *out) {
+    const char *boot = strstr(text, "\nbtime ");
+    if (!boot) return stpcpy(out, text);
+    boot += strlen("\nbtime ");
+    out = mempcpy(out, text, boot - text);
+    out = put_decimal(out, take_decimal(&boot) - clock_offset_ns(CLOCK_BOOTTIME) / NS_PER_S);
+    return stpcpy(stpcpy(out, "\n"), boot);
+}
+
+/* Its id, after the name and the state those of its parent, group and session, and later its start. */
 static char *translate_stat(const char *text, char *out) {
+    int pid = program_pid(atoi(text));
     out = copy_id(&text, out, known_pid);
     const char *name_end = strrchr(text, ')');
     if (!name_end || strlen(name_end) < 4) return stpcpy(out, text);
@@ -84,6 +117,8 @@ static char *translate_stat(const char *text, char *out) {
         *out++ = *text++;
         out = copy_id(&text, out, known_pid);
     }
+    for (int spaces = 0; *text && spaces < FIELDS_UNTIL_START; *out++ = *text++) spaces += *text == ' ';
+    if (rank_has_moved && is_digit(*text)) out = copy_start(&text, out, pid);
     return stpcpy(out, text);
 }
 
@@ -138,7 +173,8 @@ static void translate_file(int fd, int flags, const char *path, char *(*translat
 
 static char *(*translation_for(const char *path))(const char *, char *) {
     const char *name = strrchr(path, '/') + 1;
-    if (name == path + 6) return 0; /* /proc/stat is the machine's */
+    if (rank_has_moved && !strcmp(path, "/proc/uptime")) return translate_uptime;
+    if (name == path + 6) return rank_has_moved && !strcmp(name, "stat") ? translate_boot : 0;
     if (!strcmp(name, "stat")) return translate_stat;
     if (!strcmp(name, "status")) return translate_status;
     return strcmp(name, "children") ? 0 : translate_children;

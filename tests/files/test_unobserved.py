@@ -349,3 +349,9 @@ async def test_a_go_program_gets_the_jobs_signals_and_not_the_queues(job, tmp_pa
         os.kill(pid, number)
     assert await a("(open('go', 'w').close(), tool.wait(60))[1]") == 0
     assert await a.shell("trap 'echo caught' TERM; busybox kill $$; :") == "caught\n"
+
+
+async def test_a_static_parent_sees_the_signal_that_it_sent(job):
+    (a,) = await job.start(1)
+    script = "/bin/sh -c 'echo >up; exec /bin/sleep 60' & until [ -e up ]; do :; done; kill $!; wait $!; echo $?"
+    assert await a.shell(f"busybox sh -c {shlex.quote(script)}") == "143\n"

@@ -151,11 +151,12 @@ async def test_cores_from_before_a_move_give_way_to_the_ranks_own(job):
     assert await job.output() == f"ready\n{{{new}}}\n{{{new}}}\n"
 
 
-async def test_a_queue_that_an_inline_call_has_made_is_refused_once_it_is_used(job):
+@pytest.mark.parametrize("user", ["None", "'libc.so.6'"])
+async def test_a_queue_that_an_inline_call_has_made_is_refused_once_it_is_used(job, user):
     await start_python(
         job,
-        """
-        libc = ctypes.CDLL(None); queue = ctypes.CDLL('libc.so.6').msgget(0, 0o600)
+        f"""
+        libc = ctypes.CDLL({user}); queue = ctypes.CDLL('libc.so.6').msgget(0, 0o600)
         libc.msgsnd(queue, (ctypes.c_long * 2)(1, 42), 8, 0)""",
         "libc.msgctl(queue, 0, None)",
     )

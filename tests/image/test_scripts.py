@@ -171,3 +171,25 @@ async def test_ids_beyond_the_first_node_are_short_and_hold_in_rare_calls(tmp_pa
     async with Rig(tmp_path) as rig:
         run = rig.launch(await rig.spec(4, sys.executable, "-c", OWN_IDS), await rig.add_nodes(*"aaaa"))
         assert await rig.printed(await run.report(Exited)) == "True True True True\n" * 4
+
+
+MONITOR = """
+import psutil, subprocess, time
+def watch():
+    child = psutil.Process(subprocess.Popen(["sleep", "600"]).pid)
+    assert abs(float(open("/proc/uptime").read().split()[0]) - time.clock_gettime(time.CLOCK_BOOTTIME)) < 60
+    return child
+children = []
+for _ in range(4):
+    children.append(watch())
+    time.sleep(0.3)
+print([child.is_running() for child in children])
+for child in children:
+    child.kill()
+"""
+
+
+async def test_a_monitor_knows_its_children_again_after_moves(tmp_path):
+    (inputs := tmp_path / "inputs").mkdir()
+    printed, _, moves = await run_with_moves(tmp_path, inputs, sys.executable, "-c", MONITOR)
+    assert printed == "[True, True, True, True]\n" * 2 and moves

@@ -128,3 +128,17 @@ async def test_an_input_that_is_rewritten_with_its_old_size_and_time_is_saved_ag
     await job.restore(checkpoint)
     job.go_on()
     assert await job.output() == "ready\ntwo\n"
+
+
+async def test_a_restore_leaves_a_writable_file_to_whoever_has_it_open(job, tmp_path):
+    job.env = {"TOWLINE_WRITABLE": str(path := tmp_path / "scratch")}
+    await start_python(job, f"scratch = open('{path}', 'w+b', 0); scratch.write(b'one')")
+    checkpoint = await job.cut()
+    with open(tmp_path / "others", "wb", 0) as others:
+        others.write(b"two")
+        os.rename(others.name, path)
+        with pytest.raises(NameInUse, match=f"has {path} open, but on this node another program"):
+            await job.restore(checkpoint)
+    assert path.read_text() == "two"
+    await job.restore(checkpoint)
+    assert path.read_text() == "one"

@@ -51,6 +51,8 @@ void note_child_collected(int pid, struct rusage *usage) { abort(); }
 void shim_enter(void) {}
 void shim_leave(void) {}
 const char *shim_executable(void) { return ""; }
+int rank_has_moved;
+long clock_offset_ns(clockid_t clock) { return 0; }
 int shim_rank(void) { return 3; }
 int host_signal(int signal) { abort(); }
 int program_signal(int signal) { abort(); }

@@ -35,6 +35,7 @@ static void *hold_and_end(void *unused) {
 }
 
 static void *wait_for(void *pid) { return (void *)(long)waitpid((long)pid, 0, 0); }
+static void *run_for_long(void *unused) { return (void *)(long)system("touch begun; exec sleep 20"); }
 static void *sleep_by_stub(void *unused) { return (void *)stub(SYS_pause, 0, 0); }
 
 static int used_up(int fd, int how) {
@@ -112,6 +113,13 @@ static void *go_on(void *unused) {
     pthread_cancel(waiter);
     SHOW(pthread_join(waiter, &result) + (long)result);
     kill(helper, SIGKILL);
+    while (wait(0) > 0) continue;
+    pthread_create(&waiter, 0, run_for_long, 0);
+    while (access("begun", F_OK)) usleep(5000);
+    pthread_cancel(waiter);
+    pthread_join(waiter, 0);
+    SHOW(waitpid(-1, 0, WNOHANG));
+    SHOW(system("kill -INT $PPID; kill -INT $$"));
     use_popen();
     printf("written at the exit\n");
     return 0;

@@ -6,12 +6,16 @@ the program itself sends to others goes out as a stand-in.
 
 import contextlib
 import ctypes
+import os
+import signal
+import struct
 from collections.abc import Container
 
 from towline.pilot.image import layout, procfs
 from towline.pilot.image.parking import loads_shim
 
 _OF_THE_QUEUE = [number for number in layout.SHIELDED if number != layout.PARK_SIGNAL]
+_CODE_AT, _STATUS_AT = 8, 24  # in a siginfo_t
 _SENT_BY_A_PROCESS = (0, -1)  # SI_USER and SI_QUEUE
 
 
@@ -35,6 +39,18 @@ def _is_ignored(thread: int, number: int) -> bool:
 def ignored_as_a_shield(thread: int) -> list[int]:
     """Of a program that has just started: those that it inherits as ignored, though its parent did not ignore them."""
     return [number for number in _OF_THE_QUEUE if not _is_ignored(thread, stand_in(number))]
+
+
+def mend_wait_status(thread: int, address: int, *, is_siginfo: bool) -> None:
+    """A child that has the library dies of a stand-in, and its parent must see the real signal."""
+    with contextlib.suppress(OSError), open(f"/proc/{thread}/mem", "r+b", buffering=0) as memory:
+        if is_siginfo:
+            if struct.unpack("i", os.pread(memory.fileno(), 4, address + _CODE_AT))[0] != os.CLD_KILLED:
+                return
+            address += _STATUS_AT
+        (status,) = struct.unpack("i", os.pread(memory.fileno(), 4, address))
+        if layout.FIRST_STAND_IN <= status < signal.NSIG:
+            os.pwrite(memory.fileno(), struct.pack("i", layout.program_signal(status)), address)
 
 
 def to_deliver(thread: int, info: SignalInfo, family: Container[int]) -> int:

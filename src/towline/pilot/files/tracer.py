@@ -44,6 +44,7 @@ _OWN_TRACEES = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD
 _MMAP, _GETPID, _SYSCALL_BYTES = 9, 39, 2
 _SIGACTION, _KILL, _FCNTL, _PIDFD_SEND_SIGNAL, _OPENS = 13, 62, 72, 424, (2, 257)
 _AIMED_AT_A_PROCESS = (_KILL, 121, 124, 203, 204, 302, 434)  # getpgid, getsid, affinities, prlimit64 and pidfd_open
+_WAIT4, _WAITID = 61, 247
 _STARTS = (56, 57, 58, EXECVE, 435)  # clone, fork, vfork and clone3
 _NOT_YET_MADE = -errno.ENOSYS  # the result register, at the stop before a call
 _ARGUMENTS = ("rdi", "rsi", "rdx", "r10", "r8", "r9")
@@ -159,6 +160,10 @@ class _Family:
         if put_back := self._after_call.pop(thread, None):
             put_back(registers)
         elif registers.rax != _NOT_YET_MADE:
+            if registers.number == _WAIT4 and registers.rax > 0:
+                traced_signals.mend_wait_status(thread, registers.rsi, is_siginfo=False)
+            elif registers.number == _WAITID and registers.rax == 0:
+                traced_signals.mend_wait_status(thread, registers.rdx, is_siginfo=True)
             return _TO_NEXT_CALL, 0
         elif self._to_unignore.get(thread):
             self._unignore(thread, registers)

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from towline.pilot.contracts import CannotCut
 from towline.pilot.image import copies, event_files, layout, procfs
 from towline.pilot.image.address_space import AddressSpace, MappedFiles
+from towline.pilot.image.clocks import RankClocks
 from towline.pilot.image.isolation import Isolation
 from towline.pilot.image.limits import read_limits
 from towline.pilot.image.open_files import OpenFiles
@@ -95,7 +96,9 @@ class NodeAtCut:
             self.memory_maps[pid] = MemoryMap(self.parked.remotes[pid])
 
 
-def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, node: NodeAtCut) -> None:
+def capture_rank(
+    captured: CapturedRank, tops: Sequence[int], pids: PidTable, time: RankClocks, node: NodeAtCut
+) -> None:
     """Fills in `captured` with the processes `tops`, which are the rank parent's children, and their descendants."""
     parked = node.parked
     image, tree = captured.image, list(tops)
@@ -104,6 +107,7 @@ def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, no
         found = procfs.stat(pid)
         ids = map(pids.program_pid, (pid, found.parent, found.group, found.session))
         process = ProcessImage(**dict(zip(("pid", "parent", "group", "session"), ids, strict=True)), state=None)
+        process.start_ticks = time.start_of(process.pid, found.field(22))
         image.processes.append(process)
         if pid not in parked.remotes:
             process.wait_status = found.field(52)

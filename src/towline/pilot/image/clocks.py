@@ -19,6 +19,7 @@ Readings = Mapping[int, int]  # nanoseconds by clock
 _MONOTONIC_COARSE, _BOOTTIME_ALARM = 6, 9
 _SAME_AS = {_MONOTONIC_COARSE: time.CLOCK_MONOTONIC, _BOOTTIME_ALARM: time.CLOCK_BOOTTIME}
 _FILE = struct.Struct("10q4q")
+_TICK_NS = 10_000_000
 _COARSE_STEP_NS = 10_000_000  # a coarse clock lags by up to this much, and must not go back either
 
 
@@ -36,6 +37,7 @@ def _vdso_part_bytes() -> list[int]:
 @dataclass
 class RankClocks:
     offsets_ns: dict[int, int] = field(default_factory=dict)  # the program's clock minus this host's
+    starts: dict[int, int] = field(default_factory=dict)  # in ticks, of the restored processes
 
     @classmethod
     def going_on_from(cls, at_cut: Readings, host: Readings) -> "RankClocks":
@@ -44,6 +46,12 @@ class RankClocks:
     def at(self, host: Readings) -> dict[int, int]:
         return {clock: ns + self.offsets_ns.get(clock, 0) for clock, ns in host.items()}
 
+    def start_of(self, pid: int, host_ticks: int) -> int:
+        """Monitors tell a process from a later one of the same id by its start. Mirrors native/image/proc.c."""
+        return self.starts.get(pid, max(0, host_ticks + int(self.offsets_ns.get(time.CLOCK_BOOTTIME, 0) / _TICK_NS)))
+
     def publish(self, run_dir: Path, rank: int) -> None:
         offsets = [self.offsets_ns.get(_SAME_AS.get(clock, clock), 0) for clock in range(_BOOTTIME_ALARM + 1)]
         (run_dir / f"clocks-{rank & 0xFFFF_FFFF}").write_bytes(_FILE.pack(*offsets, *_vdso_part_bytes()))
+        for pid, ticks in self.starts.items():
+            (run_dir / f"start-{rank & 0xFFFF_FFFF}-{pid}").write_bytes(struct.pack("q", ticks))

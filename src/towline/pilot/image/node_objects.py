@@ -8,16 +8,18 @@ import contextlib
 import ctypes
 import errno
 import os
-from collections.abc import Iterator
+import time
+from collections.abc import Container, Iterator
 from pathlib import Path
 
+from towline.pilot.image import procfs
 from towline.pilot.image.refusals import WillStay
 
 SHARED_MEMORY_DIR = b"/dev/shm"
 NOTES = "objects"
 _SYSTEM_V = {b"msg": "message queue", b"sem": "semaphore set", b"shm": "shared memory segment"}
 _REMOVED_WHEN_DETACHED = 0o1000
-_SYS_MQ_OPEN = 240
+_SYS_MQ_OPEN, _GETPID = 240, 11
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -56,6 +58,17 @@ class NodeObjects:
                 os.unlink(note)
         return made
 
+    def note_used_by(self, pids: Container[int]) -> None:
+        """Notes the System V objects whose last user the kernel gives as one of these, even by an inline call."""
+        for kind in _SYSTEM_V:
+            for row in (row for row in _system_v_rows(kind) if int(row[b"cuid"]) == os.getuid()):
+                users = [int(row.get(name, 0)) for name in (b"lspid", b"lrpid", b"cpid")]
+                if kind == b"sem":
+                    users = [_libc.semctl(int(row[b"id"]), number, _GETPID) for number in range(int(row[b"nsems"]))]
+                used_s_ago = time.time() - max(int(value) for name, value in row.items() if name.endswith(b"time"))
+                if any(pid in pids and _age_s(pid) + 1 >= used_s_ago for pid in users):  # or else it had the id earlier
+                    Path(os.fsdecode(b"%s/%s-%s" % (self._directory, kind, row[b"id"]))).touch()
+
     def made(self) -> list[tuple[bytes, bytes]]:
         """For each file in /dev/shm that a rank has made, and that exists: its note and its path."""
         files = ((note, kind, os.path.join(SHARED_MEMORY_DIR, name)) for note, kind, name in self._notes())
@@ -76,11 +89,21 @@ class NodeObjects:
         return b"%s/%d-%s" % (self._directory, rank & 0xFFFF_FFFF, os.path.basename(path))
 
 
+def _age_s(pid: int) -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME) - procfs.stat(pid).field(22) / os.sysconf("SC_CLK_TCK")
+
+
 def _system_v_ids(kind: bytes) -> list[bytes]:
     """A segment that is marked for removal is just shared memory, which an image holds."""
-    with open(b"/proc/sysvipc/" + kind, "rb") as table:
-        rows = [line.split() for line in table][1:]
-    return [row[1] for row in rows if not int(row[2], 8) & _REMOVED_WHEN_DETACHED]
+    return [row[b"id"] for row in _system_v_rows(kind) if not int(row[b"perms"], 8) & _REMOVED_WHEN_DETACHED]
+
+
+def _system_v_rows(kind: bytes) -> list[dict[bytes, bytes]]:
+    """The node's objects, by the names of the kernel's columns."""
+    with contextlib.suppress(FileNotFoundError), open(b"/proc/sysvipc/" + kind, "rb") as table:
+        (key, _, *names), *rows = (line.split() for line in table)
+        return [dict(zip((key, b"id", *names), row, strict=False)) for row in rows]
+    return []
 
 
 def _queue_exists(name: bytes) -> bool:

@@ -202,6 +202,7 @@ class Processes:
             await together(load_rank(rank, image) for rank, image in images.items())
             self._names.check_names_are_free()
         finally:
+            restoration.writable.close()
             self._parked = Parked({p.pid: p for tree in restoration.trees for p in tree.everyone})
 
     def _adopt(self, rank: int, entry: _Rank, stdio: Stdio | None) -> None:
@@ -345,13 +346,15 @@ class Processes:
             if report.rank not in tops:
                 raise CannotCut(f"{procfs.name(orphan)} belongs to no rank. Leave TOWLINE_RANK as it is")
             tops[report.rank].append(orphan)
-        made, level = self._objects.check(), self._context.launch.level
+        if (level := self._context.launch.level) >= 2:  # a job of an earlier release is not refused late
+            self._objects.note_used_by(parked.remotes)
+        made = self._objects.check()
         files.made_in_shared_memory.update(*made.values())
         node = NodeAtCut(parked, reports, {}, MappedFiles(files), self._isolation, made, level)
 
         async def describe(rank: CapturedRank) -> None:
             await self._run(node.read_ahead, parked.family(tops[rank.rank]))
-            arguments = (rank, tops[rank.rank], self._ranks[rank.rank].pids, node)
+            arguments = (rank, tops[rank.rank], self._ranks[rank.rank].pids, self._ranks[rank.rank].time, node)
             await asyncio.wrap_future(self._describing.submit(capture_rank, *arguments))
             if then:
                 await then(rank)

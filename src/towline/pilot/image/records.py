@@ -193,6 +193,7 @@ class ProcessImage(Record):
     session: int
     state: ProcessState | None  # None: it has ended, and its parent has yet to collect `wait_status`
     wait_status: int = 0
+    start_ticks: int | None = None  # as /proc shows it
 
 
 class RankImage(Record):

@@ -23,7 +23,7 @@ from towline.pilot.image.paths import Roots
 from towline.pilot.image.records import CannotRestore, Descriptor, Lock, OpenFile, Pipe, RankImage
 from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.sockets import reconnect
-from towline.pilot.image.writable_files import find_again
+from towline.pilot.image.writable_files import WritableFiles
 
 _ONLY_AT_FIRST_OPEN = os.O_CREAT | os.O_EXCL | os.O_TRUNC | os.O_TMPFILE | os.O_NOFOLLOW | os.O_ASYNC
 _changing_modes = threading.Lock()  # or one thread would put back a mode that another has loosened
@@ -37,6 +37,7 @@ def reopen_all(
     copies: Mapping[bytes, bytes],
     unnamed: Sequence[BinaryIO],
     host_pids: Mapping[int, int],
+    writable: WritableFiles,
 ) -> None:
     users: dict[int, list[tuple[RemoteProcess, Descriptor]]] = {}
     for remote, descriptors in processes:
@@ -52,7 +53,7 @@ def reopen_all(
             elif file.place:
                 path = copies[file.place.path] if file.kind == "copy" else roots.path(file.place)
             if file.may_be_absent:
-                path = _make_again(file, path, unnamed, stack)
+                path = _make_again(file, path, unnamed, writable, stack)
             if file.kind == "socket":
                 fd = sockets[file.number].detach()
                 os.set_blocking(fd, not file.flags & os.O_NONBLOCK)
@@ -95,14 +96,17 @@ def _listen(remote: RemoteProcess, fd: int, address: bytes) -> None:
     remote.call(Call.LISTEN, fd, socket.SOMAXCONN)
 
 
-def _make_again(file: OpenFile, path: bytes, unnamed: Sequence[BinaryIO], stack: contextlib.ExitStack) -> bytes:
+def _make_again(
+    file: OpenFile, path: bytes, unnamed: Sequence[BinaryIO], writable: WritableFiles, stack: contextlib.ExitStack
+) -> bytes:
     """For what the program has open in a writable directory, which may be a node's own. Returns the path to open."""
     if file.flags & os.O_DIRECTORY:
         os.makedirs(path, exist_ok=True)
         return path
-    if found := find_again(path, file.flags, file.status, None if file.spare is None else unnamed[file.spare]):
+    if found := writable.find_again(path, file.flags, file.status, None if file.spare is None else unnamed[file.spare]):
         return found
-    return find_again(path, file.flags, file.status, stack.enter_context(tempfile.TemporaryFile())) or path
+    empty = stack.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+    return writable.find_again(path, file.flags, file.status, empty) or path
 
 
 def open_despite_modes(path: bytes, flags: int) -> int:

@@ -30,7 +30,7 @@ from towline.pilot.image.reopen import reopen_all
 from towline.pilot.image.shared_memory import SharedMemoryNames
 from towline.pilot.image.sharing import stretches_in_common
 from towline.pilot.image.tree import Tree
-from towline.pilot.image.writable_files import find_again, set_status
+from towline.pilot.image.writable_files import WritableFiles, set_status
 from towline.protocol.base import Digest
 from towline.store.api import Reader
 
@@ -84,7 +84,7 @@ class Restored(NamedTuple):
 
 @dataclass
 class Restoration:
-    """The restore of one node's ranks. The caller must dismiss everyone in `trees`, whether or not it succeeds."""
+    """The restore of one node's ranks. However it ends, the caller closes `writable` and dismisses all in `trees`."""
 
     context: NodeContext
     rank_parent: RankParent
@@ -93,6 +93,7 @@ class Restoration:
     names: SharedMemoryNames
     threads: Executor
     generation: int
+    writable: WritableFiles = field(default_factory=WritableFiles)
     trees: list[Tree] = field(default_factory=list)
     _resumed_at: clocks.Readings | None = None  # the same for all ranks, so that those who shared a clock still do
     _windows: Windows = field(default_factory=Windows)
@@ -136,7 +137,9 @@ class Restoration:
             pids.publish(self.context.run_dir, rank)
             descriptors = [(remotes[known], state.descriptors) for known, state in states.items()]
             host_pids = {known: remote.pid for known, remote in remotes.items()}
-            await self._run(reopen_all, image, descriptors, stdio, self.roots, copies, unnamed, host_pids)
+            await self._run(
+                reopen_all, image, descriptors, stdio, self.roots, copies, unnamed, host_pids, self.writable
+            )
             for number, status in image.shared_memory_status.items():
                 if not _borrowed_name(image, number):
                     set_status(unnamed[number], status.mode, status.modified_ns)
@@ -144,6 +147,9 @@ class Restoration:
                 _seal(unnamed[number], seals)
         self._resumed_at = self._resumed_at or clocks.read_host()
         time = clocks.RankClocks.going_on_from(image.clocks_ns, self._resumed_at)
+        time.starts = {
+            process.pid: process.start_ticks for process in image.processes if process.start_ticks is not None
+        }
         time.publish(self.context.run_dir, rank)
         for known, state in states.items():
             await self._run(rebuild.resume, remotes[known], state, vdso)
@@ -177,7 +183,9 @@ class Restoration:
         else:
             await get_file(self.context.reader, chunks, file)
         if borrowed:
-            path = await self._run(find_again, borrowed, os.O_RDWR, image.shared_memory_status[number], file)
+            path = await self._run(
+                self.writable.find_again, borrowed, os.O_RDWR, image.shared_memory_status[number], file
+            )
             file = stack.enter_context(open(path or borrowed, "r+b"))  # noqa: SIM115
         return file
 
