@@ -1,0 +1,85 @@
+"""Programs that do otherwise than under `mpiexec`. Their two ranks lie at two sites."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from tests.known_issues.runner import known_issue
+from tests.support.lab import site, trace, wait_until
+from tests.support.scenario import compile_into
+
+PROGRAMS = Path(__file__).with_name("programs")
+
+
+@pytest.fixture
+def two_sites(start_lab):
+    sites = (site(name, slots_per_node=1, node_limit=1, max_nodes_per_pilot=1) for name in ("east", "west"))
+    return lambda: start_lab(trace(*sites), stores=1, gateways=1)
+
+
+def prints_right(lab, directory, source):
+    command = compile_into(directory, "mpicc.mpich", PROGRAMS / source, "-w")
+    done = lab.towline("run", "-n", 2, *command, cwd=directory, check=False, timeout_s=150)
+    assert "begun" in done.stderr, done.stderr
+    return done.stdout == "right\n"
+
+
+def start(lab, directory, script, *options):
+    """Returns the job's id once the script has made the file `begun`."""
+    directory.mkdir()
+    submitted = lab.towline("submit", "--json", "-n", 1, *options, "--", "bash", "-c", script, cwd=directory)
+    [job] = json.loads(submitted.stdout)["jobs"]
+    wait_until(lambda: "begun" in lab.towline("ls", job, check=False).stdout)
+    return job
+
+
+@known_issue("shm-listing-misses-other-node")
+def test_a_listing_of_dev_shm_shows_another_nodes_file(two_sites, tmp_path):
+    return prints_right(two_sites(), tmp_path / "in", "shm_listing.c")
+
+
+@known_issue("mapped-large-flag-shows-early")
+def test_long_writes_show_in_order_through_a_mapping(two_sites, tmp_path):
+    return prints_right(two_sites(), tmp_path / "in", "mapped_flag.c")
+
+
+@known_issue("raw-call-at-loaders-offset-sees-site")
+def test_a_raw_call_at_the_loaders_offset_finds_an_input(two_sites, tmp_path):
+    return prints_right(two_sites(), tmp_path / "in", "raw_call.c")
+
+
+@known_issue("dynamic-window-is-not-checked")
+def test_a_put_outside_a_dynamic_window_changes_nothing(two_sites, tmp_path):
+    return prints_right(two_sites(), tmp_path / "in", "dynamic_window.c")
+
+
+@known_issue("mpich-accumulate-waits-for-spinning-target")
+def test_an_accumulate_reaches_a_rank_that_makes_no_call(two_sites, tmp_path):
+    return prints_right(two_sites(), tmp_path / "in", "spinning_target.c")
+
+
+@known_issue("comm-join-fails-across-sites")
+def test_ranks_at_two_sites_join_through_a_socket(two_sites, tmp_path):
+    return prints_right(two_sites(), tmp_path / "in", "join.c")
+
+
+@known_issue("stop-file-is-never-seen")
+def test_a_stop_file_in_the_input_directory_reaches_the_job(two_sites, tmp_path):
+    lab = two_sites()
+    job = start(lab, tmp_path / "in", "touch begun; for _ in {1..15}; do sleep 1; [ ! -e STOP ] || echo seen; done")
+    (tmp_path / "in/STOP").touch()
+    lab.towline("wait", job)
+    return "seen" in lab.towline("logs", job).stdout
+
+
+@known_issue("restart-repeats-lines")
+def test_a_line_between_the_restart_state_and_its_marker_comes_once(two_sites, tmp_path):
+    lab = two_sites()
+    script = "[ -e state ] || { echo 1; echo 1 > state; first=1; }; echo 2; touch begun"
+    script += "; while [ $first ]; do echo > marker; sleep 1; done"
+    job = start(lab, tmp_path / "in", script, "--checkpoint", "files", "--restart-marker", "marker")
+    lab.towline("checkpoint", job)
+    lab.kill(lab.wait_for_pilot().id)
+    lab.towline("wait", job, "--timeout", "120s")
+    return lab.towline("logs", job).stdout == "1\n2\n"
