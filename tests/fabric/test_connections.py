@@ -48,8 +48,7 @@ async def test_a_spawn_with_more_words_than_mpich_takes_is_an_error_on_every_ran
 
 CONNECTS = """if 1:
     from mpi4py import MPI
-    for info in {}, {"timeout": "7"}:
-        MPI.COMM_SELF.Connect("port", MPI.Info.Create(info))
+    MPI.COMM_SELF.Connect("port", MPI.Info.Create({"timeout": "7"}))
 """
 SHOWS_LIMIT = r"""
 #include <mpi.h>
@@ -68,8 +67,22 @@ int PMPI_Comm_connect(const char *port, MPI_Info info, int root, MPI_Comm comm, 
 """
 
 
-async def test_a_connect_has_mpichs_time_limit_on_a_clock_that_leaves_out_moves(tmp_path):
-    assert (await ended(tmp_path, CONNECTS, TWO_SITES, SHOWS_LIMIT))[0] == ["180 steady\n7 steady\n"] * 2
+async def test_a_connects_time_limit_runs_on_a_clock_that_leaves_out_moves(tmp_path):
+    assert (await ended(tmp_path, CONNECTS, TWO_SITES, SHOWS_LIMIT))[0] == ["7 steady\n"] * 2
+
+
+async def test_a_connect_that_nobody_accepts_ends_at_mpichs_own_limit(tmp_path):
+    script = """if 1:
+        from mpi4py import MPI
+        port = MPI.COMM_WORLD.bcast(MPI.Open_port())
+        try:
+            MPI.COMM_WORLD.rank and MPI.COMM_SELF.Connect(port)
+        except MPI.Exception as error:
+            print(error.error_class == MPI.ERR_PORT)
+    """
+    spec = spec_of(2, sys.executable, "-c", script, env={"MPIR_CVAR_CH4_COMM_CONNECT_TIMEOUT": "1"})
+    async with Mesh(tmp_path, spec, TWO_SITES) as mesh:
+        assert await mesh.finish() == ["", "True\n"]
 
 
 NO_ROUTE = """

@@ -1,7 +1,5 @@
 /* Spawning and connecting: two limits of MPICH's that need Towline's help. */
 #include "mpich.h"
-#include <stdlib.h>
-#include <string.h>
 
 enum { MPI_INFO_NULL = 0x1c000000 };
 
@@ -43,16 +41,15 @@ REPLACES(Comm_spawn, WHILE_BLOCKING(spawn((char *)a, (char **)b, c, d, e, f, g, 
 REPLACES(Comm_spawn_multiple,
          WHILE_BLOCKING(spawn_several(a, (char **)b, (char ***)c, (int *)d, (handle *)e, f, g, h, i)))
 
-/* Towline turns MPICH's time limit off, since a spawned process must wait for its parent through any fault. The
- * program's own connect gets it back here. MPICH measures it on the wall clock, where a move would use it up. */
+/* MPICH measures its time limit on the wall clock, where a move would use it up. A spawned process starts with no
+ * limit, for its way to its parent, and gets MPICH's default back for its own connects. */
 static int connect_in_time(char *port, handle given, int root, handle comm, handle *out) {
-    const char *setting = getenv("MPIR_CVAR_CH4_COMM_CONNECT_TIMEOUT") ?: "0";
     handle info;
     int has_limit = false;
     int error = given == MPI_INFO_NULL ? LIBRARY(MPI_Info_create, &info) : LIBRARY(MPI_Info_dup, given, &info);
     if (error) return error;
     LIBRARY(MPI_Info_get_valuelen, info, "timeout", &(int){0}, &has_limit);
-    if (!has_limit && !strcmp(setting, "0")) LIBRARY(MPI_Info_set, info, "timeout", "180");
+    if (!has_limit && own_id() >= FIRST_SPAWNED_ID) LIBRARY(MPI_Info_set, info, "timeout", "180");
     shim_steady_wall_clock(true);
     error = LIBRARY(MPI_Comm_connect, port, info, root, comm, out);
     shim_steady_wall_clock(false);

@@ -23,8 +23,6 @@ _SETTINGS = {
     "MPIR_CVAR_CH4_OFI_EAGER_THRESHOLD": "-1",
     # Types with holes go through MPICH's handlers, whose requests end with their data: native/fabric/mpich/windows.c.
     "MPIR_CVAR_CH4_IOV_DENSITY_MIN": str(2**31 - 1),
-    # It is measured on the wall clock, so a move in the middle of a connect or a spawn would use it up.
-    "MPIR_CVAR_CH4_COMM_CONNECT_TIMEOUT": "0",
     # With the first, a wait in a one-sided call also advances the collectives that do not block. The second keeps it
     # from ever throttling.
     "MPIR_CVAR_CH4_PROGRESS_THROTTLE": "1",
@@ -66,6 +64,7 @@ def setup_for(
         env["TOWLINE_FLOOD_BYTES"] = str(memory_bytes - min(_FLOOD_RESERVE_BYTES, memory_bytes // 10))
     if parent_port:
         env |= {"PMI_SPAWNED": "1", "TOWLINE_PARENT_PORT": parent_port}
+        env["MPIR_CVAR_CH4_COMM_CONNECT_TIMEOUT"] = "0"  # it waits for its parent through any move or fault
     return RankSetup(
         env=_SETTINGS | env,
         # Once MPICH is loaded under both of its names, no RPATH can bring in another.
