@@ -119,6 +119,7 @@ static void *go_on(void *unused) {
     pthread_cancel(waiter);
     pthread_join(waiter, 0);
     SHOW(waitpid(-1, 0, WNOHANG));
+    signal(SIGINT, SIG_DFL); /* a test run in the background inherits it as ignored */
     SHOW(system("kill -INT $PPID; kill -INT $$"));
     use_popen();
     printf("written at the exit\n");
