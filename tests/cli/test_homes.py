@@ -112,3 +112,15 @@ def test_inf_in_the_file_means_no_limit_and_reaches_the_pilots(home):
     read = Home(home.path).deployment
     assert read.sites["local"].wall_limit_s is None
     assert msgspec.json.decode(msgspec.json.encode(read), type=Deployment) == read
+
+
+@pytest.mark.parametrize("by_earlier_release", [False, True])
+def test_down_stops_the_daemons_whatever_has_become_of_the_file(towline, by_earlier_release):
+    towline("submit", "-n", 1, "true")
+    with (towline.home / "deployment.toml").open("a") as file:
+        file.write("[[")
+    if by_earlier_release:  # which kept no copy
+        next(towline.home.glob("run/supervisor-*.toml")).unlink()
+    said = towline("down").stderr
+    assert "the daemons have stopped" in said and ("cannot be checkpointed first" in said) == by_earlier_release
+    assert "no daemons of this deployment run" in towline("down").stderr

@@ -19,10 +19,12 @@ from towline.host import supervisor
 from towline.host.disk import replace_file
 from towline.host.home import Home
 from towline.net.revocation import list_file
+from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
 
 _LAST_FIRST_PORT = 65000  # a site also uses the next few ports
 _LOOK_EVERY_S = 0.2
+_NONE_RUN = "no daemons of this deployment run on this host"
 _site = click.argument("site", shell_complete=site_names)
 _directory = click.argument("directory", type=click.Path(file_okay=False, path_type=Path), metavar="DIR")
 
@@ -148,6 +150,11 @@ def down(stay: bool) -> None:
     if stay:
         home.make_private("run")
         replace_file(supervisor.stay_down_marker(home), b"")
+    try:
+        _ = home.file.exists() and home.deployment
+    except Refusal as refusal:  # a half-made edit must not keep the daemons running
+        note(f"{refusal}\nWithout that file, jobs on this host's `local` pilots cannot be checkpointed first")
+        return note("the daemons have stopped" if supervisor.stop(home) else _NONE_RUN)
     waiting = "waiting for the jobs that run on this host to be checkpointed. Ctrl-C leaves the daemons running"
     if supervisor.running_pid(home) and not vacate_local_pilots(home, lambda: note(waiting)):
         note(
@@ -156,7 +163,7 @@ def down(stay: bool) -> None:
         )
     was_running = supervisor.stop(home)
     left = settle_pilots(home)
-    note("the daemons have stopped" if was_running else "no daemons of this deployment run on this host")
+    note("the daemons have stopped" if was_running else _NONE_RUN)
     for site, pilots in left.items():
         note(
             f"{len(pilots)} pilot{'s' * (len(pilots) > 1)} may still be in the queue at {site}, and hold nodes there."
