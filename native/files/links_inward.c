@@ -49,7 +49,8 @@ long link_inward(int at, const char *path, int new_at, const char *new_path, int
     struct stat status;
     char descriptor[32] = "/proc/self/fd/";
     if (fstatat(at, path, &status, flags & AT_SYMLINK_FOLLOW ? 0 : AT_SYMLINK_NOFOLLOW)) return -EXDEV;
-    if (status.st_dev != makedev(0, OUTSIDE_MINOR) || S_ISDIR(status.st_mode)) return -EXDEV;
+    int is_outside = !major(status.st_dev) && OUTSIDE_MINOR - minor(status.st_dev) < OUTSIDE_DEVICES;
+    if (!is_outside || S_ISDIR(status.st_mode)) return -EXDEV;
     if (S_ISLNK(status.st_mode)) return link_by_text(at, path, new_at, new_path);
     int source = openat(at, path, O_RDONLY | O_CLOEXEC);
     if (source < 0) return -EXDEV;

@@ -33,7 +33,7 @@ static void show_own(struct entry *entry, struct stat *status, struct timespec *
 
 static void show_outside(struct entry *entry, struct stat *status, struct timespec *birth) {
     struct attributes *shown = &file_table->attributes[entry - file_table->entries];
-    status->st_dev = makedev(0, OUTSIDE_MINOR);
+    status->st_dev = makedev(0, OUTSIDE_MINOR - entry->present);
     status->st_ino = entry->id;
     if (!(entry->flags & BROUGHT)) return;
     status->st_atim = status->st_mtim = status->st_ctim = *birth = timespec_of(shown->mtime_ns);

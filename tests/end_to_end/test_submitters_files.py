@@ -207,7 +207,7 @@ def test_a_brought_folder_shows_the_submitters_times_modes_and_links(run, top):
     for age, name in enumerate(("kit/old", "kit/new", "kit/latest", "single", "kit/out"), 1):
         os.utime(top / name, (age * 1e8, age * 1e8), follow_symlinks=False)
     look = "cd ../kit; stat -c '%n %a %h %Y' old new latest out twin; stat -c '%a %Y' ../single; readlink latest alias"
-    look += "; ls -t; stat -c %s latest; [ twin -ef new/a ]; echo $?"
+    look += "; ls -t; stat -c %s latest; [ twin -ef new/a ]; echo $?; stat -c %m /dev/shm"
     stock = subprocess.check_output(["sh", "-c", look], cwd=top / "in", text=True)
     assert run("--bring", top / "kit", "--bring", top / "single/file", "--", "sh", "-c", look) == stock
 

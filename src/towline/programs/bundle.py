@@ -25,7 +25,7 @@ from towline.programs.text_inputs import text_inputs
 from towline.programs.tools import preloaded
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import WRITABLE_VARIABLE, Mpi
-from towline.protocol.settings import SETTINGS_FILE, SUBMITTER_FILE, TIMES_FILE
+from towline.protocol.settings import MOUNTS_FILE, SETTINGS_FILE, SUBMITTER_FILE, TIMES_FILE
 from towline.protocol.software import (
     BUNDLE_PATH,
     COPIES,
@@ -46,6 +46,8 @@ _SYSTEM_SETTINGS = (
     *(f"/etc/{directory}mime.types" for directory in ("", "httpd/", "httpd/conf/", "apache/", "apache2/")),
 )
 _FONTS = ("/etc/fonts", "/usr/share/fonts", "/usr/local/share/fonts", "~/.fonts", "~/.local/share/fonts")
+
+_PASSING_MOUNTS = (b"/proc/", b"/sys/", b"/run/", b"/snap/", b"/tmp/", b"/var/lib/")
 
 
 @dataclass(frozen=True)
@@ -320,14 +322,25 @@ def _size_and_time(path: Path) -> tuple[int, int]:
 def notes_for(contents: Collection[Contents], inputs: Collection[Path], machine: Machine) -> dict[Contents, Files]:
     """What each bundle says about the rest of this machine. It may differ in a repeat of the same submission."""
     shell, notes = machine.shell, dict[Contents, Files]()
-    surveyed = _survey_for(contents, inputs, machine)
+    surveyed, mounts = _survey_for(contents, inputs, machine), _mount_points()
     for each in contents:
         is_sites = each.scope.elsewhere and not each.scope.own_system
         submitter = shell.notes(each.command_dirs if is_sites else (), with_home=each.scope.own_system)
         others = neighbours(each.parts, inputs, shell.umask)
         notes[each] = {SUBMITTER_FILE: submitter, **surveyed, **{COPIES + path: Path(path) for path in others}}
         notes[each][TIMES_FILE] = _times_of({path for part in each.parts for path in (*part.links, *part.left_behind)})
+        notes[each][MOUNTS_FILE] = mounts
     return notes
+
+
+def _mount_points() -> bytes:
+    """Without those that come and go, which would make each bundle a new one."""
+    rows = (line.split() for line in Path("/proc/self/mountinfo").read_bytes().splitlines())
+    devices = {row[4].replace(b"\\040", b" "): row[2] for row in rows if not row[4].startswith(_PASSING_MOUNTS)}
+    numbers: dict[bytes, int] = {}
+    return msgspec.msgpack.encode(
+        {path: numbers.setdefault(device, len(numbers) % 1024) for path, device in sorted(devices.items())}
+    )
 
 
 def _times_of(paths: Iterable[str]) -> bytes:

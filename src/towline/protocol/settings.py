@@ -9,6 +9,7 @@ from towline.protocol.versions import decode_versioned
 SETTINGS_VERSION = 1
 SETTINGS_FILE = "settings.msgpack"
 SUBMITTER_FILE = "submitter.msgpack"
+MOUNTS_FILE = "mounts.msgpack"  # by the submitter's mount point: a number for its file system, below 1024
 TIMES_FILE = "times.msgpack"  # by path: the modification times of links, and of files that are only listed
 
 

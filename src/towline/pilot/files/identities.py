@@ -19,7 +19,7 @@ import msgspec
 from towline.pilot.files.file_table import BROUGHT, OUTSIDE, UNLOCKED, UNREAD, Entry, hash_name
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.replica import Replica
-from towline.protocol.settings import TIMES_FILE
+from towline.protocol.settings import MOUNTS_FILE, TIMES_FILE
 from towline.protocol.software import COPIES, LISTINGS
 from towline.store import tree
 from towline.store.times import mtime_of
@@ -43,6 +43,7 @@ class Identities:
         self._replica, self._table, self._outside = replica, replica.file_table, outside
         self._bundle: bytes | None = None
         self._brought: Mapping[str, tree.Entry] = {}
+        self._notes: dict[str, dict[bytes, int]] = {}
         self._unread: deque[int] = deque()  # slots, the oldest first
         self._taken: set[int] = set()  # the numbers in the places where the job may change names
         self._changed: dict[bytes, None] = {}  # the paths there whose files may have another path's number
@@ -98,7 +99,7 @@ class Identities:
             self._make_room()
             self._unread.append(slot := self._table.add(status, 0, OUTSIDE | UNREAD))
             entry = self._table.entry(slot)
-        entry.mtime_ns = mtime_of(status)
+        entry.mtime_ns, entry.present = mtime_of(status), self._file_system_of(path)
         if self._bundle and path.startswith(self._bundle + b"/"):
             self._show_brought(entry, os.fsdecode(path[len(self._bundle) + 1 :]), status)
         elif is_changeable:
@@ -130,12 +131,19 @@ class Identities:
         links = Counter(entry.target for entry in entries if isinstance(entry, tree.HardLink))
         return links + Counter(os.path.dirname(entry.path) for entry in entries if isinstance(entry, tree.Directory))
 
-    @functools.cached_property
-    def _times_beside_tree(self) -> dict[bytes, int]:
-        assert self._bundle
-        with contextlib.suppress(FileNotFoundError), open(self._bundle + os.fsencode(f"/{TIMES_FILE}"), "rb") as file:
-            return msgspec.msgpack.decode(file.read(), type=dict[bytes, int])
-        return {}
+    def _note(self, name: str) -> dict[bytes, int]:
+        """One of the bundle's files that say something of the submitter's paths. An older bundle lacks them."""
+        if self._bundle and name not in self._notes:
+            path = Path(os.fsdecode(self._bundle), name)
+            self._notes[name] = (
+                msgspec.msgpack.decode(path.read_bytes(), type=dict[bytes, int]) if path.exists() else {}
+            )
+        return self._notes.get(name, {})
+
+    def _file_system_of(self, path: bytes) -> int:
+        """By the submitter's mount points, since those of the sites differ."""
+        mounts = self._note(MOUNTS_FILE)
+        return next((mounts[each] for each in (path, *tree.parents_of(path)) if each in mounts), 0)
 
     def _show_brought(self, entry: Entry, name: str, status: os.stat_result) -> None:
         """`name` is the path in the bundle. The number is set last, since processes take no lock."""
@@ -150,11 +158,13 @@ class Identities:
         if brought and not isinstance(brought, tree.HardLink) and _KINDS[type(brought)] == kind:
             mode = mode if isinstance(brought, tree.Symlink) else kind | brought.mode
             links, shown.mtime_ns = 1 + stat.S_ISDIR(kind) + self._further_links[brought.path], brought.mtime_ns
-        shown.mtime_ns = shown.mtime_ns or self._times_beside_tree.get(os.fsencode(name.removeprefix(COPIES)), 0)
+        shown.mtime_ns = shown.mtime_ns or self._note(TIMES_FILE).get(os.fsencode(name.removeprefix(COPIES)), 0)
         shown.read_ns = mode | links << 32
         entry.size = _DIRECTORY_BYTES if stat.S_ISDIR(kind) else status.st_size
         if stat.S_ISLNK(kind):
             entry.size = len(os.readlink(real).removeprefix(self._bundle + os.fsencode("/" + COPIES)))
         entry.flags |= BROUGHT
         is_copy = tree.is_within(name, COPIES)
-        entry.id = id_of_path(os.fsencode(name.removeprefix(COPIES) if is_copy else f"/dev/bundle/{name}"))
+        path = os.fsencode(name.removeprefix(COPIES) if is_copy else f"/dev/bundle/{name}")
+        entry.present = self._file_system_of(path)
+        entry.id = id_of_path(path)
