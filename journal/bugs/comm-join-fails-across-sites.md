@@ -2,8 +2,8 @@
 
 Found by a model running the known bugs. The program's own socket between two sites failed, with no word of why.
 
-**Cause.** Compute nodes have no route to another site, so the socket cannot be had.
+**Open.** Compute nodes have no route to another site, so the socket cannot be had.
 
-**Fix.** A `connect` that finds no route to one of the job's nodes at another site says so, and gives the remedy. Keeping each program that links `MPI_Comm_join` at one site would turn away every Fortran and mpi4py job, whose libraries all do.
+**Done.** A `connect` that finds no route to one of the job's nodes at another site says so, and gives the remedy. Keeping each program that links `MPI_Comm_join` at one site would turn away every Fortran and mpi4py job, whose libraries all do.
 
 **Test.** `tests/fabric/test_connections.py`.

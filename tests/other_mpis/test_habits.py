@@ -69,6 +69,24 @@ async def test_what_only_mpich_does(tmp_path, habits):
     assert await passes(tmp_path, habits("mpich", *cases))
 
 
+@pytest.mark.parametrize("env", [{}, {"OMPI_MCA_coll_tuned_use_dynamic_rules": "0"}], ids=["ours", "its own"])
+@pytest.mark.parametrize("name", ["openmpi4", "openmpi5"])
+async def test_open_mpis_callbacks_run_at_once_and_may_fail(tmp_path, habits, name, env):
+    assert await passes(tmp_path, habits(name, "eager_callbacks", env=env))
+
+
+async def test_the_world_may_end_before_a_session_does(tmp_path):
+    script = """if 1:
+        from mpi4py import MPI
+        session = MPI.Session.Init()
+        MPI.COMM_WORLD.Ibarrier().Wait()
+        MPI.Finalize()
+        session.Finalize()
+        print("done")
+    """
+    assert await passes(tmp_path, spec_of(4, sys.executable, "-c", script))
+
+
 @pytest.mark.parametrize("name", MPIS)
 async def test_a_broadcast_may_be_shorter_than_its_room(tmp_path, habits, name):
     assert await passes(tmp_path, habits(name, "short_broadcasts", "wrong_lengths"))

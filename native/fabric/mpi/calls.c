@@ -76,12 +76,19 @@ static void meet(void) { PMPI_Barrier(MPI_COMM_WORLD, 0, 0, 0, 0, 0, 0, 0, 0, 0,
 
 static bool world_is_open;
 
-static int close_world(void) {
-    if (!world_is_open) return 0;
+static void end_world(bool library_runs) {
+    if (!world_is_open) return;
+    blocking_call_begins();
+    bool has_met = collectives_meet_last(library_runs);
+    blocking_call_ends();
+    if (!has_met && !library_runs) return;
     world_is_open = false;
-    collectives_prepare_end();
-    meet();
-    collectives_end();
+    if (!has_met) meet();
+    collectives_end(library_runs);
+}
+
+static int close_world(void) {
+    end_world(true);
     return 0;
 }
 
@@ -123,14 +130,26 @@ void __lsan_disable(void) __attribute__((weak)), __lsan_enable(void) __attribute
 BOTH_NAMES(STARTS, Init)
 BOTH_NAMES(STARTS, Init_thread)
 
+static void with_transport(void (*function)(void)) {
+    fabric_enter();
+    function();
+    fabric_leave();
+}
+
 /* The library closes the world, after the program's delete callbacks, which may still talk to ranks that are not yet
- * here. Below level 2 another rank may run older C, which closes it first. */
+ * here. Below level 2 another rank may run older C, which closes it first.
+ *
+ * Open MPI skips that callback if one of the program's fails, and MPICH calls none while a session is open. The ranks
+ * then meet without the library. */
 EXPORT int PMPI_Finalize(void) {
     free_what_is_due();
     if (world_is_open) before_finalize();
     if (shim_level() < 2) close_world();
+    bool holds_transport = world_is_open;
+    if (holds_transport) with_transport(transport_open);
     int error = WHILE_BLOCKING(WHILE_FREEING(EXCUSING_LEAKS(LIBRARY(MPI_Finalize))));
-    close_world(); /* MPICH calls no callback while a session is open */
+    end_world(false);
+    if (holds_transport) with_transport(transport_close);
     return error;
 }
 

@@ -86,6 +86,8 @@ int pending_carry_out(struct pending *pending);
 /* Instead: for a blocking broadcast whose ranks need not know its length, and for a call that cannot begin. */
 int pending_broadcast_any_length(struct pending *pending);
 int pending_refuse_sizes(struct pending *pending);
+/* For a blocking call. */
+void run_to_end(struct run *run, bool library_runs);
 extern _Atomic int requests_under_way;
 /* Advances the calls that do not block, without waiting. Returns how many have ended. */
 int advance_requests(void);

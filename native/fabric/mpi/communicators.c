@@ -20,7 +20,8 @@ struct known {
     struct communicator *blocking, *immediate; /* null if the collectives are left to the library */
     bool is_described;
     _Atomic int users; /* the attribute, the list `freed`, and each request */
-    _Atomic int requests; /* and one more, unless the program has freed the communicator and the library has not */
+    _Atomic int requests; /* and one more, unless the program has freed the communicator while some were left */
+    handle hold; /* an idle request, which keeps the context of a freed communicator */
     bool is_freed, is_forgotten; /* by the program, and by the library */
     const void *freer; /* the thread that is in MPI_Comm_free */
     struct known *next;
@@ -70,10 +71,6 @@ static struct communicator *new_state(int ranks, int me, const int *world_ranks,
     state->modes_differ = world_modes_differ;
     fabric_leave();
     return state;
-}
-
-static struct communicator *with_context(const struct communicator *like, uint32_t context) {
-    return shim_level() < 2 ? (void *)like : new_state(like->layout.ranks, like->layout.me, like->peers, context);
 }
 
 /* Returns null for a communicator whose collectives are left to the MPI library. */
@@ -161,8 +158,10 @@ struct communicator *state_of(struct known *known, bool blocks) {
     if (!known->is_described) known->blocking = describe(known->comm);
     known->is_described = true;
     if (blocks || !known->blocking) return known->blocking;
+    const struct communicator *like = known->blocking;
+    if (shim_level() < 2) known->immediate = known->blocking;
     if (!known->immediate)
-        known->immediate = with_context(known->blocking, known->blocking->context | IMMEDIATE_CONTEXT);
+        known->immediate = new_state(like->layout.ranks, like->layout.me, like->peers, like->context | IMMEDIATE_CONTEXT);
     known->immediate->modes_differ = known->blocking->modes_differ;
     return known->immediate;
 }
@@ -172,9 +171,10 @@ void request_is_made(struct known *known) {
     known->requests++;
 }
 
-/* MPICH may hold its locks here, so the communicator is freed later. */
+/* MPICH may hold its locks here, so its communicator is freed later. */
 static void count_request_out(struct known *known) {
     if (--known->requests) return;
+    if (!CALLBACKS_AWAIT_REQUESTS) return (void)LIBRARY(MPI_Request_free, &known->hold);
     fabric_enter();
     known->next = due_to_be_freed;
     due_to_be_freed = known;
@@ -216,19 +216,24 @@ static void end_freeing(struct known *known) {
     release(known);
 }
 
-/* The library would give the context to another communicator, so it frees none on which a request of ours is left.
+/* The library must not give the context out again while a request of ours is left. So MPICH frees the communicator
+ * only afterwards, and Open MPI, whose callbacks must run now, gets a request of its own on it.
+ *
  * Below level 2 a rank may run older C, which numbers its calls from 0 again once the attribute has gone. */
 static int free_with(int (*function)(), handle *comm, bool waits) {
     struct known *known = comm && *comm != MPI_COMM_SELF ? known_of(*comm) : NULL;
     if (known && (waits || shim_level() < 2)) finish_calls_on(known->immediate);
     bool is_kept = known && known != &world && !known->is_freed && shim_level() >= 2;
-    if (is_kept && !waits && known->requests > 1) {
+    bool is_in_use = is_kept && !waits && known->requests > 1;
+    if (is_in_use && CALLBACKS_AWAIT_REQUESTS) {
         *comm = MPI_COMM_NULL;
         count_request_out(known);
         return 0;
     }
+    if (is_in_use) LIBRARY(MPI_Recv_init, NULL, 0, MPI_BYTE, 0, 0, *comm, &known->hold);
     if (is_kept) begin_to_free(known);
     int error = WHILE_FREEING(function(comm));
+    if (is_in_use) count_request_out(known);
     if (is_kept) end_freeing(known);
     return error;
 }
@@ -281,27 +286,34 @@ void collectives_start(void) {
         uint64_t epoch, keeps_librarys;
     } ours = {placement->epoch, chooses_librarys_algorithms() || !shows_contexts()}, highest;
     LIBRARY(MPI_Allreduce, &ours, &highest, 2, MPI_UINT64_T, MPI_MAX, MPI_COMM_WORLD);
-    if (highest.keeps_librarys) return;
     fabric_enter();
     count_generations_from(highest.epoch);
     fabric_leave();
+    int ranks;
+    LIBRARY(MPI_Comm_size, MPI_COMM_WORLD, &ranks);
+    int *all = shim_level() >= 2 && ranks > 1 ? world_ranks_of(MPI_COMM_WORLD, ranks) : NULL;
+    if (all) closing = new_state(ranks, own_id(), all, CLOSING_CONTEXT);
+    free(all);
+    if (highest.keeps_librarys) return;
     attribute_key = new_key(forget);
     LIBRARY(MPI_Comm_dup, MPI_COMM_SELF, &quiet_self);
     LIBRARY(MPI_Comm_set_errhandler, quiet_self, MPI_ERRORS_RETURN);
     world = (struct known){MPI_COMM_WORLD, .users = 1, .requests = 1};
-    if (state_of(&world, true)) closing = with_context(world.blocking, CLOSING_CONTEXT);
     is_started = true;
 }
 
 void collectives_note_world(void) { world_modes_differ = world.blocking && world.blocking->modes_differ; }
 
-void collectives_prepare_end(void) { world.blocking = closing; }
+bool collectives_meet_last(bool library_runs) {
+    if (closing) run_to_end(&(struct run){closing, {ALLREDUCE, .count = 1}, .blocks = true}, library_runs);
+    return closing;
+}
 
-void collectives_end(void) {
+void collectives_end(bool library_runs) {
     if (!is_started) return;
     is_started = false;
     if (shim_level() >= 2) abandon_requests(); /* otherwise the delete callbacks are yet to come */
-    LIBRARY(MPI_Comm_free, &quiet_self);
+    if (library_runs) LIBRARY(MPI_Comm_free, &quiet_self);
 }
 
 /* No two threads may be in a collective call on one communicator. */

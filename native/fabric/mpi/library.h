@@ -55,11 +55,12 @@ void *hidden_symbol(const char *name);
 /* The function of that name that this library hides, unless it is the MPI library's own. */
 void *profilers_function(const char *name);
 
-/* communicators.c. In this order, with a barrier on MPI_COMM_WORLD after the first and after the third. */
+/* communicators.c. In this order, with a barrier on MPI_COMM_WORLD after the first. */
 void collectives_start(void);
 void collectives_note_world(void);
-void collectives_prepare_end(void);
-void collectives_end(void);
+/* A barrier of all ranks that no call of the program can match. False if this process has none. */
+bool collectives_meet_last(bool library_runs);
+void collectives_end(bool library_runs);
 /* Sets an attribute, so `function` comes after the delete callbacks of all that are set later. It returns 0. */
 void call_when_freed(handle comm, int (*function)(void));
 /* Communicators that the program has freed, and whose last request has now gone. */

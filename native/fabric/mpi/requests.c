@@ -49,7 +49,7 @@ static int end_blocking(struct pending *pending) {
 
 /* A rank reads only what it waits for, but now and then lets the library read everything. There it also sleeps. A rank
  * that is always the last to come never waits, so the count goes on from call to call. */
-static void run_to_end(struct run *run) {
+void run_to_end(struct run *run, bool library_runs) {
     static __thread int polls;
     fabric_enter();
     run_begin(run);
@@ -57,8 +57,9 @@ static void run_to_end(struct run *run) {
         has_ended = run_advance(run);
         bool is_librarys_turn = has_ended ? !!completion_peek() : !progress_for(run->awaited);
         polls += has_ended || run->awaited == NO_PEER ? 1 : POLLS_PER_SYSTEM_CALL;
+        if (!library_runs && !has_ended) progress();
         fabric_leave();
-        if (is_librarys_turn || polls >= POLLS_PER_TURN_OF_LIBRARY) {
+        if (library_runs && (is_librarys_turn || polls >= POLLS_PER_TURN_OF_LIBRARY)) {
             polls = 0;
             let_library_progress();
         }
@@ -146,7 +147,7 @@ static int begin_request(const struct pending *given) {
 
 int pending_carry_out(struct pending *pending) {
     if (pending->request_out) return begin_request(pending);
-    run_to_end(&pending->run);
+    run_to_end(&pending->run, true);
     return end_blocking(pending);
 }
 
@@ -165,17 +166,17 @@ int pending_broadcast_any_length(struct pending *pending) {
     run->call.count = MIN(length, most_small);
     run->call.has_fixed_shape = true;
     if (whole.call.root == layout->me && length > most_small) run->missing_bytes = most_small;
-    run_to_end(run);
+    run_to_end(run, true);
     if (run->missing_bytes < (size_t)run->call.count) return end_blocking(pending);
     *run = whole;
     run->call.count = sizeof length;
     run->output = &length;
-    run_to_end(run);
+    run_to_end(run, true);
     pending->sizes_differ = length > whole.call.count;
     *run = whole;
     run->call.count = length;
     if (pending->sizes_differ) run->output = allocate(length);
-    run_to_end(run);
+    run_to_end(run, true);
     if (pending->sizes_differ) free(run->output);
     return end_blocking(pending);
 }

@@ -11,6 +11,8 @@
 /* For the calls of MPI 4 whose names end in _c. */
 #define IF_WIDE_COUNTS(...) __VA_ARGS__
 enum { TAKES_VARIED_REQUESTS = true };
+/* Whether a communicator's delete callbacks wait until no request uses it. */
+enum { CALLBACKS_AWAIT_REQUESTS = true };
 
 typedef int handle;
 enum { MPI_COMM_WORLD = 0x44000000, MPI_COMM_SELF = 0x44000001, MPI_COMM_NULL = 0x04000000 };

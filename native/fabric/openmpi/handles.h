@@ -11,6 +11,8 @@
 /* Version 5's Fortran library writes into the request of an MPI_Igatherv or the like, as if Open MPI had made that
  * request. So those four calls stay with Open MPI. They only move data, so their results are the same. */
 enum { TAKES_VARIED_REQUESTS = false };
+/* Whether a communicator's delete callbacks wait until no request uses it. */
+enum { CALLBACKS_AWAIT_REQUESTS = false };
 
 /* A handle is an object's address. The program may hold its own copy of a predefined object, which the library then
  * uses too, so the program is searched first. */

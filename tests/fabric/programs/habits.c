@@ -291,6 +291,27 @@ static void sign_off_when_freed(MPI_Comm comm) {
 static void self_hook(void) { sign_off_when_freed(MPI_COMM_SELF); }
 static void world_hook(void) { sign_off_when_freed(WORLD); }
 
+static int fail(MPI_Comm comm, int key, void *value, void *extra) { return MPI_ERR_OTHER; }
+
+static int drain(MPI_Comm comm, int key, void *value, void *extra) {
+    MPI_Wait(value, MPI_STATUS_IGNORE);
+    return tidied++, 0;
+}
+
+/* For Open MPI, which calls the callbacks in MPI_Comm_free, and passes over one that fails in MPI_Finalize. */
+static void eager_callbacks(void) {
+    MPI_Comm comm;
+    MPI_Request request;
+    int key, sum;
+    MPI_Comm_dup(WORLD, &comm);
+    MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, drain, &key, NULL);
+    MPI_Comm_set_attr(comm, key, &request);
+    MPI_Iallreduce(&me, &sum, 1, MPI_INT, MPI_SUM, comm, &request);
+    MPI_Comm_free(&comm);
+    CHECK(tidied == 1 && sum == 6);
+    if (me % 2) on_free(MPI_COMM_SELF, fail);
+}
+
 /* The root never sends the signal to stop. */
 static void unanswered(void) {
     static int stop;
@@ -350,6 +371,7 @@ int main(int count, char **words) {
         CASE(wrong_lengths);
         CASE(aliases);
         CASE(no_dimension);
+        CASE(eager_callbacks);
         CASE(self_hook);
         CASE(world_hook);
         CASE(unanswered);
