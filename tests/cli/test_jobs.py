@@ -163,6 +163,11 @@ def test_submit_takes_a_redirected_file_but_nothing_from_a_loop(towline):
     assert said.stderr.count("does not get this pipe") == 1
 
 
+def test_a_table_may_be_piped_in(towline):
+    words = ["submit", "--dry-run", "-n", 1, "--parameters", "/dev/stdin", "--", "echo", "{a}"]
+    assert towline(*words, input="a\n1\n2\n").stdout.count("member") == 2
+
+
 def test_a_column_whose_name_begins_with_member_does_not_merge_their_folders(towline, tmp_path):
     (tmp_path / "table.csv").write_text("member_type,v\nwarm,11\nwarm,22\n")
     output = ["--parameters", tmp_path / "table.csv", "--output", f"{tmp_path}/out/{{member_type}}"]

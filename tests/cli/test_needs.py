@@ -133,6 +133,21 @@ def test_a_run_that_is_continued_with_all_its_files_keeps_its_links(user, tmp_pa
     assert output_of(user, "cat new/latest/n", "--input-from", f"{first}:latest:new") == "1\n"
 
 
+def test_a_linked_file_that_the_other_job_only_read_is_the_jobs_own(user, tmp_path):
+    (tmp_path / "forcing").write_text("old\n")
+    (user.cwd / "forcing").symlink_to("../forcing")
+    [first] = submit(user, "cat forcing")
+    (tmp_path / "forcing").write_text("newer\n")
+    assert output_of(user, "cat forcing", "--input-from", f"{first}:*") == "newer\n"
+
+
+def test_a_link_that_has_no_room_is_followed(user):
+    (user.cwd / "IN").mkdir()
+    script = "mkdir OUT; echo 1 | tee OUT/state > grid.{member}; rmdir IN; ln -s OUT IN; ln -s grid.{member} grid"
+    members = ",".join(submit(user, script, "--array", "1-2"))
+    assert output_of(user, "cat IN/state grid", "--input-from", f"{members}:*") == "1\n1\n"
+
+
 def test_files_are_taken_from_behind_a_link_and_put_behind_one(user, tmp_path):
     (tmp_path / "scratch").mkdir()
     (user.cwd / "out").symlink_to("../scratch")

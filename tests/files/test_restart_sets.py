@@ -393,6 +393,19 @@ async def test_a_file_that_was_also_written_at_the_start_is_not_ahead(watched, n
     assert watched.verdicts == [False, later_sets_count, later_sets_count]
 
 
+async def test_nor_is_an_open_history_or_a_shared_file_that_was_also_written_at_the_start(watched):
+    a, b = await watched.start(2, restart_marker="done")
+    part = "echo 1 | dd of=state bs=2 seek={} conv=notrunc status=none"
+    await a("fd = os.open('history', os.O_RDWR | os.O_CREAT); os.pwrite(fd, b'x', 8)")
+    for step in range(4):
+        await b.shell(part.format(2))
+        await a.shell(part.format(1))
+        if step:
+            await a("os.pwrite(fd, b'x', 8), os.pwrite(fd, b'x', 4)")
+            await a.shell(f"{part.format(0)}; echo > done")
+    assert watched.verdicts == [True] * 3
+
+
 async def test_an_open_history_may_get_a_new_header_after_the_marker(watched):
     a, b = await watched.start(2, restart_marker="meta.*", markers_per_rank=1)
     await a("fd = os.open('history', os.O_RDWR | os.O_CREAT); os.write(fd, b'0 first')")

@@ -163,3 +163,32 @@ def test_with_the_sites_software_only_a_pythons_own_packages_leave_the_path(home
     (home / "venv/bin/python").touch()
     monkeypatch.setenv("PYTHONPATH", f"{own}:{of_a_python}:/usr/lib/python3/dist-packages")
     assert Shell().for_sites_software["PYTHONPATH"] == str(own)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        '#!/usr/bin/python3\n"""To run it:\nbash job.slurm\n"""\nif ml is None: pass',
+        '#!/bin/bash\necho "$(date): 60 levels (ml only). Or: bash job.slurm"',
+    ],
+)
+def test_what_a_script_only_says_is_no_call(tmp_path, text):
+    (tmp_path / "job.slurm").write_text("srun model\n")
+    script(tmp_path / "go", text.encode())
+    assert member(tmp_path, "./go").spec.programs[0].source == "input"
+
+
+@pytest.mark.parametrize("line", ["./prep.sh -nml input", "gmsh -clmax 1", "ssh -l me host"])
+def test_an_option_with_an_l_makes_no_login_shell(tmp_path, monkeypatch, line):
+    monkeypatch.delenv("BASH_FUNC_module%%", raising=False)
+    script(tmp_path / "go", f"#!/bin/bash\nmodule load tides\n{line}\n".encode())
+    with pytest.raises(Refusal, match="calls `module load`"):
+        member(tmp_path, "./go")
+
+
+def test_the_folder_that_a_shells_settings_go_through_travels(home, tmp_path):
+    (home / ".csh.d").mkdir()
+    (home / ".csh.d/aliases.csh").write_text("alias ll ls -l\n")
+    (home / ".cshrc").write_text("foreach f (~/.csh.d/*.csh)\n source $f\nend\n")
+    script(tmp_path / "in/go", b"#!/bin/csh\necho\n")
+    assert home / ".csh.d" in brought(member(tmp_path / "in", "./go", software="mine"))

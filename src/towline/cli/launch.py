@@ -24,7 +24,7 @@ from towline.cli.common import (
 from towline.cli.custody import Custody
 from towline.cli.files import note_fetched, note_set_aside
 from towline.cli.job_options import build_job, job_options
-from towline.cli.stdin import own_stdin, refuse_late_stdin, saved_stdin
+from towline.cli.stdin import is_stdin, own_stdin, refuse_late_stdin, saved_stdin
 from towline.client import Client, Job
 from towline.client.members import Member, expand
 from towline.client.placeholders import fill
@@ -47,7 +47,7 @@ def run(output: str | None, **options: Any) -> None:
     job = build_job(**options)
     interrupt_on_signals()
     with contextlib.ExitStack() as stack:
-        if takes_stdin := job.stdin is None:
+        if takes_stdin := not (job.stdin or is_stdin(job.parameters)):
             job.stdin = stack.enter_context(saved_stdin())
         home, lifeline = Home(default_home()), None
         if not home.file.exists():
@@ -81,7 +81,8 @@ def run(output: str | None, **options: Any) -> None:
 def submit(dry_run: bool, as_json: bool, **options: Any) -> None:
     """Queue a job or an array, and return once it is safely stored."""
     job = build_job(**options)
-    job.stdin = job.stdin or click.get_current_context().with_resource(own_stdin())
+    if not (job.stdin or is_stdin(job.parameters)):
+        job.stdin = click.get_current_context().with_resource(own_stdin())
     members = _expand(job)
     if not Home(default_home()).file.exists():
         if dry_run:

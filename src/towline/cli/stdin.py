@@ -50,6 +50,13 @@ def own_stdin() -> Iterator[str | None]:
         yield None
 
 
+def is_stdin(path: str | None) -> bool:
+    """Whether an option has taken it already, as in `--parameters /dev/stdin`."""
+    with contextlib.suppress(OSError):
+        return os.path.samestat(os.fstat(0), os.stat(path or ""))
+    return False
+
+
 def _is_inherited() -> bool:
     try:
         return os.path.samestat(os.fstat(0), os.stat(f"/proc/{os.getppid()}/fd/0"))

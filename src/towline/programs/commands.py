@@ -21,6 +21,7 @@ from towline.protocol.software import SITES_COMMAND, SYSTEM_PATH
 _PYTHON = re.compile(r"python(3[\d.]*)?")
 _PERL = re.compile(r"perl[\d.]*")
 _WORD = re.compile(r"[\w.+/-]{1,255}")
+_SETTINGS_FOLDER = re.compile(r"(?<![\w./])((?:/[\w.-]+)*/\.[\w./-]+)/[\w.-]*\*")  # as in ~/.csh.d/*.csh
 _STARTS_A_PROCESS = re.compile(r"subprocess|\b(system|[pP]open|run|call|check_\w+|exec\w*|spawn\w*)\(")
 
 
@@ -70,6 +71,8 @@ class Commands:
                 return
             for path in sourced:
                 self._bundle.add_named_in(f"{path}\n{reader.sourced[path]}")
+                if path in reader.start_up and self._bundle.scope.elsewhere:
+                    self._bundle.add_data(_SETTINGS_FOLDER.findall(reader.sourced[path]))
                 if not path.name.startswith((".", "activate")):  # those name many commands that no job runs
                     with contextlib.suppress(Refusal):
                         self.add_words(words_in([reader.sourced[path]]))

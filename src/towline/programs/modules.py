@@ -4,7 +4,7 @@ import os
 import re
 from collections.abc import Callable
 
-from towline.programs.shell_text import COMMAND_START, code_lines
+from towline.programs.shell_text import COMMAND_START, SHELL, code_lines
 from towline.protocol.base import Refusal
 
 _CALL = re.compile(
@@ -15,7 +15,7 @@ _CALL = re.compile(
 # Text in quotes is code only after `eval` or a shell's -c, and in a command substitution.
 _QUOTED = re.compile(r"""(\beval[ \t]+|sh +(?:-\w+ +)*-\w*c[ \t]+)?(?:"([^"\n]*)"|'([^'\n]*)')|(?<!\S)#.*""")
 _SETS_UP = re.compile(
-    r"\A#!.* (-l|--login)\b|\bmodule *\(\)|sh +(-\w+ +)*(-\w*l|--login)"
+    rf"\A#!.* (-l|--login)\b|\bmodule *\(\)|(?<![\w.-]){SHELL} +(-\w+ +)*(-[a-z]*l[a-z]*|--login)\b"
     r"|(\.|\bsource) +\S*(profile|modules\.c?sh|lmod\S*|/init/\w+|/etc/(bash\.)?bashrc)\b"
 )
 
@@ -40,6 +40,8 @@ def refuse_modules(text: str, what: str, which: Callable[[str], str | None], *, 
 
 def _as_code(quoted: re.Match[str]) -> str:
     text = quoted[2] or quoted[3] or ""
-    if quoted[1] or "$(" in (quoted[2] or ""):
-        return f"{quoted[1] or ''}{text}"
+    if quoted[1]:
+        return quoted[1] + text
+    if substituted := re.findall(r"\$\([^()]*\)?", quoted[2] or ""):
+        return "_".join(substituted)
     return re.sub(r"[^\w$]", "_", text)

@@ -15,7 +15,7 @@ from towline.programs.modules import refuse_modules, sets_up_modules
 from towline.programs.mpi import Evidence
 from towline.programs.own_modules import own_imports
 from towline.programs.python import modules_in
-from towline.programs.shell_text import read_script
+from towline.programs.shell_text import COMMAND_START, LONGEST_LINE, SHELL, code_lines, read_script
 from towline.programs.vendor import suits_any_vendor
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import BuiltWith, Mpi, Program
@@ -25,8 +25,10 @@ _INTERPRETER = re.compile(r"(python|pypy|perl|ruby|julia|Rscript|bash|dash|sh|zs
 _SYSTEM_DIRS = (Path("/bin"), Path("/usr/bin"))
 _LAUNCHERS = r"(?:mpiexec|mpirun|srun|aprun)(?:\.\w+)?"
 _GIVEN_TO_A_SHELL = re.compile(
-    r"(?<![\w.-])(?:(?:ba|da|k|z|t?c)?sh|perl)(?:[ \t]+-[\w-]+)*[ \t]+<?[ \t]*[\"']?([\w.+/-]{1,255})"
+    rf"{COMMAND_START}(?:[\w./-]*/)?(?:{SHELL}|perl)(?:[ \t]+-[\w-]+)*[ \t]+<?[ \t]*[\"']?([\w.+/-]{{1,255}})",
+    re.MULTILINE,
 )
+_OTHER_LANGUAGE = re.compile(r"#!.*\b(python|pypy|perl|ruby|julia|Rscript|[gm]?awk)")
 _LAUNCH_LINE = re.compile(rf"^[ \t]*(?:exec +|time +)?(?:[^\s#=]*/)?({_LAUNCHERS})[ \t]", re.MULTILINE)
 
 
@@ -58,7 +60,7 @@ class Resolver:
             if uses_mpi:
                 self._bundle.add_named_in("\n".join(argv[1:]))
             else:
-                self._add_shells_scripts(" ".join(argv))
+                self._add_shells_scripts("\n".join(" ".join(argv[at : at + 8]) for at in range(len(argv))))
                 self._commands.reader.start_csh(" ".join(argv[:3]))
                 self.add_command_line(argv[1:], is_python=path.name.startswith("python"))
         except OSError as error:
@@ -75,6 +77,7 @@ class Resolver:
     def add_command_line(self, texts: Sequence[str], *, is_python: bool = False) -> None:
         """Adds to the bundle what these arguments or shell commands name."""
         self._refuse_modules("\n".join(texts), "the job's command")
+        self._add_shells_scripts("" if is_python else "\n".join(texts))
         self._add_mentioned(texts)
         self._commands.add_script("\n".join(["", *texts]), is_python=is_python)
 
@@ -127,7 +130,6 @@ class Resolver:
     def _add_mentioned(self, texts: Sequence[str]) -> None:
         """Adds the files that these arguments or script lines name, and what the executable ones need."""
         self._bundle.add_named_in("\n".join(texts))
-        self._add_shells_scripts("\n".join(texts))
         words = words_in(texts)
         paths = {self._directory / word.lstrip("/") for word in words | {word.partition("/")[2] for word in words}}
         if self._bundle.scope.elsewhere:
@@ -207,9 +209,14 @@ class Resolver:
                 f"{path}, line {line}, calls {launch[1]}, but every rank runs this script. Either call the program "
                 f"directly there, or run the script yourself with `towline run` in the place of {launch[1]}"
             )
-        if path.suffix != ".py":
+        if path.suffix != ".py" and not _OTHER_LANGUAGE.match(text):
             self._refuse_modules(text, str(path))
-        elif self._bundle.scope.elsewhere and not self._real(path).is_relative_to(self._directory):
+            self._add_shells_scripts("\n".join(line for line in code_lines(text) if len(line) < LONGEST_LINE))
+        elif (
+            path.suffix == ".py"
+            and self._bundle.scope.elsewhere
+            and not self._real(path).is_relative_to(self._directory)
+        ):
             self._bundle.add_all(modules_in(str(self._real(path).parent), self._machine.installations))
         self._add_mentioned([line for line in text.splitlines() if not line.lstrip().startswith("#")])
         self._commands.add_script(text, is_python=path.suffix == ".py", path=path)

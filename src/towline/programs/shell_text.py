@@ -15,7 +15,7 @@ from towline.protocol.software import LOGIN_FILE, MACHINES_PATH, SECRET_PATH
 MAX_SCRIPT_BYTES = 1 << 20
 _UNKNOWN = "\0"
 _MOST_SOURCED = 200
-_LONGEST_LINE = 1 << 13  # a longer one is data, on which the patterns below would take minutes
+LONGEST_LINE = 1 << 13  # a longer one is data, on which the patterns below would take minutes
 _VARIABLE = re.compile(
     r"\$(?P<plain>\w+)|\$\{(?P<braced>\w+)(?:\[0\])?(?::?[-=?](?P<default>[^{}]*))?\}|(?<![\w/])~(?=/)"
 )
@@ -25,6 +25,7 @@ _FOLDER = re.compile(
     r"\$\( ?cd ([^\s$()]+)[^$()]*?(?:;|&&) *pwd(?: -P)? ?\)|\$\((?:realpath|readlink -f) ([^\s$()]+)\)"
 )
 _ASSIGNMENT = re.compile(r"(?<![\w/$.-])(?:(\w+)=|setenv +(\w+) +)([^\s;&|()]+)|\bset +(path) *= *\(([^)]*)\)")
+SHELL = r"(?:ba|da|k|z|t?c)?sh"
 # Where a shell takes a word for a command's name.
 COMMAND_START = (
     r"(?:^|[;&|({!`)]|\b(?:if|then|else|elif|do|while|until|time|eval|command|builtin|exec)\b|sh +(?:-\w+ +)*-\w*c\b)"
@@ -85,7 +86,7 @@ class ShellReader:
 
     def read(self, text: str, script: Path | None = None) -> str:
         """The code without its quotes, and with the values of its variables where they are known."""
-        return "\n".join(self._read_line(line, script) for line in code_lines(text) if len(line) < _LONGEST_LINE)
+        return "\n".join(self._read_line(line, script) for line in code_lines(text) if len(line) < LONGEST_LINE)
 
     def _read_line(self, line: str, script: Path | None) -> str:
         line = re.sub(r"[\"']", "", line).replace("$(pwd)", "$PWD")
@@ -101,7 +102,7 @@ class ShellReader:
         for name, csh_name, value, csh_path, entries in _ASSIGNMENT.findall(text):
             if csh_path or (name or csh_name) == "PATH":
                 self.search(*(entries.split() or value.split(":")))
-            elif value.startswith(("/", "../")) and _UNKNOWN not in value and len(value) < _LONGEST_LINE:
+            elif value.startswith(("/", "../")) and _UNKNOWN not in value and len(value) < LONGEST_LINE:
                 self._paths[name or csh_name] = value
         self.start_csh(text)
         self._conda_roots |= dict.fromkeys(_CONDA_ROOT.findall(text))

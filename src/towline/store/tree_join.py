@@ -20,14 +20,20 @@ class Output:
     inputs: Tree  # of the job that made it
 
     @functools.cached_property
-    def _filled(self) -> dict[bytes, Entry]:
-        filled = set(self.inputs.supplied) - set(self.inputs.given)
-        return {entry.path: entry for at, entry in enumerate(self.inputs.entries) if at in filled}
+    def _own(self) -> dict[bytes, tuple[Entry, bool]]:
+        """The inputs that came from no other job, and whether each is a filled template."""
+        supplied, given = set(self.inputs.supplied), set(self.inputs.given)
+        return {each.path: (each, at in supplied) for at, each in enumerate(self.inputs.entries) if at not in given}
+
+    def is_as_submitted(self, entry: Named) -> bool:
+        sent, _ = self._own.get(entry.path, (None, False))
+        if not (isinstance(entry, File) and isinstance(sent, File)):
+            return False
+        return (entry.mtime_ns, entry.size_bytes) == (sent.mtime_ns, sent.size_bytes)
 
     def is_filled_template(self, entry: Named) -> bool:
         """One whose content the job has left alone."""
-        filled = self._filled.get(entry.path)
-        return isinstance(entry, File) and isinstance(filled, File) and entry.mtime_ns == filled.mtime_ns
+        return self.is_as_submitted(entry) and self._own[entry.path][1]
 
 
 class Join:
@@ -47,13 +53,15 @@ class Join:
         """
         patterns, has_matched = Patterns([pattern]), False
         top = b"" if directory == "." else os.fsencode(directory) + b"/"
-        for count, (path, entry) in enumerate(output.files.walk(patterns.choose)):
+        walk = output.files.walk(patterns.choose, lambda path: self._has_room_for_link(giver, top + path))
+        for count, (path, entry) in enumerate(walk):
             if max(count, len(self._joined.entries)) > MAX_ENTRIES:
                 raise Refusal(f"with the output of {giver}, it would have more than {MAX_ENTRIES:,} files")
             if patterns.choose(path):
                 has_matched = True
                 place = self._behind_shared_link(top + path, output.files, path)
-                self._put(giver, place, entry, is_filled=output.is_filled_template(entry))
+                if not (os.path.isabs(place) and output.is_as_submitted(entry)):  # the job's own may be newer
+                    self._put(giver, place, entry, is_filled=output.is_filled_template(entry))
         if not has_matched:
             raise Refusal(f"no file in the output of {giver} matches {pattern}")
 
@@ -72,6 +80,12 @@ class Join:
         tree.given = [at for at, path in enumerate(paths) if path in given]
         tree.supplied = [at for at, path in enumerate(paths) if path in given or path in filled]
         return tree
+
+    def _has_room_for_link(self, giver: str, path: bytes) -> bool:
+        """Not where a folder lies, or another job's file."""
+        parent, _, name = path.rpartition(b"/")
+        real = self._joined.resolve(self._joined.directory + b"/" + parent) + b"/" + name
+        return self._givers.get(real, giver) == giver and not isinstance(self._joined.entries.get(real), Directory)
 
     def _behind_shared_link(self, path: bytes, output: Namespace, path_there: bytes) -> bytes:
         """Where both jobs have one link to a file outside, the file is taken and the link stays."""
@@ -98,8 +112,8 @@ class Join:
                 f"{self._givers[real]} and {giver} each give it a different {_shown(path)}. Give each a folder of its"
                 " own, by a directory such as members/{from}"
             )
-            if isinstance(there, File) and isinstance(entry, File):
-                self._rivals.append((there, entry, refusal))
+            if isinstance(end := joined.entries.get(joined.resolve(real)), File) and isinstance(entry, File):
+                self._rivals.append((end, entry, refusal))
             elif not _looks_the_same(there, entry):
                 raise refusal
             return

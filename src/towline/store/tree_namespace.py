@@ -44,10 +44,13 @@ class Namespace:
     def names_in(self, directory: bytes) -> list[bytes]:
         return self._children.get(directory, [])
 
-    def walk(self, is_taken: Callable[[bytes], bool]) -> Iterator[tuple[bytes, Named]]:
+    def walk(
+        self, is_taken: Callable[[bytes], bool], has_room: Callable[[bytes], bool]
+    ) -> Iterator[tuple[bytes, Named]]:
         """Yields every path below the directory, parents first.
 
-        A link stays one if it is taken along with its target. Any other is followed if the tree holds its target.
+        A link stays one if it is taken along with its target, and `has_room` for one. Any other is followed if the
+        tree holds its target.
         """
         todo = [(b"", self.directory, frozenset([self.directory]))]
         while todo:
@@ -56,7 +59,8 @@ class Namespace:
                 entry = self.entries[real := directory + b"/" + name]
                 if isinstance(entry, Symlink):
                     end = self.resolve(real)
-                    if real == self.directory + b"/" + prefix + name and (kept := self._kept(real, entry, is_taken)):
+                    may_stay = real == self.directory + b"/" + prefix + name and has_room(prefix + name)
+                    if may_stay and (kept := self._kept(real, entry, is_taken)):
                         entry = kept
                     elif end in self.entries and end not in above and self.travels(end):
                         real, entry = end, self.entries[end]

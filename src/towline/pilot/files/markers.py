@@ -60,7 +60,7 @@ class Markers:
         self._is_strict = context.launch.level >= 2
         all_mark = self.rule.writers == context.launch.spec.ranks
         self._versions = Versions(self.rule, replica.model) if self._is_strict and not all_mark else None
-        self._ahead = RanksAhead(self.rule)
+        self._ahead = RanksAhead(self.rule, context.launch.spec.ranks)
         self.on_whole_set: Callable[[], None] = lambda: None  # when it becomes known on this node
         self._everywhere: Counter[int] = Counter()  # finished shares, by rank
         self._ordered = exchange.nodes > 1 and self.rule.writers > 1

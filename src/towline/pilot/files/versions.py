@@ -29,7 +29,7 @@ class Overwritten(msgspec.Struct, array_like=True):
     path: bytes
     ranks: list[int]  # that have closed it
     at_start: int  # how often a write has begun at the file's first byte
-    further_in: list[int]  # the same for other places, each count once
+    further_in: dict[int, int]  # for each such count, how many other places have it
 
 
 class Versions:
@@ -93,8 +93,8 @@ class Versions:
         for file_id, places in self._places.items():
             inode = self._model.inodes.get(file_id)
             if inode and not inode.is_nameless and self._rule.may_belong(path := self._model.path(file_id)):
-                counts = {count for offset, count in places.items() if offset}
-                files.append(Overwritten(path, list(self._closers.get(file_id, ())), places[0], list(counts)))
+                counts = Counter(count for offset, count in places.items() if offset)
+                files.append(Overwritten(path, list(self._closers.get(file_id, ())), places[0], dict(counts)))
         return files
 
     def _exists(self, path: bytes) -> bool:
@@ -107,8 +107,8 @@ class Versions:
 class RanksAhead:
     """Judges the files of all nodes. `shares` has the number of sets for each rank that writes markers."""
 
-    def __init__(self, rule: Rule) -> None:
-        self._rule = rule
+    def __init__(self, rule: Rule, ranks: int) -> None:
+        self._rule, self._ranks = rule, ranks
         self._led_from_start: dict[bytes, bool] = {}  # whether the file has been one version ahead at every look
 
     def with_own_file(self, files: Iterable[Replaced], shares: Mapping[int, int]) -> str | None:
@@ -136,8 +136,10 @@ class RanksAhead:
             by_path[file.path].append(file)
         for path, parts in by_path.items():
             ranks = {rank for part in parts for rank in part.ranks}
-            further_in = {count for part in parts for count in part.further_in}
-            is_level = sets in further_in or any(part.at_start == sets for part in parts)
-            if sets + 1 in further_in and is_level and not (ranks and ranks <= shares.keys()):
+            further_in = sum((Counter(part.further_in) for part in parts), Counter[int]())
+            # If every rank's part leads, all were written at the start too, and the first bytes are a header.
+            is_first_level = further_in[sets + 1] < self._ranks and any(part.at_start == sets for part in parts)
+            is_shared = len(parts) > 1 or not ranks <= shares.keys()
+            if is_shared and further_in[sets + 1] and (further_in[sets] or is_first_level):
                 return f"a rank that writes no marker had written its part of {readable(path)} again for a later set"
         return None
