@@ -5,10 +5,11 @@ import asyncio
 import pytest
 
 from tests.simulation.world import TIMING
-from tests.support.scene import Scene
+from tests.support.scene import ADMIN, Scene
 from towline.coordinator.state import runs
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.protocol import api
+from towline.protocol.base import Refusal
 from towline.protocol.levels import FIRST_LEVEL
 from towline.store.server.roots import Roots
 
@@ -252,3 +253,20 @@ def test_files_whose_report_comes_after_the_end_are_kept_and_shown(held_up, canc
     assert status.reason in ("cancelled by user0", "cancelled by admin")
     assert steps_in(scene, status.snapshot.root) >= (12 if "Exited" in held_up else 10)
     scene.settle()
+
+
+@pytest.mark.parametrize("fails_at", [-1, 30])
+def test_a_cancelled_job_whose_output_finds_no_room_for_its_second_copy_can_be_removed(fails_at):
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=31, fails_at=fails_at, checkpoint_every_s=1000)
+    scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 10)
+    scene.faults.strike("storage_full", "a", 1000)
+    scene.until(lambda: scene.record(job).ending)
+    scene.wait(2 * TIMING.patience_s)
+    with pytest.raises(Refusal, match="cancel it first"):
+        scene.ask(api.Remove(ids=[job]))
+    assert f"`towline remove {job}` ends the wait" in scene.ask(api.Cancel(ids=[job]))[0].reason
+    state = scene.find_leader(None).state  # the scene stops here, since its users expect no removal
+    state.ask(ADMIN, api.Remove(ids=[job]))
+    state.seal()
+    assert not state.tables.jobs and not state.keep("a").roots

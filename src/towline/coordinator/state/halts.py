@@ -6,7 +6,7 @@
 - A lead of the first release knows no such order, so it is asked for a cut. With no ranks left to ask, a cut that is
   stored already is given time to count.
 - The wait ends after `patience_s` of trouble in which no data has moved. It never ends for an exit whose output is in
-  reach. `Outcomes.end` then says what is not saved, and keeps whatever has been stored.
+  reach, unless its user removes it. `Outcomes.end` then says what is not saved, and keeps whatever has been stored.
 """
 
 from dataclasses import dataclass
@@ -54,6 +54,15 @@ class Halts:
             self._saves.want(job)
         elif job.holds_slots:
             self._runs.send_soon(job)
+
+    def awaits_only_a_copy(self, job: Job) -> bool:
+        """Whether its files are stored, and their second copy is held up. For an exit, that wait has no limit."""
+        return job.outcome is None and bool(job.halting and job.ending and self._outcomes.trouble(job))
+
+    def give_up(self, job: Job) -> None:
+        """For a job that its user removes."""
+        if job.outcome is None and job.halting:
+            self._outcomes.end(job, job.halting.outcome, job.halting.reason, unsaved="it is being removed")
 
     def note_arrivals(self, ages_s: dict[str, float]) -> None:
         for name in ages_s.keys() & self._waits.keys():

@@ -159,10 +159,10 @@ class UserRequests:
             raise Refusal(f"you have no job {removed}", "unknown_job")
         return [jobs[name] for name in names]
 
-    def _ended(self, who: Identity, ids: list[JobId], verb: str) -> list[Job]:
+    def _ended(self, who: Identity, ids: list[JobId], verb: str, *, or_stuck: bool = False) -> list[Job]:
         jobs = self._named(who, ids)
         for job in jobs:
-            if job.outcome is None:
+            if job.outcome is None and not (or_stuck and self.lifecycle.halts.awaits_only_a_copy(job)):
                 raise Refusal(f"job {job.id} has not ended, so it cannot be {verb}; cancel it first", "not_ended")
         return jobs
 
@@ -207,8 +207,9 @@ class UserRequests:
         def is_removed(name: JobId) -> bool:
             return name not in tables.jobs and is_given_id(name, tables.meta.next_job)
 
-        jobs = self._ended(who, [name for name in ids if not is_removed(name)], "removed")
+        jobs = self._ended(who, [name for name in ids if not is_removed(name)], "removed", or_stuck=True)
         for job in jobs:
+            self.lifecycle.halts.give_up(job)
             self.lifecycle.dependencies.advance(job)  # the job may have ended in this very batch
         for job in jobs:
             self.lifecycle.dependencies.refuse_removal(job)

@@ -40,6 +40,8 @@ class Views:
         if job.halting:
             trouble = lifecycle.outcomes.trouble(job) or lifecycle.runs.hindrance(job)
             trouble = trouble or lifecycle.checkpoints.trouble(job)
+            if lifecycle.halts.awaits_only_a_copy(job):
+                trouble = f"{trouble}. `towline remove {job.id}` ends the wait, and deletes its files"
             return "paused", job.halting.reason + BEING_SAVED + (f", but {trouble}" if trouble else "")
         if reason := lifecycle.outcomes.waits_for(job):
             return "paused" if lifecycle.outcomes.trouble(job) else "running", reason
