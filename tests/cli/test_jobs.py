@@ -154,13 +154,15 @@ def test_submit_takes_a_redirected_file_but_nothing_from_a_loop(towline):
         towline submit -n 1 -- cat <<< here
         timeout 100 towline submit -n 1 -- cat < deck
         cat deck | while read line; do id=$(towline submit -n 1 -- sh -c "echo $line; cat"); done
+        while read line; do mapfile id < <(towline submit -n 1 -- sh -c "echo $line; cat"); done < deck
+        cat deck | while read line; do mapfile id < <(towline submit -n 1 -- sh -c "echo $line; cat"); done
     """
     env = towline.env | {"PATH": f"{towline.program.parent}:{towline.env['PATH']}"}
     said = subprocess.run(["bash", "-ec", script], cwd=towline.cwd, env=env, capture_output=True, text=True, check=True)
-    towline("wait", "1-8")
-    got = [" ".join(towline("logs", job).stdout.split()) for job in range(1, 9)]
-    assert got == ["a b", "a", "b", "piped", "here", "a b", "a", "b"]
-    assert said.stderr.count("does not get this pipe") == 1
+    towline("wait", "1-12")
+    got = [" ".join(towline("logs", job).stdout.split()) for job in range(1, 13)]
+    assert got == ["a b", "a", "b", "piped", "here", "a b", *"ababab"]
+    assert said.stderr.count("does not get this pipe") == 2
 
 
 def test_a_table_may_be_piped_in(towline):

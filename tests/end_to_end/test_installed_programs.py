@@ -331,3 +331,5 @@ def test_a_script_sees_the_name_by_which_it_was_called(run, top, monkeypatch):
     monkeypatch.setenv("PATH", f"{top}/warm:{os.environ['PATH']}")
     assert run("../warm/start") == "../warm/start warm\n"
     assert run("start") == f"{top}/warm/start warm\n"
+    (top / "in/common").symlink_to("../common")
+    assert run("../warm/start") == "../warm/start warm\n"

@@ -428,6 +428,18 @@ async def test_a_series_that_is_saved_whole_for_each_set_keeps_its_records(job, 
     assert [path.read_text().split()[0] for path in files] == ["31", "11", "21"]
 
 
+@pytest.mark.parametrize("sets", [2, 4])
+async def test_so_does_one_that_is_saved_under_each_sets_number(job, watched, sets):
+    saved = None
+    for first in (10, 20):
+        (rank,) = await watched.start(1, saved, restart_marker="done.*")
+        for step in range(first + 1, first + 1 + sets):
+            await rank.shell(f"rm -f series.*; seq {first + 1} {step} > series.{step}; echo > done.{step}")
+        saved = await job.cut()
+    copies = (await job.fetch(await output_of(job))).glob("*.before-*")
+    assert [path.name for path in copies] == [f"series.{10 + sets}.before-restart-1"]
+
+
 async def test_a_set_is_passed_over_if_the_folder_of_a_share_has_been_renamed(watched):
     a, b = await watched.start(2, restart_marker="*/done", markers_per_rank=1)
     await a.shell("mkdir a; echo 1 > a/done; mv a old")

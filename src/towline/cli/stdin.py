@@ -37,13 +37,15 @@ def saved_stdin() -> Iterator[str | None]:
 def own_stdin() -> Iterator[str | None]:
     """For `submit`, which must take nothing from a loop such as `while read ...; do ...; done < list`.
 
-    Input is the job's if the parent process does not have it too, or if it is a file that nobody has begun to read.
+    A pipe is the job's if the parent process does not read it too, and a file if nobody has begun to read it.
     """
-    if not _is_inherited():
+    if _is_stream() and not _is_inherited():
         with saved_stdin() as copy:
             yield copy
     elif _is(stat.S_IFREG) and os.fstat(0).st_size and not os.lseek(0, 0, os.SEEK_CUR):
-        yield "/proc/self/fd/0"
+        with saved_stdin() as copy:
+            os.lseek(0, 0, os.SEEK_SET)
+            yield copy
     else:
         if _is(stat.S_IFIFO) and any(fcntl.ioctl(0, termios.FIONREAD, bytes(4))):
             note("the job does not get this pipe, which the caller reads too. If it should, give --stdin FILE")
@@ -58,10 +60,16 @@ def is_stdin(path: str | None) -> bool:
 
 
 def _is_inherited() -> bool:
+    """A shell that redirects a builtin's input keeps its own under another number meanwhile."""
     try:
-        return os.path.samestat(os.fstat(0), os.stat(f"/proc/{os.getppid()}/fd/0"))
+        own, descriptors = os.fstat(0), list(Path(f"/proc/{os.getppid()}/fd").iterdir())
     except OSError:  # such as another user's process
         return True
+    for descriptor in descriptors:
+        with contextlib.suppress(OSError):
+            if descriptor.lstat().st_mode & stat.S_IRUSR and os.path.samestat(own, descriptor.stat()):
+                return True
+    return False
 
 
 def refuse_late_stdin() -> None:

@@ -67,18 +67,26 @@ class SetFiles:
         self.written_whole.discard(inode.id)
 
     def end_set(self) -> None:
+        numbered_bytes = Counter[bytes]()
         for file_id, writes in self._writes.items():
             inode = self._model.inodes.get(file_id)
             if inode and not inode.is_nameless and _covers(writes.spans, inode):
                 self.written_whole.add(file_id)
                 self._own_versions[file_id] = 0 if writes.overwrites is None else writes.overwrites + 1
                 path = self._model.path(file_id)
+                if without_numbers(path) != path:
+                    numbered_bytes[without_numbers(path)] += inode.size
                 if self._has_grown(path, inode.size):
                     self._replaced.discard(path)
                 elif self._own_versions[file_id] >= _OVERWRITES:
                     self._replaced.add(path)
+        grown = {role for role, size_bytes in numbered_bytes.items() if self._has_grown(role, size_bytes)}
+        for role in numbered_bytes.keys() - grown:  # with a new name for each set, only growth in a row shows a series
+            if self.growths[role] < _GROWTHS:
+                del self.growths[role]
         for path in self._replaced:
-            self._learn(path)
+            if without_numbers(path) not in grown:
+                self._learn(path)
         self._writes.clear()
         self._replaced.clear()
 

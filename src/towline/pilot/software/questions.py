@@ -142,7 +142,7 @@ class JobSoftware:
         try:
             given = name
             if self._view and not self._first:
-                given = await _as_called(self._view, executable, argv0, caller.cwd, env) or self._view.shown(name)
+                given = await _as_called(self._view, executable, argv0, cwd, env) or self._view.shown(name)
             return await self._start(os.path.realpath(executable), name, given, argv0, caller)
         except CannotShow as error:
             raise OSError(str(error)) from None
@@ -262,14 +262,14 @@ def _words_of(start: Start) -> str:
     return "\0".join([*(f"{key}={value}" for key, value in start.env.items()), "", start.file, *start.words])
 
 
-async def _as_called(view: View, executable: Path, argv0: str, cwd: str, env: Mapping[str, str]) -> str | None:
+async def _as_called(view: View, executable: Path, argv0: str, cwd: Path, env: Mapping[str, str]) -> str | None:
     """The path by which the command names a program from the bundle. A script sees it as `$0`, and it may be a link."""
     real = os.path.realpath(executable)
-    if view.shown(real) == real or view.is_jobs(real):
+    if view.shown(real) == real or executable.is_relative_to(cwd):
         return None
     folders = [""] if "/" in argv0 else env.get("PATH", "").split(":")
     for path in (os.path.join(folder, argv0) for folder in folders):
         with contextlib.suppress(CannotShow, OSError):
-            if (await view.find(os.path.join(view.shown(cwd), path))).shown == view.shown(real):
+            if (await view.find(os.path.join(view.shown(os.path.realpath(cwd)), path))).shown == view.shown(real):
                 return path
     return None
