@@ -33,6 +33,8 @@ static size_t pending_bytes;
 int own_id(void) { return 0; }
 bool is_alone(void) { return false; }
 int64_t now_ns(void) { return 0; }
+int64_t affordable_relief(int64_t wanted_bytes) { return wanted_bytes; }
+void flood_has_ended(void) {}
 #ifdef WELL_FORMED
 void die(const char *cause) { abort(); }
 #else

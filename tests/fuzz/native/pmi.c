@@ -11,6 +11,8 @@
 #include "fabric/mpich/pmi.c"
 #include "fabric/process.c"
 
+__thread bool spawn_is_too_long;
+
 int shim_rank(void) { return 3; }
 const char *shim_run_dir(void) { return "/run"; }
 void shim_enter(void) {}

@@ -19,6 +19,7 @@ from towline.pilot.files.spans import Spans
 _MOST_ROLES = 20_000
 _OVERWRITES = 2  # one proves nothing: a history may be made of fill values, which its records then replace
 _GROWTHS = 2  # one proves nothing either: a step's number may gain a digit
+_WAVERS = -1  # in the place of that count: its size goes up and down, as that of a state in text does
 
 
 @dataclass
@@ -43,7 +44,7 @@ class SetFiles:
 
     def role_of(self, file_id: int, path: bytes) -> bytes:
         """Empty for a file that cannot belong to a set."""
-        if self._rule.has_files or file_id not in self.written_whole or self.growths[path] >= _GROWTHS:
+        if self._rule.has_files or file_id not in self.written_whole:
             return b""
         numbers = _numbers(path)
         is_numbered = any(each and each <= numbers for each in self._marker_numbers)
@@ -82,7 +83,7 @@ class SetFiles:
                     self._replaced.add(path)
         grown = {role for role, size_bytes in numbered_bytes.items() if self._has_grown(role, size_bytes)}
         for role in numbered_bytes.keys() - grown:  # with a new name for each set, only growth in a row shows a series
-            if self.growths[role] < _GROWTHS:
+            if 0 < self.growths[role] < _GROWTHS:
                 del self.growths[role]
         for path in self._replaced:
             if without_numbers(path) not in grown:
@@ -91,7 +92,10 @@ class SetFiles:
         self._replaced.clear()
 
     def _has_grown(self, path: bytes, size_bytes: int) -> bool:
-        if has_grown := size_bytes > self._sizes.pop(path, size_bytes):
+        before_bytes = self._sizes.pop(path, size_bytes)
+        if before_bytes / 2 < size_bytes < before_bytes:  # a series that starts anew shrinks by more
+            self.growths[path] = _WAVERS
+        if has_grown := size_bytes > before_bytes and self.growths[path] != _WAVERS:
             self.growths[path] += 1
         self._sizes[path] = size_bytes
         if len(self._sizes) > _MOST_ROLES:
