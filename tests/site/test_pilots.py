@@ -322,3 +322,15 @@ def test_a_short_patience_ends_no_pilot_that_is_starting_or_between_two_heartbea
     rig.beating.clear()
     rig.advance(TIMING.lease_s / 10)
     assert rig.pilots["p"].state == "running"
+
+
+def test_a_request_is_acknowledged_only_once_a_restart_would_remember_it():
+    rig = Rig()
+    carry_out, saves = rig.carry_out, []
+    rig.carry_out = lambda each: saves.append(each) if isinstance(each, ev.Save) else carry_out(each)
+    rig.order(request(), request())
+    rig.advance(1)
+    assert rig.submitted == ["p"] and "p" not in rig.pilots
+    rig.give(carry_out(saves.pop()))
+    rig.advance(0.01)
+    assert rig.pilots["p"].state == "queued"

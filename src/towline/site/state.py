@@ -54,6 +54,7 @@ class AgentState:
         self._unsaved = True
         self._saving: list[Launch] | None = None  # the launches that wait for the write under way
         self._to_launch: list[Launch] = []  # the launches that wait for the next write
+        self._unsaved_requests: dict[PilotId, bool] = {}  # and whether the write under way has each
         self._save_at_s = now_s
         self._disk_problem: str | None = None
 
@@ -213,8 +214,9 @@ class AgentState:
         if pilot is None:
             pilot = self.pilots.add(request, now_s)
             self.requests.add(pilot)
-            # At once: if a restart forgot it, the coordinator would wait `patience_s` for a pilot that is in no queue.
-            self._unsaved, self._save_at_s = True, now_s
+            # Saved at once, and acknowledged only then. If a restart forgot an acknowledged request, the coordinator
+            # would wait `patience_s` for a pilot that is in no queue.
+            self._unsaved, self._save_at_s, self._unsaved_requests[request.id] = True, now_s, False
         elif not pilot.request.nodes and pilot.state != "ended":
             pilot.request = request
             self.pilots.start_if_whole(pilot, now_s)
@@ -279,6 +281,8 @@ class AgentState:
 
     # While there is no connection nothing is kept to send, because the next greeting holds the whole state.
     def _note(self, pilot: Pilot) -> None:
+        if pilot.state == "queued" and pilot.id in self._unsaved_requests:
+            return
         if self._connected and (pilot.request.nodes or pilot.state == "ended"):
             self._changed[pilot.id] = pilot
 
@@ -294,6 +298,7 @@ class AgentState:
         if self._unsaved and self._saving is None and (self._to_launch or now_s >= self._save_at_s):
             self._unsaved, self._saving, self._to_launch = False, self._to_launch, []
             self._save_at_s = now_s + self._timing.lease_s / 20
+            self._unsaved_requests = dict.fromkeys(self._unsaved_requests, True)
             self._out.append(ev.Save(self.memory()))
 
     def _saved(self, error: str | None, now_s: float) -> None:
@@ -301,6 +306,10 @@ class AgentState:
         launches, self._saving = self._saving or [], None
         self._disk_problem = error and f"the agent cannot write its state: {error}"
         self._unsaved |= error is not None
+        for id in [id for id, is_written in self._unsaved_requests.items() if is_written]:
+            del self._unsaved_requests[id]
+            if pilot := self.pilots.live.get(id):
+                self._note(pilot)
         for launch in launches:
             self.leases.launch(launch, now_s)
 
