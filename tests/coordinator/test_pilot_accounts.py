@@ -35,3 +35,19 @@ def test_a_job_that_finds_no_room_on_three_pilots_waits_for_room_without_slots()
     assert (status.state, len(status.incarnations)) == ("queued", 3) and "no room to save its work" in status.reason
     scene.settle()
     assert scene.status(job).state == "completed"
+
+
+def test_room_that_is_freed_before_the_third_pilot_is_written_off_is_enough():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(ranks=1, steps=3, checkpoint_every_s=1000)
+    for site in "ab":
+        scene.faults.strike("storage_full", site, 1000)
+    for epoch in (1, 2, 3):
+        scene.until(lambda: scene.record(job).epoch == epoch and scene.record(job).run.lacked_bytes == 0)  # noqa: B023
+        if epoch == 3:
+            scene.wait(1)
+            scene.faults.strike("agent_crash", "b", 30)
+        scene.kill_pilots()
+    for site in "ab":
+        scene.faults.strike("storage_full", site, 0)
+    scene.until(lambda: scene.record(job).outcome == "completed")

@@ -76,6 +76,7 @@ class Run(Record, omit_defaults=True):
     counted_at: list[float] = []
     slowdown: float = 1.0  # of its steps, if it spans sites
     useful_until_at: float = 0.0
+    least_room_bytes: int | None = None  # in the stores, since `lacked_bytes` was set
 
     @property
     def is_live(self) -> bool:

@@ -11,13 +11,20 @@ from towline.store.api import MAX_CHUNK_BYTES
 MOST_RUNS = 3
 
 
-def note_run(context: Context, replication: Replication, job: Job, run: Run) -> None:
+def note_room(context: Context, replication: Replication, run: Run) -> None:
+    """The least is what the write failed with: the stores report late, and room may be freed before the run is gone."""
+    if run.lacked_bytes is not None:
+        room_bytes = _room_bytes(context, replication)
+        run.least_room_bytes = room_bytes if run.least_room_bytes is None else min(run.least_room_bytes, room_bytes)
+
+
+def note_run(job: Job, run: Run) -> None:
     """For an incarnation that has just gone."""
     if run.lacked_bytes is None or job.candidates or job.ending or run.counted_cut:
         return
     job.roomless_runs += 1
     if job.roomless_runs >= MOST_RUNS:
-        more_bytes = _room_bytes(context, replication) + MAX_CHUNK_BYTES
+        more_bytes = (run.least_room_bytes or 0) + MAX_CHUNK_BYTES
         job.awaited_bytes = max(run.lacked_bytes, more_bytes, job.awaited_bytes * 3 // 2)
 
 
