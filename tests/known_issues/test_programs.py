@@ -1,6 +1,7 @@
 """Programs that do otherwise than under `mpiexec`. Their two ranks lie at two sites."""
 
 import json
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -27,11 +28,39 @@ def prints_right(lab, directory, source):
 
 def start(lab, directory, script, *options):
     """Returns the job's id once the script has made the file `begun`."""
-    directory.mkdir()
+    directory.mkdir(exist_ok=True)
     submitted = lab.towline("submit", "--json", "-n", 1, *options, "--", "bash", "-c", script, cwd=directory)
     [job] = json.loads(submitted.stdout)["jobs"]
     wait_until(lambda: "begun" in lab.towline("ls", job, check=False).stdout)
     return job
+
+
+def output_after_move(lab, job):
+    lab.towline("checkpoint", job)
+    lab.kill(lab.wait_for_pilot().id)
+    lab.towline("wait", job, "--timeout", "120s")
+    assert "from checkpoint" in lab.towline("history", job).stdout
+    return lab.towline("logs", job).stdout
+
+
+def prints_right_after_move(lab, directory, source):
+    [program] = compile_into(directory, "mpicc.mpich", PROGRAMS / source, "-w")
+    return output_after_move(lab, start(lab, directory, program)) == "right\n"
+
+
+@known_issue("busy-epoll-repeats-an-edge")
+def test_a_move_repeats_no_edge_of_an_epoll_that_has_another_waiting(two_sites, tmp_path):
+    return prints_right_after_move(two_sites(), tmp_path / "in", "busy_epoll.c")
+
+
+@known_issue("shared-robust-mutex-stays-locked")
+def test_a_process_that_exits_after_a_move_frees_its_robust_mutex(two_sites, tmp_path):
+    return prints_right_after_move(two_sites(), tmp_path / "in", "shared_mutex.c")
+
+
+@known_issue("raw-call-lacks-the-process-id")
+def test_an_inline_system_call_knows_the_id_of_a_rank_on_the_second_node(two_sites, tmp_path):
+    return prints_right(two_sites(), tmp_path / "in", "raw_pid.c")
 
 
 @known_issue("shm-listing-misses-other-node")
@@ -79,7 +108,16 @@ def test_a_line_between_the_restart_state_and_its_marker_comes_once(two_sites, t
     script = "[ -e state ] || { echo 1; echo 1 > state; first=1; }; echo 2; touch begun"
     script += "; while [ $first ]; do echo > marker; sleep 1; done"
     job = start(lab, tmp_path / "in", script, "--checkpoint", "files", "--restart-marker", "marker")
-    lab.towline("checkpoint", job)
-    lab.kill(lab.wait_for_pilot().id)
-    lab.towline("wait", job, "--timeout", "120s")
-    return lab.towline("logs", job).stdout == "1\n2\n"
+    return output_after_move(lab, job) == "1\n2\n"
+
+
+@known_issue("indexed-package-misses-variable")
+def test_a_held_back_variable_that_an_installed_package_reads_is_not_dropped_in_silence(towline, tmp_path):
+    subprocess.run(["/usr/bin/python3", "-m", "venv", "--without-pip", tmp_path / "venv"], check=True)
+    packages = next(tmp_path.glob("venv/lib/*/site-packages"))
+    (packages / "ocean.py").write_text("import os; print(os.environ.get('CASE_KEY', 'control'))")
+    command = [towline.program, "run", "-n", "1", tmp_path / "venv/bin/python", "-m", "ocean"]
+    env = towline.env | {"CASE_KEY": "ssp585"}
+    done = subprocess.run(command, cwd=towline.cwd, env=env, input="", capture_output=True, text=True, timeout=100)
+    assert done.returncode == 0 or "CASE_KEY" in done.stderr
+    return done.stdout != "control\n"

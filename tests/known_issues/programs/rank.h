@@ -19,6 +19,14 @@ static inline void begin(void) {
     fputs("begun\n", stderr);
 }
 
+/* Leaves time for a checkpoint and a move. */
+static inline void await_move(void) {
+    close(creat("begun", 0600));
+    for (int i = 0; i < 150; i++) {
+        usleep(100000);
+    }
+}
+
 static inline int end(int judges, int is_right) {
     if (judges) {
         puts(is_right ? "right" : "wrong");
