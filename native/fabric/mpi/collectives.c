@@ -41,7 +41,8 @@ static int broadcast(struct data data, int root, handle comm, handle *request) {
     if (root == layout->me || pending.may_be_short) buffer_pack_all(&pending.out, comm);
     pending.unpacks = root != layout->me;
     pending.run.output = pending.out.bytes;
-    if (pending.may_be_short && !request && shim_level() >= 2) return pending_broadcast_any_length(&pending);
+    call->has_fixed_shape = pending.may_be_short && shim_level() >= 2;
+    if (call->has_fixed_shape && !request) return pending_broadcast_any_length(&pending);
     return pending_carry_out(&pending);
 }
 

@@ -160,8 +160,8 @@ struct communicator *state_of(struct known *known, bool blocks) {
     if (blocks || !known->blocking) return known->blocking;
     const struct communicator *like = known->blocking;
     if (shim_level() < 2) known->immediate = known->blocking;
-    if (!known->immediate)
-        known->immediate = new_state(like->layout.ranks, like->layout.me, like->peers, like->context | IMMEDIATE_CONTEXT);
+    uint32_t context = like->context | IMMEDIATE_CONTEXT;
+    if (!known->immediate) known->immediate = new_state(like->layout.ranks, like->layout.me, like->peers, context);
     known->immediate->modes_differ = known->blocking->modes_differ;
     return known->immediate;
 }

@@ -164,7 +164,6 @@ int pending_broadcast_any_length(struct pending *pending) {
     long length = whole.call.count, most_small = large_broadcast_bytes(layout->tuning) - 1;
     struct run *run = &pending->run;
     run->call.count = MIN(length, most_small);
-    run->call.has_fixed_shape = true;
     if (whole.call.root == layout->me && length > most_small) run->missing_bytes = most_small;
     run_to_end(run, true);
     if (run->missing_bytes < (size_t)run->call.count) return end_blocking(pending);

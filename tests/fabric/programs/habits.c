@@ -200,7 +200,10 @@ static void short_broadcasts(void) {
             for (int room = sent; room < 7; room++) {
                 int root = room % ranks, length = LENGTHS[sent], count = me == root ? length : LENGTHS[room];
                 for (int i = 0; i < count; i++) field[i * stride] = me == root ? i : -me - 1;
-                MPI_Bcast(field, count, stride == 1 ? MPI_INT : spaced, root, WORLD);
+                MPI_Request request = MPI_REQUEST_NULL;
+                if (stride == 1 || LENGTHS[room] >= 8191) MPI_Bcast(field, count, stride == 1 ? MPI_INT : spaced, root, WORLD);
+                else MPI_Ibcast(field, count, spaced, root, WORLD, &request);
+                MPI_Wait(&request, MPI_STATUS_IGNORE);
                 for (int i = 0; i < count; i++) CHECK(field[i * stride] == (i < length ? i : -me - 1));
             }
 }
