@@ -27,12 +27,12 @@ CASES = {
     "end": ["unreceived", "self_hook"],
     "unanswered": ["unanswered"],
 }
-# The library itself hangs or crashes in these.
+# The library itself hangs or crashes in these, or may: Open MPI does if a collective outlasts its communicator.
 NOT_UNDER_STOCK = {
     "mpich": ["epochs"],
     "intel": ["unreceived"],
-    "openmpi4": ["early_free"],
-    "openmpi5": ["early_free"],
+    "openmpi4": ["callbacks", "early_free"],
+    "openmpi5": ["callbacks", "early_free"],
 }
 
 
