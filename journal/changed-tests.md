@@ -29,3 +29,17 @@ weaker without need, and are strict again.
 | Rigs, fuzzers, `simulation/wire.py`, `cli/test_stopping.py`, `coordinator/test_mirrors.py` | New fields, names and arguments. | They follow the code. | No check changed. |
 
 Nothing in `tests/lab` changed.
+
+## Later changes
+
+A second reader judged what changed after that, up to 75f5e6c, and what the table lacked.
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| Broken build "syncs no blobs" | `a_store_loses_power` draws the loss 20 more times. | An unsynced file survived by an even chance. | Stricter. Synced files are untouched, and the same rule must fire. |
+| `coordinator/test_records.py`, the largest submission | It waits 100 s before it notes the records. | An earlier job's periodic records came late. | As strict: no further key is excused. |
+| `files/test_looking.py` (new since the release) | Pins may take 20 s to go, not one turn of the loop. | Content on its way holds a pin too. | **Weaker** on how soon, also where no content travels. A leak still fails. |
+| `fuzz/native/` | Stubs for functions that the fuzzed files now call. Two renamings of `prlimit` are gone. | They did not link. `prlimit` has moved to another file. | No check changed. The stubs are constant, so a refused relief and ids after a move are not fuzzed. |
+| `cli/test_jobs.py`, stdin in a loop | Two more loops, and so a second warning. | They lost their lists. | Stricter. |
+| `other_mpis/test_habits.py` | More cases, and each job names the MPI that built it. | `submit` names it too. | Stricter. Every earlier case remains. |
+| `image/test_families.py`, `end_to_end/test_submitters_files.py` | One more way to call, and one more fact to compare. | New fixes. | Stricter. |
