@@ -270,3 +270,19 @@ def test_a_cancelled_job_whose_output_finds_no_room_for_its_second_copy_can_be_r
     state.ask(ADMIN, api.Remove(ids=[job]))
     state.seal()
     assert not state.tables.jobs and not state.keep("a").roots
+
+
+@pytest.mark.parametrize("has_exited", [False, True])
+def test_a_full_site_keeps_no_part_of_last_files_that_it_cannot_finish_and_takes_them_later(has_exited):
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=31 if has_exited else 500, checkpoint_every_s=1000)
+    scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 10)
+    scene.faults.strike("storage_full", "a", 6 * TIMING.patience_s)
+    if not has_exited:
+        scene.users[0].cancel(job)
+    scene.until(lambda: scene.record(job).ending)
+    root, state = scene.record(job).ending.root, scene.find_leader(None).state
+    scene.wait(4 * TIMING.patience_s)
+    assert [site for site in "ab" if root in [each.root for each in state.keep(site).roots]] == ["b"]
+    scene.until(lambda: scene.record(job).output == root, limit_s=4 * TIMING.patience_s)
+    scene.settle()

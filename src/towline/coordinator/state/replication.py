@@ -16,6 +16,9 @@ from towline.protocol.store import Usage
 from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 
+_FIRST_ABSENCE_PATIENCES, _LONGEST_ABSENCE_PATIENCES = 10, 160
+_MORE_ROOM = 1.1  # a withdrawn copy returns early if there is this much more room than it had
+
 
 @dataclass
 class Storage:
@@ -62,6 +65,10 @@ class Copying:
     flying: dict[str, int] = field(default_factory=dict)  # tickets, by site
     tried_s: dict[str, float] = field(default_factory=dict)  # when the newest try began, by site
     failures: dict[str, tuple[float, str]] = field(default_factory=dict)  # when and why, by site
+    usage_before: dict[str, Usage] = field(default_factory=dict)  # of each site, when the copy began there
+    # The sites that keep none of it for want of room: until when, and how many bytes were not enough.
+    withdrawn: dict[str, tuple[float, int]] = field(default_factory=dict)
+    withdrawals: int = 0
     afresh: bool = False  # for an output, which no later checkpoint will check again
     durable: bool = False
     lost: str | None = None  # why it can never become durable
@@ -170,6 +177,33 @@ class Replication:
         del self._tickets[ticket := copying.flying.pop(site)]
         self._context.instruct(CallOff(ticket))
 
+    def withdraw_stuck_output(self, site: str) -> bool:
+        """Gives up, for now, the part of one output that the site has no room to finish. It is whole elsewhere."""
+        context = self._context
+        for copying in self.active:
+            is_stuck = site in copying.failures and copying.stuck_for_s() > context.timing.patience_s
+            if copying.afresh and is_stuck and site not in copying.withdrawn and self.is_whole_in_reach(copying):
+                patiences = min(_FIRST_ABSENCE_PATIENCES << copying.withdrawals, _LONGEST_ABSENCE_PATIENCES)
+                usage = self.storage[site].usage
+                before = copying.usage_before.pop(site, usage)
+                # What the store took is too low a guess, which is right to try once: others may have filled its disk.
+                taken_bytes = max(0, usage.stored_bytes - before.stored_bytes)
+                room_bytes = before.free_bytes if copying.withdrawals else min(before.free_bytes, taken_bytes)
+                copying.withdrawn[site] = context.now_s + patiences * context.timing.patience_s, room_bytes
+                copying.withdrawals += 1
+                if site in copying.flying:
+                    self._call_off(copying, site)
+                context.garbage_marks += 1
+                return True
+        return False
+
+    def _review_withdrawals(self, copying: Copying) -> None:
+        for site, (until_s, room_bytes) in list(copying.withdrawn.items()):
+            usage = self.storage[site].usage
+            has_more_room = not usage.full and usage.free_bytes > _MORE_ROOM * room_bytes
+            if has_more_room or self._context.now_s > until_s or not copying.done:
+                del copying.withdrawn[site]
+
     def end(self, copying: Copying) -> None:
         """Until this is called, the root is safe from collection."""
         self.active.pop(copying, None)
@@ -228,13 +262,15 @@ class Replication:
         if copying.durable or copying.lost:
             return
         context = self._context
+        self._review_withdrawals(copying)
         idle = [site for site in copying.targets if site not in copying.done and site not in copying.flying]
         # Sites that have not failed come first, and then the site that failed longest ago.
         for site in sorted(idle, key=lambda site: copying.failures[site][0] if site in copying.failures else -1e18):
             if len(copying.done) + len(copying.flying) >= self._needed:
                 break
             resting = site in copying.failures and context.now_s < copying.failures[site][0] + context.repeat_s / 4
-            if self.storage[site].reachable and not resting:
+            if self.storage[site].reachable and not resting and site not in copying.withdrawn:
+                copying.usage_before.setdefault(site, self.storage[site].usage)
                 ticket = copying.flying[site] = context.new_ticket()
                 self._tickets[ticket], copying.tried_s[site] = (copying, site), context.now_s
                 sources = list(dict.fromkeys(copying.sources + copying.done))

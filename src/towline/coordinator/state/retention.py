@@ -122,8 +122,10 @@ class Retention:
         inputs: list[Digest] = []
         for root in tables.pins:
             note(root)
+        withdrawn = {copying.root for copying in replication.active if site in copying.withdrawn}
         for copying in replication.active:
-            note(copying.root, [*copying.sources, *copying.done, *copying.flying])
+            if site not in copying.withdrawn:
+                note(copying.root, [*copying.sources, *copying.done, *copying.flying])
         for job in tables.jobs.values():
             counted = counted_roots(job, tables.specs[job.id])
             if job.outcome is not None and (job.run is None or job.run.closed):
@@ -134,7 +136,7 @@ class Retention:
                 note(root)
             for candidate in job.candidates:
                 note(candidate.root, candidate.sources)
-            if job.ending:
+            if job.ending and job.ending.root not in withdrawn:
                 note(job.ending.root, job.ending.sources)
             if (run := job.run) and not run.closed:
                 # A failed cut's hold has ended too. The lead builds no later cut on a cut that it could not store.

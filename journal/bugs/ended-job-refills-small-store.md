@@ -1,0 +1,18 @@
+# A copy that could never finish kept a small store full
+
+Found by a model trying to break the fixes to how jobs end. A job with 200 MB of files reached its `--max-time`, and the second site had a
+quota of 100 MB. Half a copy stayed there for good, and every submission was refused.
+
+**Cause.** Last files with one copy are now kept, and their copy is tried for ever. No step of `room.py` freed the part that had arrived.
+A job that has exited, and waits for its second copy, did the same.
+
+**Fix.** As a last step, a full site gives up its part of an output that has been stuck for `patience_s` and is whole at another site. The
+copy begins again once the site has a tenth more room than the last try had. The output's size is not known, and others may have taken the
+room during that try, so it also begins again after ten times `patience_s`, and then at longer and longer gaps.
+
+The first try took the room of a try from the last probe before it. If others then filled the disk and freed it again, the copy waited for
+the timer. Now, the first time, only what the store took meanwhile counts.
+
+**Limit.** A try that cannot succeed fills the store again for a little over `patience_s`, and so does the first after a failover.
+
+**Test.** `test_a_full_site_keeps_no_part_of_last_files_that_it_cannot_finish_and_takes_them_later` in `tests/coordinator/test_halts.py`.
