@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 from tests.image.node import build
+from towline.pilot.image.processes import Processes
 
 
 async def park_briefly(job):
@@ -30,6 +31,20 @@ async def test_every_interrupted_call_gives_its_full_result(job, moves):
             rounds += 1
             await (job.move() if moves and rounds % 4 == 2 else park_briefly(job))
     assert sorted((await job.output()).splitlines()) == expected
+
+
+async def test_an_alarm_that_comes_during_a_slow_capture_is_not_early_after_the_move(job, monkeypatch):
+    capture = Processes._capture
+
+    async def slowly(*given, **options):
+        await asyncio.sleep(1.2)
+        return await capture(*given, **options)
+
+    monkeypatch.setattr(Processes, "_capture", slowly)
+    await job.start(build("blocking_calls.c", job.inputs, "-fexceptions").name)
+    await asyncio.sleep(0.1)
+    await job.move()
+    assert "pause: -1, errno 4, peer 0" in (await job.output()).splitlines()
 
 
 SOCKET_LIMIT = """

@@ -1,4 +1,4 @@
-"""Programs that do otherwise than under `mpiexec`. Their two ranks lie at two sites."""
+"""Programs that do otherwise than under `mpiexec`. Their ranks lie at two sites."""
 
 import json
 import subprocess
@@ -15,13 +15,16 @@ PROGRAMS = Path(__file__).with_name("programs")
 
 @pytest.fixture
 def two_sites(start_lab):
-    sites = (site(name, slots_per_node=1, node_limit=1, max_nodes_per_pilot=1) for name in ("east", "west"))
-    return lambda: start_lab(trace(*sites), stores=1, gateways=1)
+    def start(slots=1):
+        sites = (site(name, slots_per_node=slots, node_limit=1, max_nodes_per_pilot=1) for name in ("east", "west"))
+        return start_lab(trace(*sites), stores=1, gateways=1)
+
+    return start
 
 
-def prints_right(lab, directory, source):
-    command = compile_into(directory, "mpicc.mpich", PROGRAMS / source, "-w")
-    done = lab.towline("run", "-n", 2, *command, cwd=directory, check=False, timeout_s=150)
+def prints_right(lab, directory, source, ranks=2, compiler="mpicc.mpich"):
+    command = compile_into(directory, compiler, PROGRAMS / source, "-w")
+    done = lab.towline("run", "-n", ranks, *command, cwd=directory, check=False, timeout_s=150)
     assert "begun" in done.stderr, done.stderr
     return done.stdout == "right\n"
 
@@ -86,6 +89,21 @@ def test_a_put_outside_a_dynamic_window_changes_nothing(two_sites, tmp_path):
 @known_issue("mpich-accumulate-waits-for-spinning-target")
 def test_an_accumulate_reaches_a_rank_that_makes_no_call(two_sites, tmp_path):
     return prints_right(two_sites(), tmp_path / "in", "spinning_target.c")
+
+
+@known_issue("alltoallv-waits-for-empty-block")
+def test_alltoallv_does_not_wait_for_a_rank_with_which_it_trades_nothing(two_sites, tmp_path):
+    return prints_right(two_sites(slots=2), tmp_path / "in", "empty_blocks.c", ranks=4)
+
+
+@known_issue("open-mpi-short-large-ibcast-hangs")
+def test_a_short_ibcast_fills_a_large_buffer_under_open_mpi(two_sites, tmp_path):
+    return prints_right(two_sites(), tmp_path / "in", "short_ibcast.c", compiler="mpicc.openmpi")
+
+
+@known_issue("logical-accumulate-of-reals-aborts")
+def test_a_logical_accumulate_takes_a_real_type(two_sites, tmp_path):
+    return prints_right(two_sites(), tmp_path / "in", "logical_accumulate.c")
 
 
 @known_issue("comm-join-fails-across-sites")

@@ -284,9 +284,9 @@ class Processes:
             self._patience.succeeded()
 
     async def freeze(self, *, stay_parked: bool) -> Frozen:
-        now = clocks.read_host()
         files = NodeFiles(self._roots, self._writable, self._context.data_dir)
-        ranks = [self._empty_capture(rank, entry, now, files) for rank, entry in self._ranks.items()]
+        ranks = [self._empty_capture(rank, entry, files) for rank, entry in self._ranks.items()]
+        times = [entry.time for entry in self._ranks.values()]
         spec = self._context.launch.spec
         cores = spec.slots_of([rank for rank in self._ranks if 0 <= rank < spec.ranks])
         frozen = FrozenImages(
@@ -304,6 +304,9 @@ class Processes:
             if isinstance(error, OSError):
                 raise self._patience.judge(CannotCut(f"a process could not be read ({error}). Try again")) from error
             raise
+        now = clocks.read_host()  # last, so that no signal in an image comes from a timer that is still to run out
+        for captured, time in zip(ranks, times, strict=True):
+            captured.image.clocks_ns = time.at(now)
         self._patience.succeeded()
         self.left_behind = sorted({path.decode(errors="replace") for rank in ranks for path in rank.left_behind})[
             :_MOST_FILES_NAMED
@@ -319,14 +322,13 @@ class Processes:
         held = {each for entry in self._ranks.values() for each in entry.pids.generations_held}
         return NodeImages(version=IMAGE_VERSION, ranks={}, generation=self._generation, generations_held=sorted(held))
 
-    def _empty_capture(self, rank: int, entry: _Rank, now: clocks.Readings, files: NodeFiles) -> CapturedRank:
+    def _empty_capture(self, rank: int, entry: _Rank, files: NodeFiles) -> CapturedRank:
         image = RankImage(
             version=IMAGE_VERSION,
             cpu_flags=entry.cpu_flags,
             restores=entry.pids.restores,
             rank_parent_pid=entry.pids.program_pid(self._rank_parent.pid),
             exit_status=None if entry.pid in self._parked.remotes else entry.ending.result(),
-            clocks_ns=entry.time.at(now),
             owner=entry.ids if self._context.launch.level >= 2 else None,  # older C shows the node's
         )
         return CapturedRank(rank, image, OpenFiles(entry.stdio, files), [])
