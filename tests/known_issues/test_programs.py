@@ -1,4 +1,4 @@
-"""Programs that do otherwise than under `mpiexec`. Their ranks lie at two sites."""
+"""Programs that do otherwise than under `mpiexec`. Each site has one node."""
 
 import json
 import subprocess
@@ -98,7 +98,7 @@ def test_alltoallv_does_not_wait_for_a_rank_with_which_it_trades_nothing(two_sit
 
 @known_issue("open-mpi-short-large-ibcast-hangs")
 def test_a_short_ibcast_fills_a_large_buffer_under_open_mpi(two_sites, tmp_path):
-    return prints_right(two_sites(), tmp_path / "in", "short_ibcast.c", compiler="mpicc.openmpi")
+    return prints_right(two_sites(slots=2), tmp_path / "in", "short_ibcast.c", compiler="mpicc.openmpi")
 
 
 @known_issue("logical-accumulate-of-reals-aborts")
