@@ -89,6 +89,20 @@ def test_signals_that_have_had_to_wait_keep_their_distance(scene, is_held):
     assert len(set(steps)) == len(steps) == 3 + (not is_held)
 
 
+def test_a_pause_does_not_hold_a_later_signal_back(scene):
+    job = scene.submit(ranks=1, steps=40, checkpoint_every_s=1000)
+    until_step(scene, 20)
+    send(scene, job)
+    until_step(scene, 22)
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.wait(100)
+    scene.ask(api.Steer(action="release", ids=[job]))
+    scene.until(lambda: scene.record(job).epoch == 2 and scene.record(job).run.phase == "running")
+    send(scene, job)
+    scene.settle()
+    assert [epoch for epoch, _ in scene.got] == [1, 2]
+
+
 def test_a_signal_to_a_held_job_comes_with_its_launch(scene):
     job = scene.submit(ranks=1, steps=30, checkpoint_every_s=1000)
     until_step(scene, 25)

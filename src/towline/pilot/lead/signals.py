@@ -12,6 +12,7 @@ from towline.protocol.snapshot import Phase
 # The work before a signal may take a little longer this time: so many seconds, and this share of it.
 _LATER_S, _LATER_SHARE = 0.25, 0.05
 _LONGEST_GAP_S = 30.0  # that is kept between signals which have had to wait
+_FRESH_GAP_S = 1.0  # and before one that was sent after the last was delivered, perhaps with a pause between
 _LEAST_NAP_S = 0.02
 
 
@@ -22,6 +23,7 @@ class Signals:
         self._order = launch.signals or Signal(incarnation=launch.incarnation, numbers=[])
         self._phase: Phase | None = None
         self._times_s: dict[int, float] = {}
+        self._known: dict[int, int] = {}  # how many signals had been sent when each was delivered
         self._missed: list[int] = []
 
     def order(self, order: Signal) -> None:
@@ -53,7 +55,7 @@ class Signals:
             if self._phase != "ranks":
                 self._missed.append(index)
             await self._cutter.signal_next(number if self._phase == "ranks" else NO_SIGNAL)
-            self._times_s[index] = self._cutter.clock.ran_s
+            self._times_s[index], self._known[index] = self._cutter.clock.ran_s, len(self._order.numbers)
             self._tell()
 
     def _soonest_s(self, index: int) -> float:
@@ -63,7 +65,8 @@ class Signals:
         if last is None or index >= len(order.sent_at) or not order.sent_at[last]:
             return 0.0
         last_s = self._times_s.get(last, sum(order.times_s[last : last + 1]))
-        return last_s + min(order.sent_at[index] - order.sent_at[last], _LONGEST_GAP_S)
+        longest_s = _LONGEST_GAP_S if index < self._known.get(last, 0) else _FRESH_GAP_S
+        return last_s + min(order.sent_at[index] - order.sent_at[last], longest_s)
 
     async def _until(self, ran_s: float) -> None:
         while self._phase == "ranks" and (left_s := ran_s - self._cutter.clock.ran_s) > 0:
