@@ -66,26 +66,3 @@ def test_a_job_that_the_first_release_launched_survives_two_long_puts(tmp_path):
         hurry.touch()
         wait_until(lambda: job.status(new)["state"] in ("completed", "failed"), 200)
         return job.status(new)["state"] == "completed"
-
-
-@known_issue("down-kills-jobs-it-restarted")
-def test_a_job_that_down_has_saved_is_not_started_again_while_down_waits_for_another(towline):
-    describe_local(towline.home, "a", slots_per_node=1, nodes=3)
-    towline("up")
-    slow = [
-        "--checkpoint",
-        "files",
-        "--restart-marker",
-        "marker",
-        "--",
-        "sh",
-        "-c",
-        "sleep 25; echo > marker; sleep 99",
-    ]
-    towline("submit", "-n", 1, "--", "sleep", 900)
-    towline("submit", "-n", 1, *slow)
-    wait_until(lambda: all("started" in towline("history", job).stdout for job in (1, 2)))
-    towline("down")
-    towline("up")
-    wait_until(lambda: "started" in towline("history", 1).stdout.rpartition("stopped")[2])
-    return towline("history", 1).stdout.count(" placed (") == 2

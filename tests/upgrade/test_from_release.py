@@ -190,3 +190,22 @@ def test_jobs_run_on_in_the_releases_pilots_and_then_move_to_new_ones(tmp_path, 
             assert job.result(new, tmp_path / f"new-{job.id}") == stock_run(job.inputs, job.ranks, job.command)
         for job in running:
             assert job.status(new)["incarnations"][-1]["resumed_from"]
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("commit", RELEASED_COMMITS)
+def test_down_saves_the_jobs_on_the_local_pilots_of_a_release_that_still_runs(tmp_path, commit):
+    home, shared, work = tmp_path / "home", tmp_path / "shared", tmp_path / "work"
+    shared.mkdir()
+    work.mkdir()
+    old, new = Command(home, work, install_release(commit, tmp_path / "release")), Command(home, work)
+    script = f"echo once >> {shared}/starts; until [ -e {shared}/go ]; do sleep 0.1; done"
+    with contextlib.ExitStack() as stack:
+        stack.callback(new, "down")
+        old("submit", "-n", 1, "--env", f"TOWLINE_WRITABLE={shared}", "--", "sh", "-c", script)
+        wait_until(lambda: (shared / "starts").exists() and "started" in old("history", 1).stdout)
+        assert "have been given notice" in new("down").stderr
+        new("up")
+        (shared / "go").touch()
+        new("wait", 1)
+    assert (shared / "starts").read_text() == "once\n"

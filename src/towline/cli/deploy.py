@@ -18,6 +18,7 @@ from towline.deploy.leftovers import settle_pilots, vacate_local_pilots
 from towline.host import supervisor
 from towline.host.disk import replace_file
 from towline.host.home import Home
+from towline.host.stopping import starts_forbidden
 from towline.net.revocation import list_file
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
@@ -156,12 +157,10 @@ def down(stay: bool) -> None:
         note(f"{refusal}\nWithout that file, jobs on this host's `local` pilots cannot be checkpointed first")
         return note("the daemons have stopped" if supervisor.stop(home) else _NONE_RUN)
     waiting = "waiting for the jobs that run on this host to be checkpointed. Ctrl-C leaves the daemons running"
-    if supervisor.running_pid(home) and not vacate_local_pilots(home, lambda: note(waiting)):
-        note(
-            "not every job could be checkpointed, which takes a coordinator and the stores of two sites."
-            " Those may go on from an earlier checkpoint"
-        )
-    was_running = supervisor.stop(home)
+    with starts_forbidden(home):  # or a job that has been saved would start again, only to be killed
+        for warning in vacate_local_pilots(home, lambda: note(waiting)) if supervisor.running_pid(home) else ():
+            note(warning)
+        was_running = supervisor.stop(home)
     left = settle_pilots(home)
     note("the daemons have stopped" if was_running else _NONE_RUN)
     for site, pilots in left.items():

@@ -19,6 +19,14 @@ from towline.site.providers.local import LocalProvider
 from towline.site.saved_state import load_saved_state
 
 _USUAL_S, _FAILOVER_S, _LOOK_EVERY_S = 2.0, 8.0, 0.05
+_UNSAVED = (
+    "not every job could be checkpointed, which takes a coordinator and the stores of two sites."
+    " Those may go on from an earlier checkpoint"
+)
+_UNCONFIRMED = (
+    "the pilots of an earlier release have been given notice, and their jobs have left them. That release cannot tell"
+    " whether their checkpoints have a second copy yet, so start this host again no later than the coordinators"
+)
 
 
 def _agents_here(home: Home) -> list[Service]:
@@ -26,23 +34,23 @@ def _agents_here(home: Home) -> list[Service]:
     return [each for each in agents if home.credential(each.identity).exists() and sockets.is_local(each.address)]
 
 
-def vacate_local_pilots(home: Home, on_delay: Callable[[], object]) -> bool:
-    """Before the daemons stop: has the jobs saved that run as processes of this host. False if some work is not."""
+def vacate_local_pilots(home: Home, on_delay: Callable[[], object]) -> set[str]:
+    """Before the daemons stop: has the jobs saved that run as processes of this host. Returns what to warn of."""
     agents = {each.site: each for each in _agents_here(home)}
     local = [each for site, each in agents.items() if isinstance(home.deployment.sites[site].provider, LocalConfig)]
 
-    async def vacate_all() -> bool:
+    async def vacate_all() -> set[str]:
         asyncio.get_running_loop().call_later(_USUAL_S, on_delay)
-        return all(await asyncio.gather(*(_vacate(home, agent) for agent in local)))
+        return set(filter(None, await asyncio.gather(*(_vacate(home, agent) for agent in local))))
 
     return asyncio.run(vacate_all())
 
 
-async def _vacate(home: Home, agent: Service) -> bool:
+async def _vacate(home: Home, agent: Service) -> str | None:
     """A stopped job is not yet safe: its cut has one copy, in a store that may be about to stop too."""
     provider = LocalProvider(Site(home, agent.site))
     if not provider.pilots:
-        return True
+        return None
     leader = LeaderConnection(Network(home, agent.identity), _FAILOVER_S)
 
     async def ask(asked_for: list[JobId] | None) -> dict[JobId, Saving] | None:
@@ -53,16 +61,19 @@ async def _vacate(home: Home, agent: Service) -> bool:
 
     with contextlib.closing(leader):
         first = await ask(None)
-        provider.give_notice()
-        until_s = now_s() + (_USUAL_S if first is None else home.deployment.timing.patience_s)
+        is_early = first is None and provider.is_of_early_release  # and so is the coordinator, if one runs
+        until_s = now_s() + (_USUAL_S if first is None and not is_early else home.deployment.timing.patience_s)
         while True:
+            provider.give_notice()
             is_vacated = provider.is_vacated
             if (jobs := await ask(list(first)) if first else {}) is None:
-                return False
+                return _UNSAVED
             if is_vacated and not any(job.is_unsaved for job in jobs.values()):
-                return not first or all(job.failed_saves == first[name].failed_saves for name, job in jobs.items())
+                if first and any(job.failed_saves != first[name].failed_saves for name, job in jobs.items()):
+                    return _UNSAVED
+                return _UNCONFIRMED if is_early else None
             if now_s() > until_s and not any(job.is_being_copied for job in jobs.values()):
-                return False
+                return _UNSAVED
             await asyncio.sleep(_LOOK_EVERY_S)
 
 

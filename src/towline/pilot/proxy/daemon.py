@@ -99,9 +99,9 @@ async def serve(args: argparse.Namespace) -> None:
         node_resources.cache_dir.mkdir()
         proxy = Proxy(network, node_resources, args.pilot, args.node, _process_started_s())
         loop = asyncio.get_running_loop()
-        _warn_on_signals(site, proxy)
-        if isinstance(site.provider, LocalConfig):
+        if isinstance(site.provider, LocalConfig):  # first, or `down` could take this for an early release's proxy
             _vacate_on_signal(proxy, home.deployment.timing.patience_s)
+        _warn_on_signals(site, proxy)
         loop.add_signal_handler(signal.SIGINT, proxy.end, "it was interrupted")
         address = _listen_address(site, args.listen, node_resources.memory_dir)
         listener = stack.enter_context(await network.listen(address, proxy.answer))

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from towline.host.clock import now_s
 from towline.host.descriptors import pidfd_open, pidfd_send_signal
+from towline.host.stopping import starts_allowed
 from towline.protocol.base import PilotId
 from towline.protocol.providers import VACATE_SIGNAL, Listed, PilotRequest
 from towline.site.providers.base import QueueRefusal, Site
@@ -25,6 +26,7 @@ class _Proxy:
     pid: int
     pidfd: int  # unlike a pid, it can never come to mean another process
     child: subprocess.Popen[bytes] | None = None
+    has_notice: bool = False
 
     @property
     def alive(self) -> bool:
@@ -33,12 +35,19 @@ class _Proxy:
         return not watch.poll(0)
 
     @property
-    def may_have_work(self) -> bool:
-        """A proxy catches VACATE_SIGNAL until it has had that signal and has no job left."""
-        with contextlib.suppress(OSError):
-            caught = Path(f"/proc/{self.pid}/status").read_text().partition("SigCgt:")[2].split()[0]
-            return bool(int(caught, 16) >> (VACATE_SIGNAL - 1) & 1) and self.alive
-        return False
+    def notice_signal(self) -> int | None:
+        """None while it starts, and once it has had notice and has no job left: it then ignores VACATE_SIGNAL.
+
+        A proxy of `7f5d46f` or earlier knows only a queue's notice, and shows that it is done only by ending.
+        """
+        try:
+            status = Path(f"/proc/{self.pid}/status").read_text()
+        except OSError:
+            return None
+        caught, ignored = (int(status.partition(field)[2].split()[0], 16) << 1 for field in ("SigCgt:", "SigIgn:"))
+        if not self.alive or ignored >> VACATE_SIGNAL & 1:
+            return None
+        return next((each for each in (VACATE_SIGNAL, signal.SIGTERM) if caught >> each & 1), None)
 
     def signal(self, signum: int) -> None:
         with contextlib.suppress(ProcessLookupError):
@@ -88,6 +97,12 @@ class LocalProvider:
         limit = self._site.config.node_limit
         if request.nodes + sum(proxy.alive for each in self._pilots.values() for proxy in each.proxies) > limit:
             raise QueueRefusal(f"{self._site.name} has only {limit} node{'s' * (limit != 1)}")
+        with starts_allowed(self._site.home) as is_allowed:
+            if not is_allowed:
+                raise QueueRefusal("`towline down` is stopping the daemons of its host")
+            self._start(request)
+
+    def _start(self, request: PilotRequest) -> None:
         pilot = self._pilots[request.id] = _Pilot(deadline_s=request.wall_s and now_s() + request.wall_s)
         self._log.parent.mkdir(exist_ok=True)
         with open(self._log, "ab") as log:
@@ -120,16 +135,25 @@ class LocalProvider:
         return list(self._pilots)
 
     def give_notice(self) -> None:
-        """Has the jobs on all pilots checkpointed and stopped, as before a preemption."""
-        for proxy in self._with_work():
-            proxy.signal(VACATE_SIGNAL)
+        """Has the jobs on all pilots checkpointed and stopped, as before a preemption.
+
+        A proxy that is still starting gets its notice from a later call.
+        """
+        for proxy in self._proxies():
+            if not proxy.has_notice and (signum := proxy.notice_signal):
+                proxy.has_notice = True
+                proxy.signal(signum)
+
+    @property
+    def is_of_early_release(self) -> bool:
+        return any(proxy.notice_signal == signal.SIGTERM for proxy in self._proxies())
 
     @property
     def is_vacated(self) -> bool:
-        return not self._with_work()
+        return not any(proxy.notice_signal for proxy in self._proxies())
 
-    def _with_work(self) -> list[_Proxy]:
-        return [proxy for pilot in self._pilots.values() for proxy in pilot.proxies if proxy.may_have_work]
+    def _proxies(self) -> list[_Proxy]:
+        return [proxy for pilot in self._pilots.values() for proxy in pilot.proxies]
 
     async def cancel(self, pilot: PilotId) -> None:
         proxies = self._pilots.pop(pilot, _Pilot()).proxies
