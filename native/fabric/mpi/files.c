@@ -2,6 +2,7 @@
  * may only read outside its two directories, so a file there is opened through a link in its scratch directory. */
 #include "library.h"
 #include <errno.h>
+#include <fnmatch.h>
 #include <libgen.h>
 #include <limits.h>
 #include <stdio.h>
@@ -24,16 +25,22 @@ static bool resolve(const char *name, char path[PATH_MAX]) {
     return snprintf(path + used, PATH_MAX - used, "/%s", basename(strdupa(name))) < PATH_MAX - used;
 }
 
+/* MPICH takes the name of a file system before a path, as in "ufs:/data/wind". */
+static int prefix_length(const char *name) {
+    return fnmatch("+([[:alnum:]]):?*", name, FNM_EXTMATCH) || !access(name, F_OK) ? 0 : strchr(name, ':') + 1 - name;
+}
+
 /* The ranks that open a file together must come to the same link, so its name is a hash of the file's path. */
 static const char *name_for_reading(const char *name, char link[PATH_MAX]) {
     const char *scratch = getenv("TOWLINE_SCRATCH");
     char path[PATH_MAX];
-    if (!scratch || !resolve(name, path) || lies_in(path, "/proc/self/fd/800/work") || lies_in(path, scratch))
+    int prefix = prefix_length(name);
+    if (!scratch || !resolve(name + prefix, path) || lies_in(path, "/proc/self/fd/800/work") || lies_in(path, scratch))
         return name;
     uint64_t hash = 0xcbf29ce484222325;
     for (const char *at = path; *at; at++) hash = (hash ^ (unsigned char)*at) * 0x100000001b3;
-    snprintf(link, PATH_MAX, "%s/.mpi-input-%016lx", scratch, hash);
-    return !symlink(path, link) || errno == EEXIST ? link : name;
+    if (snprintf(link, PATH_MAX, "%.*s%s/.mpi-input-%016lx", prefix, name, scratch, hash) >= PATH_MAX) return name;
+    return !symlink(path, link + prefix) || errno == EEXIST ? link : name;
 }
 
 static int open_file(handle comm, const char *name, int mode, handle info, void *file) {
