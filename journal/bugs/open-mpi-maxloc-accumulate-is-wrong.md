@@ -7,7 +7,7 @@ wrong values and overwrote the heap.
 for `MPI_SHORT_INT`, whose padding is inside.
 
 **Fix.** `native/fabric/openmpi/transfers.c` passes the target's type as a derived one. For `MPI_SHORT_INT` it passes a copy of `MPI_2INT`
-that chooses the short pair's functions. An accumulate of a type derived from `MPI_SHORT_INT` ends the job with the remedy. The copy's size
+that chooses the short pair's functions. Types derived from it came [later](open-mpi-derived-short-int-is-refused.md). The copy's size
 was first asked of the predefined type, which knows only its base class.
 
 **Not taken.** One call for each pair: the offsets need not be multiples of the target's unit.

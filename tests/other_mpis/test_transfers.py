@@ -40,6 +40,7 @@ def user(shared_home, tmp_path):
 def test_every_transfer(user, tmp_path, name):
     LIBRARIES[name].build("transfers.c", user.cwd, "-pthread")
     (tmp_path / "forcing").write_text("abcdef")
+    (user.cwd / "own:forcing").write_text("abcdef")
     done = user("run", "-n", 3, "--env", f"FORCING={tmp_path}/forcing", "--", "./model", *PARTS)
     assert done.stdout.splitlines() == PARTS
     assert not list(tmp_path.glob("*forcing?*"))

@@ -2,6 +2,7 @@
 #include "fabric/mpi/bounds.h"
 #include "fabric/mpi/collectives.h"
 #include "openmpi.h"
+#include <stdlib.h>
 #include <string.h>
 
 /* Version 5 reads how many regions a dynamic window has before it locks their list. If the target attaches one between
@@ -61,14 +62,53 @@ static bool is_made_of_short_int(handle type) {
     return type && type != MPI_DATATYPE_NULL && element_of(type) == PREDEFINED(ompi_mpi_short_int);
 }
 
+enum { PAIR_BYTES = sizeof(short) + sizeof(int) };
+
+/* Where each pair of such a type begins. The library lists a pair's two parts, joined to whatever they touch. */
+static void find_short_ints(handle type, long *places) {
+    static __thread void *convertor;
+    void *(*create)(int, int) = hidden_symbol("opal_convertor_create");
+    if (!convertor) convertor = create(*(int *)PREDEFINED(opal_local_arch), 0);
+    HIDDEN(opal_convertor_prepare_for_send)(convertor, type, 1L, NULL);
+    for (size_t passed = 0, pairs = 0, has_ended = false; !has_ended;) {
+        struct iovec piece = {0};
+        has_ended = HIDDEN(opal_convertor_raw)(convertor, &piece, &(uint32_t){1}, &(size_t){0});
+        for (; pairs * PAIR_BYTES < passed + piece.iov_len; pairs++)
+            places[pairs] = (long)piece.iov_base + pairs * PAIR_BYTES - passed;
+        passed += piece.iov_len;
+    }
+}
+
+/* The same layout of whole pairs. A derived type is made in `kept`, in the place of the one that was there. */
+static handle of_whole_short_ints(handle type, handle *kept) {
+    if (type == PREDEFINED(ompi_mpi_short_int)) return whole_short_int();
+    if (!is_made_of_short_int(type)) return type;
+    int pairs;
+    long lower, extent;
+    handle row;
+    LIBRARY(MPI_Type_size, type, &pairs);
+    pairs /= PAIR_BYTES;
+    if (pairs <= 0) return type;
+    long *places = allocate(pairs * sizeof *places);
+    find_short_ints(type, places);
+    LIBRARY(MPI_Type_create_hindexed_block, pairs, 1, places, whole_short_int(), &row);
+    free(places);
+    if (*kept) LIBRARY(MPI_Type_free, kept);
+    LIBRARY(MPI_Type_get_extent, type, &lower, &extent);
+    LIBRARY(MPI_Type_create_resized, row, lower, extent, kept);
+    LIBRARY(MPI_Type_commit, kept);
+    LIBRARY(MPI_Type_free, &row);
+    return *kept;
+}
+
 /* An accumulate that returns nothing passes its origin's type for the result's too. */
 static void mend_pairs(handle *origin, handle *result, handle *target, int target_count, handle op) {
-    handle pair = PREDEFINED(ompi_mpi_short_int);
+    static __thread handle kept[3];
     if (target_count > 1 && has_padding(*target)) *target = as_derived(*target);
     if (target_count <= 0 || !is_made_of_short_int(*target)) return;
-    if (*target != pair || *result != pair || (*origin != pair && op != PREDEFINED(ompi_mpi_op_no_op)))
-        die("over a network, Open MPI cannot accumulate a type that is derived from MPI_SHORT_INT. Use MPI_2INT");
-    *origin = *result = *target = whole_short_int();
+    *target = of_whole_short_ints(*target, &kept[0]);
+    *result = of_whole_short_ints(*result, &kept[1]);
+    if (op != PREDEFINED(ompi_mpi_op_no_op)) *origin = of_whole_short_ints(*origin, &kept[2]);
 }
 
 /* The library checks only the upper end of an access. */

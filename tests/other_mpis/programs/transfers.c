@@ -266,7 +266,33 @@ static void unaligned(void) {
         close_window(ALLOCATED, &w); \
     }
 
+/* The same with derived types: every other pair at the target, from the last to the first, and a row at the origin. */
+#define ROWS_OF(T, type) \
+    EACH(target, 2) EACH(call, 4) { \
+        enum { N = 700 }; \
+        struct { T value; int at; } own[N], got[N] = {0}, *cells; \
+        struct window w = open_window(ALLOCATED, WORLD); \
+        MPI_Datatype row, spaced; \
+        MPI_Request request = MPI_REQUEST_NULL; \
+        int places[N]; \
+        EACH(i, N) own[i].value = -1 - i, own[i].at = 100000 + i, places[i] = 2 * (N - i) - 1; \
+        MPI_Type_contiguous(N / 2, type, &row), MPI_Type_create_indexed_block(N, 1, places, type, &spaced); \
+        MPI_Type_commit(&row), MPI_Type_commit(&spaced), MPI_Win_lock_all(0, w.win); \
+        if (!me && call < 2) MPI_Accumulate(own, 2, row, target, 0, 1, spaced, call ? MPI_REPLACE : MPI_MINLOC, w.win); \
+        if (!me && call == 2) MPI_Raccumulate(own, N, type, target, 0, 1, spaced, MPI_MINLOC, w.win, &request); \
+        if (!me && call == 3) MPI_Get_accumulate(own, 2, row, got, N, type, target, 0, 1, spaced, MPI_MINLOC, w.win); \
+        MPI_Wait(&request, MPI_STATUS_IGNORE), MPI_Win_flush_all(w.win), MPI_Barrier(WORLD); \
+        MPI_Rget_accumulate(NULL, 0, MPI_DATATYPE_NULL, got, 2, row, target, 0, 1, spaced, MPI_NO_OP, w.win, &request); \
+        MPI_Wait(&request, MPI_STATUS_IGNORE), MPI_Win_unlock_all(w.win), MPI_Barrier(WORLD), cells = (void *)w.cells; \
+        EACH(i, N) CHECK(got[i].value == -1 - i && got[i].at == 100000 + i, #type " call %d, got %d", call, i); \
+        EACH(i, me == target ? N : 0) CHECK(cells[places[i]].at == 100000 + i && !cells[2 * i].at, #type " call %d, cell %d", call, i); \
+        MPI_Type_free(&row), MPI_Type_free(&spaced), close_window(ALLOCATED, &w); \
+    }
+
 static void pairs(void) {
+    ROWS_OF(short, MPI_SHORT_INT)
+    ROWS_OF(int, MPI_2INT)
+    ROWS_OF(double, MPI_DOUBLE_INT)
     PAIRS_OF(short, MPI_SHORT_INT)
     PAIRS_OF(int, MPI_2INT)
     PAIRS_OF(long, MPI_LONG_INT)
@@ -377,14 +403,17 @@ static void threads(void) {
     MPI_Buffer_detach(&(void *){0}, &(int){0});
 }
 
-/* $FORCING names a file of the letters from a on. */
+/* $FORCING names a file of the letters from a on, and "own:forcing" is another. */
 static void forcing(void) {
     MPI_File file;
-    char letters[2] = "??", *absent;
+    char letters[2] = "??", *absent, *names[] = {getenv("FORCING"), getenv("FORCING"), "own:forcing"};
+#ifndef OPEN_MPI /* which takes no name of a file system before a path */
+    asprintf(&names[1], "ufs:%s", names[0]), names[2] = "ufs:own:forcing";
+#endif
     asprintf(&absent, "%s.absent", getenv("FORCING"));
     CHECK(MPI_File_open(WORLD, absent, MPI_MODE_RDONLY, MPI_INFO_NULL, &file), "opened what is absent");
-    EACH(again, 2) {
-        MPI_File_open(WORLD, getenv("FORCING"), MPI_MODE_RDONLY, MPI_INFO_NULL, &file);
+    EACH(name, 3) {
+        CHECK(!MPI_File_open(WORLD, names[name], MPI_MODE_RDONLY, MPI_INFO_NULL, &file), "cannot open %s", names[name]);
         MPI_File_read_at_all(file, me + 1, letters, 1, MPI_CHAR, MPI_STATUS_IGNORE);
         MPI_File_read_ordered(file, letters + 1, 1, MPI_CHAR, MPI_STATUS_IGNORE);
         MPI_File_close(&file);
