@@ -16,6 +16,7 @@ _PLAYS = {
     "lasting": campaign.lasting_faults,
     "steered": campaign.steered_faults,
     "coupled": campaign.coupled_faults,
+    "drifting": campaign.drifting_faults,
 }
 
 

@@ -4,12 +4,15 @@ import asyncio
 import contextlib
 import itertools
 import json
+import math
 import random
 import time
 from collections import Counter
 
 from tests.promises.coupled import add_coupled_user, coupled_shapes, wide_shape
 from tests.promises.coupled_rules import owed_signals
+from tests.promises.drifting import add_drifting_user, drifting_shapes
+from tests.promises.editor import Editor
 from tests.promises.load import REST_WITHIN_S, Load, draw_shapes
 from tests.promises.nemesis import Nemesis
 from tests.promises.record import Record, now_s, wait_for
@@ -84,6 +87,22 @@ def coupled_faults(directory, seed, faults, users=2, gap_s=5.0, wide=True):
         for number, own in enumerate([shapes] * users + [wide_shapes] * wide):
             add_coupled_user(stage.load, stage.users, stage.recorder, f"coupler{number}-", own)
         _strike_with_calm_spells(stage, seed, faults, gap_s, rots=seed % 2)
+    return Record(directory)
+
+
+def drifting_faults(directory, seed, faults, users=3, gap_s=4.0):
+    """Models that draw at random and load plug-ins late, while an operator edits the deployment."""
+    shapes, luck = drifting_shapes(seed), random.Random(seed)
+    with staged(directory, shapes, three_sites(wall_limit_s=90), coordinators=1) as stage:
+        stage.load = Load(stage.users, seed, shapes, 0)
+        for number in range(users):
+            add_drifting_user(stage.load, stage.users, stage.recorder, f"drifter{number}-", shapes)
+        nemesis, editor = Nemesis(stage, seed), Editor(stage, seed)
+        strikes = nemesis.strike_sparing_daemons, editor.take_out, nemesis.strike_sparing_daemons, editor.put_back
+        for strike in strikes * math.ceil(faults / len(strikes)):
+            time.sleep(gap_s * luck.uniform(0.5, 1.5))
+            strike()
+        stage.come_to_rest(stage.load.wind_down(), REST_WITHIN_S)
     return Record(directory)
 
 

@@ -6,13 +6,14 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from tests.promises.coupled_rules import coupled_breaches
+from tests.promises.drifting_rules import drifting_breaches
 from tests.promises.steering_rules import steering_breaches
 from tests.promises.workload import digest, own_input
 
 ENDED = ("completed", "failed", "cancelled")
 LAUNCH_S = 10.0  # a gang that is placed has all started within this time, unless a fault strikes
 CALL_OFF_S = 2.0  # or the launch is called off half-way, and then what has started is dead within this time
-_USERS_RULES = steering_breaches, coupled_breaches
+_USERS_RULES = steering_breaches, coupled_breaches, drifting_breaches
 
 
 class Breach(NamedTuple):

@@ -1,5 +1,6 @@
 """Judges users' signals, and what `ls` and `cat` showed."""
 
+import itertools
 from collections import Counter
 
 from tests.promises.workload import LINKED_LOG, own_input
@@ -7,6 +8,7 @@ from tests.promises.workload import LINKED_LOG, own_input
 # A signal is owed to a rank that made this many steps later than this time after it was taken. No lease is that long.
 _DELIVERY_STEPS, _DELIVERY_S = 5, 6.0
 _REPEAT_FACTOR = 1.05  # a repeated signal comes this much later than it first did
+_LONGEST_STEP_S = 4.0  # a longer wait between two notes is a pause, of which no more is repeated
 
 
 def coupled_breaches(record, submission):
@@ -37,16 +39,28 @@ def coupled_breaches(record, submission):
 def owed_signals(record, job, process):
     """Only this process's own steps count, since a restored one has to be sent the signal again.
 
-    It gets that no sooner than an earlier life did, and later signals wait behind it.
+    A signal that an earlier life got is due as far into the run as it came then. Any other is due at once, unless one
+    that was sent before it is not due yet and has not come.
     """
     steps_s = [note.at_s for note in process.notes if note.kind == "p"]
-    inherited = process.history()[: process.inherited]
-    lives = record.notes(job).processes.values()
-    cut_s = inherited[-1].at_s if inherited else min(each.born_s for each in lives)
-    got_s = [note.at_s for each in lives for note in each.notes if note.kind == "u" and note.at_s < process.born_s]
-    repeated_s = process.born_s + _REPEAT_FACTOR * max(0.0, max(got_s, default=cut_s) - cut_s)
-    return Counter(
-        taken.number
-        for taken in record.all("signal taken", job)
-        if sum(at_s > max(taken.at_s, repeated_s) + _DELIVERY_S for at_s in steps_s) >= _DELIVERY_STEPS
-    )
+    got_s = {note.peer: note.at_s for note in process.history() if note.kind == "u"}
+    taken_s = {taken.number: taken.at_s for taken in record.all("signal taken", job)}
+    lives, owed, turn_s = record.notes(job).processes.values(), Counter(), process.born_s
+    for asked in record.all("signal asked", job):
+        due_s = max(turn_s, process.born_s + _REPEAT_FACTOR * _first_came_after_s(asked.number, lives, process))
+        late_s = max(due_s, taken_s.get(asked.number, float("inf"))) + _DELIVERY_S
+        if sum(at_s > late_s for at_s in steps_s) >= _DELIVERY_STEPS:
+            owed[asked.number] += 1
+        turn_s = max(turn_s, min(due_s, got_s.get(asked.number, due_s)))
+    return owed
+
+
+def _first_came_after_s(number, lives, process):
+    """For how long the first life that got the signal had run since the step from which this process goes on."""
+    firsts = [(note, each) for each in lives for note in each.notes if (note.kind, note.peer) == ("u", number)]
+    note, life = min(firsts, key=lambda pair: pair[0].at_s, default=(None, None))
+    if not note or note.at_s > process.born_s:
+        return 0.0
+    step = sum(each.kind == "p" for each in process.history()[: process.inherited])
+    steps_s = [each.at_s for each in life.history() if each.kind == "p" and each.peer >= step and each.at_s < note.at_s]
+    return sum(min(later - earlier, _LONGEST_STEP_S) for earlier, later in itertools.pairwise([*steps_s, note.at_s]))

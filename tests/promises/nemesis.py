@@ -240,6 +240,15 @@ class Nemesis:
         self._storage_lost_s = float("inf")
         return self.strike()
 
+    def strike_sparing_daemons(self):
+        try:
+            label = self._luck.choice([self._pilot, self._pilot, self._freeze, self._network])()
+        except Refusal as refusal:
+            if "no pilot" not in str(refusal):
+                raise
+        else:
+            self._stage.recorder.add("struck", label=label)
+
     def _lose_replica(self):
         """One at a time, and as the manual says: only once the last has logged that it votes."""
         if sum(name.startswith("coordinator") for name in self._daemons) == 1:  # its other copies are in the stores

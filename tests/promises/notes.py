@@ -11,7 +11,7 @@ from typing import NamedTuple
 class Note(NamedTuple):
     # i: started; s: sent; r: got; x: got, damaged; t: was signalled; f: fails as told; e: reached the end;
     # w: saw something wrong, at the line of its source that `peer` gives; u: got the user's signal `peer`;
-    # p: has printed `peer` steps, which are `message[0]` bytes
+    # p: has printed `peer` steps, which are `message[0]` bytes; d: drew `message[0]` at random in step `peer`
     kind: str
     at_s: float
     peer: int

@@ -33,6 +33,18 @@ def test_coupled_jobs_keep_their_signals_links_and_timers_through_faults(tmp_pat
     assert campaign.tally(record)["requests to cat"] and campaign.tally(record)["jobs of two programs"]
 
 
+def test_a_model_that_no_two_runs_repeat_gives_one_true_run_through_edits_of_the_deployment(tmp_path):
+    record = campaign.drifting_faults(tmp_path, seed=1, faults=12, users=2)
+    assert judge(record) == []
+    assert (
+        campaign.tally(record)["processes restored"] and campaign.tally(record)["directories fetched into repeatedly"]
+    )
+
+    first, *_, last = record.all("fetched")
+    first.drawn, first.orders["order.drawn.0"] = last.drawn, last.orders["order.drawn.0"]
+    assert "what it printed and wrote is not what one run drew" in [breach.text for breach in judge(record)]
+
+
 def test_every_member_outlives_a_small_storm(tmp_path):
     record = campaign.storm(
         tmp_path, seed=1, foreseen=False, pilots=8, first_limit_s=20.0, spread_s=6.0, checkpoint_every="5s"

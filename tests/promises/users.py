@@ -79,7 +79,7 @@ class Users:
         """Returns what `call` returns for the client, once that works."""
         return self._insist(what, job, lambda: call(self._client))
 
-    def submit(self, key, shape, members=0):
+    def submit(self, key, shape, members=0, keep_inputs=False):
         """With `members`, an array. Returns the jobs' names."""
         job, names = self._workload.job(key, shape, members), names_in(key, members)
         for name in names:
@@ -89,7 +89,7 @@ class Users:
             for name, id in zip(names, ids, strict=True):
                 self._recorder.add("acknowledged", job=name, ids=[id])
                 self.ids[name] = id
-        for name in names:
+        for name in () if keep_inputs else names:
             shutil.rmtree(self._recorder.directory / "submitted" / name)
         return names
 

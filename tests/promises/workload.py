@@ -15,6 +15,8 @@ from towline.client import Command, Job
 
 _SOURCES = list(Path(__file__).with_name("programs").glob("*.c"))
 _STATIC_READER = Path(__file__).with_name("programs") / "static" / "reader.c"
+_DRIFTER, _STAGES = Path(__file__).with_name("programs") / "late" / "drifter.c", 12
+_CHANGED = {"log.9": b"header\n", "field.0": bytes(8000), "saved.0": b"cold\n"}  # inputs of `drifter`
 LINKED_LOG = "log.7"
 _LINKED = {LINKED_LOG: b"", "spinup.0": random.Random(0).randbytes(300_000)}  # inputs of `coupler`
 _WRAPPER = '#!/bin/sh -e\necho in >> "trail.$PMI_RANK"\n./chatter "$@"\necho out >> "trail.$PMI_RANK"\n'
@@ -65,7 +67,20 @@ class Workload:
         for source in _SOURCES:
             subprocess.run(["mpicc.mpich", "-O2", source, "-o", self._inputs / source.stem], check=True)
 
+    def _drifters_inputs(self):
+        if not (inputs := self._recorder.directory / "drifter-inputs").exists():
+            inputs.mkdir()
+            subprocess.run(["mpicc.mpich", "-O2", _DRIFTER, "-o", inputs / "drifter"], check=True)
+            for stage in range(_STAGES):
+                options = ["-shared", "-fPIC", f"-DSTAGE={stage}", "-o", inputs / f"stage-{stage}.so"]
+                subprocess.run(["gcc", *options, _DRIFTER.with_name("stage.c")], check=True)
+            for name, data in _CHANGED.items():
+                (inputs / name).write_bytes(data)
+        return inputs
+
     def _inputs_of(self, shape):
+        if shape.program == "drifter":
+            return self._drifters_inputs()
         if shape.program != "coupler":
             return self._inputs
         if not (inputs := self._recorder.directory / "coupler-inputs").exists():
@@ -126,7 +141,7 @@ class Workload:
 
 def ranks_in(proc):
     """The pids of the live ones in that /proc."""
-    found, names = [], [f"({source.stem})" for source in _SOURCES]
+    found, names = [], [f"({source.stem})" for source in (*_SOURCES, _DRIFTER)]
     with contextlib.suppress(OSError):  # the power is cut
         for pid in filter(str.isdecimal, os.listdir(proc)):
             with contextlib.suppress(OSError):
@@ -150,10 +165,11 @@ def digest(data):
 
 def summary(stdout, files):
     """A result, in parts: what any launcher gives, what is Towline's own, and what is free to vary."""
-    lines = stdout.splitlines(keepends=True)
+    lines = [line for line in stdout.splitlines(keepends=True) if not line.startswith("drawn")]
     return {
+        "drawn": "".join(line for line in stdout.splitlines(keepends=True) if line.startswith("drawn")),
         "stdout": digest("".join(line for line in lines if not line.startswith("reduced")).encode()),
-        "whole_stdout": digest(stdout.encode()),
+        "whole_stdout": digest("".join(lines).encode()),
         "lines": digest("".join(sorted(lines)).encode()),
         "files": {name: digest(data) for name, data in files.items() if not name.startswith("order.")},
         "orders": {name: data.decode(errors="replace") for name, data in files.items() if name.startswith("order.")},
