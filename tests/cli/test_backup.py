@@ -58,3 +58,21 @@ def test_a_backup_of_a_store_in_s3_brings_back_a_job_that_was_removed(endpoint, 
     towline("accept-loss")
     towline("fetch", 1, tmp_path / "out")
     assert (tmp_path / "out" / "result").read_text().split()[-1] == "300000"
+
+
+def test_the_jobs_outlive_the_home_that_had_the_authoritys_key(towline, tmp_path):
+    towline("init")
+    home = Home(towline.home)
+    towline("export", *home.deployment.sites, exported := tmp_path / "exported")
+    towline("up")
+    towline("submit", "-n", 1, "--", "echo", "result")
+    towline("wait", 1)
+
+    towline("down")
+    shutil.rmtree(home.credentials)
+    shutil.copy(Home(exported).file, home.file)
+    towline("init")
+    towline("up")
+    assert towline("logs", 1).stdout == "result\n"
+    towline("submit", "-n", 1, "--", "true")
+    towline("wait", 2)

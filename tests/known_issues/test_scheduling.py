@@ -1,0 +1,20 @@
+"""The scheduler, on a simulated clock."""
+
+import itertools
+
+import msgspec
+
+from tests.known_issues.runner import known_issue
+from tests.support import traces
+from tests.support.traces import HOUR_S, member, trace
+from towline.sim.simulate import simulate, site_configs
+
+
+@known_issue("pilot-starts-beyond-node-limit")
+def test_no_more_nodes_than_the_limit_are_held_where_the_queue_would_grant_more():
+    roomy = traces.site("a", 100, wall_s=6 * HOUR_S, wait_s=(HOUR_S, 3 * HOUR_S), max_nodes_per_pilot=4)
+    whole = trace([roomy], [member(i, 8, 10 * HOUR_S) for i in range(12)])
+    told = {"a": msgspec.structs.replace(site_configs(whole)["a"], node_limit=8)}
+    pilots = simulate(whole, sites=told, timeline=True).timeline.pilots
+    changes = sorted(each for p in pilots for each in ((p.start_s, p.nodes), (p.end_s or 1e9, -p.nodes)))
+    return max(itertools.accumulate(nodes for _, nodes in changes)) <= 8
