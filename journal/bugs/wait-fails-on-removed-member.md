@@ -5,9 +5,8 @@ job 1", while the others still ran. `run`, `cancel`, `hold` and `checkpoint` wat
 
 **Cause.** One unknown id refused the whole request, and a removal left no trace.
 
-**Fix.** The leader remembers how the last 100,000 removed jobs had ended, and gives that to a watcher. The first try stored it, so that it
-would outlast a failover, but a removal must leave no record. After a failover the command waits for the other jobs, and then says that
-this one's end is not known.
+**Fix.** The records keep how the last 100,000 removed jobs had ended, in about 5 MB, and the leader gives that to a watcher. An earlier fix kept it in
+memory, so that a removal would leave no record at all. But then `wait` still failed after a restart of the coordinator.
 `logs -f` and `cat -f` still fail, since the rest of the output is gone.
 
 **Test.** `test_a_job_that_is_removed_before_its_watcher_has_heard_is_given_as_it_ended` in `tests/cli/test_control.py`.

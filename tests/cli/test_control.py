@@ -1,12 +1,9 @@
 import json
 import subprocess
 
-import pytest
-
 from tests.support.command import TOWLINE
 from tests.support.lab import wait_until
 from towline.client import Client
-from towline.protocol.base import Refusal
 
 
 def status(towline, job):
@@ -75,5 +72,4 @@ def test_a_job_that_is_removed_before_its_watcher_has_heard_is_given_as_it_ended
         towline("remove", "1-2")
         assert [(job.state, job.exit_status) for job in list(updates)[-1]] == [("completed", 0), ("failed", 1)]
         towline("down"), towline("up")
-        with pytest.raises(Refusal, match="job 1-2 is gone, and how it ended is no longer known"):
-            list(too_late)
+        assert [(job.state, job.exit_status) for job in list(too_late)[-1]] == [("completed", 0), ("failed", 1)]

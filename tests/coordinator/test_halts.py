@@ -286,3 +286,35 @@ def test_a_full_site_keeps_no_part_of_last_files_that_it_cannot_finish_and_takes
     assert [site for site in "ab" if root in [each.root for each in state.keep(site).roots]] == ["b"]
     scene.until(lambda: scene.record(job).output == root, limit_s=4 * TIMING.patience_s)
     scene.settle()
+
+
+@pytest.mark.parametrize("obstacle", ["needed", "slots"])
+def test_a_remove_that_is_refused_ends_no_job(obstacle):
+    scene = Scene("ab", compute="b")
+    done = scene.submit(ranks=1, steps=2)
+    stuck = scene.submit(ranks=1, steps=31, checkpoint_every_s=1000)
+    scene.submit(ranks=1, needs=(done, scene.submit(ranks=1, steps=10_000)))
+    scene.until(lambda: scene.record(done).outcome)
+    scene.faults.strike("storage_full", "a", 1000)
+    scene.until(lambda: scene.record(stuck).ending, step_s=0.001)
+    if obstacle == "slots":
+        scene.faults.strike("agent_crash", "b", 1000)
+    state = scene.find_leader(None).state
+    job = state.tables.jobs[stuck]
+    scene.users[1].cancel(stuck)
+    scene.until(lambda: "ends the wait" in state.ask(ADMIN, api.Explain(id=stuck)))
+    with pytest.raises(Refusal, match="must first start from it" if obstacle == "needed" else "still being stopped"):
+        state.ask(ADMIN, api.Remove(ids=[stuck, done] if obstacle == "needed" else [stuck]))
+    assert job.outcome is None
+
+
+def test_a_failed_attempt_is_retried_although_no_store_takes_its_files():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(ranks=1, steps=20, fails_at=10, retries=1, checkpoint_every_s=1000)
+    for site in "ab":
+        scene.faults.strike("storage_full", site, 150)
+    scene.until(lambda: scene.record(job).retries_used, limit_s=100)
+    scene.wait(40)
+    assert scene.record(job).outcome is None  # the last attempt's files are waited for
+    scene.settle()
+    assert scene.status(job).state == "failed" and scene.status(job).partial

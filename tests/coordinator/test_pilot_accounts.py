@@ -1,7 +1,9 @@
 """Pilots and jobs are billed for as long as they are really there, and no job uses pilots up in vain."""
 
 import pytest
+from msgspec.structs import replace
 
+from tests.simulation.users import User, Wish
 from tests.support.scene import Scene
 from towline.protocol import api
 
@@ -35,6 +37,23 @@ def test_a_job_that_finds_no_room_on_three_pilots_waits_for_room_without_slots()
     assert (status.state, len(status.incarnations)) == ("queued", 3) and "no room to save its work" in status.reason
     scene.settle()
     assert scene.status(job).state == "completed"
+
+
+def test_a_member_that_waits_for_room_leaves_its_turn_to_the_next(monkeypatch):
+    spec = Wish.spec
+    monkeypatch.setattr(Wish, "spec", lambda *given: replace(spec(*given), members_at_once=1))
+    scene = Scene("ab", compute="b")
+    scene.users.append(user := User(scene, "user0", [Wish(1, 3, checkpoint_every_s=1000)] * 2))
+    scene.until(lambda: user.jobs)
+    first, second = user.jobs
+    for site in "ab":
+        scene.faults.strike("storage_full", site, 250)
+    for epoch in (1, 2, 3):
+        scene.until(lambda: scene.record(first).epoch == epoch and scene.record(first).run.lacked_bytes == 0)  # noqa: B023
+        scene.kill_pilots()
+    scene.until(lambda: scene.record(second).run, limit_s=60)
+    scene.settle()
+    assert [scene.status(job).state for job in user.jobs] == ["completed"] * 2
 
 
 def test_room_that_is_freed_before_the_third_pilot_is_written_off_is_enough():

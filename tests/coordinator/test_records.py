@@ -14,7 +14,7 @@ from tests.support.scene import Scene
 from towline.coordinator.control.api import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Deposed
 from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.metrics import exposition
-from towline.coordinator.state import story
+from towline.coordinator.state import removals, story
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.tables import Tables
 from towline.protocol import api
@@ -142,7 +142,8 @@ def test_a_bad_spec_is_refused_with_its_whole_submission(change, complaint):
     assert len(scene.checker.jobs) == 1
 
 
-def test_the_largest_submission_fits_one_commit_and_its_removal_leaves_no_record():
+def test_the_largest_submission_fits_one_commit_and_its_removal_leaves_only_a_bounded_note(monkeypatch):
+    monkeypatch.setattr(removals, "MAX_REMOVED", 10)
     scene = Scene()
     scene.submit(steps=1)
     scene.settle()
@@ -160,7 +161,7 @@ def test_the_largest_submission_fits_one_commit_and_its_removal_leaves_no_record
     scene.wait(10)
     assert max(map(len, commits)) < MAX_COMMIT_KEYS / 2
     assert max(sum(len(value or b"") for value in commit.values()) for commit in commits) < MAX_COMMIT_BYTES / 2
-    assert {key for key in set(scene.control.records) - before if "pilot" not in key} == set()
+    assert {key for key in set(scene.control.records) - before if "pilot" not in key} == {"removed/39"}  # 4992 to 5001
 
 
 ODD_VALUES = {

@@ -36,7 +36,7 @@ class Gathering:
         self._store: StoreClient | None = None
         self._tasks = Tasks(lambda error: driver.give_up(error) if isinstance(error, Exception) else None)
         self._turns = asyncio.Semaphore(_JOBS_AT_ONCE)
-        self._outputs: OrderedDict[Digest, Output] = OrderedDict()
+        self._outputs: OrderedDict[tuple[Digest, Digest | None], Output] = OrderedDict()  # by output and inputs
 
     def carry_out(self, order: GatherInputs) -> None:
         self._store = self._store or StoreClient(self._network)
@@ -74,8 +74,8 @@ class Gathering:
         return Stored(root=root, sites=[site])
 
     async def _output(self, store: StoreClient, source: Source) -> Output:
-        stored = source.output
-        if (output := self._outputs.get(stored.root)) is None:
+        stored, sites = source.output, source.inputs.sites
+        if (output := self._outputs.get(key := (stored.root, source.inputs.root if sites else None))) is None:
             reader = store.reader(stored.sites)
             try:
                 snapshot = msgspec.msgpack.decode(await reader.get_manifest(stored.root), type=Snapshot)
@@ -83,9 +83,8 @@ class Gathering:
                 raise StoreError(f"invalid output: {error}", "invalid") from None
             files = await asyncio.to_thread(Namespace, await read_tree(reader, snapshot.files))
             # An output is whole without its inputs, which may have been destroyed.
-            sites = source.inputs.sites
             inputs = await read_tree(store.reader(sites), source.inputs.root) if sites else Tree([])
-            output = self._outputs[stored.root] = Output(files, inputs)
+            output = self._outputs[key] = Output(files, inputs)
             while len(self._outputs) > _OUTPUTS_KEPT:
                 self._outputs.popitem(last=False)
         return output

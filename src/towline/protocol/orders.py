@@ -123,6 +123,7 @@ class Stalled(Message):
     incarnation: Incarnation
     reason: str | None
     for_room: bool = False  # the program has ended, and the stores are too full for its output
+    failure: str | None = None  # as in `Exited`, once every store has been tried for the files of a failed program
 
 
 class Profile(Message):

@@ -7,7 +7,6 @@ A lone coordinator's commit may be lost with its disk. So a promise (a new job, 
 is withheld until it is replicated, and the job is shown as it was before.
 """
 
-from collections import OrderedDict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -17,17 +16,17 @@ from msgspec.structs import replace
 from towline.coordinator.state.agents import CLOCK_DRIFT
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import Batch
+from towline.coordinator.state.removals import end_of
 from towline.coordinator.state.views import Views
 from towline.protocol import api
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.job_names import is_given_id, name_of
-from towline.protocol.jobs import ENDED, JobStatus
+from towline.protocol.jobs import JobStatus
 
 READ_LEASE_S = 0.5  # about as long as a large state takes to load, which it overlaps
 FIRST_SILENCE_S = READ_LEASE_S * CLOCK_DRIFT
 PAGE_BYTES = 8 << 20
-MAX_REMOVED = 100_000
 WITHHELD = "its newest state is not shown until the store of another site has recorded it"
 
 
@@ -50,7 +49,6 @@ class CommittedStatuses:
         self._statuses: dict[JobId, JobStatus] = {}
         self._changed_in: dict[JobId, int] = {}
         self._of_user: dict[str, dict[JobId, None]] = {}
-        self._removed: OrderedDict[JobId, api.Removed] = OrderedDict()  # for those who wait, and have not heard yet
         self._post({name: views.status(job) for name, job in context.tables.jobs.items()})
 
     def draft(self, batch: Batch) -> None:
@@ -160,7 +158,7 @@ class CommittedStatuses:
         return api.Changes(cursor=f"{self._context.term}:{self._postings}", jobs=self.statuses(names), removed=removed)
 
     def _end_of(self, who: Identity, name: JobId) -> api.Removed:
-        end = self._removed.get(name, api.Removed())
+        end = end_of(self._context.tables, name) if self._is_id(name) else api.Removed()
         return end if who.may_see(end.user) else api.Removed()
 
     def to_watch(self, who: Identity, request: api.AwaitChange) -> list[JobId] | None:
@@ -181,10 +179,3 @@ class CommittedStatuses:
                 self._of_user.setdefault(status.user, {})[name] = None
             elif removed := self._statuses.pop(name, None):
                 del self._changed_in[name], self._of_user[removed.user][name]
-                self._note_removal(removed)
-
-    def _note_removal(self, job: JobStatus) -> None:
-        end = self._removed[job.id] = api.Removed(user=job.user, state=job.state if job.state in ENDED else None)
-        end.exit_status, end.failed_saves, end.work_lost = job.exit_status, job.failed_saves, job.work_lost
-        if len(self._removed) > MAX_REMOVED:
-            self._removed.popitem(last=False)

@@ -57,7 +57,8 @@ class Dependencies:
         return self._track(job).reason if self._waits(job) else None
 
     def refuse_removal(self, job: Job) -> None:
-        if waiting := self._needed_by.get(job.id):
+        """Those that wait for a job which has not completed fail with it, and read nothing of it."""
+        if job.outcome == "completed" and (waiting := self._needed_by.get(job.id)):
             text = f"job {job.id} cannot be removed yet, since {_jobs(list(waiting))} must first start from it"
             raise Refusal(text, "needed")
 

@@ -90,7 +90,7 @@ class Lifecycle:
         self._replication = replication
         self._maintenance = maintenance
         self._epochs = EpochBlocks(context)
-        self._throttles = Throttles(context)
+        self._throttles = Throttles(context, lambda job: bool(roomless.obstacle(context, replication, job)))
         self.runs = Runs(context, agents, replication)
         self.checkpoints = Checkpoints(context, replication, self.runs)
         self.outcomes = Outcomes(context, replication, self.runs, self.checkpoints)
@@ -133,6 +133,7 @@ class Lifecycle:
                 self.runs.started(job, report.launch_s)
             case orders.Stalled():
                 self.runs.stalled(job, report)
+                self.outcomes.stalled(job, run, report)
             case orders.Profile():
                 self.runs.profiled(job, report)
             case orders.CutStored() | orders.Exited() | orders.Halted() if job.outcome:

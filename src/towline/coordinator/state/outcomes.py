@@ -19,7 +19,7 @@ from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.runs import Runs
 from towline.coordinator.state.saves import holds_all_work
 from towline.protocol.base import Digest, JobId
-from towline.protocol.orders import CANNOT_STORE, Broken, CutStored, Exited, Halted
+from towline.protocol.orders import CANNOT_STORE, Broken, CutStored, Exited, Halted, Stalled
 from towline.scheduler import events
 
 MAX_STRIKES = 3
@@ -60,6 +60,12 @@ class Outcomes:
         self._checkpoints.drop_candidates(job)
         self._context.save(job)
         self._runs.stop(job, "the program ended" if report.failure is None else "the program failed")
+
+    def stalled(self, job: Job, run: Run, report: Stalled) -> None:
+        """A retry would discard the files of a failed attempt, so it does not wait until a store takes them."""
+        has_retry = job.retries_used < self._context.tables.specs[job.id].retries
+        if report.failure is not None and has_retry and job.halting is None:
+            self.exited(job, run, Exited(incarnation=run.incarnation, root=None, sites=[], failure=report.failure))
 
     def halted(self, job: Job, run: Run, report: Halted) -> None:
         if run.closed or job.halting is None:

@@ -19,6 +19,7 @@ from towline.coordinator.state.records import (
     TrafficSample,
     Upload,
 )
+from towline.protocol.api import Removed
 from towline.protocol.base import JobId, Refusal, Versioned
 from towline.protocol.jobs import JobSpec
 from towline.protocol.timeline import RunSpan
@@ -62,6 +63,7 @@ class Tables:
         self.submissions = Table("submission", Submission)
         self.requests = Table("request", int)  # the revision at which each was carried out
         self.missed_jobs = Table("missed", list[JobId])  # by request: those that a signal did not reach
+        self.removed = Table("removed", dict[JobId, Removed])  # see `removals.py`
         self.uploads = Table("upload", Upload)
         self.copies = Table("copies", Copies)
         self.pins = Table("pin", Pin)

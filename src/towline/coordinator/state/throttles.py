@@ -1,11 +1,12 @@
 """Lets only so many members of an array run at once, as `--array 1-300%20` asks.
 
-The turns follow from the records alone, so a new leader gives the same ones. Members that hold slots have one. Those
-left go to the members that could run: by priority, then to those that have run, and then in order. The scheduler sees
-the others as blocked, so it requests no pilots for them.
+The turns follow from the records and the stores' room, so a new leader gives the same ones. Members that hold slots
+have one. Those left go to the members that could run: by priority, then to those that have run, and then in order. The
+scheduler sees the others as blocked, so it requests no pilots for them.
 """
 
 import bisect
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from towline.coordinator.state.context import Context
@@ -23,8 +24,8 @@ class _Array:
 
 
 class Throttles:
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self, context: Context, awaits_room: Callable[[Job], bool] = lambda _: False) -> None:
+        self._context, self._awaits_room = context, awaits_room
         self._arrays: dict[str, _Array] = {}  # by submission
         self._places: dict[JobId, tuple[_Array, _Place]] = {}
         for job in context.tables.jobs.values():
@@ -34,7 +35,7 @@ class Throttles:
         spec = self._context.tables.specs[job.id]
         if not spec.members_at_once:
             return
-        if not job.holds_slots and (job.outcome or job.halting or job.held_by or spec.waits):
+        if not job.holds_slots and (job.outcome or job.halting or job.held_by or spec.waits or self._awaits_room(job)):
             return self.forget(job.id)
         priority = spec.priority if job.priority is None else job.priority
         place = not job.holds_slots, -priority, job.run is None, int(job.id)

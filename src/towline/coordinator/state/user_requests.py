@@ -12,6 +12,7 @@ from towline.coordinator.state.context import Context
 from towline.coordinator.state.dependencies import check_needs
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.records import Job
+from towline.coordinator.state.removals import note_removals
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention, submission_name
 from towline.coordinator.state.story import read_story
@@ -209,15 +210,17 @@ class UserRequests:
 
         jobs = self._ended(who, [name for name in ids if not is_removed(name)], "removed", or_stuck=True)
         for job in jobs:
-            self.lifecycle.halts.give_up(job)
             self.lifecycle.dependencies.advance(job)  # the job may have ended in this very batch
         for job in jobs:
             self.lifecycle.dependencies.refuse_removal(job)
             if job.holds_slots:
                 raise Refusal(f"the ranks of job {job.id} are still being stopped; try again shortly", "busy")
         for job in jobs:
+            self.lifecycle.halts.give_up(job)
+            self.lifecycle.dependencies.advance(job)
             self.submissions.remove(job)
         self.submissions.forget_keys(jobs)
+        note_removals(tables, jobs)
 
     def _begin_upload(self, who: Identity, request: api.BeginUpload) -> api.UploadPlan:
         check_key(request.key)

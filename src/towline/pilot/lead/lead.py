@@ -191,7 +191,9 @@ class Lead:
                 reason = f"{CANNOT_STORE}: {error}" + (
                     f". It has failed: {self._failure.text}" if self._failure else ""
                 )
-                self._report(Stalled(incarnation=self._incarnation, reason=reason, for_room=any(lacks_room)))
+                report = Stalled(incarnation=self._incarnation, reason=reason, for_room=any(lacks_room))
+                report.failure = self._failure.text if self._failure and len(lacks_room) > len(sites) else None
+                self._report(report)
                 await asyncio.sleep(_FINAL_RETRY_S)
             else:
                 # A part may have found fault with the job only now, and the watchers may not have heard yet.
