@@ -4,8 +4,11 @@ import asyncio
 import subprocess
 import sys
 
-from tests.image.node import PROGRAMS
+import pytest
+
+from tests.image.node import PROGRAMS, build
 from tests.support.rig import Rig
+from towline.pilot.files.filters import can_notify
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import CutFailed, CutStored, Exited, Started, TakeCut
 
@@ -193,3 +196,27 @@ async def test_a_monitor_knows_its_children_again_after_moves(tmp_path):
     (inputs := tmp_path / "inputs").mkdir()
     printed, _, moves = await run_with_moves(tmp_path, inputs, sys.executable, "-c", MONITOR)
     assert printed == "[True, True, True, True]\n" * 2 and moves
+
+
+@pytest.mark.skipif(not can_notify(), reason="needs Linux 5.8")
+@pytest.mark.parametrize("moved", [False, True])
+async def test_inline_calls_and_ptrace_find_processes_by_the_ids_that_the_job_knows(tmp_path, moved):
+    program = build("raw_ids.c", tmp_path)
+    async with Rig(tmp_path / "rig") as rig:
+        nodes, spec = await rig.add_nodes("a", "a"), await rig.spec(2, str(program), str(tmp_path / "gate"))
+        await (run := rig.launch(spec, nodes)).report(Started)
+        if moved:
+            checkpoint = await run.cut()
+            await run.stop()
+            run = rig.launch(spec, nodes[::-1], checkpoint)
+        (tmp_path / "gate").touch()
+        assert await rig.printed(await run.report(Exited)) == "1 1 1 1 1 1 1\n" * 2
+
+
+@pytest.mark.skipif(not can_notify(), reason="needs Linux 5.8")
+async def test_an_inline_call_whose_id_cannot_be_changed_fails_the_job(tmp_path):
+    program = build("raw_ids.c", tmp_path)
+    async with Rig(tmp_path / "rig") as rig:
+        spec = await rig.spec(2, str(program), str(tmp_path), "traced")
+        failure = (await rig.launch(spec, await rig.add_nodes("a", "a")).report(Exited)).failure
+    assert "named the process" in failure and "Use the C library's function" in failure

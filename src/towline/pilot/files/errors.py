@@ -45,3 +45,12 @@ class Unmapped(CannotFollow):
             " another, or runs on a node that forbids ptrace. Link to the file from the input directory and give that"
             " program a relative path, or use a dynamically linked program."
         )
+
+
+class Unaimed(CannotFollow):
+    def __init__(self, known_id: int) -> None:
+        super().__init__(
+            f"a system call named the process {known_id} without going through the C library. That id is the job's and"
+            " not the kernel's, and Towline could not change it, since the node forbids ptrace or a debugger is"
+            " attached. Use the C library's function, or a dynamically linked program."
+        )

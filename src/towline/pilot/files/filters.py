@@ -2,29 +2,32 @@
 
 A kernel from 5.8 on hands any other file call to the proxy, which can look at its path. An older one cannot, so there
 such a call kills its process if it could change a file, or miss one that the job has left behind. Reading and writing
-open files is then left to `audit.py`.
+open files is then left to `audit.py`. The newer kernel also hands over a call that names a process by an id which the
+kernel may not know.
 """
 
 import enum
 import errno
+import itertools
 import mmap
 import os
 import re
 import struct
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Iterable, Sequence
 
+from towline.pilot.image.pids import NOBODY
 from towline.pilot.system_calls import FIRST_X32_CALL, absent_ranges
 
 MARK = 0x546F776C696E65  # SHIM_MARK in native/image/syscall.h
 _GUARDED = 800  # in native/files/guard.c
 
 _LOAD, _IF_EQUAL, _IF_AT_LEAST, _IF_ANY_BIT, _RETURN, _JUMP = 0x20, 0x15, 0x35, 0x45, 0x06, 0x05
-_AND, _SHIFT_LEFT, _OR_X, _TO_X = 0x54, 0x64, 0x4C, 0x07
+_AND, _SHIFT_LEFT, _OR_X, _TO_X, _NEGATE = 0x54, 0x64, 0x4C, 0x07, 0x84
 _ALLOW, _KILL, _NOTIFY, _ERROR = 0x7FFF0000, 0x80000000, 0x7FC00000, 0x50000
 _NUMBER_AT, _ARCHITECTURE_AT, _ADDRESS_AT, _ADDRESS_HIGH_AT, _ARGUMENTS_AT = 0, 4, 8, 12, 16
 _NUMBER_BITS = 16
-_MOST_CALL_SITES = {_NOTIFY: 48, _KILL: 100}  # for which the file table has room
+_MOST_STEPS, _MOST_CALL_SITES, _MOST_ID_RANGES = 254, 100, 3  # for which the file table has room
 _X86_64 = 0xC000003E
 # SPEC_ALLOW: or kernels before 5.16 would turn on a mitigation that slows all computing.
 _ALL_THREADS, _SPEC_ALLOW, _NEW_LISTENER, _THREAD_ERRORS = 1, 4, 8, 16
@@ -37,6 +40,7 @@ _OPTIONAL_TRANSFERS = (40, 275, 326, 327, 328)  # sendfile, splice, copy_file_ra
 
 WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 
+_STEP = struct.Struct("HBBI")
 _Step = tuple[int, int, int, int]
 CallSite = tuple[int, int]  # see glibc_calls.py
 PathArguments = tuple[int | None, int]  # which arguments are a directory's descriptor and a path from there
@@ -58,6 +62,14 @@ LOOKS: dict[int, PathArguments] = {
 }
 PATH_CALLS: dict[int, PathArguments] = LOOKS | {Call.OPEN: (None, 0), Call.OPENAT: (0, 1)}
 CHANGES_DIRECTORY = (80, 81)  # chdir and fchdir
+# Which arguments of a call name a process, a thread or a group. The filter looks at the last of them.
+ID_ARGUMENTS: dict[int, tuple[int, ...]] = {
+    **dict.fromkeys((61, 62, 121, 124, 129, 200), (0,)),  # wait4, kill, getpgid, getsid, rt_sigqueueinfo, tkill
+    **dict.fromkeys((142, 143, 144, 145, 148, 203, 204, 314, 315), (0,)),  # those of the scheduler
+    **dict.fromkeys((256, 279, 302, 310, 311, 434), (0,)),  # moving pages, prlimit64, process_vm_*, pidfd_open
+    **dict.fromkeys((101, 140, 141, 247, 251, 252, 298), (1,)),  # ptrace, priorities, waitid, perf_event_open
+    **dict.fromkeys((109, 234, 297, 312), (1, 0)),  # setpgid, tgkill, rt_tgsigqueueinfo, kcmp
+}
 
 
 def can_notify() -> bool:
@@ -69,18 +81,43 @@ def only_looks(number: int, arguments: Sequence[int]) -> bool:
     return number in LOOKS or (number in PATH_CALLS and not arguments[PATH_CALLS[number][1] + 1] & WRITING)
 
 
-def filters(loaders: Sequence[CallSite] | None, glibcs: Sequence[CallSite] | None) -> list[tuple[int, bytes]]:
+def filters(
+    loaders: Sequence[CallSite] | None, glibcs: Sequence[CallSite] | None, restored_ids: Collection[int] = ()
+) -> list[tuple[int, bytes]]:
     """Flags and code, in the order in which a process tries them. A container may have taken the only listener.
 
     `loaders` are the looks that need no trip to the proxy. They are None for a job of the first release, whose shim
     marks no look. `glibcs` are the only unmarked looks that survive where there is no listener. With None, all do.
+    `restored_ids` are those by which the job knows the processes that are restored here.
     """
     flags = _ALL_THREADS | _SPEC_ALLOW
-    fits = glibcs is not None and len(glibcs) <= _MOST_CALL_SITES[_KILL]
-    killing = flags, _program(set(Call) - READS - WRITES, _KILL, glibcs if fits else None)
+    fits = glibcs is not None and len(glibcs) <= _MOST_CALL_SITES
+    killing = flags, _program(set(Call) - READS - WRITES, _KILL, glibcs if fits else None, [])
     if not can_notify():
         return [killing]
-    return [(flags | _NEW_LISTENER | _THREAD_ERRORS, _program(set(Call), _NOTIFY, loaders)), killing]
+    aimed = _if_id_is_unknown(_ranges_around(each for each in restored_ids if each < NOBODY))
+    room = _MOST_STEPS - len(_program(set(Call), _NOTIFY, [], aimed)) // _STEP.size
+    notifying = _program(set(Call), _NOTIFY, loaders and loaders[:room], aimed)
+    return [(flags | _NEW_LISTENER | _THREAD_ERRORS, notifying), killing]
+
+
+def _ranges_around(ids: Iterable[int]) -> list[range]:
+    ids = sorted(ids)
+    gaps = sorted(sorted(itertools.pairwise(ids), key=lambda gap: gap[0] - gap[1])[: _MOST_ID_RANGES - 1])
+    edges = [*ids[:1], *itertools.chain(*gaps), *ids[-1:]]
+    return [range(first, last + 1) for first, last in zip(edges[::2], edges[1::2], strict=True)]
+
+
+def _if_id_is_unknown(ranges: Sequence[range]) -> list[_Step]:
+    """The ids that a first node had are like this kernel's own. They lie in `ranges`, which ascend."""
+    edges = [*(edge for each in ranges for edge in (each.start, each.stop)), NOBODY + 1]
+    test = [_argument(0), (_JUMP, 0, 0, 1), _argument(1), (_IF_ANY_BIT, 0, 1, 1 << 31), (_NEGATE, 0, 0, 0)]
+    for at, edge in enumerate(edges):  # below it, the id is outside a range and inside one in turn
+        test.append((_IF_AT_LEAST, 0, len(edges) - at - at % 2, edge))
+    test += [_end(_NOTIFY), _end(_ALLOW)]
+    calls = enumerate(ID_ARGUMENTS.items())
+    steps = [(_IF_EQUAL, len(ID_ARGUMENTS) - at + 2 * where[-1], 0, number) for at, (number, where) in calls]
+    return [*steps, (_JUMP, 0, 0, len(test)), *test]
 
 
 def _argument(index: int, half: int = 0) -> _Step:
@@ -118,7 +155,7 @@ def _by_number(cases: dict[int, list[_Step]]) -> list[_Step]:
     return steps
 
 
-def _program(calls: set[Call], action: int, passing: Sequence[CallSite] | None) -> bytes:
+def _program(calls: set[Call], action: int, passing: Sequence[CallSite] | None, aimed: list[_Step]) -> bytes:
     """The filter tests the call's number first, so that the kernel can remember which calls are always allowed."""
     unless_marked = [
         *(_argument(5), (_IF_EQUAL, 0, 3, MARK & 0xFFFFFFFF), _argument(5, 1), (_IF_EQUAL, 0, 1, MARK >> 32)),
@@ -141,7 +178,7 @@ def _program(calls: set[Call], action: int, passing: Sequence[CallSite] | None) 
             harmless += [_argument(1), (_IF_EQUAL, 0, 1, os.path.getsize(_LOADER_CACHE)), _end(_ALLOW)]
         cases[Call.MMAP] = [*harmless, *_unless_fd_marked(4, action)]
     # Any other look at a path could reach another file than the submitter's.
-    looks = [*unless_marked[:-1], *_unless_made_at(passing and passing[: _MOST_CALL_SITES[action]]), _end(action)]
+    looks = [*unless_marked[:-1], *_unless_made_at(passing), _end(action)]
     last_cases: dict[int, list[_Step]] = {}
     if action == _NOTIFY:
         cases |= dict.fromkeys(PATH_CALLS, looks)
@@ -157,7 +194,7 @@ def _program(calls: set[Call], action: int, passing: Sequence[CallSite] | None) 
     cases[_TUXCALL] = [_end(_ERROR | _GUARDED)]
     steps = [(_LOAD, 0, 0, _ARCHITECTURE_AT), (_IF_EQUAL, 1, 0, _X86_64), _end(_KILL)]
     steps += [(_LOAD, 0, 0, _NUMBER_AT), (_IF_AT_LEAST, 0, 1, FIRST_X32_CALL), _end(_KILL)]
-    steps += [*_by_number(cases), *_by_number(last_cases)]
+    steps += [*_by_number(cases), *aimed, *_by_number(last_cases)]
     for gap in absent_ranges():
         steps += [(_IF_AT_LEAST, 0, 2, gap.start), (_IF_AT_LEAST, 1, 0, gap.stop), _end(_ERROR | errno.ENOSYS)]
-    return b"".join(struct.pack("HBBI", *step) for step in [*steps, _end(_ALLOW)])
+    return b"".join(_STEP.pack(*step) for step in [*steps, _end(_ALLOW)])

@@ -13,7 +13,7 @@ import re
 from collections.abc import Iterable
 
 from towline.host.elf import parse_linkage
-from towline.pilot.files.filters import PATH_CALLS, CallSite
+from towline.pilot.files.filters import MARK, PATH_CALLS, CallSite
 
 SYSTEMS_LOADER = b"/lib64/ld-linux-x86-64.so.2"
 _SYSCALL, _MOVE_TO_EAX, _WITHIN_BYTES = b"\x0f\x05", b"\xb8", 80
@@ -23,6 +23,7 @@ _MOST_BYTES = 16 << 20
 class Part(enum.Enum):
     LOADER = enum.auto()
     C_LIBRARY = enum.auto()
+    SHIM = enum.auto()
 
 
 @functools.lru_cache(maxsize=256)
@@ -32,9 +33,21 @@ def examine(path: bytes) -> tuple[Part | None, list[CallSite]]:
         if os.path.getsize(path) < _MOST_BYTES:
             with open(path, "rb") as file:
                 code = file.read()
+            if MARK.to_bytes(8, "little") in code:
+                return Part.SHIM, []
             if b"_rtld_global" in code and ((linkage := parse_linkage(code)).needed or linkage.is_library):
                 return Part.C_LIBRARY if linkage.needed else Part.LOADER, _call_sites(code)
     return None, []
+
+
+def part_at(thread: int, address: int) -> Part | None:
+    with open(f"/proc/{thread}/maps", "rb") as maps:
+        for line in maps:
+            start, end = (int(edge, 16) for edge in line.partition(b" ")[0].split(b"-"))
+            if start <= address < end:
+                file = b"/" + line.rstrip(b"\n").partition(b" /")[2]
+                return Part.SHIM if os.path.basename(file).startswith(b"libtowline") else examine(file)[0]
+    return None
 
 
 def _call_sites(code: bytes) -> list[CallSite]:

@@ -1,4 +1,4 @@
-"""Judges the file calls that do not come through the shim: those of static and Go programs, and raw system calls.
+"""Judges the calls that do not come through the shim: those of static and Go programs, and raw system calls.
 
 The kernel holds each such call until it is answered (`filters.py`). This guards against accidents, not attacks.
 """
@@ -17,11 +17,21 @@ from ctypes import c_int
 
 from towline.host.tasks import Tasks
 from towline.pilot.files.errors import Unseen
-from towline.pilot.files.filters import CHANGES_DIRECTORY, PATH_CALLS, READS, WRITES, Call, PathArguments, only_looks
+from towline.pilot.files.filters import (
+    CHANGES_DIRECTORY,
+    ID_ARGUMENTS,
+    PATH_CALLS,
+    READS,
+    WRITES,
+    Call,
+    PathArguments,
+    only_looks,
+)
 from towline.pilot.files.mounts import Mounts
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.raw_paths import RawPaths, path_given, resolve
 from towline.pilot.files.replica import Replica
+from towline.pilot.files.tracer import Tracer
 
 _NOTICE, _RESPONSE = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _RECEIVE, _RESPOND, _GO_ON = 0xC0502100, 0xC0182101, 1
@@ -52,10 +62,12 @@ class Guard:
         replica: Replica,
         outside: Outside,
         paths: RawPaths,
+        tracer: Tracer,
         bring: Callable[[int, bool], Awaitable[None]],
         tasks: Tasks,
     ) -> None:
         self._replica, self._outside, self._paths, self._tasks = replica, outside, paths, tasks
+        self._tracer = tracer
         self._bring = bring  # a file by its id, and whether to keep it current
         self._listeners: set[int] = set()  # one for each process that was started or restored, with its children
         # A listener polls as failed if a signal comes at the wrong moment, and uvloop would then never poll it again.
@@ -92,6 +104,10 @@ class Guard:
         if number in CHANGES_DIRECTORY:
             self._replica.file_table.trailer.has_raw_chdir = True
         try:
+            if number in ID_ARGUMENTS:
+                await self._tracer.aim(thread, address, number, arguments)
+                error = 0
+                return
             changes = number not in CHANGES_DIRECTORY and not only_looks(number, arguments)
             refusal = await self._judge(thread, Call(number), arguments) if changes else 0
             error = refusal or await self._judge_path(thread, address, number, arguments)

@@ -15,7 +15,7 @@ from dataclasses import dataclass
 
 from towline.pilot.files.errors import Unmapped
 from towline.pilot.files.filters import LOOKS, PATH_CALLS, PathArguments
-from towline.pilot.files.glibc_calls import Part, examine
+from towline.pilot.files.glibc_calls import Part, part_at
 from towline.pilot.files.mounts import Mounts
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.outside_inputs import OutsideInputs
@@ -120,14 +120,8 @@ def _use_of(number: int, arguments: Sequence[int]) -> tuple[bool, bool]:
 
 def _is_own_programs(thread: int, address: int) -> bool | None:
     """False for a site's program that runs on its C library. None if the call is the loader's or the shim's."""
-    with open(f"/proc/{thread}/maps", "rb") as maps:
-        for line in maps:
-            start, end = (int(edge, 16) for edge in line.partition(b" ")[0].split(b"-"))
-            file = line.rstrip(b"\n").partition(b" /")[2]
-            if start <= address < end and (
-                os.path.basename(file).startswith(b"libtowline") or examine(b"/" + file)[0] is Part.LOADER
-            ):
-                return None
+    if part_at(thread, address) in (Part.LOADER, Part.SHIM):
+        return None
     with open(f"/proc/{thread}/environ", "rb") as variables:
         is_named_own = b"\0TOWLINE_PROGRAM=" in b"\0" + variables.read()
     return is_named_own or reads_by_itself(b"/proc/%d/exe" % thread)

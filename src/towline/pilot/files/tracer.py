@@ -2,7 +2,8 @@
 
 A thread follows one such program and its children, until each starts a program that loads the shim. A path that would
 lead to the wrong file is replaced for the length of the call, by one in a page that the process is made to map.
-Its signals are translated too: see traced_signals.py.
+Its signals are translated too: see traced_signals.py. Any other program is followed for the length of one call, if it
+names a process there by an id that the kernel does not know.
 """
 
 import asyncio
@@ -17,16 +18,18 @@ import os
 import re
 import signal
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 
 from towline.host.clock import now_s
 from towline.host.descriptors import pidfd_open
-from towline.pilot.files import traced_signals
-from towline.pilot.files.filters import MARK, PATH_CALLS, only_looks
+from towline.pilot.files import raw_ids, traced_signals
+from towline.pilot.files.errors import Unaimed
+from towline.pilot.files.filters import ID_ARGUMENTS, MARK, PATH_CALLS, only_looks
+from towline.pilot.files.glibc_calls import part_at
 from towline.pilot.files.raw_paths import EXECVE, Detour, RawPaths, path_given
 from towline.pilot.files.unobserved import reads_by_itself
-from towline.pilot.image import job_input, layout
-from towline.pilot.image.pids import host_pid_for
+from towline.pilot.image import job_input, layout, procfs
+from towline.pilot.image.pids import NOBODY
 
 _GET_REGISTERS, _SET_REGISTERS, _DETACH, _TO_NEXT_CALL, _SEIZE, _INTERRUPT, _LISTEN = (
     12,
@@ -38,15 +41,16 @@ _GET_REGISTERS, _SET_REGISTERS, _DETACH, _TO_NEXT_CALL, _SEIZE, _INTERRUPT, _LIS
     0x4208,
 )
 _GET_SIGNAL, _SET_SIGNAL = 0x4202, 0x4203
-_OPTIONS = 0x1F  # tell stops at calls from signals; follow fork, vfork and clone; stop after exec
+_MARK_CALLS = 1  # tell stops at calls from signals
+_OPTIONS = _MARK_CALLS | 0x1E  # follow fork, vfork and clone; stop after exec
 _AT_CALL, _AFTER_EXEC, _GROUP_STOP = signal.SIGTRAP | 0x80, 4, 128
 _OWN_TRACEES = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD
 _MMAP, _GETPID, _SYSCALL_BYTES = 9, 39, 2
 _SIGACTION, _KILL, _FCNTL, _PIDFD_SEND_SIGNAL, _OPENS = 13, 62, 72, 424, (2, 257)
-_AIMED_AT_A_PROCESS = (_KILL, 121, 124, 203, 204, 302, 434)  # getpgid, getsid, affinities, prlimit64 and pidfd_open
-_WAIT4, _WAITID = 61, 247
+_SIGNAL_AT = {_KILL: 1, 200: 1, 234: 2}  # by call: also tkill and tgkill
 _STARTS = (56, 57, 58, EXECVE, 435)  # clone, fork, vfork and clone3
 _NOT_YET_MADE = -errno.ENOSYS  # the result register, at the stop before a call
+_TO_BE_MADE_AGAIN = -512  # ERESTARTSYS
 _ARGUMENTS = ("rdi", "rsi", "rdx", "r10", "r8", "r9")
 _LOOK_AGAIN_S = 0.1
 
@@ -69,6 +73,7 @@ class Tracer:
         self._paths, self._on_error = paths, on_error
         self._unfollowed: set[int] = set()  # pidfds
         self._last_unfollowed_s = -math.inf
+        self._attaching = asyncio.Lock()
 
     def missed_any_since(self, instant_s: float) -> bool:
         """Whether a program that could not be traced, and so may have got the queue's signals, has run since then."""
@@ -96,6 +101,65 @@ class Tracer:
         threading.Thread(target=family.follow, args=(thread, attached), name="tracer", daemon=True).start()
         if not await asyncio.shield(asyncio.wrap_future(attached)):
             self._watch_unfollowed(thread)
+
+    async def aim(self, thread: int, address: int, number: int, arguments: Sequence[int]) -> None:
+        """For a call at `address` that the filter holds. If its ids are wrong, it is broken off and made again."""
+        changed = raw_ids.with_host_ids(thread, number, arguments)
+        known = [ctypes.c_int(old).value for old, new in zip(arguments, changed, strict=True) if old != new]
+        if not known or (abs(known[0]) < NOBODY and number != raw_ids.PTRACE and part_at(thread, address)):
+            return  # the latter: the shim has translated it, to an id that a restored process once had
+        async with self._attaching:  # a signal makes a thread ask again
+            if os.path.exists(f"/proc/self/task/{int(procfs.table(thread, 'status')[b'TracerPid'])}"):
+                return
+            stopped = concurrent.futures.Future[bool]()
+            threading.Thread(target=_follow_call, args=(thread, address, stopped), name="tracer", daemon=True).start()
+            if not await asyncio.shield(asyncio.wrap_future(stopped)) and procfs.stat(thread).state not in b"ZX":
+                raise Unaimed(known[0])
+
+
+def _follow_call(thread: int, address: int, stopped: concurrent.futures.Future[bool]) -> None:
+    """If a signal comes first, the thread is let go, and the filter holds its call again afterwards."""
+    if _ptrace(_SEIZE, thread, 0, _MARK_CALLS):
+        return stopped.set_result(False)
+    _ptrace(_INTERRUPT, thread, 0, 0)
+    registers, put_back = _Registers(), None
+    with contextlib.suppress(ChildProcessError):
+        while os.WIFSTOPPED(status := os.waitpid(-1, _OWN_TRACEES)[1]):
+            number, event, request = os.WSTOPSIG(status), status >> 16, _DETACH
+            _ptrace(_GET_REGISTERS, thread, 0, ctypes.addressof(registers))
+            if not stopped.done():
+                stopped.set_result(True)
+            if number == _AT_CALL and put_back:
+                put_back(registers)
+            elif number == _AT_CALL and registers.rip == address:
+                put_back, request = _aim(thread, registers, has_shim=True), _TO_NEXT_CALL
+            elif event and (number, registers.rip, registers.rax) == (signal.SIGTRAP, address, _TO_BE_MADE_AGAIN):
+                request = _TO_NEXT_CALL
+            _ptrace(_SET_REGISTERS, thread, 0, ctypes.addressof(registers))
+            _ptrace(request, thread, 0, 0 if event or number == _AT_CALL else number)
+    if not stopped.done():
+        stopped.set_result(True)
+
+
+def _aim(
+    thread: int, registers: _Registers, family: Container[int] = (), *, has_shim: bool = False
+) -> Callable[[_Registers], None]:
+    """Gives a call the kernel's ids, and the stand-in of its signal. Returns what puts the arguments back."""
+    number, arguments = registers.number, [getattr(registers, name) for name in _ARGUMENTS]
+    changed = raw_ids.with_host_ids(thread, number, arguments, family)
+    had_known_id = changed != arguments
+    if number == _PIDFD_SEND_SIGNAL and not arguments[2]:  # or else its siginfo names the signal too
+        changed[1] = traced_signals.stand_in(ctypes.c_int(arguments[1]).value)
+    elif number in _SIGNAL_AT and (has_shim or not os.path.exists(f"/proc/{thread}/task/{changed[0]}")):
+        changed[_SIGNAL_AT[number]] = traced_signals.stand_in(ctypes.c_int(arguments[_SIGNAL_AT[number]]).value)
+    _set_arguments(registers, changed)
+
+    def put_back(after: _Registers) -> None:
+        _set_arguments(after, arguments)
+        if had_known_id:
+            after.rax = raw_ids.known_result(thread, number, arguments, after.rax)
+
+    return put_back
 
 
 class _Family:
@@ -157,18 +221,18 @@ class _Family:
                 return _TO_NEXT_CALL, 0
             self._forget(thread)
             return _DETACH, 0
+        if registers.number == raw_ids.WAIT4 and registers.rax > 0:
+            traced_signals.mend_wait_status(thread, registers.rsi, is_siginfo=False)
+        elif registers.number == raw_ids.WAITID and registers.rax == 0:
+            traced_signals.mend_wait_status(thread, registers.rdx, is_siginfo=True)
         if put_back := self._after_call.pop(thread, None):
             put_back(registers)
         elif registers.rax != _NOT_YET_MADE:
-            if registers.number == _WAIT4 and registers.rax > 0:
-                traced_signals.mend_wait_status(thread, registers.rsi, is_siginfo=False)
-            elif registers.number == _WAITID and registers.rax == 0:
-                traced_signals.mend_wait_status(thread, registers.rdx, is_siginfo=True)
             return _TO_NEXT_CALL, 0
         elif self._to_unignore.get(thread):
             self._unignore(thread, registers)
-        elif registers.number in (*_AIMED_AT_A_PROCESS, _PIDFD_SEND_SIGNAL):
-            self._before_aiming(thread, registers)
+        elif registers.number in (*ID_ARGUMENTS, _PIDFD_SEND_SIGNAL):
+            self._after_call[thread] = _aim(thread, registers, self._members)
         elif registers.number in PATH_CALLS:
             self._before_call(thread, registers)
         _ptrace(_SET_REGISTERS, thread, 0, ctypes.addressof(registers))
@@ -188,20 +252,6 @@ class _Family:
             return self._map_page(thread, registers, before)
         _set_arguments(registers, (self._to_unignore[thread].pop(), self._pages[thread], 0, 8, 0, 0))
         registers.number, self._after_call[thread] = _SIGACTION, lambda after: _repeat_call(after, before)
-
-    def _before_aiming(self, thread: int, registers: _Registers) -> None:
-        arguments = [getattr(registers, name) for name in _ARGUMENTS]
-        if registers.number in _AIMED_AT_A_PROCESS:
-            registers.rdi = host_pid_for(thread, ctypes.c_int(registers.rdi).value)
-        if registers.number == _KILL:
-            is_for_outsider = registers.rdi != thread and not os.path.exists(f"/proc/{thread}/task/{registers.rdi}")
-        else:
-            is_for_outsider = (
-                registers.number == _PIDFD_SEND_SIGNAL and not registers.rdx
-            )  # or else its siginfo names the signal too
-        if is_for_outsider:
-            registers.rsi = traced_signals.stand_in(ctypes.c_int(registers.rsi).value)
-        self._after_call[thread] = lambda after: _set_arguments(after, arguments)
 
     def _before_call(self, thread: int, registers: _Registers) -> None:
         before, arguments = _Registers.from_buffer_copy(registers), [getattr(registers, name) for name in _ARGUMENTS]
@@ -269,7 +319,8 @@ def _repeat_call(after: _Registers, before: _Registers) -> None:
 def _to_host_process(thread: int, number: int, arguments: Sequence[int]) -> Detour | None:
     with contextlib.suppress(OSError):  # the call is about to fail by itself
         if found := re.fullmatch(rb"/proc/(\d{7,10})(/.*|)", path := path_given(thread, PATH_CALLS[number], arguments)):
-            return Detour(PATH_CALLS[number][1], path, b"/proc/%d%s" % (host_pid_for(thread, int(found[1])), found[2]))
+            host_id = raw_ids.host_id(thread, int(found[1]))
+            return Detour(PATH_CALLS[number][1], path, b"/proc/%d%s" % (host_id, found[2]))
     return None
 
 

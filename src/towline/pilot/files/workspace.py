@@ -5,7 +5,7 @@ import contextlib
 import errno
 import logging
 import os
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
 from towline.host.heap import release_unused_memory
@@ -103,6 +103,7 @@ class Workspace:
         file_table.set_changeable(self._outside.changeable)
         self._raw_paths = RawPaths(replica, self._outside, self._inputs)
         self._glibc_calls, self._has_own_system = GlibcCalls(), False
+        self._restored_ids: Collection[int] = ()
         self.add_glibcs([SYSTEMS_LOADER])
 
         self._tracer = tracer = Tracer(self._raw_paths, self._on_error)
@@ -115,7 +116,7 @@ class Workspace:
             **TurnRequests(file_table, self._token, self._locks, self._deadlocks, self._markers).handlers,
             **OutsideRequests(replica, self._outside, self._inputs, self._identities, self._shared_memory).handlers,
         }
-        guard = Guard(replica, self._outside, self._raw_paths, self._content_requests.bring, tasks)
+        guard = Guard(replica, self._outside, self._raw_paths, tracer, self._content_requests.bring, tasks)
         self._requests = Requests(context, replica, exchange, guard, handlers, tasks)
         self._laying_out: asyncio.Future[None] | None = None
         self._own_restarts = context.launch.spec.checkpoint == "files"
@@ -205,9 +206,17 @@ class Workspace:
     def add_glibcs(self, paths: Iterable[bytes]) -> None:
         """Takes note of the loaders and C libraries among these files, before processes that run on them start."""
         self._glibc_calls.add(paths)
+        self._set_filters()
+
+    def note_restored_ids(self, ids: Collection[int]) -> None:
+        """Before the processes that the job knows by these ids are restored."""
+        self._restored_ids = ids
+        self._set_filters()
+
+    def _set_filters(self) -> None:
         loaders = self._glibc_calls.of_loaders() if self._context.launch.level >= 1 else None
         glibcs = self._glibc_calls.of_all() if loaders and self._has_own_system else None
-        self._replica.file_table.set_filters(filters(loaders, glibcs))
+        self._replica.file_table.set_filters(filters(loaders, glibcs, self._restored_ids))
 
     def all_readable(self) -> contextlib.AbstractContextManager[None]:
         """For while processes are restored: they may have files open that their modes no longer let anyone reach."""

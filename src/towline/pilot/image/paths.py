@@ -7,7 +7,7 @@ differ from node to node. So it is given paths through the run directory, which 
 import errno
 import itertools
 import os
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Protocol
 
@@ -25,6 +25,8 @@ class LazyFiles(JobFiles, Protocol):
     """The owner of a root whose files may have lost their names, or may not have their contents on this node yet."""
 
     def locate(self, device: int, inode: int, /) -> Path | None: ...
+
+    def note_restored_ids(self, ids: Collection[int], /) -> None: ...
 
 
 def _below(path: bytes, directory: bytes) -> bytes | None:

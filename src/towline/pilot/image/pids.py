@@ -4,7 +4,6 @@ An id is the host's, below a generation. Each node of each incarnation has a gen
 processes of a job have one id: they share $TMPDIR, and name files after their ids.
 """
 
-import contextlib
 import re
 import struct
 from collections.abc import Collection, Iterable
@@ -18,8 +17,9 @@ from towline.pilot.image.layout import RUN_DIR_FD
 MAX_PROCESSES = 1023  # of one rank; the rank parent takes one more entry
 _RANK_VARIABLE = re.compile(rb"(?:^|\0)TOWLINE_RANK=(-?\d+)\0")
 _HOST_PID_BITS = 22
+NOBODY = 1 << _HOST_PID_BITS  # above all of the kernel's ids. The library gives it for one that is stale
 _GENERATIONS = 511  # and 0, which leaves the host's ids as they are, and so is never for a restored rank
-_SHORT_IDS, _WINDOW_FILE = range(1 << _HOST_PID_BITS, 10**7), "pid-window"
+_SHORT_IDS, _WINDOW_FILE = range(NOBODY + 1, 10**7), "pid-window"
 GENERATIONS_OF_VERSION_5 = range(256)  # such an image does not say which it holds
 
 
@@ -80,6 +80,25 @@ class PidTable:
             return self.window.first + offset
         return self.restored.get(host_pid, host_pid | self.generation << _HOST_PID_BITS)
 
+    def host_pid(self, pid: int) -> int:
+        """An id that is not of this table stays as it is."""
+        if 0 <= (offset := pid - self.window.first) < self.window.size:
+            return (self.window.first_host + offset) % self.window.host_limit
+        of_generation = pid % NOBODY if pid >> _HOST_PID_BITS == self.generation else pid
+        return next((host_pid for host_pid, known in self.restored.items() if known == pid), of_generation)
+
+    @classmethod
+    def of_process(cls, pid: int) -> "PidTable":
+        """Raises OSError if it has gone, or if its rank has the host's ids."""
+        if (rank := rank_of(pid)) is None:
+            return cls()
+        run_dir = Path(f"/proc/{pid}/fd/{RUN_DIR_FD}")
+        (generation, _), *pairs = struct.iter_unpack("2i", _path(run_dir, rank).read_bytes())
+        table = cls(generation, restored={host_id: program_id for program_id, host_id in pairs})
+        if not pairs and (run_dir / _WINDOW_FILE).exists():
+            table.window = Window(*struct.unpack("4i", (run_dir / _WINDOW_FILE).read_bytes()))
+        return table
+
     def publish(self, run_dir: Path, rank: int) -> None:
         pairs = [pid for host_pid, program_pid in self.restored.items() for pid in (program_pid, host_pid)]
         table = struct.pack(f"{2 + len(pairs)}i", self.generation, len(self.restored), *pairs)
@@ -93,21 +112,6 @@ class PidTable:
     @staticmethod
     def withdraw(run_dir: Path, rank: int) -> None:
         _path(run_dir, rank).unlink(missing_ok=True)
-
-
-def host_pid_for(asker: int, pid: int) -> int:
-    """Of a process or group that the process `asker` names, though it has no library to translate for it."""
-    with contextlib.suppress(OSError):
-        if abs(pid) >> _HOST_PID_BITS and (rank := rank_of(asker)) is not None:
-            run_dir = Path(f"/proc/{asker}/fd/{RUN_DIR_FD}")
-            (generation, _), *pairs = struct.iter_unpack("2i", _path(run_dir, rank).read_bytes())
-            host_pid: int = dict(pairs).get(abs(pid), abs(pid) ^ generation << _HOST_PID_BITS)
-            if not pairs and abs(pid) in _SHORT_IDS and (run_dir / _WINDOW_FILE).exists():
-                window = Window(*struct.unpack("4i", (run_dir / _WINDOW_FILE).read_bytes()))
-                if 0 <= (offset := abs(pid) - window.first) < window.size:
-                    host_pid = (window.first_host + offset) % window.host_limit
-            return host_pid if pid > 0 else -host_pid
-    return pid
 
 
 def rank_of(pid: int) -> int | None:

@@ -101,7 +101,7 @@ class Processes:
 
     def __init__(self, context: NodeContext, roots: Mapping[str, Path], lazy_files: LazyFiles | None = None) -> None:
         self._context = context
-        self._roots = Roots(roots, lazy_files)
+        self._roots, self._lazy_files = Roots(roots, lazy_files), lazy_files
         writable = context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")
         self._writable = tuple(os.fsencode(os.path.realpath(path)).rstrip(b"/") + b"/" for path in writable if path)
         self._stable = StablePaths(context.run_dir, roots)
@@ -179,6 +179,8 @@ class Processes:
         images = await read_images(self._context.reader, (await self._read_nodes(saved)).manifests, stdio.keys())
         glibcs = (copy for image in images.values() for copy in image.copies if _MAY_BE_GLIBC.search(copy.path))
         await self._software.restore(_names_in_bundle(images.values()), await together(map(self._copies.find, glibcs)))
+        if self._lazy_files:
+            self._lazy_files.note_restored_ids([each.pid for image in images.values() for each in image.processes])
         restoration = Restoration(
             self._context, self._rank_parent, self._roots, self._copies, self._names, self._threads, self._generation
         )
