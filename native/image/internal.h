@@ -159,6 +159,9 @@ int host_signal(int signal);
 int program_signal(int signal);
 const sigset_t *host_signals(const sigset_t *set, sigset_t *copy);
 void allow_parking(int how);
+int send_signal(int host_pid, int signal);
+int starts_untraced_program(void);
+void set_shield_for_go(sighandler_t handler);
 unsigned long block_signals(void);
 void restore_signals(unsigned long mask);
 #define HOST_SIGNALS(set) host_signals(set, &(sigset_t){0})

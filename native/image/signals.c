@@ -200,6 +200,28 @@ EXPORT int signalfd(int fd, const sigset_t *set, int flags) {
     return shim_active() ? (errno = ENOSYS, -1) : NEXT(signalfd)(fd, set, flags);
 }
 
+/* Go drops a stand-in, so on a node that has run a program which it could not trace, the real signal goes first. All
+ * other processes ignore it. */
+int send_signal(int host_pid, int signal) {
+    int is_shielded = host_signal(signal) != signal && signal != SIG_PARK;
+    int has_sent = is_shielded && !SYS(access, RUN_DIR "/untraced", F_OK) && !SYS(kill, host_pid, signal);
+    return NEXT(kill)(host_pid, host_signal(signal)) && !has_sent ? -1 : 0;
+}
+
+int starts_untraced_program(void) {
+    char path[64];
+    put_decimal(stpcpy(path, RUN_DIR "/untraced/"), SYS(gettid));
+    return !SYS(unlink, path);
+}
+
+/* Go keeps these two ignored if it finds them so. */
+void set_shield_for_go(sighandler_t handler) {
+    struct sigaction stand_in;
+    for (int signal = SIGHUP; signal <= SIGINT; signal++)
+        if (!NEXT(sigaction)(host_signal(signal), 0, &stand_in) && stand_in.sa_handler != SIG_IGN)
+            NEXT(sigaction)(signal, &(struct sigaction){.sa_handler = handler}, 0);
+}
+
 /* pilot/files/tracer.py takes the call for SIG_PARK as the sign that the shield is up. */
 void set_up_signals(void) {
     NEXT(sigaction)(host_signal(SIG_PARK), &(struct sigaction){.sa_handler = SIG_IGN}, 0);

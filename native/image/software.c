@@ -93,7 +93,10 @@ long shim_execute(const char *path, const char *given, char *const *argv, char *
     shim_enter();
     int has_own_memory = SYS(getpid) == own_pid;
     if (!has_own_memory) shim_leave(); /* its parent waits for it in such a section */
+    int is_untraced = starts_untraced_program();
+    if (is_untraced) set_shield_for_go(SIG_DFL);
     long error = ask_and_execute(path, given, argv, env);
+    if (is_untraced) set_shield_for_go(SIG_IGN);
     if (has_own_memory) shim_leave();
     return error;
 }

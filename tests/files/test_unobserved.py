@@ -19,6 +19,7 @@ from towline.pilot.contracts import CannotCut
 from towline.pilot.files import filters, guard, tracer, unwatched
 from towline.pilot.files.glibc_calls import SYSTEMS_LOADER
 from towline.pilot.files.unobserved import reads_by_itself
+from towline.pilot.image import owner
 from towline.protocol.orders import Exited, Started
 
 new_kernel = pytest.mark.skipif(not filters.can_notify(), reason="needs Linux 5.8")
@@ -336,7 +337,11 @@ at = raw_mmap(0, 100_000, mmap.PROT_READ, mmap.MAP_SHARED, os.open('data', 0), 0
 
 
 @pytest.mark.skipif(not shutil.which("go"), reason="needs Go")
-async def test_a_go_program_gets_the_jobs_signals_and_not_the_queues(job, tmp_path):
+@pytest.mark.parametrize("is_traced", [True, False])
+async def test_a_go_program_gets_the_jobs_signals_and_not_the_queues(job, tmp_path, monkeypatch, is_traced):
+    """Where it cannot be traced, a queue's signal ends the incarnation instead."""
+    if not is_traced:
+        monkeypatch.setattr(tracer, "_ptrace", lambda *_: -1)
     env = {"PATH": os.environ["PATH"], "HOME": str(tmp_path), "CGO_ENABLED": "0"}
     subprocess.run(["go", "build", "-o", tmp_path, Path(__file__).parent / "programs/waiter.go"], env=env, check=True)
     (a,) = await job.start(1)
@@ -344,6 +349,9 @@ async def test_a_go_program_gets_the_jobs_signals_and_not_the_queues(job, tmp_pa
     for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         await a(start, path=str(tmp_path / "waiter"))
         assert await a("(tool.send_signal(number), tool.wait(60))[1]", number=int(number)) == -number
+    assert await a.shell("trap 'echo caught' TERM; kill $$; :") == "caught\n"
+    if not is_traced:
+        return
     pid = await a(start, path=str(tmp_path / "waiter"))
     for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT):
         os.kill(pid, number)
@@ -355,3 +363,12 @@ async def test_a_static_parent_sees_the_signal_that_it_sent(job):
     (a,) = await job.start(1)
     script = "/bin/sh -c 'echo >up; exec /bin/sleep 60' & until [ -e up ]; do :; done; kill $!; wait $!; echo $?"
     assert await a.shell(f"busybox sh -c {shlex.quote(script)}") == "143\n"
+
+
+async def test_a_static_program_sees_the_ids_of_the_ranks_first_account(job):
+    """The first account is only said to be another."""
+    (a,) = await job.start(1)
+    name = await a.shell("id -un")
+    owner.publish(Path(job.environment(0)["TOWLINE_RUN_DIR"]), 0, (4242, 4343))
+    script = "touch f; busybox id -u; busybox id -g; busybox stat -c %u:%g f; busybox chown 4242:4343 /dev/stdout"
+    assert await a.shell(f"{script}; busybox whoami") == f"4242\n4343\n4242:4343\n{name}"

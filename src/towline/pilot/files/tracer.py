@@ -2,7 +2,7 @@
 
 A thread follows one such program and its children, until each starts a program that loads the shim. A path that would
 lead to the wrong file is replaced for the length of the call, by one in a page that the process is made to map.
-Its signals are translated too: see traced_signals.py. Any other program is followed for the length of one call, if it
+Its signals and ids are translated too. Any other program is followed for the length of one call, if it
 names a process there by an id that the kernel does not know.
 """
 
@@ -19,6 +19,7 @@ import re
 import signal
 import threading
 from collections.abc import Callable, Container, Sequence
+from pathlib import Path
 
 from towline.host.clock import now_s
 from towline.host.descriptors import pidfd_open
@@ -27,6 +28,7 @@ from towline.pilot.files.errors import Unaimed
 from towline.pilot.files.filters import ID_ARGUMENTS, MARK, PATH_CALLS, only_looks
 from towline.pilot.files.glibc_calls import part_at
 from towline.pilot.files.raw_paths import EXECVE, Detour, RawPaths, path_given
+from towline.pilot.files.traced_owner import TracedOwner
 from towline.pilot.files.unobserved import reads_by_itself
 from towline.pilot.image import job_input, layout, procfs
 from towline.pilot.image.pids import NOBODY
@@ -69,8 +71,8 @@ class _Registers(ctypes.Structure):
 
 
 class Tracer:
-    def __init__(self, paths: RawPaths, on_error: Callable[[BaseException], None]) -> None:
-        self._paths, self._on_error = paths, on_error
+    def __init__(self, run_dir: Path, paths: RawPaths, on_error: Callable[[BaseException], None]) -> None:
+        self._untraced_dir, self._paths, self._on_error = run_dir / layout.UNTRACED_DIR, paths, on_error
         self._unfollowed: set[int] = set()  # pidfds
         self._last_unfollowed_s = -math.inf
         self._attaching = asyncio.Lock()
@@ -87,6 +89,8 @@ class Tracer:
             self._last_unfollowed_s = now_s()
 
         self._last_unfollowed_s = now_s()
+        self._untraced_dir.mkdir(exist_ok=True)
+        (self._untraced_dir / str(thread)).touch()
         with contextlib.suppress(OSError):  # it has ended, or the kernel is older than 5.3
             self._unfollowed.add(pidfd := pidfd_open(thread))
             asyncio.get_running_loop().add_reader(pidfd, on_end, pidfd)
@@ -145,7 +149,7 @@ def _aim(
     thread: int, registers: _Registers, family: Container[int] = (), *, has_shim: bool = False
 ) -> Callable[[_Registers], None]:
     """Gives a call the kernel's ids, and the stand-in of its signal. Returns what puts the arguments back."""
-    number, arguments = registers.number, [getattr(registers, name) for name in _ARGUMENTS]
+    number, arguments = registers.number, _arguments_in(registers)
     changed = raw_ids.with_host_ids(thread, number, arguments, family)
     had_known_id = changed != arguments
     if number == _PIDFD_SEND_SIGNAL and not arguments[2]:  # or else its siginfo names the signal too
@@ -170,6 +174,7 @@ class _Family:
     ) -> None:
         self._paths, self._loop, self._on_error = paths, loop, on_error
         self._has_started = False
+        self._owner: TracedOwner | None = None
         self._members: set[int] = set()  # every thread that it has had
         self._to_unignore: dict[int, list[int]] = {}  # signals, by thread
         self._leaving: set[int] = set()  # threads that are loading the shim, and have no shield yet
@@ -178,6 +183,7 @@ class _Family:
 
     def follow(self, thread: int, attached: concurrent.futures.Future[bool]) -> None:
         if is_attached := _ptrace(_SEIZE, thread, 0, _OPTIONS) == 0:
+            self._owner = TracedOwner.of(thread)
             _ptrace(_INTERRUPT, thread, 0, 0)
         attached.set_result(is_attached)
         with contextlib.suppress(ChildProcessError):
@@ -225,16 +231,23 @@ class _Family:
             traced_signals.mend_wait_status(thread, registers.rsi, is_siginfo=False)
         elif registers.number == raw_ids.WAITID and registers.rax == 0:
             traced_signals.mend_wait_status(thread, registers.rdx, is_siginfo=True)
+        arguments, has_returned = _arguments_in(registers), registers.rax != _NOT_YET_MADE
+        if self._owner and has_returned:
+            registers.rax = self._owner.known_result(thread, registers.number, arguments, registers.rax)
         if put_back := self._after_call.pop(thread, None):
             put_back(registers)
-        elif registers.rax != _NOT_YET_MADE:
-            return _TO_NEXT_CALL, 0
+        elif has_returned:
+            if not self._owner:
+                return _TO_NEXT_CALL, 0
         elif self._to_unignore.get(thread):
             self._unignore(thread, registers)
         elif registers.number in (*ID_ARGUMENTS, _PIDFD_SEND_SIGNAL):
             self._after_call[thread] = _aim(thread, registers, self._members)
         elif registers.number in PATH_CALLS:
             self._before_call(thread, registers)
+        elif self._owner and (changed := self._owner.host_arguments(registers.number, arguments)):
+            _set_arguments(registers, changed)
+            self._after_call[thread] = lambda after: _set_arguments(after, arguments)
         _ptrace(_SET_REGISTERS, thread, 0, ctypes.addressof(registers))
         return _TO_NEXT_CALL, 0
 
@@ -254,13 +267,13 @@ class _Family:
         registers.number, self._after_call[thread] = _SIGACTION, lambda after: _repeat_call(after, before)
 
     def _before_call(self, thread: int, registers: _Registers) -> None:
-        before, arguments = _Registers.from_buffer_copy(registers), [getattr(registers, name) for name in _ARGUMENTS]
+        before, arguments = _Registers.from_buffer_copy(registers), _arguments_in(registers)
         try:
             if (fd := _job_input_opened(thread, registers.number, arguments)) is not None:
                 closes = arguments[PATH_CALLS[registers.number][1] + 1] & os.O_CLOEXEC
                 _set_arguments(registers, (fd, fcntl.F_DUPFD_CLOEXEC if closes else fcntl.F_DUPFD, 0, 0, 0, 0))
                 registers.number = _FCNTL
-            elif detour := _to_host_process(thread, registers.number, arguments) or self._ask(
+            elif detour := self._to_nodes_own(thread, registers.number, arguments) or self._ask(
                 thread, registers.rip, registers.number, arguments
             ):
                 if thread not in self._pages:
@@ -278,6 +291,16 @@ class _Family:
         if only_looks(before.number, arguments) and self._paths.is_unwatched:  # or the filter may kill it
             registers.r9 = MARK
         self._after_call[thread] = lambda after: _set_arguments(after, arguments)
+
+    def _to_nodes_own(self, thread: int, number: int, arguments: Sequence[int]) -> Detour | None:
+        """For a path that has a process's id in it, or that of a file which lists users' ids."""
+        where = PATH_CALLS[number]
+        with contextlib.suppress(OSError):  # the call is about to fail by itself
+            if found := re.fullmatch(rb"/proc/(\d{7,10})(/.*|)", path := path_given(thread, where, arguments)):
+                return Detour(where[1], path, b"/proc/%d%s" % (raw_ids.host_id(thread, int(found[1])), found[2]))
+            if self._owner and only_looks(number, arguments) and (copy := self._owner.account_file(path)):
+                return Detour(where[1], path, copy)
+        return None
 
     def _map_page(self, thread: int, registers: _Registers, before: _Registers) -> None:
         """Has the thread map a page for paths, and then repeat its call.
@@ -316,20 +339,16 @@ def _repeat_call(after: _Registers, before: _Registers) -> None:
     after.rax, after.rip = before.number, before.rip - _SYSCALL_BYTES
 
 
-def _to_host_process(thread: int, number: int, arguments: Sequence[int]) -> Detour | None:
-    with contextlib.suppress(OSError):  # the call is about to fail by itself
-        if found := re.fullmatch(rb"/proc/(\d{7,10})(/.*|)", path := path_given(thread, PATH_CALLS[number], arguments)):
-            host_id = raw_ids.host_id(thread, int(found[1]))
-            return Detour(PATH_CALLS[number][1], path, b"/proc/%d%s" % (host_id, found[2]))
-    return None
-
-
 def _job_input_opened(thread: int, number: int, arguments: Sequence[int]) -> int | None:
     if number in _OPENS:
         with contextlib.suppress(OSError):  # the call is about to fail by itself
             where = PATH_CALLS[number]
             return job_input.descriptor_named(thread, path_given(thread, where, arguments), arguments[where[1] + 1])
     return None
+
+
+def _arguments_in(registers: _Registers) -> list[int]:
+    return [getattr(registers, name) for name in _ARGUMENTS]
 
 
 def _set_arguments(registers: _Registers, values: Sequence[int]) -> None:

@@ -106,7 +106,7 @@ class Workspace:
         self._restored_ids: Collection[int] = ()
         self.add_glibcs([SYSTEMS_LOADER])
 
-        self._tracer = tracer = Tracer(self._raw_paths, self._on_error)
+        self._tracer = tracer = Tracer(context.run_dir, self._raw_paths, self._on_error)
         self._content_requests = ContentRequests(replica, exchange, self._claims, content, cuts, tracer, tasks)
         self._mending = Mending(replica, exchange)
         handlers = {

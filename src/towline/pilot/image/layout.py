@@ -12,6 +12,7 @@ PAGE_BYTES = 4096
 RUN_DIR_FD = 1023
 RUN_DIR = f"/proc/self/fd/{RUN_DIR_FD}"
 SOCKET_NAME = "image.sock"
+UNTRACED_DIR = "untraced"  # has a file for each thread that is about to start a program which cannot be traced
 
 PARK_SIGNAL = signal.SIGURG
 # The kernel ignores these in a rank. The program gets the last real-time signals in their place, in this order.

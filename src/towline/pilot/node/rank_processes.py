@@ -212,10 +212,14 @@ class RankProcesses:
     def signal_ranks(self, number: int) -> None:
         """To each rank's process group, as mpiexec does."""
         stand_in = layout.FIRST_STAND_IN + layout.SHIELDED.index(signal.Signals(number))
+        has_untraced = number != layout.PARK_SIGNAL and (self._context.run_dir / layout.UNTRACED_DIR).exists()
         for rank, pid in self.processes.pids().items():
             if pid and rank in self._mpi_ranks:
                 with contextlib.suppress(ProcessLookupError):
-                    os.killpg(os.getpgid(pid), stand_in)
+                    group = os.getpgid(pid)
+                    if has_untraced:  # as in native/image/signals.c
+                        os.killpg(group, number)
+                    os.killpg(group, stand_in)
 
     def release(self) -> None:
         self._parked = False
