@@ -16,11 +16,15 @@ __all__ = ["built"]
 HABITS = PROGRAMS.parents[1] / "fabric" / "programs" / "habits.c"
 LAYOUT = [("a", [0, 1]), ("b", [2, 3])]
 MPICH_4 = Mpi(
-    {".c": ["mpicc.mpich"], ".f90": ["mpifort.mpich"]},
+    {".c": ["mpicc.mpich"], ".cpp": ["mpicxx.mpich"], ".f90": ["mpifort.mpich"]},
     ["mpiexec.mpich", "-hosts", "127.0.0.1", "-iface", "lo"],
     env={"UCX_TLS": "self,sm", "UCX_LOG_LEVEL": "error"},
 )
 STOCK = MPIS | {"mpich": MPICH_4}
+_BIN = Path(sys.prefix, "bin")
+OWN = Mpi(
+    {".c": [_BIN / "mpicc"], ".cpp": [_BIN / "mpicxx"]}, [_BIN / "mpiexec", "-hosts", "127.0.0.1", "-iface", "lo"]
+)
 CASES = {
     "communicators": ["callbacks", "early_free", "two_orders"],
     "progress": ["null_requests", "sends", "epochs", "buffered", "in_turn"],
@@ -94,10 +98,19 @@ async def test_a_broadcast_may_be_shorter_than_its_room(tmp_path, habits, name):
 
 @pytest.mark.parametrize(("name", "expected"), [("mpich", "refused 1"), ("intel", "accepted 1"), ("own", "refused 4")])
 def test_a_program_gets_the_ways_of_the_mpi_that_it_was_built_with(towline, name, expected):
-    (STOCK.get(name) or Mpi({".c": [Path(sys.prefix, "bin", "mpicc")]}, [])).build(HABITS, towline.cwd)
+    STOCK.get(name, OWN).build(HABITS, towline.cwd)
     done = towline("run", "-n", 4, "--", "./model", "aliases", "no_dimension")
     assert done.stdout == f"{expected} done\n" * 4
     assert ("Pass MPI_IN_PLACE" in done.stderr) == expected.startswith("refused")
+
+
+@pytest.mark.parametrize("name", ["mpich", "intel", "own"])
+def test_a_call_returns_what_it_would_at_home_after_the_programs_error_handler(towline, name):
+    mpi = STOCK.get(name, OWN)
+    mpi.build("handlers.cpp", towline.cwd, *["-DOLD_BINDINGS"] * (name != "own"))
+    expected = mpi.run(towline.cwd, 1, "./model")[0]
+    assert ("send 6 1" in expected) == (name != "own")
+    assert towline("run", "-n", 1, "--", "./model").stdout == expected
 
 
 UNWEIGHTED = """

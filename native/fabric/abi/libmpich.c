@@ -1,6 +1,5 @@
 /* Debian's programs ask for libmpich.so.12, and the wheel calls it libmpi.so.12. This library has the first name,
  * depends on the second, and adds what MPICH 4's Fortran and C++ bindings need and MPICH 5 has dropped. */
-#include <stdio.h>
 #include <stdlib.h>
 
 #define RENAMED(what) \
@@ -43,8 +42,4 @@ void init_op(struct cxx_handle *op, cxx_function *function, _Bool commutes) {
 
 void MPII_Op_set_cxx(void) { abort(); } /* only the function that init_op hides calls it */
 
-void MPII_Errhandler_set_cxx(void) {
-    fputs("towline: Create_errhandler of the old C++ bindings is not supported: call MPI_Comm_create_errhandler\n",
-          stderr);
-    _Exit(1);
-}
+void MPII_Errhandler_set_cxx(void) { abort(); } /* for the check at submission. In a rank mpich/errors.c hides it */

@@ -21,7 +21,7 @@ static bool is_rank(const struct layout *layout, int rank) { return rank >= 0 &&
 static int refuse_alias(handle comm) {
     enum { MPI_ERR_BUFFER = 1 };
     complain("a collective's input and output are one buffer. Pass MPI_IN_PLACE, or set MPIR_CVAR_COLL_ALIAS_CHECK=0");
-    LIBRARY(MPI_Comm_call_errhandler, comm, MPI_ERR_BUFFER);
+    report_error(comm, MPI_ERR_BUFFER);
     return MPI_ERR_BUFFER;
 }
 

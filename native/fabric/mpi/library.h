@@ -78,13 +78,15 @@ extern __thread int frees_under_way;
 /* What the library asks the provider to match for a message from `rank` with the tag 0. */
 uint64_t matched_word_of(handle comm, int rank);
 
-/* The rest is in each library's library.c. */
+/* The rest is in each library's own folder, mostly in library.c. */
 
 void after_start(void); /* of MPI_Init, even if that has failed */
 void prepare_world(void);
 void before_finalize(void);
 void after_blocking_call(void);
 void let_library_progress(void);
+/* Calls the communicator's error handler. */
+void report_error(handle comm, int error);
 /* Has the library's progress loop call `advance_requests` while any are under way. Returns an MPI error code. */
 int keep_advancing(void);
 /* A library shows a communicator's context id only to the provider, in such a word. Some settings hide it. */

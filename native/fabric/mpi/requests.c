@@ -43,7 +43,7 @@ static int conclude(struct pending *pending) {
 
 static int end_blocking(struct pending *pending) {
     int error = conclude(pending);
-    if (error) LIBRARY(MPI_Comm_call_errhandler, pending->comm, error);
+    if (error) report_error(pending->comm, error);
     return error;
 }
 

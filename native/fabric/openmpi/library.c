@@ -7,6 +7,8 @@ enum { MPI_COMBINER_NAMED, MPI_COMBINER_DUP, MPI_COMBINER_CONTIGUOUS };
 
 void after_start(void) {}
 
+void report_error(handle comm, int error) { LIBRARY(MPI_Comm_call_errhandler, comm, error); }
+
 void after_blocking_call(void) {
     if (!owes_acknowledgements()) return;
     fabric_enter();
