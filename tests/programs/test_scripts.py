@@ -76,6 +76,8 @@ def test_a_conda_environment_that_a_script_activates_travels(home, tmp_path, lin
 )
 def test_module_load_is_refused_in_any_form(tmp_path, monkeypatch, lines):
     monkeypatch.delenv("BASH_FUNC_module%%", raising=False)
+    if lines.startswith(("case", "source")):  # with no modules here, these fail only if they run: see below
+        monkeypatch.setenv("MODULEPATH", "/opt/modules")
     (tmp_path / "settings").write_text("module load netcdf\n")
     script(tmp_path / "go", f"#!/bin/bash\n# source /etc/profile\n{lines}\n".encode())
     with pytest.raises(Refusal, match=r"calls `(module|ml).*Load the modules before you submit"):

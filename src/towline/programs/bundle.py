@@ -70,6 +70,7 @@ class Contents:
     locales: frozenset[str]
     stdin: Path | None
     command_dirs: tuple[str, ...]  # the folders on PATH from which commands travel
+    watches_modules: bool
 
 
 class Bundle:
@@ -90,6 +91,7 @@ class Bundle:
         self.stdin: Path | None = None
         self.asked_for_files: list[Path] = []
         self.command_dirs: set[str] = set()
+        self.watches_modules = False
 
     def add(self, part: Part | None) -> None:
         if part is None or part in self._parts:
@@ -245,6 +247,7 @@ class Bundle:
             frozenset(locales),
             self.stdin,
             tuple(filter(self.command_dirs.__contains__, map(os.path.abspath, os.get_exec_path()))),
+            self.watches_modules,
         )
 
 
@@ -325,7 +328,8 @@ def notes_for(contents: Collection[Contents], inputs: Collection[Path], machine:
     surveyed, mounts = _survey_for(contents, inputs, machine), _mount_points()
     for each in contents:
         is_sites = each.scope.elsewhere and not each.scope.own_system
-        submitter = shell.notes(each.command_dirs if is_sites else (), with_home=each.scope.own_system)
+        command_dirs = each.command_dirs if is_sites else ()
+        submitter = shell.notes(command_dirs, with_home=each.scope.own_system, watches_modules=each.watches_modules)
         others = neighbours(each.parts, inputs, shell.umask)
         notes[each] = {SUBMITTER_FILE: submitter, **surveyed, **{COPIES + path: Path(path) for path in others}}
         notes[each][TIMES_FILE] = _times_of({path for part in each.parts for path in (*part.links, *part.left_behind)})

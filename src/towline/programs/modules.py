@@ -1,11 +1,15 @@
-"""Refuses a call of `module` that would fail in a rank, where the script would go on without the module."""
+"""Refuses a call of `module` that would fail in a rank, where the script would go on without the module.
+
+One that may never run is left to the nodes, which fail the job if it does.
+"""
 
 import os
 import re
 from collections.abc import Callable
 
-from towline.programs.shell_text import COMMAND_START, SHELL, code_lines
+from towline.programs.shell_text import COMMAND_START, SHELL, code_lines, without_here_documents
 from towline.protocol.base import Refusal
+from towline.protocol.settings import MODULES_REMEDY
 
 _CALL = re.compile(
     rf"{COMMAND_START}\\?(?:(module)(?:[ \t]+-\S+)*[ \t]+((?:try-)?(?:load|add)(?:-any)?|swap|sw|switch|restore)\b"
@@ -18,24 +22,49 @@ _SETS_UP = re.compile(
     rf"\A#!.* (-l|--login)\b|\bmodule *\(\)|(?<![\w.-]){SHELL} +(-\w+ +)*(-[a-z]*l[a-z]*|--login)\b"
     r"|(\.|\bsource) +\S*(profile|modules\.c?sh|lmod\S*|/init/\w+|/etc/(bash\.)?bashrc)\b"
 )
+_SET_BY_MODULES = ("BASH_FUNC_module%%", "MODULEPATH", "MODULESHOME", "LMOD_CMD")
+_ASKS = re.compile(r"\b(?:command[ \t]+-[vV]|type|which|hash|declare|typeset)(?:[ \t]+-\w+)*[ \t]+(?:module|ml)\b")
+_CASE = re.compile(
+    r"\bcase[ \t][^\n]{1,200}?[ \t]in\b.{0,20000}?\besac\b|\bswitch[ \t]*\(.{0,20000}?\bendsw\b", re.DOTALL
+)
 
 
 def sets_up_modules(text: str) -> bool:
     return bool(_SETS_UP.search("\n".join([text.partition("\n")[0], *code_lines(text)])))
 
 
-def refuse_modules(text: str, what: str, which: Callable[[str], str | None], *, is_elsewhere: bool) -> None:
+class ModuleCalls:
     """`module` is a shell function. It works only on this machine, in bash, and if the submitter exported it."""
-    works_here = "BASH_FUNC_module%%" in os.environ and "bash" in text.partition("\n")[0]
-    if (works_here and not is_elsewhere) or sets_up_modules(text):
-        return
-    lines = (line for line in code_lines(text) if re.search(r"\b(module|ml)[ \t]", line))
-    for module, action, ml in _CALL.findall(_QUOTED.sub(_as_code, "\n".join(lines))):
-        if not which(module or ml):
-            raise Refusal(
-                f"{what} calls `{ml or f'module {action}'}`, which no rank's shell will know. Load the modules before "
-                "you submit, and drop that line: your environment, and the software that it names, go with the job"
-            )
+
+    def __init__(self, which: Callable[[str], str | None], *, is_elsewhere: bool) -> None:
+        self._which = which
+        self.works_in_bash = "BASH_FUNC_module%%" in os.environ and not is_elsewhere
+        # Where there are modules, one of a script's branches is for this machine, and a rank would not take it.
+        self._has_modules = any(name in os.environ for name in _SET_BY_MODULES)
+        self._may_call = self._is_careful = False
+
+    @property
+    def need_watching(self) -> bool:
+        """Whether only running the job can tell. A script that asks whether there are modules must hear a no."""
+        return self._may_call and not self._is_careful
+
+    def check(self, text: str, what: str, *, is_sourced: bool = False) -> None:
+        if (self.works_in_bash and "bash" in text.partition("\n")[0]) or sets_up_modules(text):
+            return
+        code = "\n".join(code_lines(text))
+        self._is_careful |= bool(_ASKS.search(code))
+        if not self._call_in(code):
+            return
+        self._may_call, sure = True, without_here_documents(code)
+        if not self._has_modules:
+            sure = "" if is_sourced or _ASKS.search(code) else _CASE.sub("", sure)
+        if call := self._call_in(sure):
+            raise Refusal(f"{what} calls `{call}`, {MODULES_REMEDY}")
+
+    def _call_in(self, code: str) -> str | None:
+        lines = (line for line in code.split("\n") if re.search(r"\b(module|ml)[ \t]", line))
+        calls = _CALL.findall(_QUOTED.sub(_as_code, "\n".join(lines)))
+        return next((ml or f"module {action}" for module, action, ml in calls if not self._which(module or ml)), None)
 
 
 def _as_code(quoted: re.Match[str]) -> str:

@@ -11,7 +11,7 @@ from towline.programs.bundle import Bundle
 from towline.programs.commands import Commands, words_in
 from towline.programs.elf import Binary, follow_needs, is_static, linkage
 from towline.programs.machine import Machine
-from towline.programs.modules import refuse_modules, sets_up_modules
+from towline.programs.modules import ModuleCalls, sets_up_modules
 from towline.programs.mpi import Evidence
 from towline.programs.own_modules import own_imports
 from towline.programs.python import modules_in
@@ -42,6 +42,7 @@ class Resolver:
         self._programs: list[Binary] = []
         self.code: set[Path] = set()  # the binaries and scripts that the job is seen to run
         self._libraries: set[Path] = set()
+        self._module_calls = ModuleCalls(self._commands.which, is_elsewhere=bundle.scope.elsewhere)
         self._has_modules = False  # a script sets a site's `module` command up
         self._started: set[Path] = set()  # what the ranks run first
 
@@ -151,19 +152,19 @@ class Resolver:
             if os.path.isfile(path) and self._real(path) not in self.code and not is_elf(path):
                 self._add_script(Path(os.path.normpath(path)), must_name_interpreter=False, is_run=True)
 
-    def _refuse_modules(self, text: str, what: str) -> None:
+    def _refuse_modules(self, text: str, what: str, *, is_sourced: bool = False) -> None:
         self._has_modules |= sets_up_modules(text)
-        refuse_modules(text, what, self._commands.which, is_elsewhere=self._bundle.scope.elsewhere)
+        self._module_calls.check(text, what, is_sourced=is_sourced)
+        self._bundle.watches_modules = self._module_calls.need_watching
 
     def _add_sourced(self) -> None:
         """A file that a script sources is code, whatever it is called."""
         self._commands.add_found_by_scripts()
         texts = {path: read_script(path) for path in self._commands.reader.sourced if self._real(path) not in self.code}
-        works_here = "BASH_FUNC_module%%" in os.environ and not self._bundle.scope.elsewhere
-        if not (self._has_modules or works_here or any(map(sets_up_modules, texts.values()))):
+        if not (self._has_modules or self._module_calls.works_in_bash or any(map(sets_up_modules, texts.values()))):
             for path in sorted(texts.keys() - self._commands.reader.start_up):
                 # A login file may end early in a shell that is not interactive.
-                self._refuse_modules(re.split(r"\breturn\b", texts[path])[0], str(path))
+                self._refuse_modules(re.split(r"\breturn\b", texts[path])[0], str(path), is_sourced=True)
         self.code |= {self._real(path) for path in texts if not path.name.startswith((".", "activate"))}
 
     def _find(self, name: str) -> tuple[Path, bool]:

@@ -11,6 +11,11 @@ SETTINGS_FILE = "settings.msgpack"
 SUBMITTER_FILE = "submitter.msgpack"
 MOUNTS_FILE = "mounts.msgpack"  # by the submitter's mount point: a number for its file system, below 1024
 TIMES_FILE = "times.msgpack"  # by path: the modification times of links, and of files that are only listed
+NO_MODULES = "no-modules"  # in the run directory, and last on PATH if the job `watches_modules`
+MODULES_REMEDY = (
+    "which no rank's shell will know. Load the modules before you submit, and drop that line: your environment, and "
+    "the software that it names, go with the job"
+)
 
 
 class ProcessSettings(Versioned):
@@ -30,6 +35,7 @@ class Submitter(Record):
     user: bytes = b""  # the submitter's account and its home, if the job has their paths
     home: bytes = b""
     command_dirs: list[bytes] = []  # where the job's own commands lie, if its PATH is the site's
+    watches_modules: bool = False  # its scripts name `module load` where it may never run
 
 
 def withheld_remedy(name: str) -> str:

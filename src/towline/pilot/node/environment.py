@@ -9,7 +9,8 @@ from towline.pilot.contracts import RankSetup
 from towline.pilot.fabric.other_mpis import adapted
 from towline.pilot.software.bundles import read_settings, read_software, read_submitter
 from towline.protocol.jobs import JobSpec, Program
-from towline.protocol.software import FirstSoftware
+from towline.protocol.settings import NO_MODULES
+from towline.protocol.software import RUN_PATH, FirstSoftware
 
 # What a site's set-up lines, such as `module load`, prepare. The rest of a pilot's environment may hold secrets,
 # differs from site to site, and would make an MPI library look for the queue's own launcher.
@@ -48,6 +49,8 @@ def build_environment(
     env["OMP_NUM_THREADS"] = str(spec.cores_per_rank if rank is None else spec.size_at(rank).cores)
     env |= spec.env
     env["PWD"] = str(cwd)
+    if bundle and read_submitter(bundle).watches_modules:
+        env["PATH"] = _search_path(env["PATH"], f"{RUN_PATH}/{NO_MODULES}")
     if bundle and isinstance(software, FirstSoftware):
         env["PATH"] = _search_path(bundle / "bin", env["PATH"])
     if spec.member is not None:

@@ -34,12 +34,13 @@ from towline.pilot.software.sites_files import SitesFiles
 from towline.pilot.software.starting import Caller, Start, Starter
 from towline.pilot.software.view import Found, JobFiles, Use, View
 from towline.protocol.jobs import WRITABLE_VARIABLE
-from towline.protocol.settings import withheld_remedy
+from towline.protocol.settings import MODULES_REMEDY, NO_MODULES, withheld_remedy
 from towline.protocol.software import (
     BUNDLE_PATH,
     COPIES,
     ICONV_LINK,
     JOB_PATH,
+    RUN_PATH,
     SOFTWARE_VERSION,
     FirstSoftware,
     Software,
@@ -123,6 +124,10 @@ class JobSoftware:
         if left_behind.is_surveyed:
             (context.run_dir / _ALL_PATHS).touch()
         self._note_withheld(read_submitter(bundle).withheld)
+        if read_submitter(bundle).watches_modules:
+            (context.run_dir / NO_MODULES).mkdir()
+            for name in ("module", "ml"):
+                (context.run_dir / NO_MODULES / name).touch(0o700)
 
     def _note_withheld(self, names: Iterable[bytes]) -> None:
         given = set(map(os.fsencode, self._context.launch.spec.env))
@@ -207,6 +212,8 @@ class JobSoftware:
                 raise CannotShow(f"the program asked for the variable {name}, {withheld_remedy(name)}.")
             case ["unloaded", _, name]:
                 raise Misled(name)
+            case ["exec", _, _, _, name, *_] if os.path.dirname(name) == f"{RUN_PATH}/{NO_MODULES}":
+                raise CannotShow(f"a script called `{os.path.basename(name)}`, {MODULES_REMEDY}.")
             case ["exec", key, real, path, name, argv0, cwd, library_path, preload]:
                 start = await self._start(real, path, name, argv0, Caller(cwd, library_path, preload))
                 if start.is_lasting and self._may_keep("exec"):
