@@ -73,3 +73,15 @@ def test_a_job_that_is_removed_before_its_watcher_has_heard_is_given_as_it_ended
         assert [(job.state, job.exit_status) for job in list(updates)[-1]] == [("completed", 0), ("failed", 1)]
         towline("down"), towline("up")
         assert [(job.state, job.exit_status) for job in list(too_late)[-1]] == [("completed", 0), ("failed", 1)]
+
+
+def test_reruns_keep_to_the_limits_of_their_own_arrays(towline):
+    towline("submit", "-n", 4, "--", "true")  # so that the deployment has four slots
+    towline("submit", "-n", 1, "--array", "1-2%20", "--", "sleep", 600)
+    towline("submit", "-n", 1, "--array", "1-3%1", "--", "sleep", 600)
+    with Client(towline.home) as client:
+        wait_until(lambda: client.status("4").state == "running")
+        client.cancel(["2", "3", "5", "6"])
+        again = client.rerun(["2", "3", "5", "6"])
+        wait_until(lambda: [job.state for job in client.jobs(again[:2])] == ["running"] * 2)
+        assert [job.reason for job in client.jobs(again[2:])] == ["its array runs 1 at a time"] * 2

@@ -10,7 +10,7 @@ from towline.coordinator.state.throttles import Throttles
 
 def member(number):
     blank = dict.fromkeys(["outcome", "halting", "held_by", "priority", "run"])
-    return SimpleNamespace(id=str(number), submission="s", holds_slots=False, **blank)
+    return SimpleNamespace(id=str(number), origin="s", holds_slots=False, **blank)
 
 
 @pytest.mark.parametrize("seed", range(20))

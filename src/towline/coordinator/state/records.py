@@ -150,6 +150,7 @@ class Job(Record, omit_defaults=True):
     user: str
     submitted_at: float
     submission: str
+    first_submission: str = ""  # if it is a rerun: that of the job which it repeats, through any reruns between
     run: Run | None = None
     candidates: list[Candidate] = []
     kept: list[Checkpoint] = []  # oldest first
@@ -192,6 +193,10 @@ class Job(Record, omit_defaults=True):
     awaited_bytes: int = 0
     signal_key: str = ""  # of the last request, which may come again
     signals_sent_at: list[float] = []
+
+    @property
+    def origin(self) -> str:
+        return self.first_submission or self.submission
 
     @property
     def epoch(self) -> int:

@@ -240,6 +240,8 @@ class Submissions:
         for index, spec in enumerate(pending.specs):
             job = Job(id=str(tables.meta.next_job), user=pending.user, submitted_at=context.unix_s, submission=name)
             tables.meta.next_job += 1
+            if pending.reruns and (repeated := tables.jobs.get(pending.reruns[index])):
+                job.first_submission = repeated.origin
             tables.specs.put(job.id, _needing(spec, repeats) if repeats and spec.waits else spec)
             where = " and ".join(self._replication.holders(spec.inputs))
             context.narrate(job, "submitted", f"submitted by {job.user}; its inputs are durable at {where}")

@@ -1,4 +1,4 @@
-"""Lets only so many members of an array run at once, as `--array 1-300%20` asks.
+"""Lets only so many members of an array run at once, as `--array 1-300%20` asks. Their reruns count too.
 
 The turns follow from the records and the stores' room, so a new leader gives the same ones. Members that hold slots
 have one. Those left go to the members that could run: by priority, then to those that have run, and then in order. The
@@ -18,7 +18,7 @@ _Place = tuple[bool, int, bool, int]  # the lowest goes first, and it ends with 
 
 @dataclass
 class _Array:
-    submission: str
+    origin: str
     limit: int
     line: list[_Place] = field(default_factory=list)  # sorted
 
@@ -26,7 +26,7 @@ class _Array:
 class Throttles:
     def __init__(self, context: Context, awaits_room: Callable[[Job], bool] = lambda _: False) -> None:
         self._context, self._awaits_room = context, awaits_room
-        self._arrays: dict[str, _Array] = {}  # by submission
+        self._arrays: dict[tuple[str, int], _Array] = {}  # by origin and limit
         self._places: dict[JobId, tuple[_Array, _Place]] = {}
         for job in context.tables.jobs.values():
             self.advance(job)
@@ -42,7 +42,8 @@ class Throttles:
         if job.id in self._places and self._places[job.id][1] == place:
             return
         self.forget(job.id)
-        array = self._arrays.setdefault(job.submission, _Array(job.submission, spec.members_at_once))
+        key = job.origin, spec.members_at_once
+        array = self._arrays.setdefault(key, _Array(*key))
         self._places[job.id] = array, place
         bisect.insort(array.line, place)
         self._wake_at_limit(array)
@@ -53,7 +54,7 @@ class Throttles:
             del array.line[bisect.bisect_left(array.line, place)]
             self._wake_at_limit(array)
             if not array.line:
-                del self._arrays[array.submission]
+                del self._arrays[array.origin, array.limit]
 
     def _wake_at_limit(self, array: _Array) -> None:
         """One change moves the others by one place, so only these two can have won or lost a turn."""
