@@ -74,6 +74,9 @@ unsigned shim_interruptions(void);
 void shim_hold_handlers(void);
 void shim_release_handlers(void);
 
+/* The calling thread is about to end its process. */
+void shim_before_exit(void);
+
 /* Runs `hook` in a restored process, after memory and descriptors are back and before the program goes on. */
 void shim_on_restore(void (*hook)(void));
 /* Leaves a mapping out of images: it comes back as private zeros, for a hook to map over. Length 0 undoes it. */

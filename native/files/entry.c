@@ -173,6 +173,7 @@ static inline int may_have_threads(void) { return !&__libc_single_threaded || !_
 /* Other threads could still be using the descriptors. */
 static long before_exit(void) {
     struct stat threads;
+    shim_before_exit();
     if (!file_table->watching || shim_level() < 2 || !has_own_memory()) return PASS;
     if (!SYS(stat, "/proc/self/task", &threads) && threads.st_nlink == 3) close_before_exit();
     return PASS;
@@ -287,6 +288,18 @@ __attribute__((noinline)) static long make_link(struct call *call) {
     return result == -EXDEV ? link_inward(a[0], (char *)a[1], a[2], (char *)a[3], a[4]) : result;
 }
 
+/* The kernel takes the loader or the restorer for a process's executable. The link is read through this library. */
+__attribute__((noinline)) static long execute_link(struct call *call) {
+    char program[PATH_MAX / 4] = "";
+    long length = readlink((char *)call->arg[0], program, sizeof program);
+    if (length > 0 && length < (long)sizeof program && !access(program, X_OK)) call->arg[0] = (long)program;
+    return needs_no_mapping(call) ? make_path_call(call) : with_mapped_paths(call, make_path_call);
+}
+
+static int is_link_to_executable(const char *path) {
+    return path && !strncmp(path, "/proc/", 6) && !strcmp(strrchr(path, '/'), "/exe");
+}
+
 __attribute__((always_inline)) static inline long make_call(struct call *call, int cancels) {
     await_earlier_changes();
     to_at_form(call);
@@ -294,6 +307,7 @@ __attribute__((always_inline)) static inline long make_call(struct call *call, i
     if (call->number == SYS_read || call->number == SYS_write)
         return make_mapped_call(call); /* in this frame, for speed */
     if (call->number == SYS_linkat) return make_link(call);
+    if (call->number == SYS_execve && is_link_to_executable((char *)call->arg[0])) return execute_link(call);
     if (host_name_call && host_name_call(call->number, call->arg, &call->result)) return call->result;
     return needs_no_mapping(call) ? make_path_call(call) : with_mapped_paths(call, make_path_call);
 }

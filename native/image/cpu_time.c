@@ -110,6 +110,13 @@ void load_earlier_usage(void) {
     earlier_in_thread = (struct thread_clocks){earlier.cpu_offset_ns, earlier.own};
 }
 
+void read_earlier_ticks(int pid, long ticks[4]) {
+    struct earlier_usage found = {0};
+    read_file(usage_path(pid, (char[64]){0}), &found, sizeof found);
+    struct timeval times[] = {found.own.ru_utime, found.own.ru_stime, found.children.ru_utime, found.children.ru_stime};
+    for (int i = 0; i < 4; i++) ticks[i] = to_ticks(times[i]);
+}
+
 void note_child_collected(int pid, struct rusage *usage) {
     struct earlier_usage child;
     if (!rank_has_moved || read_file(usage_path(pid, (char[64]){0}), &child, sizeof child) != sizeof child) return;

@@ -241,6 +241,8 @@ struct thread_clocks {
 };
 long cpu_offset_ns(clockid_t *clock); /* also changes a restored thread's clock to the one that this kernel knows */
 void load_earlier_usage(void);
+/* What a process had used before its last restore, in the order of /proc/PID/stat. */
+void read_earlier_ticks(int program_pid, long ticks[4]);
 void note_child_collected(int program_pid, struct rusage *usage);
 void note_thread_clocks(struct thread_clocks *clocks);
 void note_process_clocks(void);

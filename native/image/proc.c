@@ -8,7 +8,8 @@
 #include <sys/mman.h>
 #include <sys/statfs.h>
 
-enum { LONGEST_PATH = 128, ID_DIGITS = 10, TEXT_BYTES = 1 << 20, TICKS_PER_S = 100, FIELDS_UNTIL_START = 16 };
+enum { LONGEST_PATH = 128, ID_DIGITS = 10, TEXT_BYTES = 1 << 20, TICKS_PER_S = 100 };
+enum { FIELDS_UNTIL_TIMES = 8, FIELDS_UNTIL_START = 16 }; /* in `stat`, from the session on */
 
 static int is_digit(char c) { return c >= '0' && c <= '9'; }
 
@@ -105,7 +106,7 @@ static char *translate_boot(const char *text, char *out) {
     return stpcpy(stpcpy(out, "\n"), boot);
 }
 
-/* Its id, after the name and the state those of its parent, group and session, and later its start. */
+/* Its id, after the name and the state those of its parent, group and session, and later its times and its start. */
 static char *translate_stat(const char *text, char *out) {
     int pid = program_pid(atoi(text));
     out = copy_id(&text, out, known_pid);
@@ -117,7 +118,13 @@ static char *translate_stat(const char *text, char *out) {
         *out++ = *text++;
         out = copy_id(&text, out, known_pid);
     }
-    for (int spaces = 0; *text && spaces < FIELDS_UNTIL_START; *out++ = *text++) spaces += *text == ' ';
+    long ticks[4] = {0};
+    if (rank_has_moved) read_earlier_ticks(pid, ticks);
+    for (int spaces = 0; *text && spaces < FIELDS_UNTIL_START;) {
+        if ((*out++ = *text++) != ' ') continue;
+        unsigned time = ++spaces - FIELDS_UNTIL_TIMES;
+        if (time < 4) out = put_decimal(out, strtol(text, (char **)&text, 10) + ticks[time]);
+    }
     if (rank_has_moved && is_digit(*text)) out = copy_start(&text, out, pid);
     return stpcpy(out, text);
 }

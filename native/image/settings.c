@@ -14,6 +14,7 @@ static struct {
         long word[4];
     } actions[_NSIG];
     struct itimerval interval_timers[INTERVAL_TIMERS];
+    long alarm_due_ns;
     int is_subreaper;
     long huge_pages_off, membarriers;
 } process;
@@ -40,8 +41,11 @@ void resume_thread_settings(const struct thread_settings *settings) {
 }
 
 void note_process_settings(void) {
+    long now_ns = program_ns(CLOCK_MONOTONIC);
     for (int signal = 1; signal < _NSIG; signal++) SYS(rt_sigaction, signal, 0, &process.actions[signal], sizeof(long));
     for (int which = 0; which < INTERVAL_TIMERS; which++) SYS(getitimer, which, &process.interval_timers[which]);
+    struct timeval left = process.interval_timers[ITIMER_REAL].it_value;
+    process.alarm_due_ns = now_ns + left.tv_sec * NS_PER_S + left.tv_usec * 1000;
     SYS(prctl, PR_GET_CHILD_SUBREAPER, &process.is_subreaper);
     process.huge_pages_off = SYS(prctl, PR_GET_THP_DISABLE);
     process.membarriers = SYS(membarrier, GET_MEMBARRIER_REGISTRATIONS);
@@ -58,7 +62,13 @@ void resume_process_settings(void) {
         if (process.membarriers & command) SYS(membarrier, command);
 }
 
+/* An alarm that ran out while the process was parked is among its pending signals. */
 void resume_interval_timers(void) {
+    struct itimerval *alarm = &process.interval_timers[ITIMER_REAL];
+    unsigned long pending = 0;
+    SYS(rt_sigpending, &pending, sizeof pending);
+    if (pending & BIT(SIGALRM) && program_ns(CLOCK_MONOTONIC) >= process.alarm_due_ns)
+        alarm->it_value = alarm->it_interval;
     for (int which = 0; which < INTERVAL_TIMERS; which++) SYS(setitimer, which, &process.interval_timers[which]);
 }
 

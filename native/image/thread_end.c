@@ -28,6 +28,10 @@ static void free_robust_mutexes(void) {
     }
 }
 
+void shim_before_exit(void) {
+    if (has_other_cached_tid()) free_robust_mutexes();
+}
+
 static void *end_process(void *unused) { exit(0); }
 
 /* A process whose first thread has gone cannot be read or restored. So that thread only seems to end: it may be joined,

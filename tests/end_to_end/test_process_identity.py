@@ -24,6 +24,8 @@ def check(child):
     assert {str(pid), str(child.pid)} <= set(os.listdir("/proc")) and os.access(f"/proc/{child.pid}", os.R_OK)
     assert open(f"/proc/{child.pid}/cmdline").read() == "napper\0" "1000\0"
     assert os.path.basename(os.readlink(f"/proc/{child.pid}/exe")) == "sleep" or os.environ["SOFTWARE"] == "site"
+    for name in ("self", "thread-self", *[pid] * (os.environ["SOFTWARE"] == "mine")):
+        assert output(f"/proc/{name}/exe", "-c", "print(1)") == ["1"]
     assert os.path.realpath("/proc/self/exe") == os.path.realpath(sys.executable)
     assert output("ps", "-o", "pid=,ppid=,comm=,args=", "-p", str(child.pid)) == [
         str(child.pid), str(pid), "sleep", "napper", "1000"

@@ -1,8 +1,13 @@
 """A rank's clocks and timers are one over a move, however they are asked for."""
 
 import re
+import time
+
+import pytest
 
 from tests.image.node import build
+from tests.image.test_resources import start_python
+from towline.pilot.image import capture
 
 
 async def test_every_clock_goes_on_and_all_agree(job):
@@ -30,3 +35,25 @@ async def test_a_program_that_started_after_a_move_moves_again(job):
     await job.move(run_on_s=0.2)
     job.go_on()
     assert await job.output() == "ready\nTrue\n"
+
+
+TIMER = """
+import ctypes, struct
+libc, timer = ctypes.CDLL(None), ctypes.c_void_p()
+signal.signal(signal.SIGALRM, lambda *_: None)
+read_end, write_end = os.pipe2(os.O_NONBLOCK)
+signal.set_wakeup_fd(write_end)
+def create(how, thread=0):
+    libc.timer_create(1, struct.pack("qiii44x", 0, signal.SIGALRM, how, thread), ctypes.byref(timer))
+    libc.timer_settime(timer, 0, struct.pack("4q", 0, 0, 1, 0), None)
+"""
+
+
+@pytest.mark.parametrize("start", ["signal.alarm(1)", "create(0)", "create(4, os.getpid())"])
+async def test_a_timer_that_runs_out_during_a_capture_fires_once(job, monkeypatch, start):
+    read_timers = capture.read_timers
+    monkeypatch.setattr(capture, "read_timers", lambda *args, **kwargs: time.sleep(1.1) or read_timers(*args, **kwargs))
+    await start_python(job, TIMER + start, "time.sleep(1.5); print(len(os.read(read_end, 9)))")
+    await job.move()
+    job.go_on()
+    assert await job.output() == "ready\n1\n"

@@ -1,5 +1,6 @@
 """What a process may hold at a cut comes back whole; anything else is refused with its cause."""
 
+import fcntl
 import os
 import resource
 import socket
@@ -12,7 +13,7 @@ import pytest
 
 from tests.image.node import build
 from towline.pilot.contracts import CannotCut
-from towline.pilot.image import address_space, capture, parking, refusals, sockets
+from towline.pilot.image import address_space, capture, parking, records, refusals, sockets
 from towline.pilot.image.records import CannotRestore
 from towline.protocol.settings import SETTINGS_FILE, SETTINGS_VERSION, ProcessSettings
 
@@ -602,3 +603,53 @@ async def test_a_restore_is_refused_where_the_submitters_open_files_would_be_few
     monkeypatch.setattr(resource, "getrlimit", lambda n: (2000, 2000) if n == resource.RLIMIT_NOFILE else real(n))
     with pytest.raises(OSError, match="submit it after `ulimit -n 2000`"):
         await job.restore(checkpoint)
+
+
+BUSY_EPOLL = """
+poll, (read_end, write_end), used, waiting, once = select.epoll(), os.pipe(), *(os.eventfd(1) for _ in range(3))
+os.write(write_end, b"x")
+for fd in (read_end, used):
+    poll.register(fd, select.EPOLLIN | select.EPOLLET)
+assert len(poll.poll(0)) == 2
+poll.register(waiting, select.EPOLLIN | select.EPOLLET)
+poll.register(once, select.EPOLLIN | select.EPOLLONESHOT)
+"""
+
+
+@pytest.mark.parametrize("moves", [0, 2])
+async def test_an_epoll_keeps_the_edges_that_wait_and_no_others(job, moves):
+    await start_python(job, BUSY_EPOLL, "print(sorted(dict(poll.poll(0))) == [waiting, once], poll.poll(0))")
+    await job.cut()
+    for _ in range(moves):
+        await job.move()
+    job.go_on()
+    assert await job.output() == "ready\nTrue []\n"
+
+
+async def test_a_restore_is_put_off_while_the_account_gets_only_small_pipes(job, monkeypatch):
+    await start_python(job, "ends = os.pipe(); os.write(ends[1], bytes(50_000))")
+    checkpoint, control = await job.cut(), fcntl.fcntl
+
+    def keep_small(fd, command, *arguments):
+        if command == fcntl.F_SETPIPE_SZ:
+            control(fd, command, 8192)
+            raise PermissionError
+        return control(fd, command, *arguments)
+
+    monkeypatch.setattr(fcntl, "fcntl", keep_small)
+    with pytest.raises(records.NodeIsBusy, match="pipe-user-pages-soft"):
+        await job.restore(checkpoint)
+
+
+@pytest.mark.parametrize(("found", "then"), [("1", "123"), ("other", "other3"), ("x", "x3")])
+async def test_a_log_that_an_earlier_stay_has_left_on_the_node_is_brought_up_to_date(job, tmp_path, found, then):
+    (log := tmp_path / "local/log").parent.mkdir()
+    job.env["TOWLINE_WRITABLE"] = str(log.parent)
+    await start_python(job, f"log = open('{log}', 'ab', 0); log.write(b'12')", "log.write(b'3')")
+    checkpoint = await job.cut()
+    log.rename(tmp_path / "on-the-other-node")
+    log.write_text(found)
+    await job.restore(checkpoint)
+    job.go_on()
+    await job.output()
+    assert log.read_text() == then

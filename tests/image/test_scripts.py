@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from tests.image.node import PROGRAMS, build
+from tests.support.lab import wait_until
 from tests.support.rig import Rig
 from towline.pilot.files.filters import can_notify
 from towline.protocol.jobs import Stored
@@ -220,3 +221,35 @@ async def test_an_inline_call_whose_id_cannot_be_changed_fails_the_job(tmp_path)
         spec = await rig.spec(2, str(program), str(tmp_path), "traced")
         failure = (await rig.launch(spec, await rig.add_nodes("a", "a")).report(Exited)).failure
     assert "named the process" in failure and "Use the C library's function" in failure
+
+
+async def output_after_move(tmp_path, *argv):
+    """The program gets a folder. It makes `begun` there when it is ready, and finds `moved` after the move."""
+    (gate := tmp_path / "gate").mkdir()
+    async with Rig(tmp_path / "rig") as rig:
+        nodes = await rig.add_nodes("a")
+        spec = await rig.spec(1, *map(str, argv), str(gate), env={"TOWLINE_WRITABLE": str(gate)})
+        await (run := rig.launch(spec, nodes)).report(Started)
+        await asyncio.to_thread(wait_until, (gate / "begun").exists)
+        checkpoint = await run.cut()
+        await run.stop()
+        (gate / "moved").touch()
+        return await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited))
+
+
+TIMES = """
+import os, sys, time
+def ticks(): return sum(map(int, open("/proc/self/stat").read().split()[13:15]))
+while (before := ticks()) < 100: pass
+os.mkdir(sys.argv[1] + "/begun")
+while "moved" not in os.listdir(sys.argv[1]): time.sleep(0.01)
+print(before <= ticks() <= sum(os.times()[:2]) * 100 + 4)
+"""
+
+
+async def test_processor_times_in_proc_go_on(tmp_path):
+    assert await output_after_move(tmp_path, sys.executable, "-c", TIMES) == "True\n"
+
+
+async def test_a_process_that_exits_after_a_move_frees_its_robust_mutex(tmp_path):
+    assert await output_after_move(tmp_path, build("shared_mutex.c", tmp_path)) == "1\n"

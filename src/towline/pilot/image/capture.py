@@ -121,7 +121,11 @@ def capture_rank(
             node.isolation.check(pid, status, parked.remotes)
             space = AddressSpace(remote, node.memory_maps.pop(pid), report.vdso, report.excluded, node.mapped)
             process.state = _capture_process(remote, report, found, status, space, captured.files)
-            process.state.timers = read_timers(remote, pids, keeps_thread_ids=node.level > FIRST_LEVEL)
+            while True:  # until no timer has run out between the look at the signals and that at the timers
+                process.state.timers = read_timers(remote, pids, keeps_thread_ids=node.level > FIRST_LEVEL)
+                before, status = status, procfs.table(pid, "status") if process.state.timers else status
+                if not (int(before[b"ShdPnd"], 16) ^ int(status[b"ShdPnd"], 16)) & ~_IGNORED_SIGNALS:
+                    break
             process.state.pending_infos = read_pending(remote, _pending_signals(pid, report, found, status), pids)
         except Unsupported as error:
             kind = LikelyToStay if isinstance(error, UnknownState) and _is_the_program(pid, tree) else CannotCut

@@ -7,6 +7,7 @@ import os
 import re
 import stat
 import tempfile
+import termios
 from collections.abc import Container, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -26,6 +27,7 @@ from towline.pilot.image.sockets import Sockets
 Identity = tuple[int, int]  # device and inode
 
 _PLAIN_DEVICES = (b"/dev/null", b"/dev/zero", b"/dev/full", b"/dev/random", b"/dev/urandom")
+_SYS_TEE = 276
 _MEMFD = b"/memfd:"
 _F_GET_SEALS, _CARRIED_SEALS = 1034, 0x1F  # setting the one on its mode would imply the others
 _MOST_READ_ONLY_SPARE_BYTES = 16 << 20  # a spare is copied while the ranks are parked
@@ -157,7 +159,7 @@ class OpenFiles:
         elif path == b"anon_inode:[eventpoll]":
             file.kind = "epoll"
             file.watches = [(int(fd), int(events, 16), int(data, 16)) for fd, events, data in _WATCH.findall(info)]
-            epolls.note_if_quiet(file, remote, fd)
+            epolls.note_waiting(file, remote, fd)
         elif path == b"anon_inode:[timerfd]":
             with remote.session():
                 event_files.note_timer(file, remote.borrow(fd))
@@ -263,14 +265,26 @@ def _directory_offset(handle: str, offset: int, path: bytes) -> int:
 
 
 def _peek(handle: str) -> Pipe:
-    """Empties the pipe and fills it again, unseen by the parked processes at its ends."""
+    """Failing a copy, it empties the pipe and fills it again, which an epoll takes for a new edge."""
     fd = os.open(handle, os.O_RDWR | os.O_NONBLOCK)
     try:
         capacity_bytes = fcntl.fcntl(fd, fcntl.F_GETPIPE_SZ)
-        data = b""
-        with contextlib.suppress(BlockingIOError):
-            data = os.read(fd, capacity_bytes)
-        os.write(fd, data)
+        size_bytes = int.from_bytes(fcntl.ioctl(fd, termios.FIONREAD, bytes(4)), "little")
+        data = _copy_of(fd, capacity_bytes) if size_bytes else b""
+        if len(data) < size_bytes:
+            os.write(fd, data := os.read(fd, capacity_bytes))
         return Pipe(capacity_bytes=capacity_bytes, data=data)
     finally:
         os.close(fd)
+
+
+def _copy_of(pipe: int, capacity_bytes: int) -> bytes:
+    """Of as much as a new pipe can be made to hold."""
+    read_end, write_end = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
+    try:
+        with contextlib.suppress(PermissionError):
+            fcntl.fcntl(write_end, fcntl.F_SETPIPE_SZ, capacity_bytes)
+        return os.read(read_end, procfs.system_call(_SYS_TEE, pipe, write_end, capacity_bytes, os.SPLICE_F_NONBLOCK))
+    finally:
+        os.close(read_end)
+        os.close(write_end)

@@ -363,7 +363,7 @@ class Processes:
             if then:
                 await then(rank)
 
-        # Describing a rank empties and refills its pipes, so it must finish before any process is released.
+        # Describing a rank may empty and refill its pipes, so it must finish before any process is released.
         await to_the_end(*map(describe, ranks))
         check_nothing_is_shared(ranks)
 

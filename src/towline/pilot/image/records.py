@@ -24,8 +24,12 @@ class LacksFile(CannotRestore):
     """Another site may have it."""
 
 
-class NameInUse(CannotRestore):
-    """By another job on the node, so this will pass."""
+class NodeIsBusy(CannotRestore):
+    """With other jobs, so this will pass."""
+
+
+class NameInUse(NodeIsBusy):
+    """By another job on the node."""
 
 
 class Place(msgspec.Struct, frozen=True, array_like=True):
@@ -118,6 +122,7 @@ class OpenFile(Record):
     # pid; 1 for an epoll that has no event waiting.
     number: int = 0
     watches: list[tuple[int, int, int]] = []  # epoll: descriptor, events, data
+    used_up: list[int] = []  # epoll: if an event waits, the descriptors that are known to have none
     setting: bytes = b""  # timerfd: struct itimerspec
     watched: list[tuple[int, Place, int]] = []  # inotify: each watch's number, file and mask
     may_be_absent: bool = False  # it lies in a directory of TOWLINE_WRITABLE, which may be a node's own

@@ -20,7 +20,7 @@ from typing import BinaryIO
 from towline.pilot.image import epolls, event_files, procfs
 from towline.pilot.image.layout import SCRATCH_START
 from towline.pilot.image.paths import Roots
-from towline.pilot.image.records import CannotRestore, Descriptor, Lock, OpenFile, Pipe, RankImage
+from towline.pilot.image.records import CannotRestore, Descriptor, Lock, NodeIsBusy, OpenFile, Pipe, RankImage
 from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.sockets import reconnect
 from towline.pilot.image.writable_files import WritableFiles
@@ -127,10 +127,15 @@ def _refill(pipe: Pipe) -> BinaryIO:
     """Open for both reading and writing, so that each description of the pipe can be opened through it."""
     read_end, write_end = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
     try:
-        with contextlib.suppress(PermissionError):  # an account that has many pipes gets only small ones
-            fcntl.fcntl(write_end, fcntl.F_SETPIPE_SZ, pipe.capacity_bytes)
+        most_bytes = int(Path("/proc/sys/fs/pipe-max-size").read_text())
+        for capacity_bytes in (pipe.capacity_bytes, min(pipe.capacity_bytes, most_bytes)):
+            with contextlib.suppress(PermissionError):  # an account that has many pipes gets only small ones
+                fcntl.fcntl(write_end, fcntl.F_SETPIPE_SZ, capacity_bytes)
+                break
         if os.write(write_end, pipe.data) != len(pipe.data):
-            raise CannotRestore("a pipe's contents do not fit this node's limit, fs.pipe-user-pages-soft")
+            if len(pipe.data) > most_bytes:
+                raise CannotRestore("a pipe's contents do not fit this node's limit, fs.pipe-max-size")
+            raise NodeIsBusy("a pipe's contents do not fit while the account is over fs.pipe-user-pages-soft here")
         return open(f"/proc/self/fd/{write_end}", "r+b", buffering=0)
     finally:
         os.close(read_end)

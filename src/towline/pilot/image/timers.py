@@ -6,7 +6,7 @@ import struct
 import time
 from collections.abc import Mapping, Sequence
 
-from towline.pilot.image import procfs
+from towline.pilot.image import layout, procfs
 from towline.pilot.image.pids import PidTable
 from towline.pilot.image.records import CannotRestore, Timer
 from towline.pilot.image.refusals import UnknownState
@@ -16,6 +16,7 @@ _TIMER = re.compile(rb"ID: (\d+)\nsignal: (\d+)/(\w+)\nnotify: (\w+)/(\w+)\.(\d+
 _SIGEV_SIGNAL, _SIGEV_NONE, _SIGEV_THREAD_ID = 0, 1, 4
 _EVENT = struct.Struct("Qiii44x")
 _SETTING_BYTES = 32
+_AT_ONCE = struct.pack("2q", 0, 1)  # as the time that is left
 _SKIPPED_AT_ONCE = 10_000
 # A clock of processor time is negative. Above these bits it has the complement of its owner's id, or of 0 for oneself.
 _OWNER_SHIFT, _KIND_BITS, _IS_OF_THREAD = 3, 7, 4
@@ -39,8 +40,15 @@ def read_timers(remote: RemoteProcess, pids: PidTable, *, keeps_thread_ids: bool
         _name_threads(timer, remote.pid, int(target), pids)
         if (timer.thread or timer.clock_thread) and not keeps_thread_ids:
             raise UnknownState("has a timer that is tied to a thread, and is from an older Towline. Submit it again")
+        if timer.thread and _waits_for_thread(timer.signal, remote.pid, int(target)):
+            timer.setting = timer.setting[: -len(_AT_ONCE)] + _AT_ONCE
         timers.append(timer)
     return sorted(timers, key=lambda timer: timer.id)
+
+
+def _waits_for_thread(number: int, pid: int, thread: int) -> bool:
+    """A thread takes its signals into its memory as it parks, so no image holds one that has come since."""
+    return bool(int(procfs.table(pid, f"task/{thread}/status")[b"SigPnd"], 16) & layout.signal_bit(number))
 
 
 def _name_threads(timer: Timer, pid: int, target: int, pids: PidTable) -> None:

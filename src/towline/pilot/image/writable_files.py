@@ -10,6 +10,7 @@ import errno
 import fcntl
 import os
 import secrets
+import shutil
 import signal
 import threading
 from typing import BinaryIO
@@ -36,6 +37,8 @@ class WritableFiles:
         access, nameless = flags & os.O_ACCMODE, b"/proc/self/fd/%d" % spare.fileno() if spare else None
         with self._one_at_a_time:
             if (is_there := os.path.exists(path)) and _will_do(path, flags, saved, nameless):
+                if saved and nameless and _only_appends(flags) and not _is_same_file(path, saved):
+                    _bring_up_to_date(path, nameless)
                 return path
             if not nameless:
                 if saved.size_bytes if saved else access == os.O_RDWR:
@@ -79,11 +82,33 @@ class WritableFiles:
                 os.unlink(draft)
 
 
+def _only_appends(flags: int) -> bool:
+    return flags & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY | os.O_APPEND
+
+
+def _is_same_file(path: bytes, saved: FileStatus) -> bool:
+    found = os.stat(path)
+    return found.st_ino == saved.inode and found.st_mtime_ns >= saved.modified_ns
+
+
 def _will_do(path: bytes, flags: int, saved: FileStatus | None, content: bytes | None) -> bool:
-    found, only_appends = os.stat(path), flags & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY | os.O_APPEND
-    if not saved or only_appends or (found.st_ino == saved.inode and found.st_mtime_ns >= saved.modified_ns):
+    """Other jobs may be adding to a file that is only appended to, so that one is never set aside."""
+    if not saved or _only_appends(flags) or _is_same_file(path, saved):
         return True
-    return _is_equal(path, content) if content else found.st_size >= saved.size_bytes
+    return _is_equal(path, content) if content else os.stat(path).st_size >= saved.size_bytes
+
+
+def _bring_up_to_date(path: bytes, content: bytes) -> None:
+    """An earlier stay on this node has left a log as it was then. Nodes that share it all write the same bytes."""
+    with contextlib.suppress(PermissionError):
+        if not os.path.isfile(path) or os.path.getsize(path) >= os.path.getsize(content) or _is_in_use(path):
+            return
+        with open(path, "r+b") as file, open(content, "rb") as saved:
+            while data := file.read(_STEP_BYTES):
+                if data != saved.read(len(data)):
+                    return
+            file.seek(saved.tell())
+            shutil.copyfileobj(saved, file)
 
 
 def _is_in_use(path: bytes) -> bool:
@@ -103,23 +128,6 @@ def _is_equal(path: bytes, other_path: bytes) -> bool:
             if not data:
                 return True
     return False
-
-
-def _make(path: bytes, content: bytes, saved: FileStatus | None, *, sets_aside: bool) -> None:
-    os.makedirs(os.path.dirname(path), exist_ok=True)
-    tag = secrets.token_hex(4).encode()
-    draft = os.path.join(os.path.dirname(path), b".towline-" + tag)  # other nodes may be making it too
-    with open(draft, "xb") as file:
-        try:
-            sparse.copy(content, file)
-            if saved:
-                set_status(file, saved.mode | 0o600, saved.modified_ns)
-            if sets_aside and not _is_equal(path, content):
-                os.rename(path, path + b".before-restore-" + tag)
-            with contextlib.suppress(FileExistsError):
-                os.link(draft, path)
-        finally:
-            os.unlink(draft)
 
 
 def set_status(file: BinaryIO, mode: int, modified_ns: int) -> None:

@@ -15,7 +15,7 @@ from towline.host.tasks import Tasks, Wakeup, together
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.contracts import CannotCut, NodeContext, Part
-from towline.pilot.image.records import LacksFile, NameInUse
+from towline.pilot.image.records import LacksFile, NodeIsBusy
 from towline.pilot.node.arrivals import Arrivals
 from towline.pilot.node.cut import IMAGES, NodeCut, NodeCuts
 from towline.pilot.node.prefetch import PrimedReader
@@ -138,7 +138,7 @@ class NodeIncarnation:
             self._fail(Failure(text=str(error), exit_status=127))
         elif isinstance(error, StoreError):
             self.break_off(f"its data could not be read: {error}", "data")
-        elif isinstance(error, NameInUse):
+        elif isinstance(error, NodeIsBusy):
             self.break_off(str(error))
         elif isinstance(error, LacksFile):
             self.break_off(str(error), "restore", self._launch.nodes[self.context.node].endpoint.site)
