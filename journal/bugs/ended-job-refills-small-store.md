@@ -13,6 +13,11 @@ room during that try, so it also begins again after ten times `patience_s`, and 
 The first try took the room of a try from the last probe before it. If others then filled the disk and freed it again, the copy waited for
 the timer. Now, the first time, only what the store took meanwhile counts.
 
-**Limit.** A try that cannot succeed fills the store again for a little over `patience_s`, and so does the first after a failover.
+Each try that could not succeed still filled the store for a little over `patience_s`. So the coordinator now tells the store how much room the site
+has or could make, and the store adds up what it lacks of an output before it fetches any. If that is more, it refuses, and is asked again after
+`patience_s` or once it has more room. The output's whole size would have been simpler, but counts the inputs that the site has. The step above
+stays for outputs that fit alone and not together, and for servers of an earlier release.
 
-**Test.** `test_a_full_site_keeps_no_part_of_last_files_that_it_cannot_finish_and_takes_them_later` in `tests/coordinator/test_halts.py`.
+**Cost.** One more round trip for each 4,096 chunks of an output, and only if they could fill the site at 4 MiB each.
+
+**Test.** `tests/cli/test_small_store.py`, and `test_a_full_site_keeps_no_part_of_last_files_that_it_cannot_finish_and_takes_them_later` in `tests/coordinator/test_halts.py`.

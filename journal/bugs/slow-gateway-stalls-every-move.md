@@ -10,7 +10,11 @@ a message, loses its connection and is made again, up to three times. The fast c
 **Options.** A store cannot tell which gateways a connection passes, since the first picks the second, so there is none to avoid by name.
 Cancelling the fetch would leave its thread writing to the pack, whereas a closed connection fails only after that thread has ended.
 
-**What is left.** A fetch with no other in the last 10 s has nothing to be compared with, and is waited for. A periodic copy that a gateway holds
-back for an urgent one may be dialled again without need.
+**A lone copy** has no other fetch in the last 10 s to be compared with, and was still waited for. Where either site has a second gateway, it now goes by
+the last large fetch however long ago, and by the last small one. At most three connections are ended on such a guess until some fetch finishes. So a link
+that is really slow costs about 3 s, once, and then has its measure. A second fetch beside the first would lose nothing by a wrong guess, but would
+halve the rate of such a link.
+
+**Cost.** A periodic copy that a gateway holds back for an urgent one may be dialled again without need.
 
 **Test.** `tests/store/test_slow_gateway.py`.

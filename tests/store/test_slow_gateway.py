@@ -1,39 +1,64 @@
 """A copy between sites goes round a gateway that carries next to nothing."""
 
 import asyncio
+import contextlib
 
 from tests.store.steps import assert_readable, write
 from tests.support.stores import Stores
 from towline.store.api import MAX_CHUNK_BYTES
 
 
-async def test_a_copy_does_not_wait_for_the_connections_that_crawl(tmp_path):
-    """One gateway passes handshakes at once and then holds all back, for less than this lease."""
-    stores = Stores(tmp_path, servers=1, gateways=2, lease_s=600)
-    slow = stores.home.deployment.sites["a"].gateways[1]
-    slow.public, slow.listen, held_back = f"unix:{tmp_path}/slow", slow.public, asyncio.Event()
+@contextlib.asynccontextmanager
+async def crawling(gateway, top, holds_back):
+    """It passes handshakes at once. Each connection that has carried 512 KB then stands still if `holds_back()`."""
+    path = top / f"slow-{gateway.public[-1]}"
+    gateway.public, gateway.listen = f"unix:{path}", gateway.public
 
     async def pass_on(reader, writer):
         passed_bytes = 0
-        while (data := await reader.read(1 << 16)) and (passed_bytes := passed_bytes + len(data)) < 1 << 19:
+        while data := await reader.read(1 << 16):
+            if passed_bytes < 1 << 19 <= (passed_bytes := passed_bytes + len(data)) and holds_back():
+                return
             writer.write(data)
-        held_back.set() if data else writer.close()
+        writer.close()
 
     async def relay(*caller):
-        gateway = await asyncio.open_unix_connection(tmp_path / slow.listen.removeprefix("unix:"))
-        stack.append((caller, gateway))
-        await asyncio.gather(pass_on(caller[0], gateway[1]), pass_on(gateway[0], caller[1]), return_exceptions=True)
+        callee = await asyncio.open_unix_connection(top / gateway.listen.removeprefix("unix:"))
+        stack.append((caller, callee))
+        await asyncio.gather(pass_on(caller[0], callee[1]), pass_on(callee[0], caller[1]), return_exceptions=True)
 
     stack = []
-    server = await asyncio.start_unix_server(relay, tmp_path / "slow")
+    server = await asyncio.start_unix_server(relay, path)
     try:
-        async with stores, asyncio.timeout(120):
-            while not held_back.is_set():
-                root, chunks = await write(stores.client("a"), "a", sizes=[MAX_CHUNK_BYTES] * 12)
-                await stores.admin().make_durable(root, "b", ["a"])
-            stores.kill("a", 0)
-            await assert_readable(stores.client("b"), chunks)
+        yield
     finally:
         server.close()
         for _, writer in (end for ends in stack for end in ends):
             writer.close()
+
+
+async def test_a_copy_does_not_wait_for_the_connections_that_crawl(tmp_path):
+    """One gateway holds all back, for less than this lease."""
+    stores, held_back = Stores(tmp_path, servers=1, gateways=2, lease_s=600), asyncio.Event()
+    slow = crawling(stores.home.deployment.sites["a"].gateways[1], tmp_path, lambda: held_back.set() or True)
+    async with slow, stores, asyncio.timeout(120):
+        while not held_back.is_set():
+            root, chunks = await write(stores.client("a"), "a", sizes=[MAX_CHUNK_BYTES] * 12)
+            await stores.admin().make_durable(root, "b", ["a"])
+        stores.kill("a", 0)
+        await assert_readable(stores.client("b"), chunks)
+
+
+async def test_nor_does_a_copy_of_one_chunk_that_has_no_other_to_be_compared_with(tmp_path):
+    """The gateway that it takes first is the slow one."""
+    stores, verdicts = Stores(tmp_path, servers=1, gateways=2, lease_s=600), [True]
+    one, other = (
+        crawling(gateway, tmp_path, lambda: verdicts and verdicts.pop())
+        for gateway in stores.home.deployment.sites["a"].gateways
+    )
+    async with one, other, stores, asyncio.timeout(120):
+        root, chunks = await write(stores.client("a"), "a", sizes=[MAX_CHUNK_BYTES])
+        await stores.admin().make_durable(root, "b", ["a"])
+        assert not verdicts
+        stores.kill("a", 0)
+        await assert_readable(stores.client("b"), chunks)

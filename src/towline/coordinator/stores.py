@@ -69,6 +69,7 @@ class StoreErrands:
         make_durable = functools.partial(
             self._admin.make_durable, order.root, order.site, order.sources, urgency=order.urgency, afresh=order.afresh
         )
+        make_durable = functools.partial(make_durable, most_bytes=order.most_bytes)
         if order.urgent or order.urgency == Urgency.REPAIR:
             return await make_durable(urgent=order.urgent)
         async with self._turns[order.site, order.urgency]:

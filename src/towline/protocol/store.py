@@ -249,6 +249,7 @@ class MakeDurable(Message):
     sources: Sites
     urgency: Urgency = Urgency.RESTART
     afresh: bool = False  # no hash from before the request is trusted
+    most_bytes: int | None = None  # if the site lacks more than this, only manifests are copied, and it is `too_large`
 
 
 class CheckRoot(Message):

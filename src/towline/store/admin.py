@@ -112,6 +112,7 @@ class StoreAdmin:
         urgent: bool = False,
         urgency: Urgency = Urgency.RESTART,
         afresh: bool = False,
+        most_bytes: int | None = None,
     ) -> int:
         """Returns, with their size in bytes, once all that `root` reaches is hash-checked and fsynced at `site`.
 
@@ -119,6 +120,7 @@ class StoreAdmin:
         `urgent`: a person waits, so it soon fails at a silent site for which another could stand in.
         """
         request = MakeDurable(leader=self._leader(), root=root, sources=list(sources), urgency=urgency, afresh=afresh)
+        request.most_bytes = most_bytes
         last_resort = site in sources or len(self._fleet.search_order()) <= self._fleet.network.deployment.copies
         prompt_tries = len(self._fleet.servers(site)) - last_resort if urgent else 0
         try:

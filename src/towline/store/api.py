@@ -19,7 +19,7 @@ from towline.protocol.base import Digest
 MAX_CHUNK_BYTES = 4 << 20
 
 Data = bytes | bytearray | memoryview
-ErrorCode = Literal["unreachable", "full", "lost", "invalid", "denied", "fenced", "behind", "newer"]
+ErrorCode = Literal["unreachable", "full", "lost", "invalid", "denied", "fenced", "behind", "newer", "too_large"]
 
 
 class StoreError(Exception):
@@ -27,6 +27,7 @@ class StoreError(Exception):
 
     `fenced`: a newer epoch or term has been seen. `behind`: the coordinator's state is older than one seen before.
     `newer`: a later release wrote it. That never means that it is lost.
+    `too_large`: a copy was not begun, since it needs more room than its caller allows.
     """
 
     def __init__(self, text: str, code: ErrorCode = "unreachable") -> None:

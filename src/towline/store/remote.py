@@ -67,7 +67,9 @@ class Server:
         self._spanning = spanning
         self._copies_cross_link = network.identity.role == "store" and network.identity.site != site
         self._pools: dict[Bulk, Connections] = {}
-        self._paces: dict[Urgency | None, Pace] = defaultdict(Pace)
+        ends = [each for name, each in network.deployment.sites.items() if name in (site, network.identity.site)]
+        has_other_gateway = any(len(end.gateways) > 1 for end in ends)
+        self._paces: dict[Urgency | None, Pace] = defaultdict(lambda: Pace(has_other_gateway=has_other_gateway))
         self.connections = self._pool(_UNHINDERED)
         self._probe_at_s: float | None = None
         self._timed_out = False

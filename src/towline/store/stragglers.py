@@ -5,6 +5,9 @@ connection may take that gateway too, and is then ended too. The fast ones are k
 
 A link that is slow, or that holds a kind of copy back, does so for all connections. So the measure is a fetch of the
 same urgency that has finished lately, and a request is only given up a few times.
+
+A lone copy has no such measure. Where there is another gateway, it goes by the last fetches, however long ago. That
+is a guess, so only a few connections are given up on it until some fetch has finished.
 """
 
 import asyncio
@@ -18,14 +21,32 @@ from towline.store.wire import Chunks, Take
 _LEAST_WAIT_S, _TIMES_SLOWER = 1.0, 8
 _LOOK_EVERY_S = 0.25
 _RECENT_S = 10.0
+_MOST_GUESSES = 3
 _TELLING_BYTES = MAX_CHUNK_BYTES // 4
 
 
 class Pace:
-    """Of the last large fetch of one urgency from one server."""
+    """Of the fetches of one urgency from one server."""
 
-    def __init__(self) -> None:
-        self.finished_at_s, self.message_s = -math.inf, math.inf
+    def __init__(self, *, has_other_gateway: bool) -> None:
+        self._most_guesses = self._guesses_left = _MOST_GUESSES * has_other_gateway
+        self._finished_at_s, self._message_s = -math.inf, 0.0  # of the last large fetch
+        self._small_s = 0.0  # that the last fetch took, if it was a small one
+
+    def note(self, size_bytes: int, took_s: float) -> None:
+        self._guesses_left, self._small_s = self._most_guesses, took_s * (size_bytes < _TELLING_BYTES)
+        if size_bytes >= _TELLING_BYTES:
+            self._finished_at_s, self._message_s = now_s(), took_s * MAX_CHUNK_BYTES / size_bytes
+
+    def gives_up(self, began_s: float, waited_s: float) -> bool:
+        """Whether to end a fetch that has had nothing for so long. Each guess that says so is counted."""
+        if waited_s <= max(_LEAST_WAIT_S, _TIMES_SLOWER * self._message_s):
+            return False
+        if self._finished_at_s > began_s - _RECENT_S:
+            return True
+        is_late = self._guesses_left > 0 and waited_s > _TIMES_SLOWER * self._small_s
+        self._guesses_left -= is_late
+        return is_late
 
 
 class WatchedFetch:
@@ -43,9 +64,8 @@ class WatchedFetch:
 
     def __exit__(self, *_: object) -> None:
         self._timer.cancel()
-        if self._size_bytes >= _TELLING_BYTES and not self.was_ended:
-            self._pace.finished_at_s = now_s()
-            self._pace.message_s = (now_s() - self._began_s) * MAX_CHUNK_BYTES / self._size_bytes
+        if self._size_bytes and not self.was_ended:
+            self._pace.note(self._size_bytes, now_s() - self._began_s)
 
     def take(self, chunks: Chunks) -> None:
         """Runs in a thread. Time spent on this server's own disk is not held against the connection."""
@@ -55,9 +75,7 @@ class WatchedFetch:
         self._waits_since_s = now_s()
 
     def _look(self) -> None:
-        pace, since_s = self._pace, self._waits_since_s
-        is_late = now_s() - since_s > max(_LEAST_WAIT_S, _TIMES_SLOWER * pace.message_s)
-        if self._hang_up and is_late and pace.finished_at_s > self._began_s - _RECENT_S:
+        if self._hang_up and self._pace.gives_up(self._began_s, now_s() - self._waits_since_s):
             self.was_ended = True
             self._hang_up()
         else:

@@ -35,6 +35,7 @@ class MakeDurable:
     urgent: bool  # a user is waiting
     urgency: Urgency = Urgency.PERIODIC
     afresh: bool = False  # every chunk is to be hashed again
+    most_bytes: int | None = None  # that the site could find room for
 
 
 @dataclass(slots=True)

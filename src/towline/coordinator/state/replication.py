@@ -69,6 +69,7 @@ class Copying:
     # The sites that keep none of it for want of room: until when, and how many bytes were not enough.
     withdrawn: dict[str, tuple[float, int]] = field(default_factory=dict)
     withdrawals: int = 0
+    too_large_for: set[str] = field(default_factory=set)  # the sites that have not begun it, for want of room
     afresh: bool = False  # for an output, which no later checkpoint will check again
     durable: bool = False
     lost: str | None = None  # why it can never become durable
@@ -197,6 +198,25 @@ class Replication:
                 return True
         return False
 
+    def _most_bytes(self, copying: Copying, site: str) -> int | None:
+        """The room that the site could make for an output of which it has no unique part. None: it is to try anyway."""
+        storage = self.storage[site]
+        is_second_copy = self.is_whole_in_reach(copying) or (len(copying.sources) == 1 and site not in copying.sources)
+        if not (copying.afresh and is_second_copy and storage.has_all_servers) or storage.usage.full:
+            return None
+        return min(storage.usage.free_bytes + storage.freeable_bytes, 1 << 62)
+
+    def _await_room(self, copying: Copying, site: str) -> None:
+        """Such a try writes next to nothing, so it is soon made again."""
+        context = self._context
+        context.garbage_marks += site not in copying.too_large_for
+        copying.too_large_for.add(site)
+        if self.is_whole_in_reach(copying):
+            copying.withdrawn[site] = context.now_s + context.timing.patience_s, self.storage[site].usage.free_bytes
+
+    def awaits_room_at(self, site: str) -> bool:
+        return any(site in copying.too_large_for and not copying.durable for copying in self.active)
+
     def _review_withdrawals(self, copying: Copying) -> None:
         for site, (until_s, room_bytes) in list(copying.withdrawn.items()):
             usage = self.storage[site].usage
@@ -237,12 +257,15 @@ class Replication:
             copying.done.append(site)
             self.storage[site].arrived.add(copying.root)
             copying.failures.pop(site, None)
+            copying.too_large_for.discard(site)
             copying.durable = len(copying.done) >= self._needed
         elif error.code == "lost" or (error.code == "invalid" and copying.root not in self._copies):
             # A root that has once been whole is well-formed, so there `invalid` is about the request.
             copying.lost = str(error)
         else:
             copying.failures[site] = (self._context.now_s, str(error))
+            if error.code == "too_large":
+                self._await_room(copying, site)
         self._step(copying)
         copying.on_change()
 
@@ -274,9 +297,8 @@ class Replication:
                 ticket = copying.flying[site] = context.new_ticket()
                 self._tickets[ticket], copying.tried_s[site] = (copying, site), context.now_s
                 sources = list(dict.fromkeys(copying.sources + copying.done))
-                context.instruct(
-                    MakeDurable(ticket, copying.root, site, sources, copying.urgent, copying.urgency, copying.afresh)
-                )
+                how = copying.urgent, copying.urgency, copying.afresh, self._most_bytes(copying, site)
+                context.instruct(MakeDurable(ticket, copying.root, site, sources, *how))
         self._judge(copying)
 
     def _judge(self, copying: Copying) -> None:

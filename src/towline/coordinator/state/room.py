@@ -14,6 +14,8 @@ that another root shares are never counted as freed. In order:
 6. A cut that is stored and does not count is copied, so that the checkpoint before it becomes the older one.
 
 A job's newest checkpoint never goes, nor the last stored cut that its next builds on.
+
+An output's second copy is not begun if even step 4 would not make room for it. Steps 1 and 2 are taken while it waits.
 """
 
 import math
@@ -206,7 +208,10 @@ class Room:
     def _make_room(self, site: str, shortage_bytes: int) -> None:
         room, storage = self._sites[site], self._replication.storage[site]
         if not shortage_bytes:
-            room.acted_at_s, room.is_exhausted, storage.keeps_caches = None, False, True
+            is_awaited = self._replication.awaits_room_at(site)
+            room.acted_at_s, room.is_exhausted, storage.keeps_caches = None, False, not is_awaited
+            if is_awaited:
+                self._retention.give_up_idle_uploads(site)
             return
         if room.acted_at_s is None:
             self._collect_soon(room, storage)

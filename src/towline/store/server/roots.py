@@ -14,7 +14,7 @@ from towline.host.clock import now_s
 from towline.host.tasks import batches, for_each, together
 from towline.protocol.base import Digest
 from towline.protocol.store import MAX_DIGESTS, Claim, MakeDurable, Mark, Marked, MarkRoots, Pull
-from towline.store.api import Data, StoreError
+from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 from towline.store.fleet import MAX_PROMPT_DIGESTS, Fleet
 from towline.store.manifest import Manifest, load_manifest
 from towline.store.remote import Server
@@ -104,11 +104,28 @@ class Roots:
             await self._pull(missing, request, patient=len(digests) > MAX_PROMPT_DIGESTS)
         raise StoreError(f"the store at {self._site} keeps losing what is copied to it")
 
+    async def _refuse_if_too_large(self, missing: Sequence[Digest], request: MakeDurable) -> None:
+        """Half a copy would only fill the site. A chunk that no source tells of is taken to be small."""
+        if request.most_bytes is None or len(missing) * MAX_CHUNK_BYTES <= request.most_bytes:
+            return
+        others = [site for site in self._fleet.search_order() if site in request.sources and site != self._site]
+        servers, size_bytes = [server for site in others for server in self._fleet.responsive(site)], 0
+        for batch in batches(missing, MAX_DIGESTS):
+            found, _ = await self._fleet.locate(batch, servers)
+            size_bytes += sum(size for _, size in found.values())
+        if size_bytes > request.most_bytes:
+            raise StoreError(
+                f"the store at {self._site} is too full for its copy, which needs {size_bytes / 1e6:,.0f} MB: "
+                "raise its `quota_bytes`, add a server, or `towline remove` ended jobs",
+                "too_large",
+            )
+
     async def _confirm(self, digests: Sequence[Digest], request: MakeDurable, asked_at_s: float) -> int:
         """What is here already is hashed while the rest is on its way."""
         here = await self._sizes_here(digests, -math.inf)
         since_s = asked_at_s - (0.0 if request.afresh else self._fleet.network.deployment.timing.lease_s)
         if missing := [digest for digest in digests if digest not in here]:
+            await self._refuse_if_too_large(missing, request)
             pulling = self._pull(missing, request, patient=len(digests) > MAX_PROMPT_DIGESTS)
             await together([pulling, self._sizes_here(list(here), since_s, request.afresh)])
         return await self._bring_here(digests, request, since_s)
