@@ -7,7 +7,10 @@ import threading
 
 import pytest
 
+from tests.support.lab import wait_until
 from towline.client import Client, Job, Refusal
+from towline.client.members import expand
+from towline.client.upload import Submission
 from towline.net.leader import LeaderConnection
 from towline.protocol import api
 from towline.protocol.levels import FIRST_LEVEL
@@ -100,6 +103,22 @@ def test_an_interrupted_submission_leaves_no_job_running(towline, client, monkey
         with pytest.raises(Refusal, match="withdrawn"):
             client._call(held_up[0], list)
         assert [job["id"] for job in json.loads(towline("status", "--json").stdout)] == ["1"]
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_an_interrupted_submission_frees_its_key_unless_another_has_been_given_its_jobs(towline, client, is_shared):
+    job = job_of(towline, "sleep 600", key="k", array="1-2%1")
+    interrupted = Submission(client._session, expand(job, client.home.deployment), job.key)
+    first = client._run(interrupted.send(None))
+    if is_shared:
+        assert client.submit(job) == first
+    for _ in range(2):
+        client._run(interrupted.withdraw())
+        assert client.submit(job) == (first if is_shared else ["4", "5"])
+    if not is_shared:
+        assert {each.state for each in client.wait(first)} == {"cancelled"}
+        client.remove(first)
+    wait_until(lambda: client.status(client.submit(job)[0]).state == "running", what="the job to run")
 
 
 def test_what_an_older_coordinator_might_ignore_is_refused(towline, client, monkeypatch):

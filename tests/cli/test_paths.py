@@ -409,3 +409,25 @@ def test_restart_files_and_the_success_file_may_lie_behind_a_link(user, tmp_path
     script = "for i in 1 2 3; do echo $i > out/done; sleep 2.2; done; echo END >> out/log"
     assert "NORMAL END" in run(user, script, *options, status=1).stderr
     assert '"checkpoints":[{' in user("status", "last", "--json").stdout
+
+
+def test_jobs_that_did_not_see_each_other_keep_each_others_results_but_a_rerun_replaces_its_own(user):
+    script = "[ -f table ] || echo head > table; echo {} >> table"
+    [first], [second] = submit(user, script.format("a")), submit(user, script.format("$SRANDOM"))
+    user("fetch", first, ".")
+    assert "Your version is now" in user("fetch", second, ".").stderr
+    for _ in range(2):
+        before, [second] = files_in(user.cwd), user("rerun", second).stdout.split()
+        user("wait", second)
+        user("fetch", second, ".")
+        after = files_in(user.cwd)
+        assert after == {"table": after["table"], "table.yours": "head\na"} != before
+
+
+def test_a_lone_member_takes_no_folder_from_another_array_or_from_its_own_newer_job(user, tmp_path):
+    out, arrays = tmp_path / "out", [("warm", "old"), ("warm", "new"), ("cold", "other")]
+    old, new, other = (submit(user, f"echo {text} > f", "--array", "1-2", "--name", name) for name, text in arrays)
+    user("fetch", *new, out)
+    for job in (old[1], other[1]):
+        assert f"job {job} is in {out}/job-{job}" in user("fetch", job, out).stderr
+    assert files_in(out) == {"1/f": "new", "2/f": "new", f"job-{old[1]}/f": "old", f"job-{other[1]}/f": "other"}

@@ -135,7 +135,7 @@ async def test_a_directory_that_is_put_back_as_it_was_submitted_gets_all_again(t
         assert files_in(top / "run") == {"log": "head 1", "state": "11"}
 
 
-@pytest.mark.parametrize("mirrors", [(True, True), (True, False), (False, True)])
+@pytest.mark.parametrize("mirrors", [(True, True), (True, False), (False, True), (False, False)])
 async def test_runs_that_overlap_keep_each_others_results_whatever_was_fetched_before(top, mirrors):
     stopped = await played(top, "true", "echo 0 > scratch", name="0")
     await stopped.fetch(mirrors=True, may_go_on=True)

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from towline.client.fetching.destination import Fetch, write_job
-from towline.client.fetching.record import Owner, count_if_whole, prune_records
+from towline.client.fetching.record import Holder, Owner, count_if_whole, prune_records
 from towline.client.session import Session
 from towline.host.tasks import for_each
 from towline.protocol.api import Pin
@@ -113,12 +113,13 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
     first_id, submitted_at = job.goes_on_from or (job.id, job.submitted_at)
     identity = f"{first_id} {submitted_at} {job.inputs.root}"
     shared.own_jobs.update([identity] if job.user == session.network.identity.name else [])
+    shared.rerun_of[identity] = job.rerun_of
     reader, root = session.store.reader(job.inputs.sites), os.path.realpath(os.fsencode(directory))
     owners = {job.id: Owner.JOB} if job.member is None else {str(job.member): Owner.MEMBER}
-    owner = owners.get(directory.name, Owner.UNKNOWN)
+    owner, holder = owners.get(directory.name, Owner.UNKNOWN), Holder(job.name, job.submitted_at)
     if not job.snapshot:
         inputs = await read_tree(reader, job.inputs.root)
-        return await write_job(shared, reader, identity, inputs, inputs, directory, owner=owner)
+        return await write_job(shared, reader, identity, inputs, inputs, directory, owner=owner, holder=holder)
     version = f"{identity} {job.snapshot.root} {shared.patterns.include} {shared.patterns.exclude}"
     if not shared.mirrors and (count := await asyncio.to_thread(count_if_whole, root, version)) is not None:
         # The trees are not downloaded, since for many small files they are a large part of the data.
@@ -131,7 +132,9 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
             inputs = await read_tree(reader, job.inputs.root) if output.paths or shared.mirrors else Tree([])
         except StoreError as error:
             inputs, reader = _without_inputs(shared, job, output, root, error), output_reader
-        return await write_job(shared, output_reader, identity, inputs, output, directory, version, reader, owner)
+        return await write_job(
+            shared, output_reader, identity, inputs, output, directory, version, reader, owner, holder
+        )
 
 
 def _without_inputs(shared: Fetch, job: JobStatus, output: Tree, root: bytes, error: StoreError) -> Tree:

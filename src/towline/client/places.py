@@ -30,12 +30,21 @@ def places_in(directory: Path, jobs: Sequence[JobStatus]) -> dict[JobId, Path]:
         else:  # of a member that was run again, the newest job. Two arrays have no order
             same = rivals[job.member]
             is_free = job.id == max((each.id for each in same), key=int) and all(e.name == job.name for e in same)
+            is_free = is_free and not (len(jobs) == 1 and _is_anothers(own, job))
             if is_free and _owner_of(own) is Owner.JOB:
                 raise Refusal(
                     f"{own} holds job {job.member}, so member {job.member} cannot go there. Choose another directory"
                 )
         places[job.id] = own if is_free else apart
     return places
+
+
+def _is_anothers(folder: Path, job: JobStatus) -> bool:
+    """Whether it holds a member of another array, or a newer job for this member."""
+    record = load_record(_real(folder))
+    if not (record.holder and _owner_of(folder) is Owner.MEMBER):
+        return False
+    return record.holder.name != job.name or record.holder.submitted_at > job.submitted_at
 
 
 def _has_folders(directory: Path, job: JobStatus) -> bool:

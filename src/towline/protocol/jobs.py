@@ -192,6 +192,7 @@ class JobStatus(Record):
     starting_lead: Endpoint | None = None  # the proxy that is to be `lead`, until the job is known to run
     # If it resumes another job's checkpoint: the id of the first job in that line, and when that was submitted.
     goes_on_from: tuple[JobId, float] | None = None
+    rerun_of: list[JobId] = []  # the last few jobs of which it is a rerun, directly or not
 
 
 class StoryLine(Record):

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import stat
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from towline.client.fetching.folders import close_opened
 from towline.client.fetching.plan import Plan, Planner, Way
 from towline.client.fetching.record import (
     Changing,
+    Holder,
     Owner,
     Record,
     Written,
@@ -28,7 +30,7 @@ from towline.client.fetching.record import (
 from towline.client.fetching.transfer import LocalCopies, Transfer, naming
 from towline.client.fetching.view import View
 from towline.host.tasks import uninterrupted
-from towline.protocol.base import Refusal
+from towline.protocol.base import JobId, Refusal
 from towline.store.api import Reader
 from towline.store.times import mtime_of
 from towline.store.tree import Directory, File, Progress, Symlink, Tree, is_within
@@ -46,6 +48,7 @@ class Fetch:
     mirrors: bool = False
     may_go_on: bool = False  # the job can be resumed, so even after mirroring another fetch of it may follow
     own_jobs: set[str] = field(default_factory=set)  # those that the person who fetches has submitted
+    rerun_of: dict[str, Sequence[JobId]] = field(default_factory=dict)  # by job: those whose results it replaces
     results: set[bytes] = field(default_factory=set)  # the real paths of the directories that the fetch fills
     patterns: Patterns = field(default_factory=Patterns)
     copies: LocalCopies = field(default_factory=LocalCopies)
@@ -71,6 +74,7 @@ async def write_job(
     version: str = "",
     inputs_reader: Reader | None = None,
     owner: Owner = Owner.UNKNOWN,
+    holder: Holder | None = None,
 ) -> list[Path]:
     """Writes the job's files, and returns the new names of the user's files that were in the way.
 
@@ -86,7 +90,7 @@ async def write_job(
         while True:
             await contents.settle(record := await asyncio.to_thread(load_record, root))
             close_opened(record)
-            record.owner = owner
+            record.owner, record.holder = owner, holder
             view = await asyncio.to_thread(View, inputs, output, root, fetch.patterns)
             planner, plan = await asyncio.to_thread(_plan, fetch, job, view, record, edited, diverged)
             if not await _is_borne_out(planner, plan, contents):
@@ -119,6 +123,7 @@ def _plan(
         if fetch.patterns:
             wanted = narrowed(sent, wanted, root, fetch.patterns)
         planner = Planner(root, wanted, sent, record, job, updates, fetch.mirrors, edited, diverged)
+        planner.rerun_of = fetch.rerun_of.get(job, ())
         if updates:
             planner.root_modes, planner.nameless = view.root_modes, () if fetch.patterns else view.nameless
         # The bit would lend this user's group to a program that is, or may be a copy of, somebody else's.

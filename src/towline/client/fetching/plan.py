@@ -14,7 +14,7 @@ from blake3 import blake3
 from towline.client.fetching.ledger import VOID, Ledgers, Lines, Pending, Piece
 from towline.client.fetching.record import Record, Written, is_as
 from towline.client.fetching.view import NO_INODE, Item, Items, Source
-from towline.protocol.base import Refusal
+from towline.protocol.base import JobId, Refusal
 from towline.store.tree import Directory, Extent, File, Symlink, is_within, parents_of
 from towline.store.tree_content import extents_within, ranges_of
 from towline.store.tree_out import FILE_MODE_BITS
@@ -111,6 +111,7 @@ class Planner:
     root_modes: tuple[int, int] | None = None  # of the submitted directory itself, before and after the job
     nameless: Sequence[Item] = ()  # inputs that the job changed and then removed
     mode_bits: int = FILE_MODE_BITS  # those that a file may get
+    rerun_of: Sequence[JobId] = ()
 
     def __post_init__(self) -> None:
         self._plan, self._ledgers = Plan(), Ledgers()
@@ -138,20 +139,26 @@ class Planner:
         return [directory + b"/" + draft[0] for draft in drafts if draft[1] in marks]
 
     def known(self, real: bytes, status: os.stat_result | None) -> File | Symlink | None:
-        """The entry at the path, if it is unchanged since it was submitted or since a fetch wrote it.
-
-        Between `run` and another job, what either has written counts as the user's.
-        """
+        """The entry at the path, if it is unchanged since it was submitted or since a fetch wrote it."""
         if real in self.edited:
             return None
         written, sent = self.record.written.get(real), self.sent.get(real)
-        if written and written.job != self.job and (written.is_from_run or self.mirrors):
+        if written and written.job != self.job and not self._supersedes(written):
             written = None
         if status and written and not written.is_merged and is_as(written.entry, written.mtime_ns, status, real):
             return written.entry
         if status and sent and not isinstance(sent.entry, Directory):
             return sent.entry if is_as(sent.entry, sent.entry.mtime_ns, status, real) else None
         return None
+
+    def _supersedes(self, written: Written) -> bool:
+        """Whether this job may replace what another has written. If not, that counts as the user's.
+
+        In the submitted directory a job that had seen the other's file might have added to it.
+        """
+        if written.is_from_run or self.mirrors:
+            return False
+        return not self.updates or written.is_filled or written.job.partition(" ")[0] in self.rerun_of
 
     def known_within(self, directory: bytes) -> list[File | Symlink] | None:
         """What the directory holds, or None if any of that is the user's, so that nothing may take its place."""

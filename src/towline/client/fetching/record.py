@@ -80,6 +80,13 @@ class Owner(enum.Enum):
     JOB = 2
 
 
+class Holder(msgspec.Struct, array_like=True):
+    """The job that was last fetched to a folder."""
+
+    name: str
+    submitted_at: float
+
+
 class Record(msgspec.Struct):
     version: int
     directory: bytes
@@ -87,6 +94,7 @@ class Record(msgspec.Struct):
     directories: set[bytes] = set()  # the directories that fetches have made
     modes: dict[bytes, ModeSet] = {}
     owner: Owner = Owner.UNKNOWN
+    holder: Holder | None = None
     # Only read, as a release without a ledger left them:
     appended: dict[bytes, dict[str, int]] = {}  # by file and job: up to which size that job's lines are in it
     being_appended: list[Appending] = []

@@ -186,6 +186,7 @@ class Job(Record, omit_defaults=True):
     work_lost: bool = False  # it had to end before the work that it was ending with was saved
     run_s: float = 0.0  # over all its incarnations; counted only if it has a limit
     goes_on_from: tuple[JobId, float] | None = None  # as in `JobStatus`
+    rerun_of: list[JobId] = []  # as in `JobStatus`
     epochs_before: int = 0  # the epochs of the job whose checkpoint this job continues
     signals: list[int] = []
     signal_times_s: list[float] = []  # of the first so many: how long the ranks had run when they first got each

@@ -33,6 +33,7 @@ MAX_JOBS = 200_000
 MAX_PENDING_PER_USER = 64
 COPY_WINDOW = 64
 SWEEP_PAGES = 2000
+RERUNS_REMEMBERED = 20
 
 
 @dataclass
@@ -77,7 +78,9 @@ class Submissions:
         submission = self._context.tables.submissions.get(submission_name(user, key))
         return submission.jobs if submission else None
 
-    def check_key_is_free_for(self, user: str, key: str, specs: list[JobSpec], *, uploaded: bool) -> None:
+    def check_key_is_free_for(
+        self, user: str, key: str, specs: list[JobSpec], *, uploaded: bool, once: str = ""
+    ) -> None:
         """Until the files are `uploaded`, only the outline of the specs is known."""
         tables, name = self._context.tables, submission_name(user, key)
         if pending := self._pending.get(name):
@@ -91,6 +94,8 @@ class Submissions:
             require_repeat(self._less_later_namesakes(specs, earlier), earlier, owner, fully=uploaded)
             if uploaded:
                 submission.asked_in = tables.meta.revision
+                if once != submission.once:  # another request gets these jobs, so the first cannot take them back
+                    submission.once = ""
                 tables.submissions.put(name, submission)
 
     def _less_later_namesakes(self, specs: list[JobSpec], earlier: list[JobSpec | str]) -> list[JobSpec]:
@@ -132,7 +137,7 @@ class Submissions:
         if jobs is not None:
             self._retention.close_upload(name)
             self._context.garbage_marks += 1
-        self.check_key_is_free_for(user, key, specs, uploaded=True)
+        self.check_key_is_free_for(user, key, specs, uploaded=True, once=once)
         if jobs is not None:
             return jobs
         if self.repeats.knows(user, once):
@@ -153,7 +158,7 @@ class Submissions:
         return self._pending[name].ticket
 
     def withdraw(self, user: str, key: str, once: str) -> list[JobId]:
-        """Returns the jobs that this very request has made already."""
+        """Returns the jobs that this very request has made already. They give up the key."""
         name = submission_name(user, key)
         self.repeats.add(user, once)
         if (pending := self._pending.get(name)) and pending.once == once:
@@ -161,8 +166,14 @@ class Submissions:
         if name not in self._pending:
             self._retention.close_upload(name)
             self._context.garbage_marks += 1
-        submission = self._context.tables.submissions.get(name)
-        return submission.jobs if submission and once and submission.once == once else []
+        tables, apart = self._context.tables, submission_name(user, f"{key}\0{once}")
+        if (submission := tables.submissions.get(name)) and once and submission.once == once:
+            tables.submissions.drop(name)
+            tables.submissions.put(apart, submission)
+            for job in filter(None, map(tables.jobs.get, submission.jobs)):
+                job.submission = apart
+                self._context.save(job)
+        return tables.submissions[apart].jobs if apart in tables.submissions else []
 
     def refuse_all(self, refusal: Refusal) -> None:
         for name in list(self._pending):
@@ -245,6 +256,9 @@ class Submissions:
             tables.specs.put(job.id, _needing(spec, repeats) if repeats and spec.waits else spec)
             where = " and ".join(self._replication.holders(spec.inputs))
             context.narrate(job, "submitted", f"submitted by {job.user}; its inputs are durable at {where}")
+            if pending.reruns:
+                earlier = tables.jobs.get(pending.reruns[index])  # it may have been removed meanwhile
+                job.rerun_of = [*(earlier.rerun_of if earlier else ()), pending.reruns[index]][-RERUNS_REMEMBERED:]
             if pending.forerunners:
                 self._go_on_from(job, pending.forerunners[index])
             introduce(context, self._replication, job)

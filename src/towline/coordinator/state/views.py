@@ -105,6 +105,7 @@ class Views:
             time_s=spec.time_s,
             saved_s=job.progress_s,
             goes_on_from=job.goes_on_from,
+            rerun_of=job.rerun_of,
             running_since_at=_running_since_at(job),
             lead=run.nodes[0].endpoint if run and run.phase == "running" else None,
             starting_lead=run.nodes[0].endpoint if run and run.phase == "starting" else None,
