@@ -1,5 +1,6 @@
 """However a script spells a program's path or a call of `module`, the submission sees it."""
 
+import os
 import subprocess
 from pathlib import Path
 
@@ -194,3 +195,27 @@ def test_the_folder_that_a_shells_settings_go_through_travels(home, tmp_path):
     (home / ".cshrc").write_text("foreach f (~/.csh.d/*.csh)\n source $f\nend\n")
     script(tmp_path / "in/go", b"#!/bin/csh\necho\n")
     assert home / ".csh.d" in brought(member(tmp_path / "in", "./go", software="mine"))
+
+
+@pytest.mark.parametrize(
+    ("line", "travels"),
+    [
+        ("setenv API_TOKEN hunter2hunter2", False),
+        ("if (1) setenv\tDB_PASSWORD  'hunter2hunter2'", False),
+        ("set secret   = ( hunter2hunter2 )", False),
+        ('{"key"  : "0123456789abcdef0123456789abcdef"}', False),
+        ('{"key": "temperature", "sha": "0123456789abcdef0123456789abcdef"}', True),
+        ("setenv API_TOKEN `cat ~/.token`\nsetenv MODEL_ROOT /opt/models/ocean", True),
+    ],
+)
+@pytest.mark.parametrize("place", [".cshrc", "dotfiles/cshrc", ".csh.d/keys.csh"])
+def test_a_start_up_file_with_a_secret_stays_behind(home, tmp_path, place, line, travels):
+    (home / place).parent.mkdir(exist_ok=True)
+    (home / place).write_text(f"{line}\n")
+    if place.startswith("dotfiles"):
+        (home / ".cshrc").symlink_to(place)
+    elif place != ".cshrc":
+        (home / ".cshrc").write_text("foreach f (~/.csh.d/*.csh)\n source $f\nend\n")
+    script(tmp_path / "in/go", b"#!/bin/csh\necho\n")
+    bundle, name = member(tmp_path / "in", "./go", software="mine").bundle, f"root{home}/{place}"
+    assert bool(bundle.get(name, bundle.get(os.path.dirname(name)))) == travels

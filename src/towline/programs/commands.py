@@ -72,7 +72,8 @@ class Commands:
             for path in sourced:
                 self._bundle.add_named_in(f"{path}\n{reader.sourced[path]}")
                 if path in reader.start_up and self._bundle.scope.elsewhere:
-                    self._bundle.add_data(_SETTINGS_FOLDER.findall(reader.sourced[path]))
+                    folders = _SETTINGS_FOLDER.findall(reader.sourced[path])
+                    self._bundle.add_all(map(self._machine.installations.settings, folders))
                 if not path.name.startswith((".", "activate")):  # those name many commands that no job runs
                     with contextlib.suppress(Refusal):
                         self.add_words(words_in([reader.sourced[path]]))

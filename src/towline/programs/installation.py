@@ -52,6 +52,7 @@ class Installations:
         self.directory = functools.cache(parts.directory)
         self.without_files = functools.cache(lambda part: Part(part.path, links=part.links, libraries=part.libraries))
         self.data = functools.cache(self._data)
+        self.settings = functools.cache(self._settings)
         self.draws_text = functools.cache(lambda part: any(map(_DRAWS_TEXT.search, part.libraries)))
         self.around = functools.cache(self._around)
         self.needs_of = functools.cache(self._needs_of)
@@ -64,6 +65,16 @@ class Installations:
         if os.path.isdir(path := os.path.expanduser(name)):
             return None if is_common(os.path.realpath(path)) else self.directory(path, LIBRARY_DIRECTORY_BYTES)
         return self.file(path) if os.access(path, os.R_OK) else None
+
+    def _settings(self, folder: str) -> Part | None:
+        """A folder of start-up files, less those that would not go by themselves."""
+
+        def is_secret(path: str) -> bool:
+            return os.path.isfile(path) and (looks_private(path, self._shell.umask) or _has_secret_text(path))
+
+        if not os.path.isdir(folder) or is_common(os.path.realpath(folder)):
+            return None
+        return parts.directory(folder, LIBRARY_DIRECTORY_BYTES, is_secret=is_secret)
 
     def _around(self, binary: Loaded, *, is_program: bool) -> list[Part]:
         """The rest of the binary's installation.
@@ -162,10 +173,10 @@ class Installations:
                 if is_login_file
                 else None
             )
-        if not os.path.isfile(real) or (size_bytes := os.path.getsize(real)) > DATA_BYTES:
+        if not os.path.isfile(real) or os.path.getsize(real) > DATA_BYTES:
             return None
-        is_setting = "/." in real and size_bytes < _SETTINGS_BYTES  # as ~/.bashrc, where people export their keys
-        if is_setting and holds_secret(os.fsdecode(Path(real).read_bytes())):
+        is_setting = "/." in real + os.path.normpath(path)  # as ~/.bashrc, where people export their keys
+        if is_setting and _has_secret_text(real):
             return Part(real, links=self.way_to(path).links, left_behind=[real])
         return self.file(path)
 
@@ -183,6 +194,11 @@ NO_BINARY = Loaded("/", Linkage(X86_64))
 
 def looks_private(path: str, umask: int) -> bool:
     return bool(_SECRET_FILE.search(os.path.basename(path))) or is_private(path, umask)
+
+
+def _has_secret_text(path: str) -> bool:
+    is_small = os.path.isfile(path) and os.path.getsize(path) < _SETTINGS_BYTES
+    return is_small and holds_secret(os.fsdecode(Path(path).read_bytes()))
 
 
 def _is_library(path: str) -> bool:

@@ -97,10 +97,15 @@ def one_file(path: str) -> Part:
     return part
 
 
-def directory(path: str, most_bytes: float, wanted: Callable[[str], bool] | None = None) -> Part | None:
+def directory(
+    path: str,
+    most_bytes: float,
+    wanted: Callable[[str], bool] | None = None,
+    is_secret: Callable[[str], bool] = lambda _: False,
+) -> Part | None:
     """A part that holds a directory, or None if it is too large. `wanted` chooses among the entries' paths."""
     part = way_to(path)
-    walk = _Walk(part, most_bytes)
+    walk = _Walk(part, most_bytes, is_secret)
     try:
         if wanted:
             part.listable.append(part.path)
@@ -123,8 +128,8 @@ def _add_file(part: Part, path: str, status: os.stat_result, *, is_source: bool 
 
 
 class _Walk:
-    def __init__(self, part: Part, most_bytes: float) -> None:
-        self._part, self._most_bytes = part, most_bytes
+    def __init__(self, part: Part, most_bytes: float, is_secret: Callable[[str], bool]) -> None:
+        self._part, self._most_bytes, self._is_secret = part, most_bytes, is_secret
         self._seen: set[str] = set()
         self._tops: list[str] = []
         self._count = 0
@@ -173,7 +178,7 @@ class _Walk:
             return True
         if path.endswith("/credentials") and Home(Path(path).parent).file.exists():  # Towline's own
             return True
-        if not os.access(path, os.R_OK) or path.startswith(("/proc/", "/sys/", "/dev/")):
+        if not os.access(path, os.R_OK) or path.startswith(("/proc/", "/sys/", "/dev/")) or self._is_secret(path):
             return True
         if _STATIC_LIBRARY.fullmatch(path) and os.path.isfile(path):  # some models' data files end in .a too
             with open(path, "rb") as file:
