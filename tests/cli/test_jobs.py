@@ -165,6 +165,31 @@ def test_submit_takes_a_redirected_file_but_nothing_from_a_loop(towline):
     assert said.stderr.count("does not get this pipe") == 2
 
 
+def test_submit_takes_a_here_document_under_any_shell_and_wrapper(towline):
+    towline.script("send", "towline submit -n 1 -- cat\ntrue")
+    script = """
+towline submit -n 1 -- \\
+    cat <<END
+plain
+END
+timeout 100 towline submit -n 1 -- wc -l <<END
+$(seq 30000)
+END
+echo wrapped | timeout 100 ./send
+printf 'a\\nb\\n' | while read line; do towline submit -n 1 -- cat <<END
+$line
+END
+done
+printf 'c\\nd\\n' | while read line; do timeout 100 ./send; done
+"""
+    (towline.cwd / "script").write_text(script)
+    env = towline.env | {"PATH": f"{towline.program.parent}:{towline.env['PATH']}"}
+    for shell in ("dash", "bash"):
+        ids = subprocess.check_output([shell, "-e", "script"], cwd=towline.cwd, env=env, text=True, input="").split()
+        towline("wait", *ids)
+        assert [towline("logs", job).stdout.strip() for job in ids] == ["plain", "30000", "wrapped", "a", "b", "", ""]
+
+
 def test_a_table_may_be_piped_in(towline):
     words = ["submit", "--dry-run", "-n", 1, "--parameters", "/dev/stdin", "--", "echo", "{a}"]
     assert towline(*words, input="a\n1\n2\n").stdout.count("member") == 2

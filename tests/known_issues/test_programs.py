@@ -120,6 +120,14 @@ def test_a_stop_file_in_the_input_directory_reaches_the_job(two_sites, tmp_path)
     return "seen" in lab.towline("logs", job).stdout
 
 
+@known_issue("looping-script-keeps-its-pipe")
+def test_a_here_document_for_a_function_of_a_dash_script_that_also_reads_reaches_the_job(towline):
+    script = f"echo | read line; go() {{ {towline.program} submit -n 1 -- cat; }}; go <<END\ndeck\nEND\ntrue"
+    subprocess.run(["dash", "-ec", script], cwd=towline.cwd, env=towline.env, check=True)
+    towline("wait", "last")
+    return towline("logs", "last").stdout == "deck\n"
+
+
 @known_issue("restart-repeats-lines")
 def test_a_line_between_the_restart_state_and_its_marker_comes_once(two_sites, tmp_path):
     lab = two_sites()

@@ -17,6 +17,7 @@ import termios
 from collections.abc import Iterator
 from pathlib import Path
 
+from towline.cli.callers import callers_with_stdin, has_child_writing_stdin, only_passes_it_on
 from towline.cli.common import note
 from towline.protocol.base import Refusal
 
@@ -37,10 +38,14 @@ def saved_stdin() -> Iterator[str | None]:
 def own_stdin() -> Iterator[str | None]:
     """For `submit`, which must take nothing from a loop such as `while read ...; do ...; done < list`.
 
-    A pipe is the job's if the parent process does not read it too, and a file if nobody has begun to read it.
+    A pipe is the job's if no caller reads it too, and a file if nobody has begun to read it.
     """
-    if _is_stream() and not _is_inherited():
+    callers = callers_with_stdin() if _is_stream() else None
+    if callers == []:
         with saved_stdin() as copy:
+            yield copy
+    elif callers and _is(stat.S_IFIFO) and all(map(only_passes_it_on, callers)) and _can_borrow(callers[0]):
+        with _borrowed_stdin() as copy:
             yield copy
     elif _is(stat.S_IFREG) and os.fstat(0).st_size and not os.lseek(0, 0, os.SEEK_CUR):
         with saved_stdin() as copy:
@@ -59,17 +64,19 @@ def is_stdin(path: str | None) -> bool:
     return False
 
 
-def _is_inherited() -> bool:
-    """A shell that redirects a builtin's input keeps its own under another number meanwhile."""
-    try:
-        own, descriptors = os.fstat(0), list(Path(f"/proc/{os.getppid()}/fd").iterdir())
-    except OSError:  # such as another user's process
-        return True
-    for descriptor in descriptors:
-        with contextlib.suppress(OSError):
-            if descriptor.lstat().st_mode & stat.S_IRUSR and os.path.samestat(own, descriptor.stat()):
-                return True
-    return False
+@contextlib.contextmanager
+def _borrowed_stdin() -> Iterator[str | None]:
+    """A copy of what is in the pipe. That is put back, in case the caller reads it after all."""
+    with saved_stdin() as copy:
+        data = Path(copy).read_bytes() if copy else b""
+        with contextlib.suppress(OSError), open("/proc/self/fd/0", "wb", buffering=0) as pipe:
+            os.set_blocking(pipe.fileno(), False)
+            with contextlib.suppress(OSError):
+                fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, max(len(data), fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ)))
+            data = data[pipe.write(data) or 0 :]
+        if data:
+            note("the job has taken standard input, so the caller will not find all of it there")
+        yield copy
 
 
 def refuse_late_stdin() -> None:
@@ -90,6 +97,13 @@ def _is_stream() -> bool:
 
 def _is_ready(wait_s: float) -> bool:
     return bool(select.select([0], [], [], wait_s)[0])
+
+
+def _can_borrow(shell: Path) -> bool:
+    """It must have an end: no writer may be left but the child that the shell has for a long here-document."""
+    poll = select.poll()
+    poll.register(0, select.POLLHUP)
+    return os.access("/proc/self/fd/0", os.W_OK) and (has_child_writing_stdin(shell) or bool(poll.poll(0)))
 
 
 def _await_producer() -> bool:
