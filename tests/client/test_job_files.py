@@ -327,3 +327,32 @@ def test_the_name_of_standard_input_may_mean_only_one_file(tmp_path):
         expand(Job.load(tmp_path / "job.toml"))
     (tmp_path / "case.in").unlink()
     assert expand(Job.load(tmp_path / "job.toml"))[0].spec.stdin == "case.in"
+
+
+@pytest.mark.parametrize("table", ["dt visc\n1 2\n3 4\n", "member  dt (s)\n1   10\n", "scheme grid\nupwind fine\n"])
+def test_a_table_that_spaces_separate_is_not_taken_for_one_column(tmp_path, table):
+    with pytest.raises(Refusal, match="line 1: spaces seem to separate the columns"):
+        expand(job_in(tmp_path, table, command="true"))
+
+
+def test_one_column_may_have_spaces_if_the_job_names_it(tmp_path):
+    [member] = expand(job_in(tmp_path, "Start date\n2020-01-01 06:00\n", command=["echo", "{Start date}"]))
+    assert member.spec.programs[0].argv[1] == "2020-01-01 06:00"
+
+
+def test_a_placeholder_may_be_a_heading_with_its_unit():
+    values = {"dt_s": "600", "visc_m_2_s": "1.5", "t_end": "9", "depth": "4"}
+    assert fill("{dt (s)} {Visc [m^2/s]:.2f} {t.end} {depth (%)} {{dt (s)}}", values) == "600 1.50 9 4 {dt (s)}"
+    assert fill(code := "{print (x)} {depth++} {depth()} {t,end} {a[1]} {os.sep}", values) == code
+    for wrong, meant in [("{dt (min)}", "dt_s"), ("{depth (m)}", "depth"), ("{t ennd}", "t_end")]:
+        with pytest.raises(Refusal, match=f"there is no parameter .* Did you mean {{{meant}}}"):
+            fill(wrong, values)
+
+
+@pytest.mark.parametrize("value", ["~/data", "$HOME/data", "/opt/bin:${PATH}", "/opt/lib:~/lib", "$(pwd)"])
+def test_a_variable_that_a_shell_would_change_is_refused_unless_it_is_in_single_quotes(tmp_path, value):
+    (path := tmp_path / "job.toml").write_text(f'ranks = 1\ncommand = "true"\n[env]\nA = "5$ ~3"\nDATA = "{value}"\n')
+    with pytest.raises(Refusal, match=r"the variable DATA has a [~$], and no shell reads it"):
+        Job.load(path)
+    path.write_text(path.read_text().replace(f'"{value}"', f"'{value}'"))
+    assert Job.load(path).env["DATA"] == value

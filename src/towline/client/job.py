@@ -30,6 +30,7 @@ _QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""")
 _WORD = re.compile(rf"(?:{_QUOTED.pattern}|\S)+", re.DOTALL)
 _EXPANSION = re.compile(r"`|\$(?=[\w{(])")
 _SHELL_SIGN = re.compile(rf"[<>|&;*?]|\[(?=.+\])|^[~#]|{_EXPANSION.pattern}")
+_SIGN_IN_VALUE = re.compile(r"\$(?=[A-Za-z_{(])|(?<![^:])~(?=/|$)")
 
 
 def _check_values(described: "Command | Job") -> None:
@@ -195,7 +196,14 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
                 f" If the variable is meant, pass it with --env"
             )
         # A number in a variable stays as it was written: 1.10 is not 1.1 to a script.
-        job.env = tomllib.loads(read_text(path), parse_float=lambda text: text.replace("_", "")).get("env", {})
+        text = read_text(path)
+        job.env = tomllib.loads(text, parse_float=lambda number: number.replace("_", "")).get("env", {})
+        for name, value in job.env.items():
+            if (sign := _SIGN_IN_VALUE.search(str(value))) and f"'{value}'" not in text:
+                raise Refusal(
+                    f"{path}: the variable {name} has a {sign[0]}, and no shell reads it. Write the value out, pass it"
+                    f" with --env {name}=..., or put it in single quotes if it is meant as it stands"
+                )
         job.name, job.stdin_from = job.name or path.stem, str(path.parent)
         job.input = os.path.join(path.parent, os.path.expanduser(job.input))
         job.parameters = job.parameters and os.path.join(path.parent, os.path.expanduser(job.parameters))

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from towline.client.job import Job
 from towline.client.needs import Needs
-from towline.client.placeholders import Values, fill, fill_command
+from towline.client.placeholders import Values, columns_named_in, fill, fill_command
 from towline.client.table import read_parameters
 from towline.client.templates import Templates
 from towline.client.units import parse_array, parse_duration, parse_size
@@ -88,7 +88,7 @@ def _rows(job: Job) -> Mapping[int, Values] | Mapping[None, Values]:
     numbers = parse_array(job.array)[0] if job.array else None
     if not job.parameters:
         return {number: {} for number in numbers} if numbers else {None: {}}
-    table = read_parameters(Path(job.parameters))
+    table = read_parameters(Path(job.parameters), columns_named_in(repr(job)))
     if absent := [number for number in numbers or () if number not in table]:
         raise Refusal(f"{job.parameters} has no row for member {absent[0]}")
     return {number: table[number] for number in numbers or table}

@@ -13,8 +13,9 @@ from towline.protocol.base import Refusal
 
 Values = Mapping[str, str | None]  # None: the member's cell is empty
 
-_INSIDE = r"([A-Za-z_][\w -]*)(?:([:!])([^{}]*))?"
-_PLACEHOLDER = re.compile(rf"\{{(?P<escaped>\{{\w+(?::[^{{}}]*)?\}})\}}|(?<!\$)\{{{_INSIDE}\}}")
+_HEADING = r"[A-Za-z_](?:[\w -]|[./](?=\w))*(?:\([^{}():!\n]+\)|\[[^{}\[\]:!\n]+\])?"  # perhaps with a unit
+_INSIDE = rf"({_HEADING})(?:([:!])([^{{}}]*))?"
+_PLACEHOLDER = re.compile(rf"\{{(?P<escaped>\{{(?:\w+|{_HEADING})(?::[^{{}}]*)?\}})\}}|(?<!\$)\{{{_INSIDE}\}}")
 _FORMAT = re.compile(r"\+?(0?[1-9]\d?)?(d|(\.\d\d?)?[eEfg])")
 _ANY_FORMAT = re.compile(r"(.?[<>=^])?[-+]?#?\d*[,_]?(\.\d+)?[a-zA-Z%]?")  # all that Python takes
 INTERPRETER = re.compile(
@@ -36,12 +37,11 @@ def fill(text: str, values: Values, *, shell: bool = False) -> str:
     def replace(found: re.Match[str]) -> str:
         escaped, heading, mark, form = found.groups()
         if escaped:
-            name = column_name(escaped.partition(":")[0])
-            return escaped if name in values or _complaint(escaped, name, values) else found[0]
+            heading = escaped[1:-1].partition(":")[0]
+            return escaped if column_name(heading) in values or _complaint(escaped, heading, values) else found[0]
         name = column_name(heading)
         if name not in values:
-            could_be_one = heading.isidentifier() and (not mark or _ANY_FORMAT.fullmatch(form))
-            if could_be_one and (complaint := _complaint(found[0], name, values)):
+            if (not mark or _ANY_FORMAT.fullmatch(form)) and (complaint := _complaint(found[0], heading, values)):
                 raise Refusal(complaint)
             return found[0]
         if (value := values[name]) is None:
@@ -56,6 +56,11 @@ def fill(text: str, values: Values, *, shell: bool = False) -> str:
         return value
 
     return _PLACEHOLDER.sub(replace, text)
+
+
+def columns_named_in(text: str) -> set[str]:
+    headings = [found[2] for found in _PLACEHOLDER.finditer(text) if found[2]]
+    return set(map(column_name, headings + re.findall(r"TOWLINE_PARAMETER_(\w+)", text)))
 
 
 def fill_command(argv: list[str], values: Values) -> list[str]:
@@ -103,10 +108,19 @@ def _format(placeholder: str, value: str, form: str) -> str:
     return format(int(number) if form.endswith("d") else float(number), form)
 
 
-def _complaint(placeholder: str, name: str, values: Values) -> str | None:
+def _complaint(placeholder: str, heading: str, values: Values) -> str | None:
     """Why an unknown placeholder is refused. None if the braces may well be the program's own syntax, as in awk."""
-    if likely := difflib.get_close_matches(name, values, 1, cutoff=0.75):
+    name, is_word = column_name(heading), re.fullmatch(r"\w+", heading)
+    if is_word:
+        likely = difflib.get_close_matches(name, values, 1, cutoff=0.75)
+    elif quantity := re.match(r"(.*) [(\[]", heading):  # the column may have another unit, or none
+        likely = [each for each in values if f"{each}_".startswith(f"{column_name(quantity[1])}_")]
+    else:
+        likely = difflib.get_close_matches(name, [each for each in values if "_" in each], 1, cutoff=0.9)
+    if likely:
         return f"there is no parameter {placeholder}. Did you mean {{{likely[0]}}}?"
+    if not is_word:
+        return None
     if name == "member":
         return f"{placeholder} needs an array: add --array, such as --array 1-10"
     if set(values) - {"member"}:

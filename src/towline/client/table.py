@@ -4,6 +4,7 @@ import csv
 import io
 import itertools
 import re
+from collections.abc import Collection
 from pathlib import Path
 from typing import NamedTuple
 
@@ -45,12 +46,17 @@ def column_name(heading: str) -> str:
     return "_".join(re.findall(r"\w+", heading.lower()))
 
 
-def read_parameters(path: Path) -> dict[int, dict[str, str | None]]:
-    """By member: the `member` column's number, or else the row's, counting from 1. An empty cell gives None."""
+def read_parameters(path: Path, used: Collection[str] = ()) -> dict[int, dict[str, str | None]]:
+    """By member: the `member` column's number, or else the row's, counting from 1. An empty cell gives None.
+
+    `used` are the columns that the job is known to name.
+    """
     try:
         rows = _without_title(_rows(read_text(path)))
         if len(rows) < 2:
             raise Refusal(f"{path} has no rows below its header")
+        if column_name(rows[0].cells[0]) not in used:
+            _refuse_spaces_as_delimiters(rows)
         return _members(_header(rows[0]), rows[1:])
     except _Mistake as mistake:
         raise Refusal(f"{path}, {mistake}") from None
@@ -101,6 +107,16 @@ def _without_title(rows: list[_Row]) -> list[_Row]:
             is_header = index == 0 or not any(_NUMBER.fullmatch(cell) for cell in row.cells)
             return rows[index:] if is_header else rows
     return rows
+
+
+def _refuse_spaces_as_delimiters(rows: list[_Row]) -> None:
+    """Headings and values may have spaces too, so nothing shows where such a table's columns end."""
+    if all(len(row.cells) == 1 and re.search(r"[^,;\s]\s+\S", row.cells[0]) for row in rows):
+        raise _Mistake(
+            rows[0].line,
+            "spaces seem to separate the columns. Use commas, semicolons or tabs, or if it is one column, head it"
+            f" {column_name(rows[0].cells[0])}",
+        )
 
 
 def _header(row: _Row) -> list[str]:
