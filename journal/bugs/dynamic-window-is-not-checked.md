@@ -6,5 +6,10 @@ a page of an attached region. Their own launchers check no more.
 
 **Cause.** Only the target knows what it has attached, and the library's handlers there check nothing.
 
-**Considered, not tried.** The origin could read the target's list of regions whenever its copy lacks an address. That makes a put wait for a round
-trip, and a list of thousands of regions would be read again for each new one. Checking at the target needs MPICH's private headers.
+**Tried, and undone.** Before each access the origin sent a frame with its first and last address, in the same stream. The target looked both up among
+its attached regions, so nothing waited for a round trip. In 16 lines this ended the test's job with the cause, and every access of
+`tests/other_mpis/programs/transfers.c` still passed. But it also ended a correct Fortran program, which reads `b[2]%p(5)` through a pointer component
+of a coarray. OpenCoarrays 2.10 reaches such memory through a dynamic window to which it never attaches it. That program is right under MPICH's launcher
+and under Towline today. Its accesses look just like a faulty program's, so no check can keep the one and stop the other.
+
+**Test.** `tests/known_issues/test_programs.py`.

@@ -7,7 +7,7 @@ bounded it.
 
 **Fix.** `native/fabric/transport/room.c` gives each relief an eighth of what is left until 16 MB below the rank's limit, or of the node's
 memory. At the end the sender waits. A program that needs more buffered cannot be told from one whose receiver is waiting for a slow third
-rank, so after 10 minutes without progress the room grows again, and the job fails as before and does not hang.
+rank, so after 10 minutes without progress the room grows again, and the job [fails as before](long-flood-runs-out-of-memory.md) and does not hang.
 
 **Not taken.** Stopping at a fixed share would hold back, for 10 minutes, programs that fit today.
 

@@ -4,6 +4,6 @@ Found by a model testing messages and MPI. A root that sent less than the others
 
 **Cause.** Towline applied MPICH's rule to all.
 
-**Fix.** Dropping the error was not enough. A rank passed on the rest of its own buffer, and ranks whose counts differed much made different plans and hung. A rank now passes on only what came. From level 2, a blocking broadcast of such a program begins with a plan that no length changes. If it is large, that carries nothing, and the length and the bytes follow. `MPI_Ibcast` may be short only while both counts are below 32 KB, and hangs otherwise.
+**Fix.** Dropping the error was not enough. A rank passed on the rest of its own buffer, and ranks whose counts differed much made different plans and hung. A rank now passes on only what came. From level 2, a blocking broadcast of such a program begins with a plan that no length changes. If it is large, that carries nothing, and the length and the bytes follow. `MPI_Ibcast` came [later](open-mpi-short-large-ibcast-hangs.md).
 
 **Test.** `tests/other_mpis/test_habits.py`, `short_broadcasts`.

@@ -136,7 +136,7 @@ async def test_a_communicator_that_only_reduces_learns_of_a_move_once_all_have_c
     assert 20 < calls[3] < 70  # straight to the root, as on one node, until the last rank's calls have ended
 
 
-async def test_alltoallv_uses_bundles_only_while_they_save_messages(tmp_path):
+async def test_alltoallv_of_level_2_uses_bundles_only_while_they_save_messages(tmp_path):
     script = """if 1:
         import sys, numpy
         from mpi4py import MPI
@@ -147,7 +147,7 @@ async def test_alltoallv_uses_bundles_only_while_they_save_messages(tmp_path):
     """
     for partners, total, least_bytes, most_bytes in ("all", 400, 0, 1000), ("one", 100, 290 * 800, 300 * 900):
         spec = spec_of(4, sys.executable, "-c", script, partners)
-        async with Mesh(tmp_path, spec, [("a", [0, 1]), ("a", [2, 3])]) as mesh:
+        async with Mesh(tmp_path, spec, [("a", [0, 1]), ("a", [2, 3])], level=2) as mesh:
             assert await mesh.finish() == [f"{total}.0\n"] * 4
             sent = {(sender, receiver): size for sender, receiver, size in mesh.fabrics[0].profile().pairs}
         assert least_bytes <= sent.get((0, 3), 0) <= most_bytes  # bundles go from 0 to 2, and from 1 to 3

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.known_issues.runner import known_issue
+from tests.other_mpis.installations import MPIS
 from tests.support.lab import site, trace, wait_until
 from tests.support.scenario import compile_into
 
@@ -25,6 +26,13 @@ def two_sites(start_lab):
 def prints_right(lab, directory, source, ranks=2, compiler="mpicc.mpich"):
     command = compile_into(directory, compiler, PROGRAMS / source, "-w")
     done = lab.towline("run", "-n", ranks, *command, cwd=directory, check=False, timeout_s=150)
+    assert "begun" in done.stderr, done.stderr
+    return done.stdout == "right\n"
+
+
+def runs_right(towline, *words):
+    command = [towline.program, "run", *map(str, words)]
+    done = subprocess.run(command, cwd=towline.cwd, env=towline.env, input="", capture_output=True, text=True)
     assert "begun" in done.stderr, done.stderr
     return done.stdout == "right\n"
 
@@ -91,14 +99,27 @@ def test_an_accumulate_reaches_a_rank_that_makes_no_call(two_sites, tmp_path):
     return prints_right(two_sites(), tmp_path / "in", "spinning_target.c")
 
 
-@known_issue("alltoallv-waits-for-empty-block")
-def test_alltoallv_does_not_wait_for_a_rank_with_which_it_trades_nothing(two_sites, tmp_path):
-    return prints_right(two_sites(slots=2), tmp_path / "in", "empty_blocks.c", ranks=4)
+@known_issue("collective-waits-for-neighbour")
+def test_a_broadcast_does_not_wait_for_another_rank_of_the_node(two_sites, tmp_path):
+    return prints_right(two_sites(slots=2), tmp_path / "in", "late_neighbour.c", ranks=4, compiler="mpicc.openmpi")
 
 
-@known_issue("open-mpi-short-large-ibcast-hangs")
-def test_a_short_ibcast_fills_a_large_buffer_under_open_mpi(two_sites, tmp_path):
-    return prints_right(two_sites(slots=2), tmp_path / "in", "short_ibcast.c", compiler="mpicc.openmpi")
+@known_issue("long-flood-runs-out-of-memory")
+def test_a_flood_is_held_back_for_as_long_as_its_receiver_waits_for_another_rank(towline):
+    [model] = compile_into(towline.cwd, "mpicc.mpich", PROGRAMS / "slow_third_rank.c", "-w")
+    script = f"TOWLINE_FLOOD_BYTES=0 TOWLINE_FLOOD_PATIENCE=2 {model}"  # at the end of its memory, for 2 s and not 600
+    return runs_right(towline, "-n", 3, "--memory-per-rank", "80M", "--", "sh", "-c", script)
+
+
+@known_issue("open-mpi-cannot-connect")
+def test_ranks_connect_through_a_port_under_open_mpi(towline):
+    return runs_right(towline, "-n", 2, *compile_into(towline.cwd, "mpicc.openmpi", PROGRAMS / "port.c", "-w"))
+
+
+@known_issue("intel-last-callback-opens-no-file")
+def test_a_delete_callback_of_the_world_opens_a_file_under_intel_mpi(towline):
+    MPIS["intel"].build(PROGRAMS / "last_file.c", towline.cwd)
+    return runs_right(towline, "-n", 1, "./model")
 
 
 @known_issue("logical-accumulate-of-reals-aborts")

@@ -27,7 +27,7 @@ OWN = Mpi(
 )
 CASES = {
     "communicators": ["callbacks", "early_free", "two_orders"],
-    "progress": ["null_requests", "sends", "epochs", "buffered", "in_turn"],
+    "progress": ["null_requests", "sends", "epochs", "buffered", "in_turn", "empty_blocks"],
     "end": ["unreceived", "self_hook"],
     "unanswered": ["unanswered"],
 }
@@ -35,7 +35,7 @@ CASES = {
 NOT_UNDER_STOCK = {
     "mpich": ["epochs"],
     "intel": ["unreceived"],
-    "openmpi4": ["callbacks", "early_free"],
+    "openmpi4": ["callbacks", "early_free", "empty_blocks"],
     "openmpi5": ["callbacks", "early_free"],
 }
 

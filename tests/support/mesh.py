@@ -109,9 +109,9 @@ class Mesh:
 
     _epochs = itertools.count(1)
 
-    def __init__(self, path, spec, layout, store=None, saved=None, own_cores=False):
+    def __init__(self, path, spec, layout, store=None, saved=None, own_cores=False, level=LEVEL):
         self.path, self.spec, self.layout, self.store, self.saved = path, spec, layout, store, saved
-        self.own_cores = own_cores
+        self.own_cores, self.level = own_cores, level
         self.sites = [site for site, _ in layout]
         self.listeners, self.relays, self.tasks, self.troubles = {}, [], [], []
         self.dialled = defaultdict(list)
@@ -138,11 +138,11 @@ class Mesh:
             for site, ranks in self.layout
         ]
         launch = Launch(incarnation=Incarnation("1", epoch), user="ada", spec=self.spec, nodes=nodes, input_sites=[])
-        launch.level = LEVEL
+        launch.level = self.level
         for index, node in enumerate(nodes):
             run_dir, data_dir = self._memory / str(index), self._output / str(index)
             run_dir.mkdir(), data_dir.mkdir()
-            page = NodePage(run_dir)
+            page = NodePage(run_dir, self.level)
             page.lease_until(now_s() + 3600)
             context = NodeContext(
                 launch=launch,

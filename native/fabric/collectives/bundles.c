@@ -4,6 +4,8 @@
  * bundle from there to its receiver. Bundles always pass between the same ranks, even when they are empty. A block that
  * is taken out of a bundle counts as a message straight from its sender. So the receiver waits for small and large
  * blocks in the same way.
+ *
+ * A rank then waits for relays that it trades nothing with, so only jobs of earlier levels still use bundles.
  */
 #include "planner.h"
 #include <string.h>

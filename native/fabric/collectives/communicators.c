@@ -52,7 +52,7 @@ void communicator_free(struct communicator *c) {
 static bool is_same_call(const struct call *a, const struct call *b, int ranks) {
     if (a->collective != b->collective || a->count != b->count || a->extent != b->extent) return false;
     if (a->root != b->root || a->tree != b->tree || !a->receives != !b->receives) return false;
-    if (a->has_fixed_shape != b->has_fixed_shape) return false;
+    if (a->has_fixed_shape != b->has_fixed_shape || a->stays_whole != b->stays_whole) return false;
     return !a->receives || !memcmp(a->receives, b->receives, ranks * sizeof *a->receives);
 }
 

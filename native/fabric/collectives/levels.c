@@ -208,7 +208,7 @@ void come_down(struct planner *p) {
 }
 
 void plan_broadcast(struct planner *p) {
-    p->plan.is_large = p->call->count >= large_broadcast_bytes(p->tuning);
+    p->plan.is_large = !p->call->stays_whole && p->call->count >= large_broadcast_bytes(p->tuning);
     make_levels(p, p->call->has_fixed_shape ? 0 : p->call->count);
     choose_owners(p);
     for (int level = 1; level <= p->top; level++) spread(p, level, true);

@@ -46,6 +46,7 @@ struct call {
     const struct block *sends, *receives;
     bool avoids_bundles; /* as in an ALLTOALLV when bundles have lately saved no rank a message */
     bool has_fixed_shape; /* a small broadcast then passes between the same ranks, whatever its length */
+    bool stays_whole; /* a broadcast then counts as small, whatever its length */
 };
 
 /* From this size on a broadcast is sliced. */

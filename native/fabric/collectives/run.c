@@ -208,9 +208,9 @@ static bool start_steps(struct run *run) {
     recent->is_running = true;
     run->call.avoids_bundles = run->call.collective == ALLTOALLV && c->unbundled_calls;
     c->unbundled_calls -= run->call.avoids_bundles;
-    /* In the libraries, a rank of these two waits only for the root. With a relay it would wait for its node. */
-    if (run->call.collective == GATHERV || run->call.collective == SCATTERV)
-        run->call.avoids_bundles = shim_level() >= 2;
+    /* In the libraries, a rank of these waits only for those that it trades with, and not for a relay. */
+    if (is_varied(run->call.collective) && shim_level() >= (run->call.collective == ALLTOALLV ? 3 : 2))
+        run->call.avoids_bundles = true;
     run->plan = plan_acquire(c, &run->call);
     const struct plan *plan = &run->plan->plan;
     run->bundles_pay = plan->bundles_pay;

@@ -43,6 +43,7 @@ static int broadcast(struct data data, int root, handle comm, handle *request) {
     pending.run.output = pending.out.bytes;
     call->has_fixed_shape = pending.may_be_short && shim_level() >= 2;
     if (call->has_fixed_shape && !request) return pending_broadcast_any_length(&pending);
+    call->stays_whole = call->has_fixed_shape && shim_level() >= 3; /* a request has only one plan */
     return pending_carry_out(&pending);
 }
 

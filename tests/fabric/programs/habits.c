@@ -187,6 +187,17 @@ static void in_turn(void) {
     CHECK(own == me);
 }
 
+/* After a call in which all trade with all, 2 trades only with 0, and 3 with 1. It enters when 2 has left. */
+static void empty_blocks(void) {
+    int all[4], counts[] = {1, 1, 1, 1}, places[] = {0, 1, 2, 3}, one[4] = {0}, got[4];
+    MPI_Alltoallv(places, counts, places, MPI_INT, all, counts, places, MPI_INT, WORLD);
+    one[me ^ 2] = 1;
+    if (me == 3) await_rank(2);
+    MPI_Alltoallv(all, one, places, MPI_INT, got, one, places, MPI_INT, WORLD);
+    if (me == 2) signal_rank(3);
+    CHECK(got[me ^ 2] == (me ^ 2));
+}
+
 /* Arguments */
 
 /* What lies beyond the root's length stays as it was, also in a type with holes. */
@@ -195,14 +206,14 @@ static void short_broadcasts(void) {
     MPI_Datatype spaced;
     MPI_Type_create_resized(MPI_INT, 0, 2 * sizeof(int), &spaced);
     MPI_Type_commit(&spaced);
-    for (int stride = 1; stride <= 2; stride++)
+    for (int way = 0, stride = 1; way < 4; way++, stride = 3 - stride)
         for (int sent = 0; sent < 7; sent++)
             for (int room = sent; room < 7; room++) {
                 int root = room % ranks, length = LENGTHS[sent], count = me == root ? length : LENGTHS[room];
                 for (int i = 0; i < count; i++) field[i * stride] = me == root ? i : -me - 1;
                 MPI_Request request = MPI_REQUEST_NULL;
-                if (stride == 1 || LENGTHS[room] >= 8191) MPI_Bcast(field, count, stride == 1 ? MPI_INT : spaced, root, WORLD);
-                else MPI_Ibcast(field, count, spaced, root, WORLD, &request);
+                if (way < 2) MPI_Bcast(field, count, stride == 1 ? MPI_INT : spaced, root, WORLD);
+                else MPI_Ibcast(field, count, stride == 1 ? MPI_INT : spaced, root, WORLD, &request);
                 MPI_Wait(&request, MPI_STATUS_IGNORE);
                 for (int i = 0; i < count; i++) CHECK(field[i * stride] == (i < length ? i : -me - 1));
             }
@@ -369,6 +380,7 @@ int main(int count, char **words) {
         CASE(epochs);
         CASE(buffered);
         CASE(in_turn);
+        CASE(empty_blocks);
         CASE(short_broadcasts);
         CASE(odd_reductions);
         CASE(wrong_lengths);
