@@ -356,3 +356,8 @@ def test_a_variable_that_a_shell_would_change_is_refused_unless_it_is_in_single_
         Job.load(path)
     path.write_text(path.read_text().replace(f'"{value}"', f"'{value}'"))
     assert Job.load(path).env["DATA"] == value
+
+
+def test_a_command_of_very_many_words_is_filled():
+    names = [f"day{number}.nc" for number in range(60_000)]  # which took hours when each word looked at all before it
+    assert fill_command(["./merge", *names, "{a}"], {"a": "x y"}) == ["./merge", *names, "x y"]

@@ -10,7 +10,7 @@ from typing import Literal
 
 import msgspec
 
-from towline.client.placeholders import is_code
+from towline.client.placeholders import which_are_code
 from towline.client.units import parse_array, parse_duration, parse_size
 from towline.host.text import read_text
 from towline.host.toml import read_toml
@@ -49,13 +49,12 @@ def _check_values(described: "Command | Job") -> None:
 
 def _shell_sign(command: str) -> str | None:
     """Describes the first thing in it that a shell would not pass on as it stands."""
-    argv = shlex.split(command)
-    for index, word in enumerate(_WORD.findall(command)[: len(argv)]):
+    for word, is_code in zip(_WORD.findall(command), which_are_code(shlex.split(command)), strict=False):
         if sign := _SHELL_SIGN.search(_QUOTED.sub("_", word)):
             return f"an unquoted {sign[0]}"
         for quoted in _QUOTED.findall(word):
             sign = _EXPANSION.search(re.sub(r"\\.", "", quoted)) if quoted[0] == '"' else None
-            if sign and not is_code(argv[:index], argv[index]):
+            if sign and not is_code:
                 return f"a {sign[0]} in double quotes"
     return None
 

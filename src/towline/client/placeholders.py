@@ -5,7 +5,7 @@ import itertools
 import os
 import re
 import shlex
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from decimal import Decimal, InvalidOperation
 
 from towline.client.table import column_name
@@ -23,6 +23,7 @@ INTERPRETER = re.compile(
     r"|octave(-cli)?|matlab|gnuplot|idl|gdl|ncl|grads|gdb|expect)[\d.]*"
 )
 _CODE_FOLLOWS = re.compile(r"-\w*[ceES]\w*|--(command|commands|eval|eval-command|print|split-string)")
+_CODE_ATTACHED = re.compile(r"-[ceS]|--(command|eval|split-string)=")
 _RUNS_NEXT = {"matlab": "-r", "php": "-r", "node": "-p"}  # flags that mean something else to other programs
 _TAKES_A_VALUE = re.compile(r"[-+]\w*[oO]|--(rcfile|init-file)")  # a shell's options, as in -o pipefail
 _ALL_CODE = re.compile(r"eval|ssh|watch|parallel|[gmn]?awk|g?sed|sqlite3")  # their first word, at least, is code
@@ -67,26 +68,27 @@ def fill_command(argv: list[str], values: Values) -> list[str]:
     for word, following in itertools.pairwise(argv):
         if (opened := re.search(r"\{(\w+)$", word)) and column_name(f"{opened[1]} {following}") in values:
             raise Refusal(f"a space splits the word {word} {following}: write _ in place of the space")
-    return [fill(word, values, shell=is_code(argv[:index], word)) for index, word in enumerate(argv)]
+    return [fill(word, values, shell=is_code) for word, is_code in zip(argv, which_are_code(argv), strict=True)]
 
 
-def is_code(earlier: list[str], word: str) -> bool:
-    """Whether a shell or an interpreter will run this word, whatever launchers stand before it."""
-    programs = [os.path.basename(each) for each in earlier]
-    if any(map(_ALL_CODE.fullmatch, programs)):
-        return True
-    # After an unknown program, such as `flock FILE -c`, only what reads like a command line counts.
-    may_be_run = " " in word or any(map(INTERPRETER.fullmatch, programs))
-    own_flags = {_RUNS_NEXT.get(program) for program in programs}
-    for index, flag in enumerate(earlier):
-        is_next = all(
-            each.startswith(("-", "+")) or _TAKES_A_VALUE.fullmatch(before)
-            for before, each in itertools.pairwise(earlier[index:])
-        )
-        if is_next and may_be_run and (_CODE_FOLLOWS.fullmatch(flag) or flag in own_flags):
-            return True
-    follows_interpreter = bool(programs and INTERPRETER.fullmatch(programs[-1]))
-    return (" " in word or follows_interpreter) and bool(re.match(r"-[ceS]|--(command|eval|split-string)=", word))
+def which_are_code(argv: list[str]) -> Iterator[bool]:
+    """For each word, whether a shell or an interpreter will run it, whatever launchers stand before it."""
+    all_is_code = has_interpreter = follows_interpreter = code_follows = False
+    own_flags, flags = set[str | None](), set[str]()  # the latter are those that only options have followed
+    for before, word in itertools.pairwise(["", *argv]):
+        # After an unknown program, such as `flock FILE -c`, only what reads like a command line counts.
+        is_announced = (" " in word or has_interpreter) and (code_follows or not own_flags.isdisjoint(flags))
+        is_attached = (" " in word or follows_interpreter) and bool(_CODE_ATTACHED.match(word))
+        yield all_is_code or is_announced or is_attached
+        program = os.path.basename(word)
+        all_is_code |= bool(_ALL_CODE.fullmatch(program))
+        follows_interpreter = bool(INTERPRETER.fullmatch(program))
+        has_interpreter |= follows_interpreter
+        own_flags.add(_RUNS_NEXT.get(program))
+        if not (word.startswith(("-", "+")) or _TAKES_A_VALUE.fullmatch(before)):
+            flags, code_follows = set(), False
+        flags.add(word)
+        code_follows |= bool(_CODE_FOLLOWS.fullmatch(word))
 
 
 def _format(placeholder: str, value: str, form: str) -> str:
