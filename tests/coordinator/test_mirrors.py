@@ -17,6 +17,7 @@ from towline.coordinator.control.mirrored import MirroredStore
 from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.state.records import Meta
 from towline.coordinator.state.tables import META_KEY, encode
+from towline.net.credentials import issue_all
 from towline.protocol.mirror import MirrorPage, ReadMirror
 from towline.store.fleet import Fleet
 
@@ -89,6 +90,41 @@ async def test_after_its_whole_site_is_wiped_it_catches_up_as_soon_as_the_other_
     replicated.cancel()
     await term.resign()
     assert (await (await store.campaign()).load())["job"] == b"acknowledged"
+
+
+@pytest.mark.parametrize("old_site", ["wiped", "lagging"])
+async def test_a_coordinator_that_is_moved_to_the_site_of_its_witnesses_waits_for_them(stores, old_site):
+    term = await first_term(with_empty_disk(stores, "first"))
+    stores.kill("a", 0), stores.kill("a", 1), stores.kill("b", 1)
+    await term.commit(changes(50, job=b"acknowledged"))
+    await term.replicated()
+    await term.resign()
+    stores.kill("b", 0)
+    stores.home.deployment.coordinators[0].site = "b"
+    stores.home.save(stores.home.deployment)
+    issue_all(stores.home)
+    for index in range(2):
+        if old_site == "wiped":
+            shutil.rmtree(stores.path("a", index))
+        await stores.start("a", index)
+
+    store = stores.closing(MirroredStore(SqliteStore(stores.home.path / "second"), stores.network("coordinator", "b")))
+    for _ in range(2):  # so that its term is above the lost one's
+        await term.resign()
+        term = await store.campaign()
+        replicated = asyncio.create_task(term.replicated())
+        assert await waits(replicated) and "store 0 at b" in store.awaited
+        replicated.cancel()
+    await stores.start("b", 0), await stores.start("b", 1)
+    await term.ended()
+    await term.resign()
+    term = await store.campaign()
+    assert (await term.load())["job"] == b"acknowledged"
+    await term.replicated()
+    await term.resign()
+
+    stores.kill("b", 0)  # from now on, only the other site's are its witnesses
+    await (await store.campaign()).replicated()
 
 
 async def test_a_site_that_is_rolled_back_whole_cannot_outgrow_what_was_replicated(stores, tmp_path):

@@ -7,7 +7,8 @@ with one site, all are.
   moves go on without them. It is `replicated` once its term is proven and a witness has it.
 - A term begins once the mirrors of all sites but one have answered, from the best records among them and the disk.
 - A term is *proven* once every witness has answered with no better records, and one of them has taken the term's
-  number. It then holds all that was ever replicated, and no other proven term has its number.
+  number. It then holds all that was ever replicated, and no other proven term has its number. If the records were
+  last proven at another site, or never, other mirrors may have been their witnesses, so all must answer.
 - Records are ranked by their newest proven commit. So what an unproven term adds never hides a replicated commit.
 - A copy is checked against its checksum before it is used or passed on. A damaged one counts as empty, and with a
   damaged disk no term begins until a mirror has intact records. Mirrors are written afresh every few hours, so that
@@ -44,6 +45,7 @@ log = logging.getLogger(__name__)
 
 MAX_SITES, SERVERS_PER_SITE = 3, 2
 REWRITE_ONE_MIRROR_EVERY_S = 3600.0
+_SITE_KEY = "~at"  # of the coordinator that last proved the records. Earlier releases stored none
 
 
 def _lasting_id(records: Changes) -> str:
@@ -82,6 +84,7 @@ class MirroredStore:
         self._fleet = Fleet(network)
         self._wait_s = network.deployment.timing.lease_s / 8
         self._copies = network.deployment.copies
+        self._site = network.identity.site
         sites = network.deployment.storage_sites[:MAX_SITES]
         self._servers = [server for site in sites for server in self._fleet.servers(site)[:SERVERS_PER_SITE]]
         self._witnesses = [each for each in self._servers if each.site != network.identity.site] or self._servers
@@ -118,7 +121,7 @@ class MirroredStore:
         if (current := better or own) is None:
             raise Deposed("its disk is damaged, and no mirror has intact records: restore a backup")
         distrust.own_id = _lasting_id(current.records)
-        self._term = MirroredTerm(term, current, self._servers, self._witnesses, distrust, self._wait_s)
+        self._term = MirroredTerm(term, current, self._servers, self._witnesses, distrust, self._wait_s, self._site)
         await self._term.begin()
         return self._term
 
@@ -204,6 +207,7 @@ class MirroredTerm:
         witnesses: list[Server],
         distrust: _Distrust,
         wait_s: float,
+        site: str,
     ) -> None:
         self.number, self.limit_bytes, self.confirm = local.number, local.limit_bytes, local.confirm
         self._local, self._wait_s = local, wait_s
@@ -217,11 +221,15 @@ class MirroredTerm:
         # Each with the event that wakes its sender.
         self._mirrors = {Mirror(server, first.revision): asyncio.Event() for server in servers}
         self._witnesses = [mirror for mirror in self._mirrors if mirror.server in witnesses]
+        proven_at = current.records.get(_SITE_KEY)
+        has_same_witnesses = first.proven != (0, 0) and proven_at in (None, site.encode())
+        self._to_hear = self._witnesses if has_same_witnesses else list(self._mirrors)
+        self._with_proof = {} if proven_at == site.encode() else {_SITE_KEY: site.encode()}
         self._tasks: list[asyncio.Task[None]] = []
 
     @property
     def unheard(self) -> list[Server]:
-        return [witness.server for witness in self._witnesses if not witness.heard]
+        return [mirror.server for mirror in self._to_hear if not mirror.heard]
 
     async def begin(self) -> None:
         await self._write({})
@@ -232,6 +240,7 @@ class MirroredTerm:
     async def load(self) -> dict[str, bytes]:
         records, _ = await self._load_checked()
         del records[LINEAGE_KEY]
+        records.pop(_SITE_KEY, None)
         return records
 
     async def _load_checked(self) -> tuple[dict[str, bytes], Lineage]:
@@ -269,6 +278,8 @@ class MirroredTerm:
         async with self._writing:
             revision = self._lineage.revision + 1
             proven = (self.number, revision) if self._is_proven else self._lineage.proven
+            if self._is_proven and self._first_proven == math.inf:
+                changes = {**changes, **self._with_proof}
             self._checksum.apply(changes)
             lineage = Lineage(self.number, revision, proven).with_checksum(self._checksum)
             changes = {**changes, LINEAGE_KEY: msgspec.msgpack.encode(lineage)}
@@ -281,7 +292,7 @@ class MirroredTerm:
                 news.set()
 
     async def _prove(self) -> None:
-        while not all(each.heard for each in self._witnesses) or all(each.revision < 0 for each in self._witnesses):
+        while self.unheard or all(each.revision < 0 for each in self._witnesses):
             await self._await_progress()
         self._is_proven = True
         try:
