@@ -69,6 +69,16 @@ async def test_a_second_mpi_program_in_a_rank_is_refused(tmp_path, programs):
         assert "only one MPI program" in mesh.printed(0, "err")
 
 
+async def test_a_split_by_hardware_keeps_its_hints(tmp_path):
+    script = """if 1:
+        from mpi4py import MPI
+        part = MPI.COMM_WORLD.Split_type(MPI.COMM_TYPE_SHARED, info=MPI.Info.Create({"mpi_assert_no_any_tag": "true"}))
+        print(part.Get_info()["mpi_assert_no_any_tag"])
+    """
+    async with Mesh(tmp_path, spec_of(2, sys.executable, "-c", script), [("a", [0, 1])]) as mesh:
+        assert await mesh.finish() == ["true\n"] * 2
+
+
 async def test_nothing_tells_a_rank_that_another_shares_its_node(tmp_path):
     script = """if 1:
         from mpi4py import MPI

@@ -113,6 +113,25 @@ def test_a_call_returns_what_it_would_at_home_after_the_programs_error_handler(t
     assert towline("run", "-n", 1, "--", "./model").stdout == expected
 
 
+VERSION = """
+#include <mpi.h>
+#include <stdio.h>
+int main(void) {
+    int version, subversion;
+    MPI_Get_version(&version, &subversion), MPI_Init(0, 0);
+    puts(version == MPI_VERSION && subversion == MPI_SUBVERSION ? "as in mpi.h" : "another");
+    return MPI_Finalize();
+}
+"""
+
+
+@pytest.mark.parametrize("name", ["mpich", "intel", "own"])
+def test_the_version_of_the_standard_is_that_of_the_programs_own_mpi(towline, name):
+    (towline.cwd / "version.c").write_text(VERSION)
+    STOCK.get(name, OWN).build(towline.cwd / "version.c", towline.cwd)
+    assert towline("run", "-n", 1, "--", "./model").stdout == "as in mpi.h\n"
+
+
 UNWEIGHTED = """
 use mpi_f08
 type(MPI_Comm) :: ring

@@ -84,6 +84,10 @@ def test_what_cannot_run_is_refused_with_the_remedy(inputs):
     compile_c(inputs, "static", "int main(void) { return 0; }", "-static")
     compile_c(inputs, "libmpi.so.40", "int helper(void) { return 0; }", "-shared", "-Wl,-soname,libmpi.so.40")
     compile_c(inputs, "openmpi", MAIN, "libmpi.so.40", f"-Wl,-rpath,{inputs}")
+    (inputs / "4.0").mkdir()
+    old = "int mca_mtl_ofi_component; int helper(void) { return 0; }"
+    compile_c(inputs / "4.0", "libmpi.so.40", old, "-shared", "-Wl,-soname,libmpi.so.40")
+    compile_c(inputs, "old-openmpi", MAIN, "4.0/libmpi.so.40", f"-Wl,-rpath,{inputs}/4.0")
     script(inputs / "windows.sh", b"#!/bin/sh\r\n./model\r\n")
     script(inputs / "nested.sh", b"#!/bin/sh\n\n  mpiexec -n 4 ./model\n")
     script(inputs / "cut-short", (inputs / "model").read_bytes()[:100])
@@ -95,6 +99,7 @@ def test_what_cannot_run_is_refused_with_the_remedy(inputs):
         "./absent": "was not found in",
         "./static": "statically linked.*drop -static",
         "./openmpi": "without libfabric.*--open-mpi",
+        "./old-openmpi": r"an Open MPI before version 4\.1.*--open-mpi",
         "./windows.sh": "Windows line endings",
         "./nested.sh": "line 3, calls mpiexec",
         "./modules.sh": "calls `module load`.*before you submit",

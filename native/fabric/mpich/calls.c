@@ -20,17 +20,19 @@ BOTH_NAMES(POLLS_FIRST, Win_sync)
 int PMPI_Comm_split(ARGS(long));
 
 /* MPICH numbers the nodes of each MPI_COMM_WORLD from 0, and so takes spawned processes to share their parents'. */
-static int leave_alone(int *part) {
+static int leave_alone(int *part, int info) {
+    enum { MPI_INFO_NULL = 0x1c000000 };
     int together = *part;
     if (together == MPI_COMM_NULL) return 0;
     return PMPI_Comm_split(together, own_id(), 0, (long)part, 0, 0, 0, 0, 0, 0, 0, 0)
-               ?: LIBRARY(MPI_Comm_free, &together);
+               ?: LIBRARY(MPI_Comm_free, &together)
+               ?: info == MPI_INFO_NULL ? 0 : LIBRARY(MPI_Comm_set_info, *part, info);
 }
 
 #define SPLITS_BY_HARDWARE(name) \
     EXPORT int name(int comm, int type, int key, int info, int *part) { \
         int error = NEXT(name)(comm, type, key, info, part); \
-        return error || type > MPI_COMM_TYPE_HW_UNGUIDED ? error : leave_alone(part); \
+        return error || type > MPI_COMM_TYPE_HW_UNGUIDED ? error : leave_alone(part, info); \
     }
 BOTH_NAMES(SPLITS_BY_HARDWARE, Comm_split_type)
 

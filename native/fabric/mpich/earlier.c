@@ -1,5 +1,6 @@
 /* What earlier versions of MPICH, and Intel MPI, do otherwise than the MPICH on which their programs now run. */
 #include "mpich.h"
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 
@@ -10,6 +11,15 @@ enum origin origin(void) {
     if (!strcmp(name, "intel")) return known = INTEL;
     return known = !strcmp(name, "same") ? SAME : !strcmp(name, "earlier") ? EARLIER : UNKNOWN;
 }
+
+/* Programs compare it with that of their mpi.h. */
+static int own_version(int *version, int *subversion) {
+    int error = LIBRARY(MPI_Get_version, version, subversion);
+    if (!error) sscanf(getenv("TOWLINE_MPI_VERSION") ?: "", "%d.%d", version, subversion);
+    return error;
+}
+
+REPLACES(Get_version, own_version((int *)a, (int *)b))
 
 bool accepts_short_broadcasts(void) { return origin() == INTEL; }
 

@@ -151,6 +151,7 @@ def _member(
         bundle=_NOT_STORED,
         mpi=mpi,
         built_with=resolver.built_with(),
+        mpi_version=resolver.mpi_version(),
         input_path=str(directory),
         name=fill(job.name, values) or os.path.basename(programs[0].argv[0]),
         member=number,

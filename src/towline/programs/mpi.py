@@ -5,9 +5,12 @@ import functools
 import mmap
 import os
 import re
+import subprocess
+import sys
 from dataclasses import dataclass
 from pathlib import Path
 
+from towline.host.elf import Loaded
 from towline.programs import parts
 from towline.programs.elf import OPEN_MPI_LIBRARY, Binary, LibraryPath, find_library
 from towline.programs.parts import Part
@@ -26,6 +29,13 @@ _REMEDY = (
     "Submit it with --open-mpi DIR, where DIR holds an Open MPI 4.1 or 5 that has libfabric, such as Debian's or that "
     "of `conda create -p DIR -c conda-forge openmpi=5`. The program need not be rebuilt"
 )
+_ASKING_LIMIT_S = 30
+_PRINT_VERSION = """
+import ctypes, sys
+version, subversion = ctypes.c_int(), ctypes.c_int()
+ctypes.CDLL(sys.argv[1]).MPI_Get_version(ctypes.byref(version), ctypes.byref(subversion))
+print(f"version {version.value}.{subversion.value}")
+"""
 
 
 class Evidence(enum.IntEnum):
@@ -64,13 +74,22 @@ class MpiChoice:
         intel = next((use for use in self._uses if use.mpi == "intel"), None)
         return intel if intel and best and best.mpi == "mpich" else best
 
-    def built_with(self, library_path: LibraryPath) -> BuiltWith:
-        """By the library that the deciding binary would load on this machine."""
+    def _own_mpich(self, library_path: LibraryPath) -> Loaded | None:
+        """The library of MPICH's ABI that the deciding binary would load on this machine."""
         if not (use := self.decide()):
-            return ""
+            return None
         users = [use.binary.own, *use.binary.libraries.values()]
         wanted = ((name, user) for user in users for name in user.linkage.needed if name in use.binary.mpi_names)
-        if not (library := next(filter(None, (find_library(*each, library_path) for each in wanted)), None)):
+        return next(filter(None, (find_library(*each, library_path) for each in wanted)), None)
+
+    def standard_version(self, library_path: LibraryPath) -> str:
+        """What MPI_Get_version gives at home, as in "4.0". Empty if that is not known, or is as under Towline."""
+        library = self._own_mpich(library_path)
+        is_other = self.built_with(library_path) != "same"
+        return _ask_version(library.path, library_path.directories) if library and is_other else ""
+
+    def built_with(self, library_path: LibraryPath) -> BuiltWith:
+        if not (library := self._own_mpich(library_path)):
             return ""
         if _holds(library.path, rb"Intel\(R\) MPI Library"):
             return "intel"
@@ -102,6 +121,18 @@ def _kind_of(binary: Binary) -> Mpi:
 
 
 @functools.lru_cache(maxsize=64)
+def _ask_version(library: str, directories: tuple[str, ...]) -> str:
+    """The standard allows that call before MPI_Init."""
+    command = [sys.executable, "-I", "-S", "-c", _PRINT_VERSION, library]
+    env = os.environ | {"LD_LIBRARY_PATH": ":".join(filter(None, (*directories, os.environ.get("LD_LIBRARY_PATH"))))}
+    try:
+        printed = subprocess.run(command, env=env, input=b"", capture_output=True, timeout=_ASKING_LIMIT_S).stdout
+    except (OSError, subprocess.TimeoutExpired):
+        return ""
+    return found[1].decode() if (found := re.search(rb"(?m)^version ([1-9]\.\d)$", printed)) else ""
+
+
+@functools.lru_cache(maxsize=64)
 def _holds(path: str, pattern: bytes) -> bool:
     with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
         return bool(re.search(pattern, data))
@@ -113,6 +144,8 @@ def open_mpi_parts(binary: Binary) -> list[Part]:
     found = _open_mpi_parts(library)
     if f"{OPEN_MPI_COMPONENTS}/mca_mtl_ofi.so" not in found[0].links and not _holds(str(library), b"mca_mtl_ofi_comp"):
         raise Refusal(f"{binary.own.path} uses {library}, an Open MPI that was built without libfabric. {_REMEDY}")
+    if not _holds(str(library), b"ompi_comm_split_with_info"):  # came with 4.1. A rank's C knows no older one's insides
+        raise Refusal(f"{binary.own.path} uses {library}, an Open MPI before version 4.1. {_REMEDY}")
     return found
 
 

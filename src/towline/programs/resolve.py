@@ -96,6 +96,9 @@ class Resolver:
     def built_with(self) -> BuiltWith:
         return self._bundle.mpi.built_with(self._bundle.library_path)
 
+    def mpi_version(self) -> str:
+        return self._bundle.mpi.standard_version(self._bundle.library_path)
+
     def finish(self) -> Mpi:
         bundle = self._bundle
         for path in bundle.asked_for_files:  # a program or a Python is of no use without what it needs

@@ -100,6 +100,7 @@ class JobSpec(Record):
     content_id: str = ""  # a hash of all the bundle's bytes, in the place of `software_id`
     needs_id: str = ""  # a hash of `needs` and `input_from` as the user wrote them
     built_with: BuiltWith = ""
+    mpi_version: str = ""  # of the standard, as that MPI states it. Empty: as the job's own MPI does
 
     @property
     def waits(self) -> bool:

@@ -84,7 +84,7 @@ def _differing(spec: JobSpec, other: JobSpec) -> list[str]:
 def _comparable(spec: JobSpec) -> JobSpec:
     """As it was submitted, less what an id stands for. A bundle lists the submitter's directories, which change."""
     spec = replace(spec, inputs=spec.submitted_inputs or spec.inputs, submitted_inputs=None, bundle=None)
-    spec.built_with = ""  # it follows from the software, and older clients do not send it
+    spec.built_with = spec.mpi_version = ""  # they follow from the software, and older clients do not send them
     if spec.content_id:
         spec.software_id = ""
     if spec.needs_id:
