@@ -4,7 +4,7 @@ import pytest
 
 from tests.other_mpis.installations import MPIS, OPEN_MPI_5
 from tests.programs.test_environment import SUM
-from tests.programs.test_resolve import compile_c, member
+from tests.programs.test_resolve import compile_c, member, script
 from towline.client import Job, Refusal
 from towline.client.members import expand
 
@@ -112,3 +112,19 @@ def test_the_address_sanitizer_reports_a_fault(towline):
     source = "#include <stdlib.h>\nint main(int count, char **words) { return ((char *)malloc(1))[count]; }"
     compile_c(towline.cwd, "model", source, "-fsanitize=address")
     assert "heap-buffer-overflow" in towline("run", "-n", 1, "--", "./model", status=1).stderr
+
+
+@pytest.mark.parametrize(
+    ("line", "mpi"),
+    [
+        ("./model_$CASE; /usr/bin/python3 -c pass", "mpich"),
+        ('"./${NAME}"; /usr/bin/python3 -c pass', "mpich"),
+        ("/usr/bin/python3 -c \"import os; os.system(f'./model_{case}')\"", "mpich"),
+        ("/usr/bin/python3 -c 'import dedalus' >out/$CASE", "openmpi4"),
+        ("/usr/bin/python3 -c 'import mpi4py' >./$CASE", "openmpi4"),
+    ],
+)
+def test_an_mpi4py_that_is_only_installed_yields_to_a_program_whose_name_a_script_builds(tmp_path, line, mpi):
+    compile_c(tmp_path, "model_gyre", SUM, MPICH_HEADERS, "-lmpich")
+    script(tmp_path / "go", f"#!/bin/sh\n{line}\n".encode())
+    assert member(tmp_path, "./go").spec.mpi == mpi

@@ -127,3 +127,14 @@ def test_mpi4pys_wheel_beside_intels_fortran_library(towline):
     (towline.cwd / "model").rename(towline.cwd / "libsea.so")
     (towline.cwd / "m.py").write_text(DRIVER)
     assert towline("run", "-n", 3, "--", sys.executable, "m.py").stdout == "3\n" * 3
+
+
+MODULE = "#include <mpi.h>\nint go(void) { MPI_Init(0, 0); return MPI_Barrier(MPI_COMM_WORLD) + MPI_Finalize(); }"
+
+
+def test_a_module_of_open_mpis_that_no_submission_can_see_fails_with_a_remedy_that_works(towline, tmp_path):
+    (tmp_path / "sea.c").write_text(MODULE)
+    MPIS["openmpi4"].build(tmp_path / "sea.c", tmp_path, "-shared", "-fPIC")
+    command = "--", sys.executable, "-c", "import ctypes, os; print(ctypes.CDLL(os.environ['SEA'] + 'el').go())"
+    assert "Submit it with --open-mpi" in towline("run", "-n", 2, *command, SEA=f"{tmp_path}/mod", status=1).stderr
+    assert towline("run", "-n", 2, "--open-mpi", "/usr", *command, SEA=f"{tmp_path}/mod").stdout == "0\n0\n"

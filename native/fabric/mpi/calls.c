@@ -122,6 +122,7 @@ void __lsan_disable(void) __attribute__((weak)), __lsan_enable(void) __attribute
 
 #define STARTS(name) \
     EXPORT int name(ARGS(long)) { \
+        before_start(__builtin_return_address(0)); \
         int error = WHILE_BLOCKING(EXCUSING_LEAKS(HIDDEN(name)(ARGS()))); \
         after_start(); \
         if (!error) open_world(); \

@@ -1,12 +1,14 @@
 """Which MPI a job uses. MPICH and its relatives run on Towline's MPICH. Open MPI goes with the job."""
 
 import enum
+import fnmatch
 import functools
 import mmap
 import os
 import re
 import subprocess
 import sys
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -25,6 +27,7 @@ _COMPONENT = re.compile(
     r"|reachable_weighted|pmix_(ext|pmix)\dx|ess_pmi|schizo_(flux|ompi|orte)|state_app|errmgr_default_app)\.so"
 )
 _COMPONENT_DIRS = ("openmpi", "openmpi/lib/openmpi3", "openmpi3")  # beside the library: upstream's, and Debian's
+_VARIABLE_PART = re.compile(r"\$\w+|\$?\{[^{}\n]{0,80}\}|\$\([^()\n]{0,80}\)|%[sd]")
 _REMEDY = (
     "Submit it with --open-mpi DIR, where DIR holds an Open MPI 4.1 or 5 that has libfabric, such as Debian's or that "
     "of `conda create -p DIR -c conda-forge openmpi=5`. The program need not be rebuilt"
@@ -42,9 +45,10 @@ class Evidence(enum.IntEnum):
     """Why a binary counts in choosing the job's MPI. The binary with the strongest evidence decides."""
 
     AMONG_INPUTS = 1
-    PYTHON = 2
-    NAMED = 3
-    RUN = 4
+    PYTHON = 2  # its installation has an mpi4py
+    SPELT_OUT = 3  # among the inputs, and code that does not mention mpi4py may build its name
+    NAMED = 4
+    RUN = 5
 
 
 @dataclass(frozen=True)
@@ -95,6 +99,18 @@ class MpiChoice:
             return "intel"
         is_current = _holds(library.path, rb"MPI_Abi_get_version") and not _holds(library.path, rb"\x005\.0\.[01]\0")
         return "same" if is_current else "earlier"
+
+
+def spelt_out_in(texts: Iterable[str]) -> Callable[[Path], bool]:
+    """Tells whether this code may mean a file, as `./model_$CASE` or `f"./lib{name}.so"` does."""
+    patterns = set[str]()
+    for text in texts:
+        if "mpi4py" in text:
+            return lambda _: False
+        for word in re.findall(r"[\w./*+-]+", _VARIABLE_PART.sub("*", text.replace('"', ""))):
+            if (name := os.path.basename(word)).strip("*") or word.startswith("./"):
+                patterns.add(name)
+    return lambda path: any(fnmatch.fnmatchcase(path.name, each) for each in patterns)
 
 
 def refuse_other_mpichs(binary: Binary) -> None:

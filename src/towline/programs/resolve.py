@@ -1,9 +1,10 @@
 """Turns the commands of a job into programs, and gathers the files that must travel with them."""
 
 import contextlib
+import functools
 import os
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from towline.host.elf import Loaded, is_elf
@@ -12,7 +13,7 @@ from towline.programs.commands import Commands, words_in
 from towline.programs.elf import Binary, follow_needs, is_static, linkage
 from towline.programs.machine import Machine
 from towline.programs.modules import ModuleCalls, sets_up_modules
-from towline.programs.mpi import Evidence
+from towline.programs.mpi import Evidence, spelt_out_in
 from towline.programs.own_modules import own_imports
 from towline.programs.python import modules_in
 from towline.programs.shell_text import COMMAND_START, LONGEST_LINE, SHELL, code_lines, read_script
@@ -44,6 +45,7 @@ class Resolver:
         self._libraries: set[Path] = set()
         self._module_calls = ModuleCalls(self._commands.which, is_elsewhere=bundle.scope.elsewhere)
         self._has_modules = False  # a script sets a site's `module` command up
+        self._command_lines: list[str] = []
         self._started: set[Path] = set()  # what the ranks run first
 
     def resolve(self, ranks: int, argv: Sequence[str]) -> Program:
@@ -77,6 +79,7 @@ class Resolver:
 
     def add_command_line(self, texts: Sequence[str], *, is_python: bool = False) -> None:
         """Adds to the bundle what these arguments or shell commands name."""
+        self._command_lines += texts
         self._refuse_modules("\n".join(texts), "the job's command")
         self._add_shells_scripts("" if is_python else "\n".join(texts))
         self._add_mentioned(texts)
@@ -111,14 +114,15 @@ class Resolver:
                 continue
             # A broken binary that no command names is no reason to refuse the job.
             with contextlib.suppress(Refusal, OSError):
-                if not linkage(path).is_library:
-                    bundle.add_binary(self._machine.binary(path, bundle.library_path), Evidence.AMONG_INPUTS)
-                    continue
-                bundle.mpi.note(
-                    follow_needs(Loaded(str(path), linkage(path)), bundle.library_path), Evidence.AMONG_INPUTS
-                )
-                if bundle.scope.elsewhere:
-                    bundle.add_file(path)
+                if linkage(path).is_library:
+                    binary = follow_needs(Loaded(str(path), linkage(path)), bundle.library_path)
+                    bundle.mpi.note(binary, Evidence.AMONG_INPUTS)
+                    if bundle.scope.elsewhere:
+                        bundle.add_file(path)
+                else:
+                    bundle.add_binary(binary := self._machine.binary(path, bundle.library_path), Evidence.AMONG_INPUTS)
+                if binary.uses_mpi and self._is_spelt_out(path):
+                    bundle.mpi.note(binary, Evidence.SPELT_OUT)
         if bundle.scope.own_system:
             self._commands.add("/bin/sh")  # for `system`, `popen` and the steps
             for path, binary in self._machine.text_commands(bundle.library_path) if bundle.has_locale() else ():
@@ -130,6 +134,11 @@ class Resolver:
         for binary in self._programs:
             self._machine.check_start(binary, mpi, preloads)
         return mpi
+
+    @functools.cached_property
+    def _is_spelt_out(self) -> Callable[[Path], bool]:
+        scripts = (path for path in self.code | self.imported(self._command_lines) if not is_elf(path))
+        return spelt_out_in([*self._command_lines, *map(read_script, scripts)])
 
     def _add_mentioned(self, texts: Sequence[str]) -> None:
         """Adds the files that these arguments or script lines name, and what the executable ones need."""
