@@ -166,12 +166,12 @@ class Job:
         self.failures, self.breaks = [], []
         self._outputs = itertools.count()
 
-    async def start(self, nodes, saved=None, *, delay_s=0.0, **options):
+    async def start(self, nodes, saved=None, *, delay_s=0.0, ranks_per_node=1, **options):
         """Ends the running incarnation. Returns one process on each node."""
         await self.stop()
         self.epoch += 1
         self.switch, self._stamps = Switch(delay_s), Stamps()
-        ranks = Program(ranks=nodes, argv=["puppet"], executable="puppet", source="site")
+        ranks = Program(ranks=nodes * ranks_per_node, argv=["puppet"], executable="puppet", source="site")
         spec = JobSpec(programs=[ranks], inputs=await TreeUploader(self.store).put_directory(self.inputs), **options)
         places = [Assignment(pilot="p", node=n, endpoint=Endpoint("a", ""), ranks=[n]) for n in range(nodes)]
         launch = Launch(incarnation=Incarnation("1", self.epoch), user="u", spec=spec, nodes=places, input_sites=[])
@@ -200,9 +200,10 @@ class Job:
     def header(self, node):
         return self.spaces[node]._replica.file_table.header
 
-    async def process(self, node):
+    async def process(self, node, rank=None):
         stamping = self._stamps, self.header(node)
-        self.puppets.append(await Puppet.start(self.spaces[node].cwd, self.environment(node), *stamping))
+        env = self.environment(node) | {"TOWLINE_RANK": str(node if rank is None else rank)}
+        self.puppets.append(await Puppet.start(self.spaces[node].cwd, env, *stamping))
         return self.puppets[-1]
 
     async def freeze(self):

@@ -9,7 +9,7 @@ from tests.coordinator.test_reasons import break_each_incarnation
 from tests.simulation import parts
 from tests.support.scene import Scene
 from towline.client import Job
-from towline.pilot.files import markers
+from towline.pilot.files import awaited_writes, markers
 
 
 class Watched:
@@ -383,14 +383,94 @@ async def test_so_is_one_whose_shared_file_has_a_part_from_the_next(watched):
     assert watched.verdicts == [True, False, True, True]
 
 
-@pytest.mark.parametrize(("name", "later_sets_count"), [("snapshot", True), ("state.1", False)])
-async def test_a_file_that_was_also_written_at_the_start_is_not_ahead(watched, name, later_sets_count):
+async def test_so_is_one_whose_shared_file_stays_open_on_one_node(job, watched):
+    """The parts are neighbours, so two ranks' writes may come as one."""
+    (a,) = await watched.start(1, ranks_per_node=2, restart_marker="done")
+    b = await job.process(0, rank=1)
+    for rank in (a, b):
+        await rank("fd = os.open('state', os.O_RDWR | os.O_CREAT)")
+    for sets_of_b in (1, 2, 0, 1):
+        await a("os.pwrite(fd, b'1', 0)")
+        for _ in range(sets_of_b):
+            await b("os.pwrite(fd, b'1', 1)")
+        await a("Path('done').write_text('1')")
+    assert watched.verdicts == [True, False, True, True]
+
+
+@pytest.mark.parametrize("writers_own", ["state.{}.0", "unlike"])
+@pytest.mark.parametrize(("kept", "verdicts"), [(1, [True, False, False, True]), (2, [True] * 4)])
+async def test_so_is_one_whose_numbered_file_has_been_removed_for_the_next(watched, writers_own, kept, verdicts):
     a, b = await watched.start(2, restart_marker="done")
+    for step, steps_of_b in enumerate(([1], [2, 3], [4], []), 1):
+        for each in steps_of_b:
+            await b.shell(f"echo 1 > state.{each}.1; rm -f state.{each - kept}.1")
+        await a.shell(f"rm -f {writers_own.format(step - kept)}; echo 1 > {writers_own.format(step)}; echo > done")
+    assert watched.verdicts == verdicts
+
+
+@pytest.mark.parametrize("then", ["cat part.{0}.1 > part.{0}.0; rm part.{0}.1", "rm part.{1}.1"])
+async def test_numbered_pieces_that_are_merged_or_date_from_the_start_are_not_ahead(watched, then):
+    a, b = await watched.start(2, restart_marker="done")
+    await b.shell("echo 0 > part.0.1" if "{1}" in then else ":")
+    for step in range(1, 5):
+        await b.shell(f"echo 1 > part.{step}.1")
+        await a.shell(f"{then.format(step, step - 1)}; echo > done")
+    assert watched.verdicts[1:] == [True] * 3
+
+
+@pytest.mark.parametrize("part", ["b'xx', 1000 + 10 * (2 * step + rank)", "bytes(99), 1000 + 100 * rank"])
+async def test_the_headers_of_a_shared_history_or_state_are_not_ahead(watched, part):
+    """As with HDF5, one header is also written when the file is made."""
+    a, b = await watched.start(2, restart_marker="done")
+    for rank in (a, b):
+        await rank("fd = os.open('shared', os.O_RDWR | os.O_CREAT)")
+    await b("os.pwrite(fd, b'x', 8)")
+    for step in range(4):
+        await b(f"os.pwrite(fd, b'x', 8), os.pwrite(fd, {part})", step=step, rank=1)
+        await a(f"os.pwrite(fd, b'x', 16), os.pwrite(fd, {part}), Path('done').write_text('1')", step=step, rank=0)
+    assert watched.verdicts[1:] == [True] * 3
+
+
+async def test_an_open_restart_file_that_has_grown_once_is_still_guarded(watched):
+    a, b = await watched.start(2, restart_marker="meta.*", markers_per_rank=1)
+    await a("fd = os.open('state', os.O_RDWR | os.O_CREAT); os.write(fd, b'0 and the grid')")
+    for before, after in (("0", "0"), ("os.write(fd, b'more')", "0"), ("os.pwrite(fd, b'1', 0)",) * 2):
+        await a(f"{before}, Path('meta.a').write_text('1'), {after}")
+        await b.shell("echo 1 > meta.b")
+    assert watched.verdicts == [True, True, False]
+
+
+@pytest.mark.parametrize("options", [{}, {"restart_files": "s*"}])
+@pytest.mark.parametrize("writers_own", ["state.0", "unlike"])
+async def test_a_rank_that_is_always_a_set_ahead_is_not_taken_to_have_begun_earlier(
+    watched, monkeypatch, writers_own, options
+):
+    monkeypatch.setattr(awaited_writes, "LEAST_HOLD_S", 1e6)
+    monkeypatch.setattr(awaited_writes, "LONGEST_HOLD_S", 1e6)
+    monkeypatch.setattr(awaited_writes, "LEEWAY", 1e9)
+    a, b = await watched.start(2, restart_marker="done", **options)
+    await b.shell("echo 1 > state.1")
+    leads = watched.job.spaces[1]._markers._versions._awaited._leads
+    for step in range(2, 7):
+        writing = asyncio.create_task(b.shell(f"echo {step} > state.1"))
+        while not writing.done() and not any(lead.held_s for lead in leads.values()):
+            await asyncio.sleep(0.01)
+        await a.shell(f"echo > {writers_own}; echo > done")
+        await writing
+    assert watched.verdicts == [False] * 5
+
+
+@pytest.mark.parametrize(("name", "passed_over"), [("snapshot", 1), ("state.1", 2)])
+async def test_a_file_that_was_also_written_at_the_start_is_not_ahead(job, watched, monkeypatch, name, passed_over):
+    monkeypatch.setattr(awaited_writes, "LEAST_HOLD_S", 0.01)
+    monkeypatch.setattr(awaited_writes, "LEEWAY", 1e9)
+    (a,) = await watched.start(1, ranks_per_node=2, restart_marker="done")
+    b = await job.process(0, rank=1)
     await b.shell(f"echo 0 > {name}")
-    for _ in range(3):
+    for _ in range(4):
         await b.shell(f"echo 1 > {name}")
         await a.shell("echo > done")
-    assert watched.verdicts == [False, later_sets_count, later_sets_count]
+    assert watched.verdicts == [False] * passed_over + [True] * (4 - passed_over)
 
 
 async def test_nor_is_an_open_history_or_a_shared_file_that_was_also_written_at_the_start(watched):

@@ -49,10 +49,13 @@ def create(how, thread=0):
 """
 
 
-@pytest.mark.parametrize("start", ["signal.alarm(1)", "create(0)", "create(4, os.getpid())"])
-async def test_a_timer_that_runs_out_during_a_capture_fires_once(job, monkeypatch, start):
-    read_timers = capture.read_timers
-    monkeypatch.setattr(capture, "read_timers", lambda *args, **kwargs: time.sleep(1.1) or read_timers(*args, **kwargs))
+@pytest.mark.parametrize(
+    ("start", "slow_step"),
+    [("signal.alarm(1)", "Report"), ("create(0)", "read_timers"), ("create(4, os.getpid())", "read_timers")],
+)
+async def test_a_timer_that_runs_out_during_a_capture_fires_once(job, monkeypatch, start, slow_step):
+    step = getattr(capture, slow_step)
+    monkeypatch.setattr(capture, slow_step, lambda *args, **kwargs: time.sleep(1.1) or step(*args, **kwargs))
     await start_python(job, TIMER + start, "time.sleep(1.5); print(len(os.read(read_end, 9)))")
     await job.move()
     job.go_on()

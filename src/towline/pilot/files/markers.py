@@ -7,9 +7,10 @@ cut has begun. Holding only makes success likely: what counts is the check that 
 import asyncio
 import contextlib
 import fcntl
+import functools
 import os
 import stat
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -25,8 +26,9 @@ from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.linked_names import LinkedNames
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.restart_sets import Harm, Rule, Shares
-from towline.pilot.files.versions import Overwritten, RanksAhead, Replaced, Versions
+from towline.pilot.files.versions import Numbered, Overwritten, RanksAhead, Replaced, Versions
 from towline.pilot.image import procfs
+from towline.pilot.image.pids import rank_of
 
 _LONGEST_HOLD_S = 5.0
 _LOOK_AGAIN_S = 0.05
@@ -39,6 +41,7 @@ class _CutStatus(msgspec.Struct):
     harms: list[Harm]
     replaced: list[Replaced]
     overwritten: list[Overwritten]
+    numbered: list[Numbered] = []
 
 
 class _Misses:
@@ -104,10 +107,11 @@ class Markers:
             self._shares.changed.add(file_id)
         if file_id not in self._shares.changed or not 0 <= rank < self._context.launch.spec.ranks:
             return
-        if self._versions:
-            self._versions.on_closed(file_id, rank)
+        hold = self._versions.on_closed(file_id, rank) if self._versions else None
         if not self.rule.is_marker(self._replica.model.path(file_id)):
             self._shares.on_closed(file_id, rank)
+            if hold:
+                await hold
         elif not await self._has_writers(file_id):
             await self._count_marker(file_id, rank, thread)
         elif file_id not in self._lingering:
@@ -159,15 +163,31 @@ class Markers:
 
     def _open_in(self, pid: int) -> set[int]:
         """The job's files that a process, or one that started it, has open. A restart file may never be closed."""
-        files = set[int | None]()
+        files = set[int]()
         with contextlib.suppress(OSError):  # it has ended
             while pid not in (0, 1, os.getpid()):
-                for descriptor in Path(f"/proc/{pid}/fd").iterdir():
-                    with contextlib.suppress(OSError):
-                        if descriptor.lstat().st_mode & stat.S_IWUSR:
-                            files.add(self._replica.id_of(descriptor.stat()))
+                files |= self._open_for_writing(pid)
                 pid = procfs.stat(pid).parent
+        return files
+
+    def _open_for_writing(self, pid: int) -> set[int]:
+        files = set[int | None]()
+        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                if descriptor.lstat().st_mode & stat.S_IWUSR:
+                    files.add(self._replica.id_of(descriptor.stat()))
         return {file_id for file_id in files if file_id}
+
+    def _writers(self) -> dict[int, set[int]]:
+        """By file, the ranks of this node that have it open for writing."""
+        writers, pids = defaultdict(set), procfs.children(os.getpid())
+        for pid in pids:
+            pids += procfs.children(pid)
+            with contextlib.suppress(OSError):  # it has ended
+                if (rank := rank_of(pid)) is not None and 0 <= rank < self._context.launch.spec.ranks:
+                    for file_id in self._open_for_writing(pid):
+                        writers[file_id].add(rank)
+        return writers
 
     def on_marked(self, marked: Marked, origin: int) -> None:
         """In the hub's order."""
@@ -187,6 +207,8 @@ class Markers:
         whole = self.rule.is_whole(shares)
         if whole:
             self.on_whole_set()
+            if self._versions:
+                self._versions.on_whole_set(shares)
         if len(shares) > self.rule.writers:
             self._context.fail(
                 f"{len(shares)} ranks write files that match the restart marker, where the job names"
@@ -213,12 +235,12 @@ class Markers:
     def cut_status(self) -> str:
         """This node's shares, and any obstacle to a cut. Call it while the node's ranks are parked."""
         self._replica.drain()
-        replaced = self._versions.replaced() if self._versions else []
-        overwritten = self._versions.overwritten() if self._versions else []
-        shares = self._shares
-        return msgspec.json.encode(
-            _CutStatus(dict(shares.finished), shares.obstacle(), shares.harms, replaced, overwritten)
-        ).decode()
+        shares, writers = self._shares, functools.cache(self._writers)
+        status = _CutStatus(dict(shares.finished), shares.obstacle(), shares.harms, [], [])
+        if versions := self._versions:
+            status.replaced, status.numbered = versions.replaced(), versions.numbered()
+            status.overwritten = versions.overwritten(lambda file_id: writers().get(file_id, ()))
+        return msgspec.json.encode(status).decode()
 
     def may_cut(self, statuses: Sequence[str]) -> bool:
         nodes = [msgspec.json.decode(cut_status, type=_CutStatus) for cut_status in statuses]
@@ -231,6 +253,9 @@ class Markers:
             obstacle = "some ranks had written another set"
         obstacle = obstacle or self._ahead.with_own_file((file for node in nodes for file in node.replaced), shares)
         obstacle = obstacle or self._ahead.in_shared_file((file for node in nodes for file in node.overwritten), shares)
+        obstacle = obstacle or self._ahead.with_numbered_files(
+            (each for node in nodes for each in node.numbered), shares
+        )
         if self._spoiled.too_many(missed=bool(obstacle)):
             self._context.fail(
                 f"no restart set stays whole until the ranks have stopped; the last time, {obstacle}."

@@ -26,6 +26,11 @@ def without_numbers(path: bytes) -> bytes:
     return re.sub(rb"\d+", b"\0", path)
 
 
+def is_history(has_just_grown: bool, earlier_growths: int) -> bool:
+    """A restart file may grow once, as when a field is added. A history need not gain a record for each set."""
+    return has_just_grown or earlier_growths > 1
+
+
 class Rule:
     def __init__(self, spec: JobSpec, names_of: Callable[[bytes], Iterable[bytes]], level: int) -> None:
         """`names_of` gives the paths from the working directory that lead to a path in the model."""
@@ -73,7 +78,7 @@ class _OpenFile:
 
     size_bytes: int  # at its writer's last marker
     overwritten_bytes: int = 0  # of those, since
-    has_grown: bool = False
+    growths: int = 0
 
 
 class Shares:
@@ -151,9 +156,10 @@ class Shares:
         """An open file that grows and keeps most of its bytes is no restart file, although its header may change."""
         size_bytes = self._model.inodes[file_id].size
         before = self._open_files.get(file_id, _OpenFile(size_bytes))
-        has_grown = before.has_grown or size_bytes > before.size_bytes > 0
-        self._open_files[file_id] = _OpenFile(size_bytes, has_grown=has_grown)
-        return has_grown and 2 * before.overwritten_bytes <= before.size_bytes and not self._rule.has_files
+        has_grown = size_bytes > before.size_bytes > 0
+        self._open_files[file_id] = _OpenFile(size_bytes, growths=before.growths + has_grown)
+        keeps_most = 2 * before.overwritten_bytes <= before.size_bytes
+        return is_history(has_grown, before.growths) and keeps_most and not self._rule.has_files
 
     def seal(self, rank: int, sizes: Mapping[int, int]) -> None:
         """For a rank of any node. From now on, a change here to those bytes harms the share."""
