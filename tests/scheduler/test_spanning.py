@@ -66,7 +66,7 @@ def test_a_job_that_may_not_span_and_fits_no_site_is_refused():
 
 @pytest.mark.parametrize("max_slowdown", [None, 1])
 def test_why_promises_no_start_in_slots_that_are_at_two_sites(max_slowdown):
-    bench = Bench(a=site(node_limit=2), b=site(node_limit=2))
+    bench = Bench(a=site(node_limit=2, max_nodes_per_pilot=2), b=site(node_limit=2, max_nodes_per_pilot=2))
     bench.tell(bench.running("a", "x", nodes=2), bench.running("b", "y", nodes=2))
     for name in "ab":
         bench.submit(name, 1, sites=[name])

@@ -4,7 +4,18 @@ import math
 
 from towline.protocol.base import JobId, PilotId
 from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
-from towline.scheduler import admission, bottlenecks, crowding, experience, explain, launching, moves, queue, sharing
+from towline.scheduler import (
+    admission,
+    bottlenecks,
+    crowding,
+    excess,
+    experience,
+    explain,
+    launching,
+    moves,
+    queue,
+    sharing,
+)
 from towline.scheduler.event_handlers import EventHandlers
 from towline.scheduler.events import Event, JobSubmitted
 from towline.scheduler.instructions import Instruction
@@ -81,6 +92,7 @@ class Scheduler:
             self._transfers.departures.plan()
         moves.leave_closed_sites(state)
         moves.leave_silent_pilots(state)
+        excess.shed(state)
         state.changed = state.has_slots_to_refill = False
         self._is_placing = not self.placement.place()
         if self._is_placing:

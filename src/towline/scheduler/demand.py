@@ -30,7 +30,7 @@ class Need:
 def expected_wait_s(state: State, site: Site) -> float:
     if state.now_s < site.retry_at_s or site.problem or site.refusals > 1:
         return math.inf
-    room = site.node_limit - sum(pilot.node_count for pilot in site.running.values() if not pilot.retiring)
+    room = site.nodes_to_spare
     is_at_hand = state.has_blocked_request(site) and not 0 < room < site.due_nodes
     return 0.0 if is_at_hand else max(site.waits.typical_s, site.dry_s)
 

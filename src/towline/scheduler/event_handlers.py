@@ -245,7 +245,7 @@ class EventHandlers:
             if news.state == "ended" or news.id in state.released:
                 return
             pilot = state.pilots[news.id] = Pilot(news.id, site, news.node_count, state.now_s - news.age_s)
-            site.queued[pilot.id] = pilot
+            site.queued[pilot.id], site.may_have_excess = pilot, True
             if news.state == "running":
                 pilot.blocked_s = pilot.requested_s  # its wait is unknown
         if news.launched_ago_s is not None:
@@ -311,7 +311,7 @@ class EventHandlers:
             site.overshot_at_s = now_s
         elif site.running_nodes <= site.node_limit + site.config.overlap_nodes and self._succeed(staying, excess_nodes):
             return
-        pilot.is_excess = pilot.retiring = True
+        pilot.retire_beyond("node_limit")
 
     def _succeed(self, staying: list[Pilot], nodes: int) -> bool:
         """Empties the pilots that end first, if a new request could not be counted on to start before they do."""

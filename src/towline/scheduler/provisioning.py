@@ -98,7 +98,7 @@ class Provisioning:
             has_notice = pilot.warned and self._state.now_s < pilot.deadline_s  # the wall limit brings a signal too
             why = "it was given notice" if has_notice else "it is near its wall limit"
             why = "it fell silent" if pilot in self._state.silent else why
-            self._state.release(pilot, "it would exceed the site's node_limit" if pilot.is_excess else why)
+            self._state.release(pilot, f"it would exceed the site's {pilot.exceeds}" if pilot.exceeds else why)
 
     def _watch_queue(self, site: Site, refresh: bool) -> None:
         now_s = self._state.now_s
@@ -174,7 +174,7 @@ class Provisioning:
         config = site.config
         staying = [p for p in site.running.values() if not p.retiring and p not in leaving]
         held = sum(pilot.node_count for pilot in staying)
-        room = max(site.node_limit - held, 0)
+        room = max(site.nodes_to_spare + sum(pilot.node_count for pilot in leaving if not pilot.retiring), 0)
         wanted = math.ceil(site.wanted_slots / config.slots_per_node - 1e-6)
         short = min(max(wanted - held, math.ceil(need.missing_slots / config.slots_per_node), 0), room)
         ahead = self._nodes_ahead(site, need, staying, wanted) if site.open else 0

@@ -57,7 +57,7 @@ class Pilot:
     warned: bool = False
     silent_since_s: float = math.inf  # since when one of its proxies has been silent
     retiring: bool = False  # it takes no more jobs
-    is_excess: bool = False  # it started although the node limit had no room for it
+    exceeds: str = ""  # the site's limit that has no room for it
     was_used: bool = False
     idle_since_s: float = 0.0
     gangs: dict[Gang, Job] = field(default_factory=dict)  # running or claimed
@@ -65,6 +65,9 @@ class Pilot:
     @property
     def charged_slots(self) -> int:
         return self.slots or self.node_count * self.site.config.slots_per_node * (self.launched_s < math.inf)
+
+    def retire_beyond(self, limit: str) -> None:
+        self.exceeds, self.retiring = limit, True
 
     def charged_slot_s(self, now_s: float) -> float:
         return self.charged_slots * max(now_s - self.launched_s, 0.0)
@@ -82,6 +85,8 @@ class Site:
         self.stated_node_limit = min(config.node_limit, config.max_pilots * config.max_nodes_per_pilot)
         if config.provider is None:
             self.stated_node_limit = 0
+        self.stated_pilot_nodes = config.max_nodes_per_pilot  # `config` has less once the queue refuses so many
+        self.may_have_excess = False  # it has pilots that were requested under other limits, perhaps
         self.grants = Grants(config.queue_wait_s, self.on_demand, patience_s)
         self.node_limit = self.stated_node_limit  # or less, if it grants less
         self.slot_limit = self.node_limit * config.slots_per_node
@@ -147,6 +152,12 @@ class Site:
     def open(self) -> bool:
         """Whether jobs may be placed and pilots requested here."""
         return self.reachable and not self.drained and not self.over_budget
+
+    @property
+    def nodes_to_spare(self) -> int:
+        """Under the node limit. A retiring pilot will soon be gone, but one beyond a limit may linger with a job."""
+        held = (pilot for pilot in self.running.values() if not pilot.retiring or (pilot.exceeds and pilot.gangs))
+        return self.node_limit - sum(pilot.node_count for pilot in held)
 
     def narrow_pilots(self, most_nodes: int) -> None:
         """The queue has refused wider ones, so `max_pilots` of them may no longer reach the node limit."""
