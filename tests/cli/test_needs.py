@@ -215,3 +215,15 @@ def test_usage_by_the_keys_that_are_chosen(user):
     assert "gyre 2" in user("usage").stdout
     assert json.loads(user("usage", "--since", "2999-01-01", "--json").stdout) == []
     assert "choose from" in user("usage", "--by", "colour", status=2).stderr
+
+
+def test_a_filled_template_is_newer_than_what_was_made_from_another_members(user):
+    (user.cwd / "config").write_text("{member}\n")
+    script, template = "[ built -nt config ] || cp config built; cat built", ("--template", "config")
+    for member in (1, 2):
+        assert user("run", "-n", 1, "--array", member, *template, "sh", "-c", script).stdout.endswith(f"{member}\n")
+    [first] = submit(user, script, "--array", 3, *template)
+    [second] = submit(user, script, "--array", 4, "--input-from", f"{first}:*", *template)
+    user("wait", second)
+    assert user("logs", second).stdout == "4\n"
+    assert (user.cwd / "config").read_text() == "{member}\n"

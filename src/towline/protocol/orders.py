@@ -52,6 +52,7 @@ class Launch(Message):
     coordinator_level: int = FIRST_LEVEL
     early: str = ""  # the name of the EarlyLaunch whose work it takes over
     signals: Signal | None = None  # an order of its own could come before the lead is there, or after a short job's end
+    placed_at: float = 0.0  # the time that filled templates get, on every node
 
 
 class EarlyLaunch(Message):

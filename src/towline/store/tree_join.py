@@ -33,7 +33,10 @@ class Output:
 
     def is_filled_template(self, entry: Named) -> bool:
         """One whose content the job has left alone."""
-        return self.is_as_submitted(entry) and self._own[entry.path][1]
+        sent, is_filled = self._own.get(entry.path, (None, False))
+        if not (is_filled and isinstance(entry, File) and isinstance(sent, File)):
+            return False
+        return (entry.size_bytes, entry.extents) == (sent.size_bytes, sent.extents)
 
 
 class Join:

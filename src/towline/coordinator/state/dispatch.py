@@ -42,4 +42,5 @@ class Dispatch:
         launch = launch_of(self._context.tables, self._replication, job, run.incarnation, run.nodes)
         launch.resume, launch.early = self._replication.stored(run.resume) if run.resume else None, run.early
         launch.repeats = sum(each.resumed_from == job.incarnations[-1].resumed_from for each in job.incarnations[:-1])
+        launch.placed_at = run.placed_at
         return launch

@@ -12,6 +12,7 @@ from towline.pilot.files.earlier_copies import copies_of
 from towline.pilot.files.model import SCRATCH, SUBMITTER, TOPS, UNLINKED_TOP, WORK
 from towline.pilot.files.mounts import SHOWN_ROOT
 from towline.protocol.base import Digest, Versioned
+from towline.protocol.orders import Launch
 from towline.protocol.versions import decode_versioned
 from towline.store.api import Reader, StoreError, Writer, invalid
 from towline.store.tree import (
@@ -179,7 +180,21 @@ async def get_saved(saved: Sequence[Digest], reader: Reader) -> SavedFiles:
     """`saved` is a tree, then the parts that it was merged from, if it was."""
     if len(saved) > 1:
         return await _get_parts(saved[1:], reader)
-    tree = await read_tree(reader, saved[0])
+    return _from_tree(await read_tree(reader, saved[0]))
+
+
+async def get_inputs(launch: Launch, reader: Reader) -> SavedFiles:
+    """Filled templates are the newest files, as if written just now. `make` and Python's cache go by their times."""
+    tree = await read_tree(reader, launch.spec.inputs)
+    if tree.given or not launch.spec.submitted_inputs:  # earlier releases did not tell other jobs' files from those
+        newest_ns = max((_history_of(entry).btime_ns for entry in tree.inside), default=0)
+        for index in set(tree.supplied).difference(tree.given):
+            if isinstance(entry := tree.entries[index], File):
+                entry.mtime_ns = max(newest_ns + 1, int(launch.placed_at * 1e9))
+    return _from_tree(tree)
+
+
+def _from_tree(tree: Tree) -> SavedFiles:
     work_mode = tree.paths.mode if tree.paths else 0o755
     newest_ns = max((_history_of(entry).btime_ns for entry in tree.inside), default=0)  # a tree has no time for its top
     tops = {top: Directory(name, work_mode if top == WORK else 0o755, newest_ns) for top, name in TOPS.items()}

@@ -57,7 +57,7 @@ from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
 from towline.pilot.files.room import Room
 from towline.pilot.files.shared_memory import SharedMemory
-from towline.pilot.files.snapshot import OutsideFacts, get_saved, is_input
+from towline.pilot.files.snapshot import OutsideFacts, get_inputs, get_saved, is_input
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.tracer import Tracer
 from towline.pilot.files.turn_requests import TurnRequests
@@ -129,7 +129,7 @@ class Workspace:
         if self._own_restarts and not spec.restart_marker:  # from a client that did not check
             self._context.fail("--checkpoint files needs --restart-marker: submit the job again with one")
         context = self._context
-        files = await get_saved(saved or [spec.inputs], context.reader)
+        files = await (get_saved(saved, context.reader) if saved else get_inputs(context.launch, context.reader))
         self._inputs.fingerprints |= files.outside.fingerprints
         self._identities.inherit(files.outside.ids)
         self._outside.refused += files.outside.refused
