@@ -138,3 +138,8 @@ def test_a_module_of_open_mpis_that_no_submission_can_see_fails_with_a_remedy_th
     command = "--", sys.executable, "-c", "import ctypes, os; print(ctypes.CDLL(os.environ['SEA'] + 'el').go())"
     assert "Submit it with --open-mpi" in towline("run", "-n", 2, *command, SEA=f"{tmp_path}/mod", status=1).stderr
     assert towline("run", "-n", 2, "--open-mpi", "/usr", *command, SEA=f"{tmp_path}/mod").stdout == "0\n0\n"
+
+
+def test_a_job_with_no_mpi_gets_the_rank_under_either_launchers_name(towline):
+    towline.script("farm.sh", "echo $OMPI_COMM_WORLD_RANK/$OMPI_COMM_WORLD_SIZE $PMI_RANK")
+    assert sorted(towline("run", "-n", 2, "./farm.sh").stdout.splitlines()) == ["0/2 0", "1/2 1"]

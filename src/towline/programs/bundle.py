@@ -71,6 +71,7 @@ class Contents:
     stdin: Path | None
     command_dirs: tuple[str, ...]  # the folders on PATH from which commands travel
     watches_modules: bool
+    lacks_mpi: bool
 
 
 class Bundle:
@@ -248,6 +249,7 @@ class Bundle:
             self.stdin,
             tuple(filter(self.command_dirs.__contains__, map(os.path.abspath, os.get_exec_path()))),
             self.watches_modules,
+            self.mpi.decide() is None,
         )
 
 
@@ -328,10 +330,14 @@ def notes_for(contents: Collection[Contents], inputs: Collection[Path], machine:
     surveyed, mounts = _survey_for(contents, inputs, machine), _mount_points()
     for each in contents:
         is_sites = each.scope.elsewhere and not each.scope.own_system
-        command_dirs = each.command_dirs if is_sites else ()
-        submitter = shell.notes(command_dirs, with_home=each.scope.own_system, watches_modules=each.watches_modules)
+        submitter = shell.notes(each.command_dirs if is_sites else (), with_home=each.scope.own_system)
+        submitter.watches_modules, submitter.lacks_mpi = each.watches_modules, each.lacks_mpi
         others = neighbours(each.parts, inputs, shell.umask)
-        notes[each] = {SUBMITTER_FILE: submitter, **surveyed, **{COPIES + path: Path(path) for path in others}}
+        notes[each] = {
+            SUBMITTER_FILE: msgspec.msgpack.encode(submitter),
+            **surveyed,
+            **{COPIES + path: Path(path) for path in others},
+        }
         notes[each][TIMES_FILE] = _times_of({path for part in each.parts for path in (*part.links, *part.left_behind)})
         notes[each][MOUNTS_FILE] = mounts
     return notes

@@ -172,16 +172,15 @@ class Shell:
         )
         return msgspec.msgpack.encode(settings)
 
-    def notes(self, command_dirs: Iterable[str], *, with_home: bool, watches_modules: bool) -> bytes:
+    def notes(self, command_dirs: Iterable[str], *, with_home: bool) -> Submitter:
         """The content of a bundle's SUBMITTER_FILE."""
         submitter = Submitter(
             withheld=sorted(map(os.fsencode, self.secrets)), command_dirs=list(map(os.fsencode, command_dirs))
         )
-        submitter.watches_modules = watches_modules
         with contextlib.suppress(KeyError):  # a container's account may have no entry
             if with_home and (account := pwd.getpwuid(os.getuid())):
                 submitter.user, submitter.home = os.fsencode(account.pw_name), os.fsencode(account.pw_dir)
-        return msgspec.msgpack.encode(submitter)
+        return submitter
 
     def refuse_secrets(
         self,

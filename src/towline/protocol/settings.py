@@ -36,6 +36,7 @@ class Submitter(Record):
     home: bytes = b""
     command_dirs: list[bytes] = []  # where the job's own commands lie, if its PATH is the site's
     watches_modules: bool = False  # its scripts name `module load` where it may never run
+    lacks_mpi: bool = False  # nothing of it is linked with one, so its scripts may be written for any launcher
 
 
 def withheld_remedy(name: str) -> str:

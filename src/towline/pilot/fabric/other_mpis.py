@@ -1,5 +1,7 @@
 """What makes Open MPI, or Intel MPI's Fortran library, use the fabric. The same in every incarnation."""
 
+from collections.abc import Mapping
+
 from towline.host.native import NATIVE_DIR
 from towline.pilot.contracts import RankSetup
 from towline.protocol.jobs import Mpi
@@ -57,9 +59,13 @@ def adapted(setup: RankSetup, mpi: Mpi) -> RankSetup:
     env = {f"OMPI_MCA_{name}": value for name, value in (_PARAMETERS | _BY_VERSION[version]).items()}
     env |= _OTHERS | (_LAUNCHER if version == "4" else {}) | {"TOWLINE_OPEN_MPI": version}
     env["OPAL_PKGDATADIR"] = f"{_PARAMETERS['mca_base_component_path']}/texts"
-    # Scripts tell ranks apart by these.
-    env |= dict.fromkeys(("OMPI_COMM_WORLD_RANK", "PMIX_RANK"), setup.env["PMI_RANK"])
-    env |= dict.fromkeys(("OMPI_COMM_WORLD_SIZE", "OMPI_WORLD_SIZE", "OMPI_UNIVERSE_SIZE"), setup.env["PMI_SIZE"])
-    env |= dict.fromkeys(("OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK"), "0")
-    env |= dict.fromkeys(("OMPI_COMM_WORLD_LOCAL_SIZE", "OMPI_WORLD_LOCAL_SIZE"), "1")
+    env |= open_mpis_ranks(setup.env)
     return RankSetup(setup.env | env, [NATIVE_DIR / "libtowline-openmpi.so"])
+
+
+def open_mpis_ranks(mpichs: Mapping[str, str]) -> dict[str, str]:
+    """The variables by which scripts tell ranks apart under `mpirun`."""
+    env = dict.fromkeys(("OMPI_COMM_WORLD_RANK", "PMIX_RANK"), mpichs["PMI_RANK"])
+    env |= dict.fromkeys(("OMPI_COMM_WORLD_SIZE", "OMPI_WORLD_SIZE", "OMPI_UNIVERSE_SIZE"), mpichs["PMI_SIZE"])
+    env |= dict.fromkeys(("OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK"), "0")
+    return env | dict.fromkeys(("OMPI_COMM_WORLD_LOCAL_SIZE", "OMPI_WORLD_LOCAL_SIZE"), "1")

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from towline.pilot.contracts import RankSetup
-from towline.pilot.fabric.other_mpis import adapted
+from towline.pilot.fabric.other_mpis import adapted, open_mpis_ranks
 from towline.pilot.software.bundles import read_settings, read_software, read_submitter
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.settings import NO_MODULES
@@ -67,6 +67,8 @@ def build_environment(
     )
     for setup in setups:
         env |= setup.env
+    if bundle and read_submitter(bundle).lacks_mpi and rank is not None:
+        env = open_mpis_ranks(env) | env
     env |= {name: value for name, value in (("LD_PRELOAD", preloads), ("LD_LIBRARY_PATH", libraries)) if value}
     return env
 
