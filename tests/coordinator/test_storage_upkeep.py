@@ -1,5 +1,8 @@
 """What the coordinator makes of a disk that is wiped or out of reach."""
 
+import os
+import random
+
 import pytest
 
 from tests.simulation import stores
@@ -100,18 +103,22 @@ def restart_coordinator(scene):
     scene.replicas[0].start()
 
 
-def unmount(scene, site):
+def unmount(scene, site, which=slice(None)):
     """Its servers start on empty disks. Returns what brings the real ones back."""
-    real = [(server, dict(vars(server.disk))) for server in scene.stores.servers[site]]
+    real = [(server, dict(vars(server.disk))) for server in scene.stores.servers[site][which]]
     for server, _ in real:
         for chunk in server.disk.chunks:
             scene.stores.destroyed.setdefault(chunk, set()).add(site)
         server.stop(0.1)
         server.disk.wipe()
         server.fencing = Fencing(server.host.name)
+    # A verdict that was right when it was given may reach the records only once the disks are back.
+    scene.stores.vanished.update(chunk for chunk in scene.stores.destroyed if not scene.servers_with(chunk))
 
     def mount():
         for server, state in real:
+            for chunk in server.disk.chunks:  # what was repaired meanwhile is hidden now
+                scene.stores.destroyed.setdefault(chunk, set()).add(site)
             server.stop(0.1)
             vars(server.disk).update(state)
             server.fencing = Fencing(server.host.name)
@@ -134,6 +141,37 @@ def test_a_checkpoint_whose_disks_come_back_is_found_again():
     scene.wait(5 * TIMING.lease_s)
     assert scene.record(job).kept == [newest] and f"checkpoint {newest.number} is back" in scene.story(job)
     assert all(scene.stores.is_whole(newest.root, site) for site in "ab")
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("TOWLINE_DISK_SEEDS", 6))))
+def test_whatever_disks_seem_empty_for_a_while_all_that_had_counted_is_whole_once_they_are_back(seed):
+    draw = random.Random(seed)
+    scene = Scene(sites := draw.choice(["ab", "abc"]), compute="b", seed=seed)
+    done, held = scene.submit(ranks=2, steps=5), scene.submit(ranks=2, steps=400)
+    scene.until(lambda: scene.record(done).outcome and len(scene.record(held).checkpoints) > 1)
+    scene.ask(api.Steer(action="hold", ids=[held]))
+    scene.until(lambda: not scene.record(held).holds_slots and not scene.record(held).candidates)
+    newest = scene.record(held).kept[-1]
+
+    def pause():
+        scene.wait(draw.choice([0.0, 2.0, TIMING.lease_s, TIMING.patience_s]) * draw.uniform(0.3, 2))
+        if draw.random() < 0.2:
+            restart_coordinator(scene)
+            scene.wait(3)
+
+    servers, mounts = [(site, slice(index, index + 1)) for site in sites for index in (0, 1)], []
+    for site, which in draw.sample(servers, draw.randint(2, len(servers))):
+        mounts.append(unmount(scene, site, which))
+        pause()
+    for mount in draw.sample(mounts, len(mounts)):
+        mount()
+        pause()
+
+    def is_restored(root):
+        return sum(scene.stores.is_whole(root, site) for site in scene.checker.holders().get(root, ())) >= 2
+
+    scene.until(lambda: is_restored(scene.record(done).output) and is_restored(newest.root), step_s=1)
+    scene.until(lambda: scene.record(held).kept[-1:] == [newest] and scene.status(done).reason is None, step_s=1)
 
 
 def test_a_disk_that_is_replaced_along_with_the_coordinator_is_noticed():
