@@ -70,3 +70,24 @@ def test_room_that_is_freed_before_the_third_pilot_is_written_off_is_enough():
     for site in "ab":
         scene.faults.strike("storage_full", site, 0)
     scene.until(lambda: scene.record(job).outcome == "completed")
+
+
+@pytest.mark.parametrize("step_s", [3600, 0, -3600])
+@pytest.mark.parametrize("also", [None, "the agent restarts", "the pilot ends meanwhile"])
+def test_a_step_of_the_clock_before_a_restart_is_not_billed(step_s, also):
+    scene = Scene("ab", compute="b", budget_slot_hours=0.5)
+    job = scene.submit(ranks=2, steps=10_000)
+    scene.until_checkpoints(job, 8)
+    scene.replicas[0].host.wall_offset_s += step_s
+    scene.faults.strike("coordinator_crash", "a", 40)
+    if also == "the agent restarts":
+        scene.faults.strike("agent_crash", "b", 20)
+    scene.wait(5 if also == "the pilot ends meanwhile" else 70)
+    scene.kill_pilots()
+    alive_s = scene.kernel.now_s
+    scene.until(lambda: scene.record(job).run.resume, step_s=0.5)
+    first = scene.ask(api.GetPilots(include_ended=True))[0]
+    (billed,) = scene.ask(api.GetAccounts())
+    least_s = alive_s - (50 if step_s < 0 else 25)  # a step back hides the outage
+    assert least_s < billed.slot_hours * 3600 / 2 < alive_s + 25
+    assert least_s < first.ended_at - first.started_at < alive_s + 25

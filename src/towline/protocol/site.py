@@ -44,6 +44,7 @@ class PilotNews(Record):
     nodes: list[NodeInfo] = []
     age_s: float = 0.0  # since it entered this state
     launched_ago_s: float | None = None  # since the site began to charge for its nodes, joined or not
+    proxies_up_s: float | None = None  # how long ago one of its proxies began, once one has joined this agent
     ends_in_s: float | None = None  # until its wall limit or, once warned, its kill
     warned: bool = False
     silent_for_s: float | None = None  # how long one of its proxies has been silent, if so long that it may be dead

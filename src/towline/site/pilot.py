@@ -33,6 +33,7 @@ class Pilot:
     misses: int = 0  # polls in a row that should have shown it
     seen_queued_at_s: float = 0.0
     launched_at_s: float | None = None  # the earliest that the site can have begun to charge for it
+    proxies_began_at_s: float | None = None  # by their own word, which a restart of the agent does not change
     starting_at_s: float | None = None
     deadline_s: float | None = None
     kill_at_s: float | None = None  # once warned
@@ -75,6 +76,7 @@ class Pilot:
             nodes=[self.nodes[index].info for index in range(self.request.nodes)] if running else [],
             age_s=now_s - self.since_s,
             launched_ago_s=None if self.launched_at_s is None else now_s - self.launched_at_s,
+            proxies_up_s=None if self.proxies_began_at_s is None else now_s - self.proxies_began_at_s,
             ends_in_s=max(0.0, ends_at_s - now_s) if running and ends_at_s is not None else None,
             warned=self.kill_at_s is not None,
             silent_for_s=self.silence_s(now_s) if self.is_quiet else None,

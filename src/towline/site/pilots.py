@@ -59,6 +59,10 @@ class Pilots:
             self.links.pop(node.link, None)
         node.link, node.heard_at_s, node.retie_at_s = link, now_s, now_s
         self.links[link] = (pilot.id, join.node)
+        if pilot.proxies_began_at_s is None:
+            pilot.proxies_began_at_s = now_s - join.up_s
+            if pilot.state == "running":  # as this agent remembered it
+                self._on_change(pilot)
         if pilot.starting_at_s is None:
             pilot.starting_at_s, pilot.launched_at_s = now_s, now_s - join.up_s
             self.wants_poll = True  # the queue knows the deadline better

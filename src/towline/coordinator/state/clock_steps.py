@@ -1,12 +1,17 @@
-"""Keeps durations right when a term begins on a wall clock that is behind the last leader's.
+"""Keeps durations right when a term begins on another wall clock than the last leader's.
 
-Slot-hours and goodput are differences of stored Unix times. Within a term those follow a steady clock. A step forward
-between terms cannot be told from an outage, and adds to the granted time at least as much as to the useful.
+Slot-hours and goodput are differences of stored Unix times. Within a term those follow a steady clock. A step back
+shows at once. A step forward looks like an outage, until a pilot turns out to be younger than its record says.
 """
 
+import math
 from typing import Any
 
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.records import Job, Pilot
 from towline.coordinator.state.tables import Tables
+from towline.protocol.base import JobId, PilotId
+from towline.protocol.site import PilotNews
 
 
 def follow_step_back(tables: Tables, unix_s: float) -> None:
@@ -14,22 +19,57 @@ def follow_step_back(tables: Tables, unix_s: float) -> None:
     step_s = unix_s - tables.meta.committed_at
     if step_s >= 0:
         return
-
-    def shift(record: Any, *names: str) -> None:
-        for name in names if record else ():
-            if (at := getattr(record, name)) is not None:
-                setattr(record, name, at + step_s)
-
     tables.meta.committed_at = unix_s
-    for name, pilot in tables.pilots.items():
-        shift(pilot, "requested_at", "started_at", "deadline_at", "warned_at")
-        tables.pilots.put(name, pilot)
+    for pilot in tables.pilots.values():
+        _shift_pilot(tables, pilot, step_s)
     for job in tables.jobs.values():
-        if job.run and (job.outcome is None or job.holds_slots):
-            shift(job.run, "placed_at", "started_at", "useful_until_at")
-            job.run.counted_at = [at + step_s for at in job.run.counted_at]
-            shift(job.ending, "exited_at")
-            shift(job.halting, "asked_at")
-            for candidate in job.candidates:
-                shift(candidate, "taken_at")
-            tables.jobs.put(job.id, job)
+        _shift_job(tables, job, step_s, math.inf)
+
+
+class StepsForward:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._inherited_until_at = context.tables.meta.committed_at
+        self._gap_s = context.unix_s - self._inherited_until_at  # no step is longer, however late some news comes
+        self._shifted_pilots: set[PilotId] = set()
+        self._shifted_jobs: set[JobId] = set()  # a job may be on several pilots
+
+    def follow(self, pilot: Pilot, news: PilotNews) -> None:
+        """Moves the times of a pilot and its jobs, if it is recorded as running from before a proxy of it began."""
+        context, until_at = self._context, self._inherited_until_at
+        if pilot.started_at is None or pilot.started_at > until_at or news.proxies_up_s is None:
+            return
+        step_s = min(context.unix_s - news.proxies_up_s - pilot.started_at, self._gap_s)
+        if step_s < context.timing.lease_s or news.id in self._shifted_pilots:
+            return
+        self._shifted_pilots.add(news.id)
+        _shift_pilot(context.tables, pilot, step_s)
+        if news.id in context.unseen_pilots:
+            context.unseen_pilots[news.id] += step_s
+        for job in context.tables.jobs.values():
+            if job.holds_slots and job.run and news.id in job.run.pilots and job.id not in self._shifted_jobs:
+                self._shifted_jobs.add(job.id)
+                _shift_job(context.tables, job, step_s, until_at)
+
+
+def _shift(record: Any, names: tuple[str, ...], step_s: float, until_at: float = math.inf) -> None:
+    for name in names if record else ():
+        if (at := getattr(record, name)) is not None and at <= until_at:
+            setattr(record, name, at + step_s)
+
+
+def _shift_pilot(tables: Tables, pilot: Pilot, step_s: float) -> None:
+    _shift(pilot, ("requested_at", "launched_at", "started_at", "deadline_at", "warned_at"), step_s)
+    tables.pilots.put(pilot.news.id, pilot)
+
+
+def _shift_job(tables: Tables, job: Job, step_s: float, until_at: float) -> None:
+    """Times after `until_at` are on the new clock already."""
+    if job.run and (job.outcome is None or job.holds_slots):
+        _shift(job.run, ("placed_at", "started_at", "useful_until_at"), step_s, until_at)
+        job.run.counted_at = [at + step_s * (at <= until_at) for at in job.run.counted_at]
+        _shift(job.ending, ("exited_at",), step_s, until_at)
+        _shift(job.halting, ("asked_at",), step_s, until_at)
+        for candidate in job.candidates:
+            _shift(candidate, ("taken_at",), step_s, until_at)
+        tables.jobs.put(job.id, job)

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from towline.coordinator.state.clock_steps import StepsForward
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Pilot
 from towline.protocol.base import Endpoint, PilotId
@@ -23,6 +24,7 @@ class Pilots:
         self._ordered_s: dict[PilotId, float] = {}  # the pilots with an order outstanding
         self._missing_s = missing_s  # the pilots that their agent's hello left out
         self._began_at = context.unix_s
+        self._steps = StepsForward(context)
         self._listed_s: dict[PilotId, float] = {}  # since when their agents have called the unseen pilots running
         for pilot in self._pilots.values():
             if pilot.started_at is not None:
@@ -66,6 +68,8 @@ class Pilots:
                 self._send_order(pilot)
         if pilot is None or pilot.site != site:
             return
+        if news.state == "ended" or _endpoints(news) == _endpoints(pilot.news):
+            self._steps.follow(pilot, news)
         if news.state == "ended":
             self._end(pilot, news)
         # The pilot's proxies have yet to find a new agent.
