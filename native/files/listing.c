@@ -55,14 +55,25 @@ static int by_position(const void *a, const void *b) {
     return (first > second) - (first < second);
 }
 
-static long read_names(int fd, struct listing **listing) {
-    if (*listing) (*listing)->names_bytes = (*listing)->count = (*listing)->next = 0;
+static long add_names(int fd, struct listing **listing) {
     for (;;) {
         long bytes = make_room(listing, READ_BYTES);
         if (!bytes) bytes = SYS(getdents64, fd, name_at(*listing, (*listing)->names_bytes), READ_BYTES);
         if (bytes <= 0) return bytes;
         (*listing)->names_bytes += bytes;
     }
+}
+
+/* `more` is a second directory, or negative. Its `.` and `..` are left out. */
+static long read_names(int fd, long more, struct listing **listing) {
+    if (*listing) (*listing)->names_bytes = (*listing)->count = (*listing)->next = 0;
+    long error = add_names(fd, listing);
+    if (error || more < 0) return error;
+    long offset = (*listing)->names_bytes;
+    error = add_names(more, listing);
+    for (; offset < (*listing)->names_bytes; offset += name_at(*listing, offset)->d_reclen)
+        if (name_at(*listing, offset)->d_type == DT_DIR) *name_at(*listing, offset)->d_name = 0;
+    return error;
 }
 
 /* Sorts the names that come after `position`, and gives them the job's inode numbers. */
@@ -73,7 +84,7 @@ static long sort_names(struct listing **to_sort, struct entry *directory, int64_
     for (long offset = 0; offset < listing->names_bytes; offset += name_at(listing, offset)->d_reclen) {
         struct dirent64 *name = name_at(listing, offset);
         name->d_off = (hash_name(0, name->d_name) >> (64 - POSITION_BITS)) + 1;
-        if (name->d_off <= position) continue;
+        if (name->d_off <= position || !*name->d_name) continue;
         struct entry *entry = file_table_find(file_table, directory->device, name->d_ino);
         if (entry && entry->id)
             name->d_ino = entry->id;
@@ -113,15 +124,20 @@ long on_list(struct call *call) {
     if (result || !directory) return result ?: PASS;
     int64_t position = SYS(lseek, fd, 0, SEEK_CUR);
     if (position < 0 || position >= AT_END) return position < 0 ? position : 0;
-    if (!(directory->flags & OUTSIDE))
+    long more = directory->flags & OUTSIDE && directory->flags & UNLOCKED ? open_elsewhere(call, &status) : PASS;
+    if (more == ASK) return ASK;
+    if (!(directory->flags & OUTSIDE)) {
         note_read(directory, fd);
-    else if (SYS(lseek, fd, AT_END, SEEK_SET) != AT_END) /* this file system cannot hold such positions */
+    } else if (SYS(lseek, fd, AT_END, SEEK_SET) != AT_END) { /* this file system cannot hold such positions */
+        if (more >= 0) SYS(close, more);
         return PASS;
+    }
     struct listing *listing = atomic_exchange(&kept[fd % KEPT_LISTINGS], 0);
     if (!position || !listing || listing->directory != directory->id || listing->position != position) {
         if (position || directory->flags & OUTSIDE) SYS(lseek, fd, 0, SEEK_SET);
-        result = read_names(fd, &listing) ?: sort_names(&listing, directory, position);
+        result = read_names(fd, more, &listing) ?: sort_names(&listing, directory, position);
     }
+    if (more >= 0) SYS(close, more);
     if (!result) {
         listing->directory = directory->id;
         listing->position = position;

@@ -216,3 +216,13 @@ def test_a_job_that_completes_says_what_it_could_not_write_below_a_cache(lab, to
     write(top, {"kit/.cache/old": ""})
     words = ["run", "-n", "1", "--bring", top / "kit", "--", "sh", "-c", "(: > ../kit/.cache/new) 2>&-; true"]
     assert f"completed: the program could not write {top}/kit/.cache/new" in lab.towline(*words, cwd=top / "in").stderr
+
+
+def test_a_change_to_a_brought_file_is_refused_with_a_remedy_that_works(lab, top):
+    write(top, {"kit/stamp": "", "kit/compiled/v1.12/a.ji": ""})
+    script = "(: >> ../kit/compiled/v1.12/a.ji) 2>&-; (: >> ../kit/stamp) 2>&-; true"
+    words = ["-n", "1", "--bring", top / "kit", "--", "sh", "-c", script]
+    refused = lab.towline("run", *words, cwd=top / "in", check=False).stderr
+    assert f"{top}/kit/stamp" in refused and "It went with the job" in refused
+    done = lab.towline("run", "--env", f"TOWLINE_WRITABLE={top}/kit", *words, cwd=top / "in")
+    assert "completed: the program could not write" in done.stderr

@@ -227,6 +227,20 @@ async def test_a_rank_does_not_miss_another_nodes_file_in_shared_memory_unnotice
     (await job.spaces[1].freeze()).discard()
 
 
+async def test_a_listing_of_shared_memory_shows_another_nodes_file(job, monkeypatch):
+    """As above, the first node only pretends."""
+    _, b = await job.start(2)
+    name, getsize = f"/dev/shm/table-{job.path.name}-{os.getpid()}", os.path.getsize
+    monkeypatch.setattr(job.spaces[0]._shared_memory._objects, "made", lambda: [(b"", name.encode())])
+    monkeypatch.setattr(os.path, "getsize", lambda path: 77 if path == name.encode() else getsize(path))
+    assert await b.shell(f"echo {name}*; ls -a /dev/shm | grep -cx '[.]'") == f"{name}\n1\n"
+    assert " 77 " in await b.shell(f"ls -l /dev/shm | grep {name[9:]}")
+    assert await b.shell(f"find /dev/shm -maxdepth 1 -path {name} -printf %s || true") == "77"
+    await job.cut()
+    monkeypatch.undo()
+    assert await b.shell(f"echo {name}*") == f"{name}*\n"
+
+
 async def test_a_cache_outside_is_read_only_for_every_call_and_nothing_is_dropped_there_in_silence(job, tmp_path):
     (cache := tmp_path / ".cache").mkdir()
     a, b = await job.start(2)

@@ -331,6 +331,25 @@ async def test_a_flag_in_a_mapping_shows_only_after_the_data_that_was_written_be
         assert await b("seen") == turn
 
 
+@pytest.mark.parametrize("first", ["pass", "os.pwrite(fd, b'-' * 4096, 65536)"])
+async def test_so_does_a_long_flag_in_the_same_file(job, first):
+    a, b = await job.start(2, delay_s=0.002)
+    await a("fd = os.open('d', os.O_RDWR | os.O_CREAT); os.write(fd, bytes(13 << 20))")
+    await b("import mmap; view = mmap.mmap(os.open('d', 0), 0, prot=mmap.PROT_READ)")
+    for turn in range(1, 6):
+        watching = asyncio.create_task(b("while view[65536] != turn: pass\nseen = view[-1]", turn=turn))
+        write = f"time.sleep(0.05); {first}; os.pwrite(fd, byte * (12 << 20), 1 << 20)"
+        write += "; os.pwrite(fd, byte * 4096, 65536)"
+        writing = asyncio.create_task(a(write, byte=bytes([turn])))
+        await asyncio.sleep(0.02)
+        deadline = time.monotonic() + 2  # the proxies stand still, and so find all writes in one batch
+        with open(job.spaces[0].cwd / "d", "rb", buffering=0) as written:
+            while os.pread(written.fileno(), 1, 65536)[0] != turn and time.monotonic() < deadline:
+                time.sleep(0.01)
+        await asyncio.gather(writing, watching)
+        assert await b("seen") == turn
+
+
 async def test_the_count_of_blocks_is_the_same_on_all_nodes_and_after_a_move(job):
     a, b = await job.start(2)
     await a.shell("head -c 70000 /dev/zero > dense; truncate -s 1G sparse; echo >> sparse; fallocate -l 1M reserved")

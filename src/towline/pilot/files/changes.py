@@ -99,10 +99,14 @@ class Semaphore(_Change):
 
 
 class SoughtInMemory(_Change):
-    """A process on the sender has not found this file in /dev/shm, or as an answer, has made it. `id` is 0."""
+    """A process on the sender has not found this file in /dev/shm, or as an answer, has made it. `id` is 0.
+
+    The path of /dev/shm itself asks for all such files.
+    """
 
     path: bytes
     is_answer: bool = False
+    size_bytes: int = 0
 
 
 class RefusedInCache(_Change):

@@ -90,12 +90,12 @@ class Content:
             self._request([(file_id, start, min(end + ahead, END))])
 
     async def bring_once(self, pieces: Sequence[Piece]) -> None:
-        """One round of fetches, after which a mapping shows these bytes or later ones.
+        """One round of fetches, after which a mapping shows these bytes or later ones. They appear in this order.
 
         What has been replaced meanwhile still counts as missing. Later rounds are not waited for: they may need changes
         that the caller has yet to apply.
         """
-        self._request(pieces)
+        self._request(pieces, in_order=True)
         fetches = set()
         for file_id, start, end in pieces:
             if missing := self._replica.missing.get(file_id):
@@ -123,7 +123,8 @@ class Content:
                     found += [((file_id, at, stop), None)] if at < stop else []
         return found
 
-    def _request(self, ranges: Iterable[Piece]) -> None:
+    def _request(self, ranges: Iterable[Piece], *, in_order: bool = False) -> None:
+        earlier: asyncio.Task[None] | None = None
         by_holder: dict[Digest | int | None, dict[Piece, int]] = defaultdict(dict)  # piece -> its chunk's origin
         for file_id, start, end in ranges:
             for piece, source in self._unasked(file_id, start, end):
@@ -142,7 +143,8 @@ class Content:
                 number = next(self._numbers)
                 for file_id, start, end in load:
                     self._replica.missing[file_id].set(start, end, number)
-                self._loading[number] = task = self._tasks.start(self._load(number, holder, load))
+                self._loading[number] = task = self._tasks.start(self._load(number, holder, load, earlier))
+                earlier = task if in_order else None
                 task.add_done_callback(functools.partial(self._on_loaded, number))
 
     def _on_loaded(self, number: int, _: object) -> None:
@@ -169,7 +171,9 @@ class Content:
             del small[file_id]
         return [(file_id, 0, _SMALL_BYTES) for file_id in chosen]
 
-    async def _load(self, number: int, holder: Digest | int | None, load: dict[Piece, int]) -> None:
+    async def _load(
+        self, number: int, holder: Digest | int | None, load: dict[Piece, int], earlier: asyncio.Task[None] | None
+    ) -> None:
         async with self._room:
             answers: list[_Answer]
             if holder is None:
@@ -182,6 +186,8 @@ class Content:
                 if any(end - origin > len(chunk) for (_, _, end), origin in load.items()):
                     raise StoreError(f"invalid tree: an extent runs past the end of chunk {holder}", "invalid")
                 answers = [(chunk[start - origin : end - origin], True) for (_, start, end), origin in load.items()]
+            if earlier:  # it has its room already
+                await asyncio.wait([earlier])
             for count, (file_id, run) in enumerate(itertools.groupby(zip(load, answers, strict=True), _file_of)):
                 await self._fill(number, file_id, list(run))
                 if count % 32 == 0:

@@ -1,11 +1,14 @@
 """Brings other nodes' writes at once, for the files that are read here without any call that could wait for them."""
 
+from collections import defaultdict
+from collections.abc import Sequence
+
 from towline.pilot.files.changes import Change, Linked, NameChange, Renamed, Resized, Wrote
-from towline.pilot.files.content import Content
+from towline.pilot.files.content import Content, Piece
 from towline.pilot.files.file_table import MAPPED
 from towline.pilot.files.model import is_library
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.spans import END
+from towline.pilot.files.spans import END, Spans
 
 
 class KeptCurrent:
@@ -13,7 +16,7 @@ class KeptCurrent:
 
     def __init__(self, replica: Replica, content: Content) -> None:
         self._replica, self._content = replica, content
-        self._owed: list[tuple[int, int, int]] = []  # ranges of files, in the order in which they were written
+        self._owed: list[Piece] = []  # ranges of files, in the order in which they were written
         self._waited: Change | None = None  # the last change that was held back for content
 
     def includes(self, file_id: int) -> bool:
@@ -52,4 +55,13 @@ class KeptCurrent:
         """The caller holds no lock."""
         if self._owed:
             owed, self._owed = self._owed, []
-            await self._content.bring_once(owed)
+            await self._content.bring_once(_by_last_write(owed))
+
+
+def _by_last_write(pieces: Sequence[Piece]) -> list[Piece]:
+    """A fetch gets the bytes that were written last, so they take that write's place in the order."""
+    files: dict[int, Spans[int]] = defaultdict(Spans)
+    for turn, (file_id, start, end) in enumerate(pieces):
+        files[file_id].set(start, end, turn)
+    parts = [(turn, file_id, start, end) for file_id, spans in files.items() for start, end, turn in spans.within()]
+    return [(file_id, start, end) for _, file_id, start, end in sorted(parts)]

@@ -22,6 +22,7 @@ _SHARED_BY_RANKS = (b"sem.", b"mpich", b"__KMP", b"pym-", b"ucx")
 _SEMAPHORES, _PYTHON_SEMAPHORES = b"/dev/shm/sem.", b"/dev/shm/sem.mp-"  # Python's have random names
 _MOST_SEMAPHORES = 10_000
 _CACHES = {b"__pycache__", b".cache", b".config"}
+_CACHE_FOLDER = re.compile(rb"/var/cache/|/compiled/v\d+\.\d+/")  # the latter is Julia's
 _COPYING_TOOLS = {b"cp", b"mv", b"install", b"rsync", b"tar", b"tee", b"dd"}
 _MOST_REFUSED = 5
 
@@ -41,7 +42,7 @@ def two_ranks_use(path: bytes) -> str:
 
 
 def _is_cache(path: bytes) -> bool:
-    return b"/var/cache/" in path + b"/" or not _CACHES.isdisjoint(path.split(b"/"))
+    return bool(_CACHE_FOLDER.search(path + b"/")) or not _CACHES.isdisjoint(path.split(b"/"))
 
 
 class Outside:
@@ -49,6 +50,8 @@ class Outside:
         self._fail, self._exchange, self._root = context.fail, exchange, bytes(root) + b"/"
         writable = [str(context.run_dir), *context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")]
         self._writable = tuple(os.fsencode(os.path.realpath(path)).rstrip(b"/") + b"/" for path in writable if path)
+        as_given = (os.fsencode(os.path.normpath(path)).rstrip(b"/") + b"/" for path in writable if path)
+        self._named_as_given = (*self._writable, *as_given)  # the submitter's links may differ from this node's
         self._copies = re.compile(rb"^%b/bundle-\w+/root(?=/)" % re.escape(bytes(context.cache_dir.resolve())))
         self._objects, self._first_rank = NodeObjects(context.run_dir), context.launch.nodes[context.node].ranks[0]
         self._semaphores: dict[bytes, int] = {}  # the node that made each
@@ -82,8 +85,17 @@ class Outside:
             real_path = b"../" + real_path.removeprefix(self._root)
         elif self._allows(real_path):
             return 0
-        real_path = self._copies.sub(b"", real_path)
-        if certain and not self._may_do_without(real_path, thread):
+        real_path, is_brought = self._copies.subn(b"", real_path)
+        if not certain or self._may_do_without(real_path, thread):
+            return errno.EROFS
+        if is_brought:
+            self._fail(
+                f"the program tried to change {readable(real_path)}, which is outside its working directory. It went"
+                " with the job, and is read-only. Link to it from the input directory. If the program can do without"
+                f" the change, name the directory in --env {WRITABLE_VARIABLE}=DIR: the call then fails, and the job"
+                " goes on."
+            )
+        else:
             self._fail(
                 f"the program tried to change {readable(real_path)}, which is outside its working directory and would"
                 " not survive a restart. Use a relative path, or $TMPDIR for scratch files. If it does no harm that"
@@ -92,8 +104,9 @@ class Outside:
         return errno.EROFS
 
     def _may_do_without(self, path: bytes, thread: int) -> bool:
-        """A cache's owner does. But what a script copies there may be a result, and so may anything else."""
-        if not _is_cache(path) or (self._is_strict and not _COPYING_TOOLS.isdisjoint(program_names(thread))):
+        """A cache's owner does, and so does a job that names the place. But what a script copies may be a result."""
+        is_harmless = _is_cache(path) or (path + b"/").startswith(self._named_as_given)
+        if not is_harmless or (self._is_strict and not _COPYING_TOOLS.isdisjoint(program_names(thread))):
             return False
         if not MACHINES_PATH.fullmatch(os.fsdecode(path)) and self.on_refused(path):
             self._exchange.flush(RefusedInCache(0, path))
@@ -111,7 +124,8 @@ class Outside:
             return ""
         return (
             f"the program could not write {', '.join(map(readable, self.refused))}, since caches outside its working"
-            f" directory are read-only. If that matters, use a relative path, or --env {WRITABLE_VARIABLE}=DIR."
+            " directory are read-only, as is what went with the job. If that matters, use a relative path, or for a"
+            f" cache at the site --env {WRITABLE_VARIABLE}=DIR."
         )
 
     def judge_nameless(self, directory: bytes) -> int:

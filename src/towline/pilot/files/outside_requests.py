@@ -12,7 +12,7 @@ from towline.pilot.files.outside_inputs import OutsideInputs
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import ASK_AGAIN, Handlers, Kind, Request
 from towline.pilot.files.shared_memory import SharedMemory
-from towline.pilot.image.node_objects import is_shared_memory
+from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 
 _MOST_TO_REMEMBER = MAX_FILES // 2
 _NO_FILE = 2  # RANK_GIVEN_NO_FILE in native/files/call.h
@@ -39,7 +39,10 @@ class OutsideRequests:
         return -errno.ECHILD
 
     async def _not_in_memory(self, request: Request) -> int:
-        await self._memory.on_not_found(_path_of(request), request.thread)
+        if (path := _path_of(request)) == SHARED_MEMORY_DIR:
+            await self._memory.list_elsewhere()
+        else:
+            await self._memory.on_not_found(path, request.thread)
         return int(self._header.epoch)
 
     async def _write(self, request: Request) -> int:

@@ -2,26 +2,34 @@
 
 On one machine it would have found the file. A rank that goes on to make its own, as `cp` does after a look, has missed
 nothing, so it is given some time for that. No cut is taken meanwhile.
+
+A process that lists /dev/shm is shown such files too, by way of empty ones of their size in the run directory.
 """
 
 import asyncio
+import contextlib
 import os
+from collections.abc import Iterator
 
 from towline.host.tasks import Tasks
 from towline.pilot.contracts import CannotCut, NodeContext
 from towline.pilot.files.changes import SoughtInMemory
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.outside import Outside, program_names, two_ranks_use
-from towline.pilot.image.node_objects import NodeObjects
+from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, NodeObjects
 
 PATIENCE_S = 60.0
 _MOST_NAMES = 10_000
+_ELSEWHERE = "elsewhere"  # in native/files/outside.c
 
 
 class SharedMemory:
     def __init__(self, context: NodeContext, outside: Outside, exchange: Exchange, tasks: Tasks) -> None:
         self._fail, self._outside, self._exchange, self._tasks = context.fail, outside, exchange, tasks
         self._objects = NodeObjects(context.run_dir)
+        self._elsewhere = context.run_dir / _ELSEWHERE
+        self._listing = asyncio.Lock()
+        self._listed: dict[bytes, int] | None = None  # the sizes of the other nodes' files, while they are asked for
         self._sought: set[bytes] = set()
         self._missed: set[bytes] = set()
         self._own: dict[bytes, None] = {}  # the names that this node's ranks have made or removed
@@ -42,9 +50,33 @@ class SharedMemory:
         await self._exchange.settle()
         self._sought.discard(path)
 
+    async def list_elsewhere(self) -> None:
+        async with self._listing:
+            self._listed = {}
+            self._exchange.flush(SoughtInMemory(0, SHARED_MEMORY_DIR))
+            await self._exchange.settle()
+            listed, self._listed = self._listed, None
+            sizes = {os.fsdecode(os.path.basename(path)): listed[path] for path in listed if not os.path.lexists(path)}
+            self._elsewhere.mkdir(exist_ok=True)
+            for name in set(os.listdir(self._elsewhere)) - sizes.keys():
+                (self._elsewhere / name).unlink()
+            for name, size_bytes in sizes.items():
+                with (self._elsewhere / name).open("ab") as file:
+                    file.truncate(size_bytes)
+
+    def _answers(self) -> Iterator[SoughtInMemory]:
+        for _, path in self._objects.made():
+            with contextlib.suppress(OSError):  # removed meanwhile
+                if self._outside.is_one_ranks(path):
+                    yield SoughtInMemory(0, path, is_answer=True, size_bytes=os.path.getsize(path))
+
     def on_change(self, change: SoughtInMemory) -> None:
         path = change.path
-        if not change.is_answer and os.path.lexists(path) and self._objects.has_made(None, path):
+        if change.is_answer and self._listed is not None:
+            self._listed[path] = change.size_bytes
+        if path == SHARED_MEMORY_DIR:
+            self._exchange.flush(*self._answers())
+        elif not change.is_answer and os.path.lexists(path) and self._objects.has_made(None, path):
             self._exchange.flush(SoughtInMemory(0, path, is_answer=True))
         elif change.is_answer and path in self._sought and path not in self._missed and path not in self._own:
             self._missed.add(path)
