@@ -6,6 +6,7 @@ import msgspec
 
 from tests.known_issues.runner import known_issue
 from tests.support import traces
+from tests.support.scene import Scene
 from tests.support.traces import HOUR_S, member, trace
 from towline.sim.simulate import simulate, site_configs
 
@@ -18,3 +19,22 @@ def test_no_more_nodes_than_the_limit_are_held_where_the_queue_would_grant_more(
     pilots = simulate(whole, sites=told, timeline=True).timeline.pilots
     changes = sorted(each for p in pilots for each in ((p.start_s, p.nodes), (p.end_s or 1e9, -p.nodes)))
     return max(itertools.accumulate(nodes for _, nodes in changes)) <= 8
+
+
+@known_issue("unwatched-pilot-overruns-budget")
+def test_a_pilot_that_starts_while_no_agent_runs_keeps_to_the_budget():
+    scene = Scene("ab", compute="b", budget_slot_hours=300 / 3600, queue_wait_s=20.0)
+    scene.submit(ranks=4)
+    scene.until(lambda: scene.queues["b"].allocations)
+    scene.faults.strike("agent_crash", "b", 300)
+    return scene.slot_s_granted("b", 250) <= 300
+
+
+@known_issue("unwatched-pilot-overruns-budget")
+def test_what_a_pilot_spends_while_its_agent_and_the_coordinator_are_both_down_is_counted():
+    scene = Scene("ab", compute="b", budget_slot_hours=400 / 3600)
+    scene.submit(ranks=4, steps=10_000)
+    spent = scene.slot_s_granted("b", 20)
+    scene.faults.strike("coordinator_crash", "a", 200)
+    scene.faults.strike("agent_crash", "b", 200)
+    return spent + scene.slot_s_granted("b", 400) <= 400

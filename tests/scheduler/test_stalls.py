@@ -276,3 +276,11 @@ def test_the_whole_wall_limit_is_asked_for_once_a_pilot_has_ended_before_the_res
     (second,) = only(RequestPilot, bench.grant([first]))
     bench.tell(ended("a", first.pilot, "expired"))
     assert first.wall_s == 3600 and [order.wall_s for order in only(RequestPilot, bench.grant([second]))] == [43200]
+
+
+@pytest.mark.parametrize(("left_slot_s", "nodes"), [(100, 0), (1000, 5)])
+def test_a_new_leader_asks_for_no_more_workers_than_the_last_of_a_budget_can_wind_up(left_slot_s, nodes):
+    bench = Bench(pool=site(kind="on_demand", node_limit=100, budget_slot_hours=10))
+    bench.tell(events.SiteChanged(site="pool", reachable=True, used_slot_hours=10 - left_slot_s / 3600))
+    orders = bench.tell(*(events.JobSubmitted(job=str(job), user="ada", ranks=1) for job in range(100)))
+    assert len(only(RequestPilot, orders + bench.wait(60))) == nodes

@@ -110,3 +110,11 @@ class Scene(World):
         for server in self.servers_with(root):
             self.stores.destroy(server, [root])
             server.stop(0.001)  # it keeps what was just written in memory too
+
+    def slot_s_granted(self, site, for_s):
+        """Waits, and counts the nodes that are up meanwhile."""
+        steps, slots = 0, self.deployment.sites[site].slots_per_node
+        for _ in range(10 * for_s):
+            steps += sum(node.host.up for node in self.queues[site].nodes.values())
+            self.wait(0.1)
+        return slots * steps / 10

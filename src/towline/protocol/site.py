@@ -4,6 +4,7 @@ The agent dials, calls SiteHello, and from then on calls RenewLease and sends Si
 SiteOrders. An agent remembers the highest term that it has seen, and each job's highest epoch, and refuses less.
 """
 
+import math
 from typing import Literal
 
 from msgspec import field
@@ -91,6 +92,7 @@ class SiteLease(Record):
     # The records' revision when the lease was granted. The lease also covers a Launch of a later revision.
     revision: int | None = None
     promise: int = 0  # the newest revision that users were told of and that must never be lost
+    budget_left_slot_s: float = math.inf  # see `site/budget.py`
     records_id: str = ""  # see `coordinator/state/identity.py`
 
 

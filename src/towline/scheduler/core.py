@@ -186,6 +186,9 @@ class Scheduler:
         self.state.advance(now_s)
         experience.recall(self.state, record)
 
+    def budget_left_slot_s(self, now_s: float, site: str) -> float:
+        return self.state.sites[site].budget_left_slot_s(now_s)
+
     def used_slot_hours(self, site: str) -> float:
         """What the pilots that have ended there were charged."""
         return self.state.sites[site].spent_slot_s / 3600

@@ -22,10 +22,11 @@ def leave_closed_sites(state: State) -> None:
     for site in state.sites.values():
         stop_at_s = math.inf
         if budget := site.config.budget_slot_hours:
-            wind_up_s = min(2 * state.timing.patience_s, 0.1 * site.life_s) + state.tick_s
+            wind_up_s = state.wind_up_s(site)
             slots = site.running_slots + sum(pilot.charged_slots for pilot in site.queued.values())
-            left_s = (3600 * budget - site.used_slot_s(state.now_s)) / slots if slots else math.inf
-            site.over_budget |= left_s <= wind_up_s + site.storage.round_s or site.spent_slot_s >= 3600 * budget
+            # A site with no pilot is closed if it would have to close as soon as it had one node.
+            left_s = site.budget_left_slot_s(state.now_s) / (slots or site.config.slots_per_node)
+            site.over_budget |= left_s <= wind_up_s + site.storage.round_s
             # The pilots must be gone when the budget ends, whether or not their jobs' cuts have come.
             stop_at_s = state.now_s + left_s - min(state.timing.lease_s, wind_up_s / 4)
         elif budget is not None:

@@ -184,6 +184,7 @@ class Provisioning:
         has_overshot = self._state.now_s - site.overshot_at_s < DAY_S
         if has_overshot or config.overlap_nodes == 0:
             hedge, ahead, unasked = 1, min(ahead, room - short), self._cancel_beyond(site, room)
+        unasked = min(unasked, sizing.affordable_nodes(self._state, site))
         gang_nodes = min(sizing.usual_gang_nodes(need), config.max_nodes_per_pilot)
         size = sizing.usual_size(self._state, site, gang_nodes, max(wanted, short), ahead)
         savable = sizing.savable_nodes(self._state, site, gang_nodes, wanted)

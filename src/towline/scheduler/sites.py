@@ -169,9 +169,11 @@ class Site:
         self.node_limit = int(min(self.stated_node_limit, self.grants.most_nodes))
         self.slot_limit = self.node_limit * self.config.slots_per_node
 
-    def used_slot_s(self, now_s: float) -> float:
+    def budget_left_slot_s(self, now_s: float) -> float:
+        if (budget := self.config.budget_slot_hours) is None:
+            return math.inf
         pilots = (*self.queued.values(), *self.running.values())
-        return self.spent_slot_s + sum(pilot.charged_slot_s(now_s) for pilot in pilots)
+        return 3600 * budget - self.spent_slot_s - sum(pilot.charged_slot_s(now_s) for pilot in pilots)
 
     def note_node_rate(self, bytes_s: float, parked: bool = True) -> None:
         """Goes by the best recent rate: a worse one shows only that the storage was busy."""

@@ -63,6 +63,14 @@ def savable_nodes(state: State, site: Site, gang_nodes: int, wanted: int) -> int
     return min(gangs * gang_nodes, config.max_nodes_per_pilot)
 
 
+def affordable_nodes(state: State, site: Site) -> float:
+    """How many more may be requested. With more, the budget could end before the site has been closed."""
+    nodes = site.budget_left_slot_s(state.now_s) / state.wind_up_s(site) / site.config.slots_per_node
+    if nodes >= site.node_limit:
+        return math.inf
+    return math.ceil(nodes) - site.running_nodes - sum(pilot.node_count for pilot in site.queued.values())
+
+
 def tiles(state: State, site: Site, size: int, counts_at_most: int, missing: int, wanted: int) -> Iterator[int]:
     """The sizes of the requests to make. At a slow site any of them may start first, so they are parts of `wanted`."""
     sizes = [size] * (wanted // size) + [wanted % size] * bool(wanted % size) or [size]

@@ -69,6 +69,10 @@ class State:
         """Whether a request has waited its turn there, and is held only by our own node limit."""
         return self.now_s - site.blocked_at_s < self.timing.patience_s
 
+    def wind_up_s(self, site: Site) -> float:
+        """How long before its budget ends a site is closed, beside the time that it takes to write its jobs."""
+        return min(2 * self.timing.patience_s, 0.1 * site.life_s) + self.tick_s
+
     def can_count(self, job: Job) -> bool:
         """Whether enough sites could store a cut of the job. If not, a stop loses the work since its checkpoint."""
         stored_at = job.cuts.held.sites if job.cuts.held and job.phase != "running" else ()

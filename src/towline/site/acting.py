@@ -52,7 +52,7 @@ class ActingAgent:
         site, deployment = network.identity.site, network.deployment
         has_standby = len(deployment.sites[site].agents) > 1
         self._state = AgentState(site, deployment.timing, settings.poll_s, memory, now_s(), has_standby)
-        self._state.requests.limits = deployment.sites[site]
+        self._state.requests.limits = self._state.budget.limits = deployment.sites[site]
         self._state.requests.backs_off = isinstance(settings, BatchSettings)
         self._network, self._provider, self._queue_timeout_s = network, provider, settings.timeout_s
         self._save, self._may_greet = save, may_greet

@@ -13,6 +13,7 @@ from towline.protocol.pilot import RELEASED, Join, NodeOrders, NodeReports, Rene
 from towline.protocol.providers import PilotRequest
 from towline.protocol.site import PILOT_END_WORDS, ReleasePilot, RequestPilot, SiteHello, SiteNews, SiteOrders
 from towline.site import events as ev
+from towline.site.budget import Budget
 from towline.site.leases import Leases
 from towline.site.pilot import Pilot
 from towline.site.pilots import Pilots
@@ -41,6 +42,7 @@ class AgentState:
         self.leases = Leases(site, timing, self._order, self._report)
         self.leases.highest_epochs.update(memory.highest_epochs)
         self.leases.assume_leased(now_s)
+        self.budget = Budget(self.pilots, self.leases, timing, now_s)
 
         self._now_s = self._began_at_s = self._greeted_at_s = self._review_at_s = now_s
         self._connected = self._welcomed = False
@@ -116,6 +118,7 @@ class AgentState:
                 asked_at_s, self._renewal_asked_at_s = self._renewal_asked_at_s, None
                 if asked_at_s is not None and self._accept_term(event.lease.term, now_s):
                     self.leases.renew(event.lease, asked_at_s, now_s)
+                    self.budget.renew(event.lease.budget_left_slot_s, now_s)
                     self._note_promise(event.lease.promise, now_s)
                     if event.lease.records_id and not self._records_id:
                         self._records_id, self._unsaved = event.lease.records_id, True
@@ -143,6 +146,7 @@ class AgentState:
         self._review_at_s = now_s + min(self._timing.lease_s / 20, _MAX_RENEWAL_GAP_S / 2)
         self.pilots.review(now_s)
         self.leases.review(now_s)
+        self.budget.review(now_s)
         for key in self.leases.deaf_nodes(now_s - self._timing.patience_s / 2):
             pilot, node = self.pilots.get(key[0]), self.pilots.node(key)
             if pilot and node and now_s - node.heard_at_s < self._timing.lease_s / 2:
@@ -262,7 +266,9 @@ class AgentState:
             case RenewNodeLease() if pilot.state == "ended":
                 self._out.append(ev.Answer(link, Refusal(f"pilot {pilot.id} has ended", RELEASED)))
             case RenewNodeLease():
-                self._out.append(ev.Answer(link, self.leases.grant(key, message.incarnations, now_s)))
+                lease = self.leases.grant(key, message.incarnations, now_s)
+                lease.paid_for_s = self.budget.paid_for_s(now_s)
+                self._out.append(ev.Answer(link, lease))
             case Warned():
                 self.pilots.warn(pilot, now_s + message.killed_in_s)
         if isinstance(message, Join | NodeReports):

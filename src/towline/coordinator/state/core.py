@@ -149,6 +149,7 @@ class Coordinator:
             unbroken_only=self._rollback.is_in_doubt,
             promise=(self.context.replicated or 0) if self.context.is_mirrored else self.tables.meta.promised,
             records_id=self._rollback.identity.lasting,
+            budget_left_slot_s=self.context.scheduler.budget_left_slot_s(self.context.now_s, agent.site),
         )
 
     def replicated(self, promised: int, revision: int) -> list[JobId]:

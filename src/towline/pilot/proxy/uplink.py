@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 from collections.abc import Iterator
 from typing import Protocol
 
@@ -40,6 +41,7 @@ class Uplink:
         self._channels: list[Channel] = []  # the joined one, and any whose Join is under way
         self._renew_now = asyncio.Event()
         self._heard_s = now_s()
+        self._paid_time = asyncio.timeout(None)
 
     @property
     def _timing(self) -> Timing:
@@ -56,6 +58,13 @@ class Uplink:
 
     async def run(self) -> str:
         """Returns, with the reason, when the proxy has nothing more to wait for."""
+        try:
+            async with self._paid_time:
+                return await self._follow_agents()
+        except TimeoutError:
+            return "its site has spent its budget"
+
+    async def _follow_agents(self) -> str:
         retries, level = self._retries(), logging.INFO
         while now_s() - self._heard_s < self._timing.orphan_s:
             try:
@@ -116,6 +125,9 @@ class Uplink:
                 asked, sent_s = self._node.incarnations(), now_s()
                 lease = await channel.call(RenewNodeLease(incarnations=asked), NodeLease, self._network.silence_s)
                 self._heard_s = now_s()
+                if lease.paid_for_s is not None and not self._paid_time.expired():
+                    ends_at_s = asyncio.get_running_loop().time() + lease.paid_for_s
+                    self._paid_time.reschedule(ends_at_s if ends_at_s < math.inf else None)
                 granted = [incarnation for incarnation in asked if incarnation in lease.incarnations]
                 for incarnation in granted:
                     self._node.extend_lease(incarnation, sent_s + lease.lease_s)

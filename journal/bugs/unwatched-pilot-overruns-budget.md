@@ -1,0 +1,14 @@
+# A pilot that no agent watches can spend beyond the budget
+
+Open. Found by a model while it fixed [cut-off-pool-overruns-budget](cut-off-pool-overruns-budget.md). Two shapes remain, each bounded by `orphan_s` a pilot.
+
+- A pilot starts while the site has no agent. Nothing can tell it what is left, so it waits `orphan_s` for one.
+- A pilot ends while both its agent and the coordinator are down. It does end with the budget, but nobody saw when. It is billed only until it was last seen,
+  so the rest can be spent a second time.
+
+**Attempts.** A deadline in the request would have to assume that every queued request starts at once, and would shorten pilots that a running agent could
+have kept. Billing an unseen pilot for the whole outage closes a site whose pilots died at its start, which
+`test_an_outage_of_the_coordinator_is_not_billed_after_the_pilot_has_gone` forbids. The true end is known only to the queue's accounting, which not every
+provider has.
+
+**Test.** Two in `tests/known_issues/test_scheduling.py`.

@@ -1,0 +1,70 @@
+"""The site's budget, as far as its agent has to keep to it.
+
+- While leases come, the leader alone decides: it saves and moves the jobs first. Each lease says what is left.
+- Without them the agent counts on from there, and releases every pilot just before nothing is left.
+- Each proxy is told when that will be, and ends itself then, in case the agent has gone or has restarted.
+- An agent that has had no lease since it started cannot count, so it keeps no pilot that has no job.
+"""
+
+import math
+
+from towline.protocol.base import PilotId
+from towline.protocol.deployment import SiteConfig, Timing
+from towline.site.leases import Leases
+from towline.site.pilot import Pilot
+from towline.site.pilots import Pilots
+
+_MARGIN_LEASES = 0.25  # for a pilot to end in. It is also twice the gap between two leases
+
+
+class Budget:
+    def __init__(self, pilots: Pilots, leases: Leases, timing: Timing, now_s: float) -> None:
+        self.limits: SiteConfig | None = None
+        self._pilots, self._leases, self._timing = pilots, leases, timing
+        self._margin_s = _MARGIN_LEASES * timing.lease_s
+        self._left_slot_s: float | None = None
+        self._told_at_s = now_s
+        self._charged: dict[PilotId, Pilot] = {}  # since then
+        self._ends_at_s = math.inf
+
+    def renew(self, left_slot_s: float, now_s: float) -> None:
+        self._left_slot_s, self._told_at_s, self._charged = left_slot_s, now_s, {}
+        self._count(left_slot_s, now_s)
+        self._ends_at_s = max(self._ends_at_s, now_s + self._margin_s)
+
+    def paid_for_s(self, now_s: float) -> float | None:
+        """For a proxy, which leaves the agent time to act first."""
+        return None if self._left_slot_s is None else self._ends_at_s + self._margin_s / 2 - now_s
+
+    def review(self, now_s: float) -> None:
+        if self._left_slot_s is None:
+            has_budget = self.limits is not None and self.limits.budget_slot_hours is not None
+            if has_budget and now_s > self._told_at_s + self._timing.patience_s:
+                busy = {pilot for run in self._leases.runs.values() for pilot, _ in run.holders}
+                idle = [pilot for pilot in self._launched() if pilot.id not in busy]
+                self._release(idle, "no coordinator said what is left of the site's budget", now_s)
+        elif now_s > self._told_at_s + self._margin_s:
+            self._count(self._left_slot_s, now_s)
+            if now_s >= self._ends_at_s:
+                self._release(list(self._pilots.live.values()), "the site has spent its budget", now_s)
+
+    def _launched(self) -> list[Pilot]:
+        return [pilot for pilot in self._pilots.live.values() if pilot.nodes or pilot.launched_at_s is not None]
+
+    def _count(self, left_slot_s: float, now_s: float) -> None:
+        if left_slot_s == math.inf:
+            self._ends_at_s = math.inf
+            return
+        self._charged |= {pilot.id: pilot for pilot in self._launched()}
+        live_slots = 0
+        for pilot in self._charged.values():
+            slots = sum(node.info.slots for node in pilot.nodes.values())
+            slots += max(pilot.request.nodes - len(pilot.nodes), 0) * (self.limits.slots_per_node if self.limits else 1)
+            since_s = max(pilot.launched_at_s or self._told_at_s, self._told_at_s)
+            left_slot_s -= slots * max((pilot.since_s if pilot.state == "ended" else now_s) - since_s, 0.0)
+            live_slots += slots * (pilot.state != "ended")
+        self._ends_at_s = now_s + left_slot_s / max(live_slots, 1) - self._margin_s
+
+    def _release(self, pilots: list[Pilot], why: str, now_s: float) -> None:
+        for pilot in pilots:
+            self._pilots.end(pilot, "released", why, now_s)
