@@ -18,7 +18,7 @@ from tests.support.scenario import build_drift, compile_into, files_of, stock_ru
 from tests.upgrade.batch_queue import BatchQueue
 from towline import lab as labs
 
-RELEASED_COMMITS = ["e28670a", "7f5d46f"]
+RELEASED_COMMITS = ["e28670a", "7f5d46f", "2590d9e"]
 ROOT = Path(__file__).parents[2]
 SUMS = Path(__file__).with_name("programs") / "sums.c"
 
@@ -204,7 +204,8 @@ def test_down_saves_the_jobs_on_the_local_pilots_of_a_release_that_still_runs(tm
         stack.callback(new, "down")
         old("submit", "-n", 1, "--env", f"TOWLINE_WRITABLE={shared}", "--", "sh", "-c", script)
         wait_until(lambda: (shared / "starts").exists() and "started" in old("history", 1).stdout)
-        assert "have been given notice" in new("down").stderr
+        cannot_confirm = commit in ("e28670a", "7f5d46f")
+        assert ("have been given notice" in new("down").stderr) == cannot_confirm
         new("up")
         (shared / "go").touch()
         new("wait", 1)
