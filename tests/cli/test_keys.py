@@ -4,11 +4,12 @@ import json
 import os
 import signal
 import threading
+from pathlib import Path
 
 import pytest
 
 from tests.support.lab import wait_until
-from towline.client import Client, Job, Refusal
+from towline.client import Client, Job, Refusal, upload
 from towline.client.members import expand
 from towline.client.upload import Submission
 from towline.net.leader import LeaderConnection
@@ -40,6 +41,35 @@ def test_what_a_job_brings_is_compared_by_content(towline, client, tmp_path):
     os.utime(wind, ns=(before.st_atime_ns, before.st_mtime_ns))
     with pytest.raises(Refusal, match="used for job 2, with a difference in the program, libraries or environment"):
         client.submit(job)
+
+
+def test_a_file_that_went_beside_the_script_is_compared_whatever_is_added_there(towline, client, tmp_path):
+    (code := tmp_path / "code").mkdir()
+    (code / "model.py").touch()
+    (code / "settings").write_text("1")
+    job = job_of(towline, f"/usr/bin/python3 {code}/model.py", key="k", software="mine")
+    first = client.submit(job)
+    (code / "results").mkdir()
+    (code / "ids").touch()
+    assert client.submit(job) == first
+    (code / "settings").write_text("2")
+    with pytest.raises(Refusal, match="a difference in the files beside its scripts or libraries"):
+        client.submit(job)
+
+
+def test_the_loaders_cache_is_no_part_of_a_submission(towline, client, tmp_path, monkeypatch):
+    def submit(key, cache):
+        [member] = expand(job_of(towline, software="mine"), client.home.deployment)
+        assert member.bundle["root/etc/ld.so.cache"]
+        (tmp_path / "cache").write_bytes(Path("/etc/ld.so.cache").read_bytes() + cache)
+        member.bundle["root/etc/ld.so.cache"] = tmp_path / "cache"
+        return client.submit_members([member], key)
+
+    assert submit("k", b"") == submit("k", b"more")
+    with monkeypatch.context() as patches:  # as the release before made its ids
+        patches.setattr(upload, "_LOADERS_CACHE", "")
+        first = submit("old", b"")
+    assert submit("old", b"") == first
 
 
 def test_the_same_standard_input_is_a_repeat_and_another_is_not(towline, client):

@@ -42,6 +42,7 @@ class Member:
     needs: Needs | None = None  # `spec` gets the ids when the coordinator has been asked
     asked_for: Sequence[str] = ()  # the real paths of `--bring`
     notes: Collection[str] = ()  # the names in `bundle` that may differ in a repeat of the submission
+    listable: Collection[str] = ()  # the folders of which modules or libraries go, and perhaps the rest
     code: Collection[Path] = ()  # the binaries and scripts that it is seen to run
 
 
@@ -70,12 +71,13 @@ def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
             raise Refusal(f"member {number}: {refusal}") if planned and number is not None else refusal from None
     bundles = {contents: files_of(contents, machine.shell) for contents in {contents for _, contents in planned}}
     ids = {contents: identify(files) for contents, files in bundles.items()}
+    listable = {contents: {path for part in contents.parts for path in part.listable} for contents in bundles}
     notes = notes_for(bundles, {member.directory for member, _ in planned}, machine)
     for contents, files in bundles.items():
         files |= notes[contents]
     for member, contents in planned:
         member.bundle, member.spec.software_id = bundles[contents], ids[contents]
-        member.notes = notes[contents].keys()
+        member.notes, member.listable = notes[contents].keys(), listable[contents]
     return [member for member, _ in planned]
 
 

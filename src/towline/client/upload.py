@@ -17,18 +17,22 @@ from towline.client.members import Member
 from towline.client.names import find_jobs, read_words
 from towline.client.releases import newer_options, require_level
 from towline.client.session import Session
+from towline.programs.neighbours import oldest_in
 from towline.programs.text_inputs import holds_private_key, text_inputs
 from towline.protocol.api import BeginUpload, Submit, UploadPlan, Withdraw, roots_of
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
 from towline.protocol.levels import FIRST_LEVEL
-from towline.protocol.software import KEYS_PATH
+from towline.protocol.software import COPIES, KEYS_PATH
 from towline.protocol.store import Hold
 from towline.store.api import Data, StoreError, Writer, digest_of
 from towline.store.manifest import save_manifest
 from towline.store.tree import Progress
 from towline.store.tree_in import TreeUploader, hash_files
 from towline.store.tree_scan import Scanned, Scanner, mark_shared
+
+_LOADERS_CACHE = f"{COPIES}/etc/ld.so.cache"  # it changes with any package, and the job's libraries count themselves
+_MOST_BESIDE_IDS = 50_000  # in one submission. Beyond that, only the first member with each bundle has them
 
 
 class Submission:
@@ -61,7 +65,7 @@ class Submission:
         session, members, key = self._session, self._members, self._key
         scans, is_known = await self.check()
         if self._may_repeat:
-            await asyncio.to_thread(_identify, members)
+            await asyncio.to_thread(_identify, members, is_repeat=is_known)
         if is_known:  # the answer must not depend on the stores having room
             specs = await _store(_Discarding(), members, scans, progress, with_bundles=False)
             return await session.leader.call(Submit(key=key, specs=specs, uploaded_to="", repeat=True), list[JobId])
@@ -130,13 +134,28 @@ class _Discarding:
         pass
 
 
-def _identify(members: Sequence[Member]) -> None:
+def _identify(members: Sequence[Member], *, is_repeat: bool) -> None:
     """Sets the ids by which a later submission under the key is known for a repeat."""
-    ids: dict[frozenset[tuple[str, Path | bytes]], str] = {}
+    ids: dict[frozenset[tuple[str, Path | bytes]], tuple[str, str, list[str]]] = {}
+    room = _MOST_BESIDE_IDS
     for member in members:
-        if (bundle := frozenset(member.bundle.items())) not in ids:
-            ids[bundle] = hash_files({name: source for name, source in bundle if name not in member.notes})
-        member.spec.content_id, member.spec.needs_id = ids[bundle], member.needs.id if member.needs else ""
+        if is_first := (bundle := frozenset(member.bundle.items())) not in ids:
+            files = {name: source for name, source in bundle if name not in member.notes}
+            former = hash_files(files) if is_repeat and _LOADERS_CACHE in files else ""
+            files.pop(_LOADERS_CACHE, None)
+            went = [source for name, source in bundle if name in member.notes and isinstance(source, Path)]
+            beside = oldest_in(member.listable, files.values()) if is_repeat else went
+            ids[bundle] = hash_files(files), former, sorted(filter(None, map(_id_of, beside)))
+        spec = member.spec
+        spec.content_id, spec.former_content_id, beside_ids = ids[bundle]
+        spec.needs_id, room = member.needs.id if member.needs else "", room - len(beside_ids)
+        spec.beside_ids = beside_ids if is_first or room > 0 else []
+
+
+def _id_of(path: Path) -> str | None:
+    with contextlib.suppress(OSError, StoreError, Refusal):  # such as a log that is growing
+        return hash_files({f"{COPIES}{path}": path})[:16]
+    return None
 
 
 def _scan(members: Sequence[Member], exclude: list[Path]) -> dict[Path, Scanned]:

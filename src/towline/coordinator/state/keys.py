@@ -49,8 +49,9 @@ def fingerprint(spec: JobSpec) -> str:
 
 
 def _readings(spec: JobSpec) -> Iterator[JobSpec]:
-    """The spec, and the spec as a client that sends neither of these ids would have made it."""
+    """The spec, and the spec as older clients would have made it."""
     yield spec
+    yield replace(spec, content_id=spec.former_content_id)
     yield replace(spec, content_id="", needs_id="")
 
 
@@ -66,6 +67,9 @@ def _in_outline(spec: JobSpec, old: JobSpec) -> list[str]:
 def _in_detail(spec: JobSpec, old: JobSpec) -> list[str]:
     if not (spec.content_id and old.content_id):
         spec, old = (replace(each, content_id="", needs_id="") for each in (spec, old))
+    elif old.content_id == spec.former_content_id:
+        spec = replace(spec, content_id=old.content_id)
+    is_beside_same = not spec.content_id or set(old.beside_ids) <= set(spec.beside_ids)
     # A needed job that has been removed since is missing from `spec`. But a name may have come to mean another job.
     other_needs = ["the jobs that it needs"] if spec.needs_id and not set(spec.needs) <= set(old.needs) else []
     spec, old = _comparable(spec), _comparable(old)
@@ -74,6 +78,7 @@ def _in_detail(spec: JobSpec, old: JobSpec) -> list[str]:
     return [
         *(f"the {_WORDS[name]}" if name in _WORDS else f"`{name}`" for name in names if name != "env"),
         *(f"the variable {name[:80]}" for name in variables),
+        *(() if is_beside_same else ["the files beside its scripts or libraries"]),
     ] or other_needs
 
 
@@ -85,6 +90,7 @@ def _comparable(spec: JobSpec) -> JobSpec:
     """As it was submitted, less what an id stands for. A bundle lists the submitter's directories, which change."""
     spec = replace(spec, inputs=spec.submitted_inputs or spec.inputs, submitted_inputs=None, bundle=None)
     spec.built_with = spec.mpi_version = ""  # they follow from the software, and older clients do not send them
+    spec.beside_ids, spec.former_content_id = [], ""
     if spec.content_id:
         spec.software_id = ""
     if spec.needs_id:
