@@ -52,7 +52,7 @@ def own_stdin() -> Iterator[str | None]:
             os.lseek(0, 0, os.SEEK_SET)
             yield copy
     else:
-        if _is(stat.S_IFIFO) and any(fcntl.ioctl(0, termios.FIONREAD, bytes(4))):
+        if _is(stat.S_IFIFO) and (any(fcntl.ioctl(0, termios.FIONREAD, bytes(4))) or _has_producer()):
             note("the job does not get this pipe, which the caller reads too. If it should, give --stdin FILE")
         yield None
 
@@ -106,10 +106,16 @@ def _can_borrow(shell: Path) -> bool:
     return os.access("/proc/self/fd/0", os.W_OK) and (has_child_writing_stdin(shell) or bool(poll.poll(0)))
 
 
-def _await_producer() -> bool:
+def _has_producer() -> bool:
     for process in Path("/proc").glob("[0-9]*") if _is(stat.S_IFIFO) else ():
         with contextlib.suppress(OSError):
             if os.readlink(process / "fd/1") == os.readlink("/proc/self/fd/0"):
-                note("waiting for the end of standard input. If the program needs none, add </dev/null")
                 return True
+    return False
+
+
+def _await_producer() -> bool:
+    if _has_producer():
+        note("waiting for the end of standard input. If the program needs none, add </dev/null")
+        return True
     return _is_ready(0)

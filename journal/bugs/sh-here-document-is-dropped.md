@@ -1,6 +1,6 @@
 # `submit` dropped a here-document under dash, or behind `timeout`
 
-Found by a model that tried the leads about the clients. The job read nothing and completed, after a note that a script's user does not see.
+Found by a model that tried the leads about the clients, and by one that tried to break the fixes. The job read nothing and completed, after a note that a script's user does not see.
 
 **Cause.** A pipe that the parent process also held was taken for a loop's list. But `timeout` and a wrapping script hold it too, and dash opens a command's
 here-document in the shell itself.
