@@ -91,6 +91,7 @@ class Bundle:
         self._locales: set[str] = set()
         self.stdin: Path | None = None
         self.asked_for_files: list[Path] = []
+        self._asked_for: list[str] = []  # real paths
         self.command_dirs: set[str] = set()
         self.watches_modules = False
 
@@ -130,6 +131,7 @@ class Bundle:
             raise Refusal(
                 f"{path}, which the job is to bring, {'cannot be read' if path.exists() else 'does not exist'}"
             )
+        self._asked_for.append(os.path.realpath(path))
         if not path.is_dir():
             self.add_file(path)
             self.asked_for_files.append(path)
@@ -137,6 +139,9 @@ class Bundle:
             self.add(part)
         else:
             raise Refusal(f"{path} holds too many files to bring: name the directories in it that the job needs")
+
+    def is_asked_for(self, path: Path) -> bool:
+        return any(is_within(os.path.realpath(path), top) for top in self._asked_for)
 
     def add_binary(self, binary: Binary, evidence: Evidence) -> None:
         """Adds the libraries, loader and installation that the binary needs."""

@@ -20,6 +20,7 @@ from towline.programs.shell_text import COMMAND_START, LONGEST_LINE, SHELL, code
 from towline.programs.vendor import suits_any_vendor
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import BuiltWith, Mpi, Program
+from towline.protocol.software import SITES_COMMAND
 
 # These run what their arguments name, and are taken from where they are installed.
 _INTERPRETER = re.compile(r"(python|pypy|perl|ruby|julia|Rscript|bash|dash|sh|zsh|ksh|t?csh|env)[\d.]*")
@@ -54,7 +55,9 @@ class Resolver:
         try:
             path, inside = self._find(argv[0])
             self._started.add(path)
-            if not inside and _INTERPRETER.fullmatch(path.name):
+            is_brought = SITES_COMMAND.fullmatch(path.name) and self._bundle.is_asked_for(path)
+            is_interpreter = _INTERPRETER.fullmatch(path.name) and not is_brought
+            if not inside and is_interpreter:
                 uses_mpi = False
             elif is_elf(path):
                 uses_mpi = self._add_binary(path, travels=inside or path.parent not in _SYSTEM_DIRS)
@@ -70,7 +73,7 @@ class Resolver:
             raise Refusal(f"cannot read {error.filename}: {error.strerror}") from None
         if inside:
             return Program(ranks=ranks, argv=list(argv), executable=os.path.relpath(path, self._directory))
-        if not uses_mpi and (_INTERPRETER.fullmatch(path.name) or path.parent in _SYSTEM_DIRS):
+        if not uses_mpi and (is_interpreter or path.parent in _SYSTEM_DIRS):
             executable = str(path) if "/" in argv[0] else argv[0]
             if name := self._commands.add(executable):
                 return Program(ranks=ranks, argv=list(argv), executable=name, source="bundle")
