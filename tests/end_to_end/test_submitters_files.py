@@ -147,7 +147,9 @@ def test_with_the_sites_software_a_brought_folder_of_the_system_is_there(run):
     )
 
 
-@pytest.mark.parametrize(("kind", "software"), [("data", "mine"), ("data", "site"), ("tool", "mine")])
+@pytest.mark.parametrize(
+    ("kind", "software"), [("data", "mine"), ("data", "site"), ("tool", "mine"), ("tool", "site"), ("script", "site")]
+)
 def test_a_sites_file_among_its_software_must_not_change_over_a_move(lab, top, kind, software):
     path = lab.shared / top.name / "site-packages/bin/table"
     path.parent.mkdir(parents=True)
@@ -156,6 +158,10 @@ def test_a_sites_file_among_its_software_must_not_change_over_a_move(lab, top, k
         for name, number in (("old", 1), ("new", 2)):
             build(top, name, f'int main(void) {{ puts("{number}"); }}')
         script(top / "in/go", b'#!/bin/sh\n$(cat name); until [ -e "$HURRY" ]; do sleep 0.1; done; $(cat name)\n')
+    elif kind == "script":
+        script(
+            top / "in/go", b'#!/bin/sh\ncat $(cat name); until [ -e "$HURRY" ]; do sleep 0.1; done; cat $(cat name)\n'
+        )
     else:
         build(top, "in/go", READER)
     script(path, (top / "old").read_bytes())
@@ -226,3 +232,22 @@ def test_a_change_to_a_brought_file_is_refused_with_a_remedy_that_works(lab, top
     assert f"{top}/kit/stamp" in refused and "It went with the job" in refused
     done = lab.towline("run", "--env", f"TOWLINE_WRITABLE={top}/kit", *words, cwd=top / "in")
     assert "completed: the program could not write" in done.stderr
+
+
+def test_a_shared_file_may_be_replaced_by_one_with_an_older_time(lab, run, top):
+    write(data := lab.shared / top.name, {"forcing/wind": "first\n", "new/wind": "the second\n"})
+    os.utime(data / "new/wind", (0, 0))
+    write(top, {"in/name": f"{data}/forcing/wind"})
+    job = lab.towline("submit", "-n", 1, "--env", f"TOWLINE_WRITABLE={data}/new", "--", "sh", "-c",
+        f"until [ -e {data}/new/go ]; do sleep 0.1; done; cat $(cat name)", cwd=top / "in").stdout.strip()  # fmt: skip
+    (data / "new/wind").rename(data / "forcing/wind")
+    (data / "new/go").touch()
+    lab.towline("wait", job)
+    assert lab.towline("logs", job).stdout == "the second\n"
+
+
+def test_an_interpreter_that_is_brought_runs_in_the_place_of_the_sites(run, top, monkeypatch):
+    build(top, "r/bin/Rscript", 'int main(void) { puts("mine"); }')
+    monkeypatch.setenv("PATH", f"{top}/r/bin:{os.environ['PATH']}")
+    assert run("--bring", top / "r", "--", "Rscript") == "mine\n"
+    assert run("--software", "site", "--bring", top / "r", "--", top / "r/bin/Rscript") == "mine\n"

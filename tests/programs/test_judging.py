@@ -63,3 +63,19 @@ def test_the_survey_knows_what_tmp_lacks_wherever_the_inputs_are(tmp_path, monke
     tempfile.NamedTemporaryFile(dir="/tmp").close()  # so that it looks like another directory, as a site's does
     left_behind = LeftBehind(tmp_path, "east", {}, has_own_system=True)
     assert left_behind.was("/tmp/sh.never-made") is left_behind.was("/tmp/.X11-unix/X0") is Was.NOTHING
+
+
+def test_a_sites_own_home_is_not_judged_as_the_submitters_if_the_job_has_that_home(tmp_path, monkeypatch):
+    inputs = tmp_path / "me/work/case/run"
+    inputs.mkdir(parents=True)
+    (tmp_path / "service").mkdir()
+    monkeypatch.setenv("HOME", str(tmp_path / "me"))
+    (tmp_path / SURVEY_FILE).write_bytes(member(inputs, "true", software="mine").bundle[SURVEY_FILE])
+    os.utime(tmp_path / "service", (0, 0))  # the site's is another directory
+    monkeypatch.setenv("HOME", str(tmp_path / "service"))
+    for has_own_system, name, was in [
+        (False, "ucx.conf", Was.NOTHING),
+        (True, "ucx.conf", Was.UNKNOWN),
+        (False, "data/x", Was.UNKNOWN),
+    ]:
+        assert LeftBehind(tmp_path, "east", {}, has_own_system=has_own_system).was(f"{tmp_path}/service/{name}") is was

@@ -32,7 +32,7 @@ def describe(named: Iterable[str], umask: int, brought: Iterable[str]) -> dict[b
             is_software = SYSTEM_PATH.match(real) and (status.st_mode & stat.S_IXUSR or ".so" in real)
             if not stat.S_ISREG(status.st_mode) or is_software:
                 continue
-            file = NamedFile(status.st_size, status.st_mtime_ns)
+            file = NamedFile(status.st_size, status.st_mtime_ns, ctime_ns=status.st_ctime_ns)
             if status.st_size <= room_bytes and not looks_private(real, umask):
                 room_bytes -= status.st_size
                 file.fingerprint = fingerprint_of(os.fsencode(real), version_of(status))

@@ -181,5 +181,6 @@ def survey(
             cached_libraries={name_hash(name): library_dirs.index(directory) for name, directory in cached.items()},
             named=named,
             disks=sorted(surveyor.disks.values()),
+            watches_own_files=True,
         )
     )

@@ -116,6 +116,7 @@ class NamedFile(msgspec.Struct, array_like=True):
     size_bytes: int
     mtime_ns: int
     fingerprint: str = ""  # none for a file that is private or very large
+    ctime_ns: int = 0  # an older survey has none
 
 
 class Survey(Record):
@@ -126,6 +127,9 @@ class Survey(Record):
     cached_libraries: dict[bytes, int] = {}  # by the hash of its name, the index of each library's directory in those
     named: dict[bytes, NamedFile | None] = {}  # by the hash of each path. None: there was nothing
     disks: list[int] = []  # the `disk_of` the directories. A survey that has none cannot vouch for a site's files
+    watches_own_files: bool = (
+        False  # see `LeftBehind.is_watched`. A job that was submitted without it meets no new check
+    )
 
 
 def name_hash(name: str) -> bytes:

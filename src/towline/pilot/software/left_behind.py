@@ -176,7 +176,12 @@ class LeftBehind:
             return Was.DIRECTORY if identity else Was.FILE
         if _is_same(child, identity) or self.is_searched_by_site(path) or self._was_named_and_absent(path):
             return Was.NOTHING
-        return Was.UNKNOWN
+        return Was.NOTHING if self._is_setting_in_sites_home(path) else Was.UNKNOWN
+
+    def _is_setting_in_sites_home(self, path: str) -> bool:
+        """Whether a job looks there only because its HOME is the site's, as UCX does for its ucx.conf."""
+        is_in_home = os.path.dirname(path) == os.path.realpath(os.path.expanduser("~"))
+        return not self._has_own_system and is_in_home and not self.named(path)
 
     def is_searched_by_site(self, path: str) -> bool:
         """Whether a job looks there only because the site's PATH or LD_LIBRARY_PATH follows its own."""
@@ -207,13 +212,17 @@ class LeftBehind:
         except OSError:
             return False
 
+    def is_watched(self, path: str) -> bool:
+        """Whether it is a file of the submitter's own, which must not change even for a job on the site's software."""
+        return self._survey.watches_own_files and bool(self.named(path) or self.is_submitters(os.path.dirname(path)))
+
     async def require_same(self, path: str, sites: str) -> None:
-        """Raises unless the site's file is the submitter's. On a file system that both see, it may be newer."""
+        """Raises unless the site's file is the submitter's. On a file system that both see, it may have changed."""
         status, is_shared = os.stat(sites), self.is_submitters(os.path.dirname(path))
         if not (named := self.named(path)):
             if not is_shared:
                 raise NotTheSame(path, self._site, is_sure=False)
-        elif not (is_shared and status.st_mtime_ns >= named.mtime_ns):
+        elif not (is_shared and (status.st_mtime_ns >= named.mtime_ns or 0 < named.ctime_ns <= status.st_ctime_ns)):
             if status.st_size != named.size_bytes:
                 raise NotTheSame(path, self._site, is_sure=True)
             if named.fingerprint:

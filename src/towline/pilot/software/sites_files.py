@@ -34,15 +34,19 @@ class SitesFiles:
         if own:
             is_data = has_own_system or self._is_strict
         else:
-            is_data = has_own_system and not (_SOFTWARE.match(path) or is_installed)
+            is_data = not (_SOFTWARE.match(path) or is_installed) and (has_own_system or self._is_users(path))
         if is_data and not self._is_code(found):
             await self._job.compare_between_nodes(os.fsencode(found.real))
 
     async def check_program(self, found: Found) -> None:
-        if not self._view.has_own_system or not self._is_checked(found):
+        if not self._is_checked(found):
             return
         path, name, left_behind = found.shown, os.path.basename(found.shown), self._left_behind
         is_any_sites = SYSTEM_PATH.match(path) or SITES_COMMAND.fullmatch(name) or left_behind.is_searched_by_site(path)
+        if not self._view.has_own_system:
+            if not (is_any_sites or left_behind.is_in_sites_installation(path)) and self._is_users(path):
+                await self._job.compare_between_nodes(os.fsencode(found.real))
+            return
         is_personal = left_behind.is_in_home(path) or name.startswith("python")
         if not is_any_sites and (is_personal or not left_behind.is_in_sites_installation(path)):
             await self._require_submitters(found)
@@ -52,6 +56,9 @@ class SitesFiles:
     async def check_library(self, found: Found, *, own: bool) -> None:
         if own and self._view.has_own_system and self._is_checked(found) and not SYSTEM_PATH.match(found.shown):
             await self._require_submitters(found)
+
+    def _is_users(self, path: str) -> bool:
+        return not SYSTEM_PATH.match(path) and self._left_behind.is_watched(path)
 
     def _is_checked(self, found: Found) -> bool:
         path = found.shown
