@@ -8,6 +8,8 @@ static char withheld[PATH_MAX];
 
 void set_up_account(void) { SYS(readlinkat, RUN_DIR_FD, "withheld", withheld, sizeof withheld - 1); }
 
+int has_withheld_variables(void) { return *withheld; }
+
 static int is_withheld(const char *name, size_t length) {
     for (const char *at = withheld; (at = strchr(at, '='));)
         if (!strncmp(++at, name, length) && at[length] == '=') return 1;

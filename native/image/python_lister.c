@@ -1,7 +1,9 @@
 /* Python lists each folder that it imports from, and needs only the modules there. A program that lists the same
- * folder needs all of its names. So the proxy is told which of Python's modules is listing. */
+ * folder needs all of its names. So the proxy is told which of Python's modules is listing.
+ * The first listing after `os` has been imported is also when Python runs the code of pilot/software/in_python.py. */
 #include "software.h"
 #include <dirent.h>
+#include <limits.h>
 
 TLS const char *python_lister;
 
@@ -10,7 +12,9 @@ static struct {
     void *(*PyGILState_GetThisThreadState)(void), *(*PyEval_GetGlobals)(void);
     void *(*PyDict_GetItemString)(void *, const char *);
     const char *(*PyUnicode_AsUTF8)(void *);
-    int (*PyGILState_Ensure)(void);
+    void *(*PyImport_GetModuleDict)(void);
+    int (*PyGILState_Ensure)(void), (*PyObject_HasAttrString)(void *, const char *);
+    int (*PyRun_SimpleStringFlags)(const char *, void *); /* this one is only CPython's */
     void (*PyGILState_Release)(int), (*PyErr_Clear)(void);
     void *_Atomic base;
 } python;
@@ -40,11 +44,25 @@ static void name_running_module(char *name, size_t room) {
     python.PyGILState_Release(state);
 }
 
+static int has_run_code; /* changed only under the GIL */
+
+static void run_proxys_code(void) {
+    static char code[PATH_MAX];
+    int state = python.PyGILState_Ensure();
+    void *os = FIND(PyImport_GetModuleDict) ? python.PyDict_GetItemString(python.PyImport_GetModuleDict(), "os") : 0;
+    if (os && FIND(PyObject_HasAttrString) && python.PyObject_HasAttrString(os, "environb") && !has_run_code++ &&
+        FIND(PyRun_SimpleStringFlags) && SYS(readlinkat, RUN_DIR_FD, "python-code", code, sizeof code - 1) > 0)
+        python.PyRun_SimpleStringFlags(code, 0);
+    python.PyGILState_Release(state);
+}
+
 EXPORT DIR *opendir(const char *path) {
     char module[128] = "";
     int error = errno;
-    if (shim_asks_about_all_paths() && is_interpreter(__builtin_return_address(0)))
+    if ((shim_asks_about_all_paths() || has_withheld_variables()) && is_interpreter(__builtin_return_address(0))) {
+        if (!has_run_code) run_proxys_code();
         name_running_module(module, sizeof module);
+    }
     errno = error;
     python_lister = *module ? module : 0;
     DIR *directory = NEXT(opendir)(path);

@@ -15,6 +15,7 @@ const char *current_directory(char *room, long bytes);
 
 /* account.c */
 void set_up_account(void);
+int has_withheld_variables(void);
 
 /* identity.c */
 int is_loaders_argument(void);

@@ -251,3 +251,19 @@ def test_an_interpreter_that_is_brought_runs_in_the_place_of_the_sites(run, top,
     monkeypatch.setenv("PATH", f"{top}/r/bin:{os.environ['PATH']}")
     assert run("--bring", top / "r", "--", "Rscript") == "mine\n"
     assert run("--software", "site", "--bring", top / "r", "--", top / "r/bin/Rscript") == "mine\n"
+
+
+@pytest.mark.parametrize("software", ["mine", "site"])
+def test_import_never_misses_a_folder_that_stayed_behind(lab, run, top, software):
+    main = (
+        "import importlib, sys\ntry: print(importlib.import_module(sys.argv[1]).K)\nexcept ImportError: print('none')"
+    )
+    files = {"code/main.py": main, "code/runs/base/config.py": "K = 1", "code/runs/high-res/config.py": "K = 2"}
+    write(top, files)
+    write(lab.shared / top.name, files)
+    command = ["--software", software, "--", PYTHON]
+    assert f"--bring {top}/code/runs/high-res" in run(
+        *command, top / "code/main.py", "runs.high-res.config", fails=True
+    )
+    assert run(*command, top / "code/main.py", "runs.low-res.config") == "none\n"
+    assert run(*command, lab.shared / top.name / "code/main.py", "runs.high-res.config") == "2\n"

@@ -141,9 +141,20 @@ def test_a_stop_file_in_the_input_directory_reaches_the_job(two_sites, tmp_path)
     return "seen" in lab.towline("logs", job).stdout
 
 
+@known_issue("key-ignores-new-file-beside-script")
+def test_a_new_file_in_a_folder_that_the_job_lists_is_no_repeat(towline, tmp_path):
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code/model.py").write_text("import os; print(os.listdir(os.path.dirname(__file__)))")
+    command = [towline.program, "submit", "--key", "k", "--software", "mine", "-n", "1", "/usr/bin/python3"]
+    command.append(tmp_path / "code/model.py")
+    subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"", check=True)
+    (tmp_path / "code/obs.csv").touch()
+    return subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"").returncode == 1
+
+
 @known_issue("looping-script-keeps-its-pipe")
 def test_a_here_document_for_a_function_of_a_dash_script_that_also_reads_reaches_the_job(towline):
-    script = f"echo | read line; go() {{ {towline.program} submit -n 1 -- cat; }}; go <<END\ndeck\nEND\ntrue"
+    script = f"echo | read line; go() {{ {towline.program} submit -n 1 -- cat; }}\ngo <<END\ndeck\nEND\ntrue"
     subprocess.run(["dash", "-ec", script], cwd=towline.cwd, env=towline.env, check=True)
     towline("wait", "last")
     return towline("logs", "last").stdout == "deck\n"
@@ -156,15 +167,3 @@ def test_a_line_between_the_restart_state_and_its_marker_comes_once(two_sites, t
     script += "; while [ $first ]; do echo > marker; sleep 1; done"
     job = start(lab, tmp_path / "in", script, "--checkpoint", "files", "--restart-marker", "marker")
     return output_after_move(lab, job) == "1\n2\n"
-
-
-@known_issue("indexed-package-misses-variable")
-def test_a_held_back_variable_that_an_installed_package_reads_is_not_dropped_in_silence(towline, tmp_path):
-    subprocess.run(["/usr/bin/python3", "-m", "venv", "--without-pip", tmp_path / "venv"], check=True)
-    packages = next(tmp_path.glob("venv/lib/*/site-packages"))
-    (packages / "ocean.py").write_text("import os; print(os.environ.get('CASE_KEY', 'control'))")
-    command = [towline.program, "run", "-n", "1", tmp_path / "venv/bin/python", "-m", "ocean"]
-    env = towline.env | {"CASE_KEY": "ssp585"}
-    done = subprocess.run(command, cwd=towline.cwd, env=env, input="", capture_output=True, text=True, timeout=100)
-    assert done.returncode == 0 or "CASE_KEY" in done.stderr
-    return done.stdout != "control\n"

@@ -212,3 +212,18 @@ def test_a_log_that_takes_our_output_is_an_input_of_a_job_that_names_it(towline)
     (towline.cwd / "model.log").write_text("step 500\n")
     run_from_shell(towline, "exec >>model.log", "--", "sh", "-c", "head -n 1 model.log >found")
     assert (towline.cwd / "found").read_text() == "step 500\n"
+
+
+@pytest.mark.parametrize("software", ["site", "mine"])
+def test_a_secret_that_an_installed_package_looks_up_is_never_unset(towline, tmp_path, software):
+    subprocess.run(["/usr/bin/python3", "-m", "venv", "--without-pip", tmp_path / "venv"], check=True)
+    (next(tmp_path.glob("venv/lib/*/site-packages")) / "ocean.py").write_text(
+        "import os, sys; os.environ['A'] = 'b'\n"
+        "print(os.environb[b'A'], os.getenv(sys.argv[1] + '_KEY'), {**os.environ}['A'])"
+    )
+    command, secrets = ["--", tmp_path / "venv/bin/python", "-m", "ocean"], {"CASE_KEY": "ssp585", "AWS_KEY": "probed"}
+    run = ["run", "-n", 1, "--software", software]
+    done = towline(*run, *command, "CASE", status=1, **secrets)
+    assert "asked for the variable CASE_KEY" in done.stderr and not done.stdout
+    assert towline(*run, *command, "AWS", **secrets).stdout == "b'b' None b\n"
+    assert towline(*run, "--env", "CASE_KEY", *command, "CASE", OTHER_KEY="x", **secrets).stdout == "b'b' ssp585 b\n"

@@ -175,7 +175,9 @@ class Shell:
     def notes(self, command_dirs: Iterable[str], *, with_home: bool) -> Submitter:
         """The content of a bundle's SUBMITTER_FILE."""
         submitter = Submitter(
-            withheld=sorted(map(os.fsencode, self.secrets)), command_dirs=list(map(os.fsencode, command_dirs))
+            withheld=sorted(map(os.fsencode, self.secrets)),
+            watches_python=True,
+            command_dirs=list(map(os.fsencode, command_dirs)),
         )
         with contextlib.suppress(KeyError):  # a container's account may have no entry
             if with_home and (account := pwd.getpwuid(os.getuid())):

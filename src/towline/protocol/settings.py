@@ -35,6 +35,7 @@ class Submitter(Record):
     user: bytes = b""  # the submitter's account and its home, if the job has their paths
     home: bytes = b""
     command_dirs: list[bytes] = []  # where the job's own commands lie, if its PATH is the site's
+    watches_python: bool = False  # see pilot/software/in_python.py. A job from before that meets no new check
     watches_modules: bool = False  # its scripts name `module load` where it may never run
     lacks_mpi: bool = False  # nothing of it is linked with one, so its scripts may be written for any launcher
 

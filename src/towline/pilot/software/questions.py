@@ -28,6 +28,7 @@ from towline.net.sockets import short_path
 from towline.pilot.contracts import NodeContext
 from towline.pilot.software.bundles import BundleFiles, read_settings, read_software, read_submitter
 from towline.pilot.software.first_release import FirstStarter
+from towline.pilot.software.in_python import WITHHELD, prepare_pythons
 from towline.pilot.software.left_behind import CannotShow, LeftBehind, Misled
 from towline.pilot.software.links import SHARED_LINKS
 from towline.pilot.software.sites_files import SitesFiles
@@ -47,7 +48,7 @@ from towline.protocol.software import (
 )
 
 _SOCKET_NAME, _ANSWERS, _ALL_PATHS = "software.sock", "answers", "all-paths"
-_WITHHELD, _WITHHELD_BYTES = "withheld", 4000  # a link, whose text native/image/account.c reads
+_WITHHELD_BYTES = 4000  # of the link whose text native/image/account.c reads
 _PROBED_BY_LIBRARIES = b"AWS_"  # NetCDF and HDF5 ask for these as they start, whatever the job does
 # The modules of Python that list a directory only to find modules and distributions.
 _IMPORTS = re.compile(
@@ -123,8 +124,10 @@ class JobSoftware:
             self._always_restored.append(COPIES + software.iconv_modules)
         if left_behind.is_surveyed:
             (context.run_dir / _ALL_PATHS).touch()
-        self._note_withheld(read_submitter(bundle).withheld)
-        if read_submitter(bundle).watches_modules:
+        self._note_withheld((submitter := read_submitter(bundle)).withheld)
+        if submitter.watches_python:
+            prepare_pythons(context.run_dir, software.listable if left_behind.is_surveyed else ())
+        if submitter.watches_modules:
             (context.run_dir / NO_MODULES).mkdir()
             for name in ("module", "ml"):
                 (context.run_dir / NO_MODULES / name).touch(0o700)
@@ -132,7 +135,7 @@ class JobSoftware:
     def _note_withheld(self, names: Iterable[bytes]) -> None:
         given = set(map(os.fsencode, self._context.launch.spec.env))
         if watched := [name for name in names if name not in given and not name.startswith(_PROBED_BY_LIBRARIES)]:
-            os.symlink(b"=".join([b"", *watched, b""])[:_WITHHELD_BYTES], self._context.run_dir / _WITHHELD)
+            os.symlink(b"=".join([b"", *watched, b""])[:_WITHHELD_BYTES], self._context.run_dir / WITHHELD)
 
     async def close(self) -> None:
         if self._socket.fileno() >= 0:
