@@ -1,6 +1,7 @@
 """Records that are not this deployment's newest are never served, and never cost it a job."""
 
 import asyncio
+import contextlib
 import functools
 import shutil
 
@@ -19,7 +20,7 @@ from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.state.core import Coordinator
 from towline.coordinator.state.records import Meta
 from towline.coordinator.state.tables import META_KEY, encode, read_meta
-from towline.net.credentials import issue
+from towline.net.credentials import issue, issue_all
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import AgentConfig
@@ -286,3 +287,32 @@ def test_a_backup_with_no_id_halts_however_late_the_agent_that_knows_better_come
     assert state.tables.meta.id == (drawn if first else agent.records_id) and state.tables.meta.next_job > 1_000_000
     with pytest.raises(Refusal, match="another deployment's state"):
         greet(state, "b", records_id="other")
+
+
+@LAYOUTS
+def test_a_new_deployment_does_not_take_a_strangers_data_for_its_own_loss(replicas):
+    state = lead(replicas, {})
+    state.probed("b", Usage(foreign_id="other", is_stranger=True, servers_up=1, problem="give it an empty one"))
+    assert "give it an empty one" in state.ask(ADMIN, api.GetSites())[1].problem
+    with contextlib.suppress(Refusal):
+        state.ask(ADMIN, api.AcceptLoss())
+    assert not state.tables.meta.id
+
+
+async def test_a_store_tells_lost_records_from_those_of_another_authority(stores):
+    async def replace_credentials():
+        shutil.rmtree(stores.home.credentials)
+        issue_all(stores.home)
+        await swap_disks(stores, "a", lambda path: None)
+
+    async def is_stranger():
+        usage = await admin(stores, "").usage("a")
+        assert usage.foreign_id == "real"
+        return usage.is_stranger
+
+    await admin(stores, "real").usage("a")
+    assert not await is_stranger()
+    await replace_credentials()
+    assert await is_stranger()
+    await admin(stores, "real").usage("a")  # the deployment has only replaced its credentials
+    assert not await is_stranger()

@@ -151,6 +151,8 @@ class Port:
 class Network(network.Network):
     """Gateways and handshakes show only as time that a dial takes, and as connections that break."""
 
+    authority_mark = ""
+
     def __init__(self, world: "World", host: Host, identity: Identity) -> None:
         self.home, self.identity, self.deployment = Place(world, host), identity, world.deployment
         self.silence_s = max(3.0, self.deployment.timing.lease_s / 2)

@@ -87,7 +87,7 @@ async def test_a_second_deployment_with_the_same_url_is_refused_and_collects_not
         _, chunks = await write(first.client("a"), "a")
         with pytest.raises(StoreError, match="`s3_url` holds another deployment's data"):
             await stranger.collect("a", keeping())
-        assert (await stranger.usage("a")).foreign_id == "first"
+        assert (usage := await stranger.usage("a")).foreign_id == "first" and usage.is_stranger
         await assert_readable(first.client("a"), chunks)
 
 

@@ -5,6 +5,7 @@ gateway that they can reach. Either way the handshake runs from end to end, so g
 """
 
 import asyncio
+import hashlib
 import inspect
 import itertools
 import secrets
@@ -53,6 +54,11 @@ class Network:
         self._turns = itertools.count(secrets.randbelow(1024))
         self._gateways = Hops(self.call if identity.is_person else self.call_gateway)  # a laptop's network may hiccup
         self._turnstiles: weakref.WeakValueDictionary[Endpoint, asyncio.Semaphore] = weakref.WeakValueDictionary()
+
+    @property
+    def authority_mark(self) -> str:
+        """Another deployment has another, and so has this one once all its credentials are replaced."""
+        return hashlib.sha256(self.home.authority.read_bytes()).hexdigest()[:32]
 
     async def dial(
         self,

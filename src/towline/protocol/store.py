@@ -90,6 +90,7 @@ class Usage(Record):
     highest_term: int = 0
     highest_revision: int = 0
     foreign_id: str = ""  # of the records that a server belongs to, if they are not the caller's
+    is_stranger: bool = False  # only a bucket names those records, or they were last served under another authority
     disks: dict[int, DiskAge] = {}  # by server
     slow: list[str] = []  # for a person: the servers that work avoids
     unreadable: bool = False  # some of its chunks cannot be read

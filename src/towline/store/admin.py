@@ -188,6 +188,7 @@ async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -
     parts = answers.values()
     problems = [answers[server].problem if server in answers else f"{server} is out of reach" for server in servers]
     problems += [server.disagreement for server in answers]
+    foreign = max(parts, key=lambda part: (bool(part.foreign_id), not part.is_stranger, part.foreign_id))
     return Usage(
         stored_bytes=sum(part.stored_bytes for part in parts),
         free_bytes=sum(part.free_bytes for part in parts),
@@ -209,5 +210,6 @@ async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -
         problem="; ".join(filter(None, problems)) or None,
         highest_term=max(part.highest_term for part in parts),
         highest_revision=max(part.highest_revision for part in parts),
-        foreign_id=max(part.foreign_id for part in parts),
+        foreign_id=foreign.foreign_id,
+        is_stranger=foreign.is_stranger,
     )

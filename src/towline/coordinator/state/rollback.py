@@ -10,7 +10,8 @@ the coordinator stores the fact and does nothing more, in this term or a later o
   has passed, only unbroken leases are renewed. An incarnation that has one can have no successor.
 - Until the agents have had their say, no user hears of jobs: an id that is given out now might be another job's.
 - A store or an agent that remembers other records is refused, and its evidence is not about these. But records that
-  have no id yet, or drew it without asking that agent, cannot claim to be the deployment's, so they halt.
+  have no id yet, or drew it without asking that agent, cannot claim to be the deployment's, so they halt. New
+  ones do not halt for a store that nothing ties to this deployment, since accepting that loss would delete its data.
 - The agents that knew of such an epoch may have lost their disks too: `epochs.py` sees that it is not used again.
 """
 
@@ -42,6 +43,7 @@ class RollbackRecovery:
         self._is_vouched_for = not meta.revision  # the stores refuse empty records that are not the first
         self._listens_until_s = math.inf
         self._has_met_an_agent = False
+        self._may_be_an_old_backup = meta.next_job > 1 and not meta.id
 
     @property
     def is_in_doubt(self) -> bool:
@@ -122,7 +124,8 @@ class RollbackRecovery:
         if isinstance(result, StoreError) and result.code in ("behind", "fenced"):
             self._halt(str(result), is_harmless=is_harmless)
         elif isinstance(result, Usage) and result.foreign_id:
-            self._check_id("a store", result.foreign_id)
+            if self._may_be_an_old_backup or not result.is_stranger:
+                self._check_id("a store", result.foreign_id)
         elif isinstance(result, Usage) and result.highest_revision > self._meta.revision:
             evidence = f"a store has seen revision {result.highest_revision}, and they are at {self._meta.revision}"
             self._halt(evidence, is_harmless=is_harmless)

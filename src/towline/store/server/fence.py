@@ -15,9 +15,10 @@ FOREIGN = "its `path` or `s3_url` holds another deployment's data: give it an em
 
 
 class Fence:
-    def __init__(self, index: Index, ask_bucket: Callable[[str], Awaitable[str]] | None = None) -> None:
+    def __init__(self, index: Index, authority_mark: str, ask_bucket: Callable[[str], Awaitable[str]] | None) -> None:
         """Two servers with different paths may name one bucket, so a bucket says itself whose it is."""
         self._index, self._ask_bucket, self._buckets_id = index, ask_bucket, ""
+        self._authority_mark = authority_mark
         facts = index.facts
         self.leader = msgspec.json.decode(facts["leader"], type=Leader) if "leader" in facts else None
         self._epochs = {key.removeprefix("epoch/"): value for key, value in facts.items() if key.startswith("epoch/")}
@@ -29,6 +30,12 @@ class Fence:
     @property
     def owner_id(self) -> str:
         return self._buckets_id or self.records_id
+
+    @property
+    def is_stranger(self) -> bool:
+        """For a foreign server: whether nothing ties its data to this deployment, whatever records that has lost."""
+        is_only_the_buckets = self.owner_id != self.records_id
+        return is_only_the_buckets or self._index.facts.get("authority", self._authority_mark) != self._authority_mark
 
     def is_foreign_to(self, leader: Leader) -> bool:
         if self._buckets_id not in ("", self.records_id, leader.records_id.value):
@@ -44,6 +51,8 @@ class Fence:
         await self._admit_term(leader)
         if leader.records_id.is_lasting and not self.records_id:
             await self._index.note("records_id", leader.records_id.value)
+        if self.records_id and self._index.facts.get("authority", "") != self._authority_mark:
+            await self._index.note("authority", self._authority_mark)
 
     async def _admit_term(self, leader: Leader) -> None:
         seen = self.leader

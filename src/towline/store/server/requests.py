@@ -105,7 +105,7 @@ class Requests:
         identity = fleet.network.identity
         self._site, self._name = identity.site, f"store {identity.name} at {identity.site}"
         self._fleet, self._store = fleet, store
-        self._fence = Fence(store.index, _bucket_asker(store))
+        self._fence = Fence(store.index, fleet.network.authority_mark, _bucket_asker(store))
         self.mirror = MirrorFile(store.index)
         self._pacer = Pacer(fleet, self._site)
         self._own_packs = OwnPacks(store, fleet.background)
@@ -276,8 +276,8 @@ class Requests:
                         if request.spanned is not None:
                             self._fleet.spanning.note(request.spanned)
                 if request.leader and self._fence.is_foreign_to(request.leader):
-                    problem = f"{self._name}: {FOREIGN}"
-                    return Usage(full=True, failing=True, level=LEVEL, problem=problem, foreign_id=self._fence.owner_id)
+                    usage = Usage(full=True, failing=True, level=LEVEL, problem=f"{self._name}: {FOREIGN}")
+                    return replace(usage, foreign_id=self._fence.owner_id, is_stranger=self._fence.is_stranger)
                 return await self._usage()
             case _:
                 assert_never(request)
