@@ -3,10 +3,13 @@ import resource
 import tempfile
 
 from tests.support.lab import site, trace, wait_until
+from towline import deploy
 from towline.client import Client
 from towline.doctor import examine
 from towline.doctor.host import check_host
+from towline.host.home import Home
 from towline.protocol.deployment import StoreConfig
+from towline.protocol.identity import Identity
 from towline.protocol.providers import CommandConfig, LocalConfig, SlurmConfig
 
 
@@ -60,6 +63,22 @@ def test_it_shows_why_the_test_pilot_was_refused(describe, start_daemons, monkey
     wait_for_agent(home)
     verdict, text = verdicts(examine(home))["here", "test pilot"]
     assert verdict == "fail" and "no such account" in text
+
+
+def test_a_users_file_need_not_list_the_store_servers_of_today(describe, start_daemons, tmp_path):
+    home = describe(LocalConfig())
+    deploy.export_person(home, Identity("user", "ann"), tmp_path / "ann")
+    stores = home.deployment.sites["here"].stores
+    stores[0].address += "-moved"
+    stores.append(StoreConfig(address=f"{stores[0].address}-1", path="added"))
+    home.save(home.deployment)
+    deploy.initialise(home, [])
+    start_daemons(home)
+    (tmp_path / "ann/run").symlink_to(home.path / "run")  # where the daemons' sockets are
+    wait_for_agent(home)
+    wait_until(lambda: verdicts(examine(home, pilot_wait_s=0))["here", "storage"][0] == "ok")
+    found = verdicts(examine(Home(tmp_path / "ann"), pilot_wait_s=0))
+    assert {verdict for verdict, _ in found.values()} == {"ok"} and ("here", "route to store-here-1") in found, found
 
 
 def wait_for_agent(home):

@@ -29,7 +29,6 @@ _SEND_FOR_S, _SEND_AT_MOST_BYTES, _CHUNK_BYTES = 2.0, 256 << 20, 1 << 20
 
 async def check_routes(home: Home, identity: Identity, sites: Sequence[str]) -> list[Finding]:
     network = Network(home, identity)
-    wanted = [each for each in services(home.deployment) if each.site in sites or each.kind == "coordinator"]
     gateways = [each for each in services(home.deployment) if each.kind == "gateway"]
     doors = dict(zip(gateways, await asyncio.gather(*(_knock(network, each) for each in gateways)), strict=True))
     findings = [finding for gateway, finding in doors.items() if finding and gateway.site in sites]
@@ -37,20 +36,24 @@ async def check_routes(home: Home, identity: Identity, sites: Sequence[str]) -> 
         remedy = "mend the route to any one gateway; its `public` or `entry` port must be open to this host"
         return [*findings, Finding("", "entry", "fail", "no gateway answers, so nothing else can be reached", remedy)]
     # Gateways never relay to an agent, so the coordinator is asked whether the agent has joined.
-    behind = [service for service in wanted if service.kind in ("coordinator", "store")]
-    findings += filter(None, await asyncio.gather(*(_knock(network, service) for service in behind)))
+    coordinators = [each for each in services(home.deployment) if each.kind == "coordinator"]
+    findings += filter(None, await asyncio.gather(*(_knock(network, each) for each in coordinators)))
     with contextlib.closing(LeaderConnection(network, _ANSWER_WITHIN_S)) as leader:
-        hold = None
+        plan = None
         if identity.is_person:
             try:
-                hold = Hold.of_upload((await leader.call(BeginUpload(key=secrets.token_hex(16)), UploadPlan)).hold)
+                plan = await leader.call(BeginUpload(key=secrets.token_hex(16)), UploadPlan)
             except (OSError, Refusal) as error:
                 remedy = "run `towline up` at each site; three replicas need all three for their first start"
                 findings.append(Finding("", "leader", "fail", str(error), "" if isinstance(error, Refusal) else remedy))
+        # A user's deployment.toml need not list the store servers of today.
+        addresses = (plan and plan.stores) or home.deployment.store_addresses
+        stores = [Service("store", name, *server) for name in sites for server in enumerate(addresses.get(name, []))]
+        findings += filter(None, await asyncio.gather(*(_knock(network, each) for each in stores)))
         for name in sites:
-            if home.deployment.sites[name].stores:
-                findings.append(await _measure(network, name, hold))
-        if hold:  # last, so that a site that has only just started has had time to report
+            if addresses.get(name):
+                findings.append(await _measure(network, name, plan))
+        if plan:  # last, so that a site that has only just started has had time to report
             findings += _judge_sites(home, await leader.call(GetSites(), list[SiteStatus]), sites)
     return findings
 
@@ -96,9 +99,12 @@ def _judge_sites(home: Home, statuses: list[SiteStatus], sites: Sequence[str]) -
     return findings
 
 
-async def _measure(network: Network, site: str, hold: Hold | None) -> Finding:
+async def _measure(network: Network, site: str, plan: UploadPlan | None) -> Finding:
     """Sends data only under a hold, which needs a user's credential. What it sends is collected later."""
     fleet, store = Fleet(network), StoreClient(network)
+    if plan:
+        fleet.server_list.follow_coordinator(plan.stores)
+        store.follow_coordinator(plan.stores)
     try:
         async with asyncio.timeout(6 * _ANSWER_WITHIN_S):
             trips_s = []
@@ -110,8 +116,8 @@ async def _measure(network: Network, site: str, hold: Hold | None) -> Finding:
             if usage.problem or usage.full:
                 remedy = "free space, raise `quota_bytes`, or start the servers that are down"
                 return Finding(site, "storage", "fail", usage.problem or "it is full", remedy)
-            if hold:
-                writer, began_s, sent_bytes = store.writer(site, hold), time.monotonic(), 0
+            if plan:
+                writer, began_s, sent_bytes = store.writer(site, Hold.of_upload(plan.hold)), time.monotonic(), 0
                 most_bytes = min(_SEND_AT_MOST_BYTES, usage.free_bytes // 20)
                 while time.monotonic() - began_s < _SEND_FOR_S and sent_bytes < most_bytes:
                     await writer.put(os.urandom(_CHUNK_BYTES))
