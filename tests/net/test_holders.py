@@ -7,6 +7,7 @@ from cryptography import x509
 
 from tests.support.stores import Stores
 from towline import deploy
+from towline.doctor.host import check_host
 from towline.embedded import describe_local
 from towline.host.home import Home
 from towline.net import credentials
@@ -52,6 +53,25 @@ def test_the_advice_about_an_old_authority_names_only_its_credentials(home, tmp_
 def test_a_daemon_that_has_left_the_file_can_be_revoked(home):
     home.deployment.sites["a"].stores.pop()
     assert deploy.holders_named(home, "store-a-1") == [Identity("store", "1", "a")]
+
+
+@pytest.mark.parametrize("setting", ["etcd_peer", "etcd_client", "web"])
+def test_a_coordinators_certificate_follows_its_hosts_and_is_still_revoked_as_one(home, setting):
+    def certificate():
+        return x509.load_pem_x509_certificate(home.credential(holder).read_bytes())
+
+    def complaints():
+        return [each.text for each in check_host(home, ["a"]) if each.check == "credential of coordinator-a-0"]
+
+    holder = Identity("coordinator", "0", "a")
+    old = certificate()
+    setattr(home.deployment.coordinators[0], setting, "login1.example:2380")
+    assert "not valid for login1.example" in complaints()[0]
+    deploy.initialise(home, [])
+    names = (new := certificate()).extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    assert x509.DNSName("login1.example") in names and new.serial_number == old.serial_number
+    deploy.initialise(home, [])
+    assert certificate() == new and not complaints()
 
 
 @pytest.fixture

@@ -110,7 +110,7 @@ class SitePlan:
 
 
 def initialise(home: Home, plans: Sequence[SitePlan]) -> None:
-    """Never replaces a description or a credential."""
+    """Never replaces a description."""
     if home.file.exists():
         if plans:
             raise Refusal(f"{home.file} exists: edit it, then run `towline init` with no options")

@@ -15,6 +15,7 @@ from towline.doctor.finding import Finding
 from towline.host.home import Home
 from towline.host.resources import IN_MEMORY, file_system
 from towline.host.services import Service, services
+from towline.net.credentials import unnamed_hosts
 from towline.net.sockets import is_local
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import SiteConfig
@@ -45,6 +46,10 @@ def check_host(home: Home, sites: Sequence[str]) -> Iterator[Finding]:
         elif service.kind == "coordinator":
             path = home.deployment.coordinators[service.index].path
             yield _check_disk(service.site, service.name, home.resolve(path))
+            if hosts := unnamed_hosts(home, service.identity):
+                text = f"it is not valid for {', '.join(hosts)}, so etcd and browsers refuse it there"
+                remedy = f"run `towline export {service.site} DIR` where `init` ran, copy that here, and restart"
+                yield Finding(service.site, f"credential of {service.name}", "warn", text, remedy)
             if len(home.deployment.coordinators) > 1:
                 yield _check_etcd(service.site)
         elif service.kind == "agent":

@@ -44,12 +44,30 @@ def daemon_identities(deployment: Deployment) -> Iterator[Identity]:
 
 
 def issue_all(home: Home, admin: str = "admin") -> None:
-    """Creates whichever are missing of the authority, each daemon's credential, and the admin's."""
+    """Creates whichever are missing of the authority, each daemon's credential, and the admin's.
+
+    A coordinator's that lacks one of its hosts is issued again. It keeps its serial number, so both are revoked as one.
+    """
     if not home.authority.exists():
         create_authority(home)
     for identity in (*daemon_identities(home.deployment), Identity("admin", admin)):
         if not home.credential(identity).exists():
             issue(home, identity, _hosts(home.deployment, identity))
+        elif unnamed_hosts(home, identity):
+            issue(home, identity, _hosts(home.deployment, identity), _read(home.credential(identity))[1])
+
+
+def unnamed_hosts(home: Home, identity: Identity) -> list[str]:
+    """Those that deployment.toml gives the daemon, and that its certificate lacks."""
+    if not (hosts := _hosts(home.deployment, identity)):
+        return []
+    file = home.credential(identity)
+    try:
+        certificate = x509.load_pem_x509_certificate(file.read_bytes())
+    except ValueError:
+        raise Refusal(f"{file} is damaged: remove it, and run `towline init` where that first ran") from None
+    named = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    return [host for host in hosts if _host_name(host) not in list(named)]
 
 
 def create_authority(home: Home) -> None:
@@ -68,7 +86,7 @@ def create_authority(home: Home) -> None:
     replace_file(home.authority, certificate.public_bytes(_PEM), 0o644)
 
 
-def issue(home: Home, identity: Identity, hosts: Iterable[str] = ()) -> Path:
+def issue(home: Home, identity: Identity, hosts: Iterable[str] = (), serial: int | None = None) -> Path:
     """Writes the identity's key and certificate to one file, which it returns."""
     if not re.fullmatch(r"\w[\w.@-]{0,63}", identity.name):
         raise Refusal(f"{identity.name!r} cannot name a credential: use up to 64 letters, digits and . _ @ -")
@@ -78,7 +96,7 @@ def issue(home: Home, identity: Identity, hosts: Iterable[str] = ()) -> Path:
     key = ec.generate_private_key(ec.SECP256R1())
     both_ends = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
     certificate = (
-        _certificate(subject, authority.subject, key, _current_serial(home, identity))
+        _certificate(subject, authority.subject, key, serial or _current_serial(home, identity))
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(x509.SubjectAlternativeName([_host_name(host) for host in (TLS_NAME, *hosts)]), critical=False)
         .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()), critical=False)
