@@ -110,6 +110,18 @@ async def test_a_home_from_a_backup_revokes_a_credential_that_was_issued_since(s
     assert not await is_served(admin, ANN)
 
 
+@pytest.mark.parametrize("roles", [("user", "admin"), ("admin", "user")])
+async def test_a_home_from_a_backup_revokes_a_role_that_the_person_was_given_since(stores, roles):
+    before, since = (Identity(role, "joe") for role in roles)
+    credentials.issue(stores.home, before)
+    admin, backup = copy_of(stores.home, "admin"), copy_of(stores.home, "backup")
+    credentials.issue(admin, since)
+    await deploy.revoke(backup, deploy.holders_named(backup, "joe"))
+    assert not await is_served(admin, before) and not await is_served(admin, since)
+    credentials.issue(backup, since)
+    assert await is_served(backup, since)
+
+
 async def test_it_says_so_if_that_credential_may_have_a_random_serial_number(stores, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(credentials, "_current_serial", lambda *_: x509.random_serial_number())

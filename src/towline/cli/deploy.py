@@ -98,8 +98,9 @@ def revoke(name: str | None) -> None:
     """
     home = Home(default_home())
     holders = [] if name is None else deploy.holders_named(home, name)
+    held = [each for each in holders if home.credential(each).exists()]
     missed = asyncio.run(deploy.revoke(home, holders))
-    for holder in holders:
+    for holder in held:
         if not holder.is_person and not home.credential(holder).exists():
             note(f"{holder} is revoked. It is not in deployment.toml, so it gets no new credential")
         elif not holder.is_person:

@@ -52,11 +52,14 @@ def _export(home: Home, identities: Sequence[Identity], directory: Path) -> None
 def holders_named(home: Home, name: str) -> list[Identity]:
     """The identities in this home that match `name`, a person's name or a credential's file name without `.pem`.
 
-    That includes daemons which have left deployment.toml, since their hosts may come back.
+    That includes daemons which have left deployment.toml, since their hosts may come back. A person has both roles,
+    since a home from a backup may not know of one.
     """
     held = credentials.held(home)
-    exact = [each for each in held if str(each) == name]
-    if not (found := exact or [each for each in held if each.is_person and each.name == name]):
+    if exact := [each for each in held if str(each) == name]:
+        return exact
+    found = [Identity("admin", name), Identity("user", name)]
+    if not any(each in held for each in found):
         raise Refusal(
             f"{home.credentials} has no credential of {name!r}. It has: {', '.join(map(str, held))}. If this home is "
             "from a backup that is older than that person's credential, `add-user` them again, and then revoke them"
@@ -73,9 +76,10 @@ async def revoke(home: Home, holders: Sequence[Identity]) -> dict[Service, str]:
     admins = [each for each in home.people() if each.role == "admin"]
     # First learn every daemon's list, since this home's may be from a backup.
     unheard = await revocation_push.ask(Network(home, admins[0]), daemons, _TELL_LIMIT_S) if admins else {}
-    unknown = [str(each) for each in holders if credentials.has_unknown_successor(home, each)]
+    held = [each for each in holders if home.credential(each).exists()]
+    unknown = [str(each) for each in held if credentials.has_unknown_successor(home, each)]
     if holders or revocations_of(home).lacks_some:
-        credentials.revoke(home, [home.credential(each) for each in holders])
+        credentials.revoke(home, map(home.credential, held), [each for each in holders if each not in held])
     admin = min(admins, key=lambda each: each in holders, default=Identity("admin", getpass.getuser()))
     issue_all(home, admin.name)
     others = [each for each in daemons if each.identity not in holders]

@@ -135,10 +135,11 @@ def has_unknown_successor(home: Home, identity: Identity) -> bool:
     return revocations_of(home).is_revoked(identity, serial) and is_random(identity, serial)
 
 
-def revoke(home: Home, files: Iterable[Path]) -> None:
+def revoke(home: Home, files: Iterable[Path], unheld: Iterable[Identity] = ()) -> None:
     """Adds the credentials in these files to the home's list, and then removes the files.
 
     One that is revoked already has been replaced behind this home's back, so its successor is added instead.
+    For each of `unheld` it adds the credential that may have been issued behind this home's back.
     """
     signer, authority = _load_authority(home)
     known = revocations_of(home)
@@ -147,6 +148,7 @@ def revoke(home: Home, files: Iterable[Path]) -> None:
         _current_serial(home, holder) if known.is_revoked(holder, serial) else serial
         for holder, serial in found.values()
     ]
+    added += (_current_serial(home, holder) for holder in unheld)
     # The holder of one random serial number may have others.
     added += (next(serials_of(holder)) for holder, serial in found.values() if is_random(holder, serial))
     if len(serials := known.serials.union(added)) > MAX_REVOKED:
