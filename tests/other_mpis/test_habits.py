@@ -30,6 +30,7 @@ CASES = {
     "progress": ["null_requests", "sends", "epochs", "buffered", "in_turn", "empty_blocks"],
     "end": ["unreceived", "self_hook"],
     "unanswered": ["unanswered"],
+    "buffers": ["exact_buffers"],
 }
 # The library itself hangs or crashes in these, or may: Open MPI does if a collective outlasts its communicator.
 NOT_UNDER_STOCK = {
@@ -120,6 +121,11 @@ int main(void) {
     int version, subversion;
     MPI_Get_version(&version, &subversion), MPI_Init(0, 0);
     puts(version == MPI_VERSION && subversion == MPI_SUBVERSION ? "as in mpi.h" : "another");
+    MPI_Info info;
+    MPI_Comm near;
+    MPI_Info_create(&info), MPI_Info_set(info, "nbhd_common_dirname", ".");
+    MPI_Comm_split_type(MPI_COMM_WORLD, MPIX_COMM_TYPE_NEIGHBORHOOD, 0, info, &near); /* its number has changed */
+    if (near == MPI_COMM_NULL) puts("no neighbourhood");
     return MPI_Finalize();
 }
 """

@@ -31,6 +31,7 @@ static int leave_alone(int *part, int info) {
 
 #define SPLITS_BY_HARDWARE(name) \
     EXPORT int name(int comm, int type, int key, int info, int *part) { \
+        type = current_split_type(type); \
         int error = NEXT(name)(comm, type, key, info, part); \
         return error || type > MPI_COMM_TYPE_HW_UNGUIDED ? error : leave_alone(part, info); \
     }

@@ -1,4 +1,5 @@
 /* What earlier versions of MPICH, and Intel MPI, do otherwise than the MPICH on which their programs now run. */
+#include "fabric/mpi/collectives.h"
 #include "mpich.h"
 #include <stdio.h>
 #include <stdlib.h>
@@ -12,10 +13,19 @@ enum origin origin(void) {
     return known = !strcmp(name, "same") ? SAME : !strcmp(name, "earlier") ? EARLIER : UNKNOWN;
 }
 
+static const char *own_standard(void) { return getenv("TOWLINE_MPI_VERSION") ?: ""; }
+
+/* MPIX_COMM_TYPE_NEIGHBORHOOD has been renumbered whenever the standard added a type. */
+int current_split_type(int type) {
+    enum { NEIGHBORHOOD = 5 };
+    int own_number = !strcmp(own_standard(), "3.1") ? 2 : !strcmp(own_standard(), "4.0") ? 4 : NEIGHBORHOOD;
+    return origin() == EARLIER && type == own_number ? NEIGHBORHOOD : type;
+}
+
 /* Programs compare it with that of their mpi.h. */
 static int own_version(int *version, int *subversion) {
     int error = LIBRARY(MPI_Get_version, version, subversion);
-    if (!error) sscanf(getenv("TOWLINE_MPI_VERSION") ?: "", "%d.%d", version, subversion);
+    if (!error) sscanf(own_standard(), "%d.%d", version, subversion);
     return error;
 }
 
@@ -41,6 +51,48 @@ static int part_of_grid(handle grid, const int *keeps, handle *part) {
 }
 
 REPLACES(Cart_sub, WHILE_BLOCKING(part_of_grid(a, (int *)b, (handle *)c)))
+
+/* Intel's MPI_BSEND_OVERHEAD is 88 bytes, and MPICH's 96. So MPICH gets a larger buffer in the place of the program's. */
+
+struct stand_in {
+    long given, given_bytes;
+    char bytes[];
+};
+
+static bool has_stand_in(long buffer) { return origin() == INTEL && buffer && buffer != -2; /* MPI_BUFFER_AUTOMATIC */ }
+
+static void enlarge(long *buffer, long *bytes) {
+    if (*bytes <= 0 || !has_stand_in(*buffer)) return;
+    long room = *bytes + *bytes / 4 + 128; /* also for the rounding of each message */
+    struct stand_in *ours = allocate(sizeof *ours + room);
+    *ours = (struct stand_in){*buffer, *bytes};
+    *buffer = (long)ours->bytes;
+    *bytes = room;
+}
+
+static void give_back(long *buffer, long *bytes) {
+    if (*bytes <= 0 || !has_stand_in(*buffer)) return;
+    struct stand_in *ours = (struct stand_in *)*buffer - 1;
+    *buffer = ours->given;
+    *bytes = ours->given_bytes;
+    free(ours);
+}
+
+/* The arguments after `bytes` name the buffer's owner, if it has one. */
+#define BUFFERS(attach, detach, suffix, Count, buffer, bytes, ...) \
+    REPLACES(attach##suffix, (bytes = (Count)bytes, enlarge(&buffer, &bytes), LIBRARY(MPI_##attach##_c, ARGS()))) \
+    REPLACES(detach##suffix, ({ \
+                 long size, error = LIBRARY(MPI_##detach##_c, __VA_ARGS__ __VA_OPT__(, ) buffer, bytes ? &size : NULL); \
+                 if (!error) give_back((long *)buffer, &size); \
+                 if (!error) *(Count *)bytes = size; \
+                 error; \
+             }))
+#define BOTH_WIDTHS(attach, detach, ...) \
+    BUFFERS(attach, detach, , int, __VA_ARGS__) \
+    BUFFERS(attach, detach, _c, long, __VA_ARGS__)
+BOTH_WIDTHS(Buffer_attach, Buffer_detach, a, b)
+BOTH_WIDTHS(Comm_attach_buffer, Comm_detach_buffer, b, c, a)
+BOTH_WIDTHS(Session_attach_buffer, Session_detach_buffer, b, c, a)
 
 /* Reductions that the standard does not define: any on MPI_CHARACTER, and logical ones on other numbers than C's
  * integers. */

@@ -11,6 +11,7 @@ void slab_is_done(void);
 /* earlier.c. The MPI that the program was built with, as programs/mpi.py found it at submission. */
 enum origin { UNKNOWN, SAME, EARLIER, INTEL };
 enum origin origin(void);
+int current_split_type(int type);
 
 /* dynamic.c */
 extern __thread bool spawn_is_too_long;

@@ -244,6 +244,22 @@ static void odd_reductions(void) {
     LOGICAL(double, MPI_DOUBLE_PRECISION)
 }
 
+/* Each buffer has just the room that the program's own mpi.h asks for. The receiver is late, so all must fit at once. */
+static void exact_buffers(void) {
+    for (int messages = 1; messages <= 3; messages += 2)
+        for (int bytes = 0; bytes <= (int)sizeof field; bytes += sizeof field) {
+            int given_bytes = messages * (bytes + MPI_BSEND_OVERHEAD), detached_bytes;
+            void *given = malloc(given_bytes), *detached;
+            MPI_Buffer_attach(given, given_bytes);
+            for (int i = 0; !me && i < messages; i++) MPI_Bsend(field, bytes, MPI_BYTE, 1, 0, WORLD);
+            MPI_Barrier(WORLD);
+            for (int i = 0; me == 1 && i < messages; i++) MPI_Recv(field, bytes, MPI_BYTE, 0, 0, WORLD, MPI_STATUS_IGNORE);
+            MPI_Buffer_detach(&detached, &detached_bytes);
+            CHECK(detached == given && detached_bytes == given_bytes);
+            free(given);
+        }
+}
+
 static int error_class(int error) { return MPI_Error_class(error, &error), error; }
 
 /* A rank with wrong arguments gets its error, the others end, and later calls are right. */
@@ -384,6 +400,7 @@ int main(int count, char **words) {
         CASE(short_broadcasts);
         CASE(odd_reductions);
         CASE(wrong_lengths);
+        CASE(exact_buffers);
         CASE(aliases);
         CASE(no_dimension);
         CASE(eager_callbacks);
