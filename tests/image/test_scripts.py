@@ -125,6 +125,23 @@ async def test_nodes_give_out_different_ids_and_a_helper_of_the_before_step_move
     assert len(set(printed.split())) == 4
 
 
+async def test_so_does_such_a_helper_if_the_ranks_restart_from_their_own_files(tmp_path):
+    wait = "until [ -e {} ]; do sleep 0.05; done".format
+    before = f"(echo once >> log; {wait(tmp_path / 'go')}; echo $$ >> log; touch helped) >&- 2>&- & echo $$ > id"
+    script = "until [ -e helped ]; do [ $PMI_RANK = 1 ] || echo > marker; sleep 0.2; done; cat log id"
+    async with Rig(tmp_path / "rig") as rig:
+        nodes, checkpoint = await rig.add_nodes("a", "a"), None
+        options = {"checkpoint": "files", "restart_marker": "marker", "env": {"TOWLINE_WRITABLE": str(tmp_path)}}
+        spec = await rig.spec(2, "sh", "-c", script, before=before, **options)
+        for order in (nodes, nodes[::-1]):
+            await (run := rig.launch(spec, order, checkpoint)).report(Started)
+            checkpoint = await run.cut()
+            await run.stop()
+        (tmp_path / "go").touch()
+        printed = (await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited))).split()
+    assert printed == ["once", printed[1], printed[1]] * 2
+
+
 WORKERS = """
 import os, subprocess, sys, time
 data = bytearray(b"x") * (150 << 20)

@@ -97,6 +97,9 @@ class RankProcesses:
             raise CannotCut("a rank has a socket open")
         self._hosted.parked = True
 
+    async def freeze_helpers(self) -> None:
+        """No simulated step leaves a process behind."""
+
     async def come_to_rest(self) -> None:
         self._hosted.parked = True
 

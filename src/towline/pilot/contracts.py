@@ -145,7 +145,8 @@ class Ranks(Protocol):
 
     async def park(self) -> None: ...
 
-    async def freeze(self, *, stay_parked: bool) -> Frozen: ...
+    async def freeze(self, *, stay_parked: bool, only: int | None = None) -> Frozen:
+        """Of all ranks, or `only` of that one."""
 
     def release(self) -> None: ...
 

@@ -285,10 +285,13 @@ class Processes:
         if saves_only_files:
             self._patience.succeeded()
 
-    async def freeze(self, *, stay_parked: bool) -> Frozen:
+    async def freeze(self, *, stay_parked: bool, only: int | None = None) -> Frozen:
         files = NodeFiles(self._roots, self._writable, self._context.data_dir)
-        ranks = [self._empty_capture(rank, entry, files) for rank, entry in self._ranks.items()]
-        times = [entry.time for entry in self._ranks.values()]
+        entries = self._ranks if only is None else {only: self._ranks[only]}
+        if only is not None and any(self._was_passed_over(pid) for pid in self.families().get(only, ())):
+            raise CannotCut("one of its processes is linked statically")
+        ranks = [self._empty_capture(rank, entry, files) for rank, entry in entries.items()]
+        times = [entry.time for entry in entries.values()]
         spec = self._context.launch.spec
         cores = spec.slots_of([rank for rank in self._ranks if 0 <= rank < spec.ranks])
         frozen = FrozenImages(
@@ -299,6 +302,8 @@ class Processes:
                 await self._capture(ranks, files)
             else:
                 await self._capture_to_buffers(ranks, files, frozen.buffers)
+            if only is not None and not frozen.buffers:  # all ranks would stay parked until it is stored
+                raise CannotCut("the node has no memory to spare for a copy")
         except BaseException as error:
             frozen.discard()
             if isinstance(error, CannotCut):
@@ -315,6 +320,11 @@ class Processes:
         ]
         self._frozen = frozen
         return frozen
+
+    def _was_passed_over(self, pid: int) -> bool:
+        with contextlib.suppress(OSError):
+            return pid not in self._parked.remotes and not procfs.stat(pid).ended
+        return True
 
     def forget_stored(self) -> None:
         self._copies.forget_stored()
@@ -346,6 +356,8 @@ class Processes:
         firsts = {entry.pid for entry in self._ranks.values()}
         reports = {}
         for orphan in (pid for pid in parked.children[self._rank_parent.pid] if pid not in firsts):
+            if orphan not in parked.remotes:  # passed over, and so not of a rank that is captured
+                continue
             report = reports[orphan] = await self._run(Report, parked.remotes[orphan])
             if report.rank not in tops:
                 raise CannotCut(f"{procfs.name(orphan)} belongs to no rank. Leave TOWLINE_RANK as it is")

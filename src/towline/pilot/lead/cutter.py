@@ -172,7 +172,7 @@ class Cutter:
         sites = sorted({site, *(node.site for node in nodes)})
         self._written_at.update(sites)
         writer = self._store.writer(site, Hold.of_cut(self._gang.launch.incarnation, cut), copy_to, request.urgency)
-        parts = {name: [node.parts[name] for node in nodes] for name in nodes[0].parts}
+        parts = {name: [node.parts[name] for node in nodes if name in node.parts] for name in nodes[0].parts}
         snapshot = Snapshot(
             version=SNAPSHOT_VERSION,
             files=await self._gang.own.makers.merge_files(parts[FILES], self._store.reader(sites), writer),

@@ -20,7 +20,7 @@ from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError, Writer
 from towline.store.client import StoreClient
 
-IMAGES, _OUTPUT = "images", "output"
+IMAGES, HELPERS, _OUTPUT = "images", "helpers", "output"
 _LEAST_WARMED_BYTES = 128 << 20  # a smaller cut fits the connections that are kept open, and handshakes would slow it
 
 
@@ -69,7 +69,10 @@ class CountingWriter:
 
 
 class NodeCut:
-    """One attempt. `imaged`: the processes' memory is part of it. `rank_processes` None: no process is left."""
+    """One attempt. `imaged`: the processes' memory is part of it. `rank_processes` None: no process is left.
+
+    `with_helpers`: only the memory of what the `before` step has left running is.
+    """
 
     def __init__(
         self,
@@ -79,9 +82,10 @@ class NodeCut:
         *,
         imaged: bool,
         at_marker: bool,
+        with_helpers: bool = False,
     ) -> None:
         self._parts, self._rank_processes, self._output, self._imaged = parts, rank_processes, output, imaged
-        self._at_marker = at_marker
+        self._at_marker, self._with_helpers = at_marker, with_helpers
         self._frozen: dict[str, Frozen] = {}
         self._left_behind: list[str] = []
         self.parked = True
@@ -101,6 +105,8 @@ class NodeCut:
         if self._rank_processes and self._imaged:
             self._frozen[IMAGES] = await self._rank_processes.processes.freeze(stay_parked=stay_parked)
             self._left_behind = self._rank_processes.processes.left_behind
+        elif self._rank_processes and self._with_helpers and (helpers := await self._rank_processes.freeze_helpers()):
+            self._frozen[HELPERS] = helpers
         self._frozen[_OUTPUT] = self._output.freeze()
         if self._rank_processes and await self._rank_processes.any_ended_badly():
             raise CannotCut("a rank has failed")

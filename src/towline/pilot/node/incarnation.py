@@ -17,7 +17,7 @@ from towline.net.link import Link
 from towline.pilot.contracts import CannotCut, NodeContext, Part
 from towline.pilot.image.records import LacksFile, NodeIsBusy
 from towline.pilot.node.arrivals import Arrivals
-from towline.pilot.node.cut import IMAGES, NodeCut, NodeCuts
+from towline.pilot.node.cut import HELPERS, IMAGES, NodeCut, NodeCuts
 from towline.pilot.node.prefetch import PrimedReader
 from towline.pilot.node.rank_processes import CannotStart
 from towline.pilot.node.resources import NodeResources
@@ -52,7 +52,7 @@ class NodeIncarnation:
         self._broken = False
         self._lease_until_s = 0.0
         self._phase: Phase = "before"
-        self._restored = False
+        self._restored = self._has_parked_helpers = False
         self.signals = 0  # how many of the user's signals the processes have had
         self.ran_s = 0.0  # for how long the ranks had run, if they are restored
         self._begun: dict[Phase, asyncio.Task[None]] = {}
@@ -231,6 +231,10 @@ class NodeIncarnation:
                 await self._rank_processes.load(self._phase, snapshot.parts[IMAGES])
             self._restored, self.signals = True, snapshot.signals
             self.ran_s = snapshot.ran_s
+        elif snapshot and HELPERS in snapshot.parts:
+            with self.files.all_readable():
+                await self._rank_processes.load_helpers(snapshot.parts[HELPERS])
+            self._has_parked_helpers = True
         self._reader.chunks.clear()
         self._steps.note("processes")
         await self._changes.until(lambda: context.page.leased)
@@ -272,6 +276,9 @@ class NodeIncarnation:
             self._rank_processes.release()
         else:
             self._phase = phase
+            if self._has_parked_helpers:
+                self._has_parked_helpers = False
+                self._rank_processes.release()
             if phase == "ranks" and self._spec.restart_marker:
                 self._watchers.start(self._watch_marker())
             await self._rank_processes.spawn(phase)
@@ -351,9 +358,9 @@ class NodeIncarnation:
             parts[FABRIC] = self.fabric
         at_marker = self._state.marked
         self._update(marked=False)
-        return NodeCut(
-            parts, None if park.final else self._rank_processes, self._output, imaged=imaged, at_marker=at_marker
-        )
+        processes = None if park.final else self._rank_processes
+        with_helpers = bool(self._spec.before) and self._phase != "before" and self._launch.level >= 3
+        return NodeCut(parts, processes, self._output, imaged=imaged, at_marker=at_marker, with_helpers=with_helpers)
 
     async def _end_processes(self) -> None:
         for begun in self._begun.values():

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import itertools
+import logging
 import os
 import signal
 from collections.abc import Iterator, Sequence
@@ -12,7 +13,7 @@ from pathlib import Path
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks, Wakeup, together
 from towline.pilot import memory
-from towline.pilot.contracts import CannotCut, NodeContext, Ranks, Stdio
+from towline.pilot.contracts import CannotCut, Frozen, NodeContext, Ranks, Stdio
 from towline.pilot.fabric import Fabric, spawn_server
 from towline.pilot.fabric.environment import setup_for
 from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
@@ -29,6 +30,8 @@ from towline.protocol.base import Digest
 from towline.protocol.gang import Failure
 from towline.protocol.snapshot import Phase
 from towline.protocol.spawned import name_of, root_rank_of
+
+log = logging.getLogger(__name__)
 
 SHELL = Path("/bin/sh")
 MEMORY_CHECK_S = 0.5
@@ -104,6 +107,22 @@ class RankProcesses:
                 await self.processes.load(saved, stdio)
             self._parked = True
             self._adopt(ranks)
+
+    async def freeze_helpers(self) -> Frozen | None:
+        """For a cut of the files alone. A restart does not repeat `before`, so what that has left running is saved."""
+        if not self.processes.families().get(-1):
+            return None
+        try:
+            return await self.processes.freeze(stay_parked=False, only=-1)
+        except CannotCut as error:  # the job may not need it, and may have chosen such cuts for this very reason
+            log.warning("a restart will lack what `before` has left running: %s", error)
+            return None
+
+    async def load_helpers(self, saved: Sequence[Digest]) -> None:
+        """They stay parked."""
+        await self.processes.saved_ranks(saved)
+        if self.ranks_of("before"):
+            await self.load("before", saved)
 
     async def _fetch(self, name: str) -> None:
         path = self._files.cwd / name
