@@ -60,28 +60,18 @@ def prints_right_after_move(lab, directory, source):
 
 
 @known_issue("busy-epoll-repeats-an-edge")
-def test_a_move_repeats_no_edge_of_an_epoll_that_has_another_waiting(two_sites, tmp_path):
+def test_a_move_repeats_no_edge_of_an_epoll_whose_watches_have_the_same_data(two_sites, tmp_path):
     return prints_right_after_move(two_sites(), tmp_path / "in", "busy_epoll.c")
 
 
 @known_issue("shared-robust-mutex-stays-locked")
-def test_a_process_that_exits_after_a_move_frees_its_robust_mutex(two_sites, tmp_path):
+def test_a_process_that_is_killed_after_a_move_frees_its_robust_mutex(two_sites, tmp_path):
     return prints_right_after_move(two_sites(), tmp_path / "in", "shared_mutex.c")
 
 
-@known_issue("raw-call-lacks-the-process-id")
-def test_an_inline_system_call_knows_the_id_of_a_rank_on_the_second_node(two_sites, tmp_path):
+@known_issue("raw-call-gives-the-nodes-id")
+def test_an_inline_system_call_gives_the_id_of_a_rank_on_the_second_node(two_sites, tmp_path):
     return prints_right(two_sites(), tmp_path / "in", "raw_pid.c")
-
-
-@known_issue("shm-listing-misses-other-node")
-def test_a_listing_of_dev_shm_shows_another_nodes_file(two_sites, tmp_path):
-    return prints_right(two_sites(), tmp_path / "in", "shm_listing.c")
-
-
-@known_issue("mapped-large-flag-shows-early")
-def test_long_writes_show_in_order_through_a_mapping(two_sites, tmp_path):
-    return prints_right(two_sites(), tmp_path / "in", "mapped_flag.c")
 
 
 @known_issue("raw-call-at-loaders-offset-sees-site")

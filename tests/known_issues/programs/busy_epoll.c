@@ -1,4 +1,4 @@
-/* At the move, one edge is used up and another waits. */
+/* At the move, one edge is used up and another waits. Both watches have the same data. */
 #include "rank.h"
 #include <sys/epoll.h>
 #include <sys/eventfd.h>

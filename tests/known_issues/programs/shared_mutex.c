@@ -1,7 +1,8 @@
-/* After the move, a child from before it exits while it holds a robust mutex. */
+/* After the move, a child from before it is killed while it holds a robust mutex. */
 #include "rank.h"
 #include <errno.h>
 #include <pthread.h>
+#include <signal.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 
@@ -17,7 +18,7 @@ int main(void) {
     if (fork() == 0) {
         read(go[0], go, 1);
         pthread_mutex_lock(mutex);
-        _exit(0);
+        raise(SIGKILL);
     }
     begin();
     await_move();

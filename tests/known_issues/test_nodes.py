@@ -1,0 +1,122 @@
+"""Processes and files on nodes that run in this process, or under real proxies."""
+
+import asyncio
+import contextlib
+import functools
+import sys
+import tempfile
+from pathlib import Path
+
+from tests.files.nodes import running_job
+from tests.files.test_restart_sets import Watched, output_of
+from tests.files.test_unobserved import build_with_path
+from tests.known_issues.runner import known_issue
+from tests.support.rig import Rig
+from towline.pilot.files import filters, tracer
+from towline.pilot.image import owner
+from towline.pilot.image.pids import PidTable, first_generation, next_generation
+from towline.protocol.orders import Exited
+
+
+def in_a_loop(test):
+    return functools.wraps(test)(lambda *args, **kwargs: asyncio.run(test(*args, **kwargs)))
+
+
+@contextlib.asynccontextmanager
+async def watched_job(path):
+    async with running_job(path) as job:
+        yield (watched := Watched(job))
+        for task in watched.tasks:
+            task.cancel()
+
+
+@known_issue("constant-size-series-loses-records")
+@in_a_loop
+async def test_a_series_of_one_size_that_a_restart_begins_anew_keeps_its_records(tmp_path):
+    async with watched_job(tmp_path) as watched:
+        saved = None
+        for versions in (("a--", "ab-", "abc"), ("d--", "de-", "def")):
+            (rank,) = await watched.start(1, saved, restart_marker="done")
+            for version in versions:
+                await rank.shell(f"echo {version} > series; echo > done")
+            saved = await watched.job.cut()
+        output = await watched.job.fetch(await output_of(watched.job))
+        return "abc\n" in [path.read_text() for path in output.glob("series*")]
+
+
+@known_issue("rank-ahead-passes-for-early-start")
+@in_a_loop
+async def test_no_set_counts_while_a_rank_is_always_ahead_in_a_file_with_no_number(tmp_path):
+    async with watched_job(tmp_path) as watched:
+        ocean, ice = await watched.start(2, restart_marker="done")
+        await ice.shell("echo 1 > ice")
+        for step in (1, 2):
+            await ice.shell(f"echo {step + 1} > ice")
+            await ocean.shell(f"echo {step} > done")
+        return watched.verdicts == [False, False]
+
+
+@known_issue("restart-drops-helper-with-socket")
+@in_a_loop
+async def test_a_helper_that_no_image_can_hold_is_there_after_a_restart(tmp_path):
+    helper = "import socket, time; held = socket.create_server(('127.0.0.1', 0))\n"
+    helper += "while True: open('alive', 'w').close(); time.sleep(0.1)"
+    before = f'{sys.executable} -c "{helper}" >&- 2>&- & until [ -e alive ]; do sleep 0.1; done'
+    script = "if [ -e marker ]; then rm alive; sleep 3; ls; else while :; do echo > marker; sleep 1; done; fi"
+    async with Rig(tmp_path) as rig:
+        nodes = await rig.add_nodes("a")
+        spec = await rig.spec(1, "sh", "-c", script, before=before, checkpoint="files", restart_marker="marker")
+        checkpoint = await (run := rig.launch(spec, nodes)).cut()
+        await run.stop()
+        return "alive" in await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited))
+
+
+@known_issue("write-through-hard-link-misses-original")
+@in_a_loop
+async def test_a_write_through_a_link_to_a_file_outside_reaches_it_or_fails_the_job(tmp_path):
+    async with running_job(tmp_path) as job:
+        (rank,) = await job.start(1)
+        with tempfile.NamedTemporaryFile(dir="/var/tmp") as original:
+            printed = await rank.shell(f"ln {original.name} link; echo new >> link || true; cat {original.name}")
+        return printed == "new\n" or bool(job.failures)
+
+
+@known_issue("mapped-large-flag-shows-early")
+@in_a_loop
+async def test_a_long_flag_that_is_written_again_shows_only_after_its_data(tmp_path):
+    async with running_job(tmp_path) as job:
+        a, b = await job.start(2, delay_s=0.1)
+        await a("fd = os.open('d', os.O_RDWR | os.O_CREAT); os.write(fd, bytes(4 << 20))")
+        await b("import mmap; view = mmap.mmap(os.open('d', 0), 0, prot=mmap.PROT_READ)")
+        watching = asyncio.create_task(b("while not (turn := view[65536]): pass\nis_there = view[turn << 20] == turn"))
+        await asyncio.sleep(1)
+        write = "[os.pwrite(fd, bytes([turn]) * 4096, at) for at in (turn << 20, 65536)], time.sleep(0.1)"
+        await asyncio.gather(a(f"for turn in (1, 2, 3): {write}"), watching)
+        return await b("is_there")
+
+
+@known_issue("old-kernel-lets-raw-call-see-site")
+@in_a_loop
+async def test_a_raw_look_on_an_old_kernel_finds_the_jobs_copy_or_fails_the_job(tmp_path, monkeypatch):
+    monkeypatch.setattr(filters, "can_notify", lambda: False)
+    async with running_job(tmp_path) as job:
+        (job.inputs / "data").touch()
+        finder = build_with_path(tmp_path, job.inputs / "data", "raw(SYS_stat, PATH, &status, 0) ?: status.st_size")
+        (rank,) = await job.start(1)
+        return await rank.shell(f"printf 1234567 > data; {finder} || echo $?") == "7\n" or bool(job.failures)
+
+
+@known_issue("untraced-tool-sees-the-node")
+@in_a_loop
+async def test_a_static_program_that_cannot_be_traced_sees_the_ranks_first_account(tmp_path, monkeypatch):
+    monkeypatch.setattr(tracer, "_ptrace", lambda *_: -1)
+    async with running_job(tmp_path) as job:
+        (rank,) = await job.start(1)
+        owner.publish(Path(job.environment(0)["TOWLINE_RUN_DIR"]), 0, (4242, 4343))
+        return await rank.shell("busybox id -u") == "4242\n"
+
+
+@known_issue("many-nodes-share-process-ids")
+def test_300_like_nodes_give_out_different_ids_after_a_move():
+    held = [first_generation(node) for node in range(300)]
+    return len({PidTable(next_generation(node, held[-1], held)).program_pid(1000) for node in range(300)}) == 300
