@@ -2,6 +2,14 @@
 
 What is left of [move-rearms-epoll-and-repeats-sigchld](move-rearms-epoll-and-repeats-sigchld.md), found by the model that fixed it.
 
-**Open.** The kernel does not show which edge waits, so `pilot/image/epolls.py` keeps all of them if any does. None is lost.
+**Cause.** The kernel does not show which edge waits, so all were kept if any did. And a capture emptied and refilled each pipe, which made a new edge
+even with no move.
+
+**Fix.** The parked process takes the waiting events, which names their watches, and sets those watches again (`pilot/image/epolls.py`). A pipe is copied
+with `tee`. The test is `test_an_epoll_keeps_the_edges_that_wait_and_no_others` in `tests/image/test_resources.py`.
+
+**Open** for an epoll in which two watches have the same data, or one is exclusive or has lost its descriptor. An event then does not name its watch, or
+cannot be brought back, and a wrong guess would lose an edge. Giving a watch other data for the look would itself make an edge. An edge of a pipe's
+writing end, of a timer or of a hang-up may also come once more.
 
 **Test.** `tests/known_issues/test_programs.py`.

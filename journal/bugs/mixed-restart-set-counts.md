@@ -8,7 +8,7 @@ it.
 **Fix.** `versions.py` counts how often each file is begun. A rank with no marker is ahead if it has written a file more often than the marker's
 writer has written its own of that name, or where there is none, once more than there have been sets. That set is passed over. It cannot see a rank
 that is ahead in a file which is written several times a set; markers for each rank remain the sure way. A program whose other ranks alone write a set
-at the start, with no marker, has every set passed over, and fails early with the remedy.
+at the start had every set passed over: see [workers-initial-state-fails-the-job](workers-initial-state-fails-the-job.md).
 
 **Tried and rejected.** Passing over a file that is written twice between two markers: the next set, with one write, is then accepted while still
 ahead. Comparing all files with their siblings: a progress file that rank 1 rewrites while rank 0 is held would spoil every set. Ordering writes and

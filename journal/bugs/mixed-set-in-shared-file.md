@@ -9,3 +9,7 @@ each set and another once more. The first byte never counts as ahead, since head
 say which rank made it.
 
 **Test.** `tests/files/test_restart_sets.py`, `test_so_is_one_whose_shared_file_has_a_part_from_the_next`.
+
+**Later.** A file that stayed open on one node was not known to be shared, since only closing named a rank. Each look now also finds the ranks that have it
+open. Counts are kept by byte, because neighbouring ranks' writes may come joined. The test is `test_so_is_one_whose_shared_file_stays_open_on_one_node`.
+What remains is [rank-ahead-passes-for-early-start](rank-ahead-passes-for-early-start.md).

@@ -9,3 +9,5 @@ Found by a model testing the core's checkpoints. Ranks on two machines had one p
 A `$TMPDIR` for each node would break the promise of one shared directory. An id has no more bits, so nodes share generations once there are more nodes than free ones: over 511 at the first launch, or over about 255 after a move. Ids within a rank stay distinct even then.
 
 **Test.** `tests/image/test_scripts.py` and `test_processes.py`.
+
+The limit on nodes is [many-nodes-share-process-ids](many-nodes-share-process-ids.md).

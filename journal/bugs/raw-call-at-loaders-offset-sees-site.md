@@ -11,4 +11,14 @@
 | Search programs for a `syscall` at those offsets | The two bytes occur by chance in large programs, and code made at run time is missed. |
 | Also compare the flags | The usual `O_RDONLY` with `O_CLOEXEC` is what the loader passes. |
 
-These were reasoned through, and none was built.
+The second was then built, by giving the filter no call site. On 32 shared cores, with real processes:
+
+| | Today | All to the proxy |
+|---|---|---|
+| 300 runs of `/bin/true` | 0.8 s | 1.8 s |
+| 20 starts of Python with three extension modules | 1.1 s | 1.8 s |
+| Failures of 100 `dlopen`s under a timer of 0.5 ms | 0 | 82 |
+
+That breaks ordinary programs, so it was undone. The others were only reasoned through.
+
+**Test.** `tests/known_issues/test_programs.py`.

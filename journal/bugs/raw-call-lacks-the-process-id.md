@@ -1,10 +1,22 @@
-# An inline system call does not know a rank's process id
+# An inline system call did not know a rank's process id
 
-Found by a model that tried to break the fix of [ranks-share-pid-and-temp-file](ranks-share-pid-and-temp-file.md).
+Found by a model that tried to break the fix of [ranks-share-pid-and-temp-file](ranks-share-pid-and-temp-file.md). Beyond a job's first node an inline
+`kill(getpid(), 0)` gave `ESRCH`, where `7f5d46f` needed a move for that. After a move it could reach a stranger that had the old id.
 
-**Open.** Ids are made up so that they last through moves and differ between nodes, and the library translates them. A call that does not pass it gives
-the kernel an id that it does not know. That used to need a move, and now also holds beyond the first node. The fix stays, since the bug that it ended
-gave wrong answers to ordinary scripts. [first-launch-breaks-process-ids](first-launch-breaks-process-ids.md) has the shapes that are mended. A pid
-namespace would end it, but needs privileges.
+**Cause.** Ids are made up so that they last through moves and differ between nodes, and only the library translated them.
 
-**Test.** `tests/known_issues/test_programs.py`.
+**Fix.** The seccomp filter hands a call to the proxy if it names an id above the kernel's, or one within three ranges around the ids that restored
+processes had on a first node. The proxy cannot change a held call, so it traces the thread, has the call made again with the kernel's ids, and lets go
+(`pilot/files/raw_ids.py`, `tracer.py`). Where it may not trace, the job fails with the cause. Static programs get the same table of calls.
+
+**Cost.** A trip to the proxy for such a call, and for the library's own if a new process's id happens to lie in those ranges. A timer of 0.9 ms breaks most
+trips off, so that 50 calls took up to 39 s, with right results. The filter has room for three loaders' call sites, where it had four.
+
+| Option that lost, by reasoning | Why |
+|---|---|
+| `SIGSYS` and a handler in the library | gfortran's runtime takes that signal, and a thread that blocks it dies. |
+| The proxy makes the call itself | A signal would have the wrong sender, and `wait4` or `ptrace` cannot be made for another. |
+
+What remains is [raw-call-gives-the-nodes-id](raw-call-gives-the-nodes-id.md) and [old-kernel-lets-raw-call-see-site](old-kernel-lets-raw-call-see-site.md).
+
+**Test.** `tests/image/test_scripts.py`, the two tests of inline calls.

@@ -9,3 +9,7 @@ tells them apart.
 Dropping what the restarted program prints again fails too: a model that prints the same line at each step would lose true output, and a
 banner hides the overlap. Losing lines is worse than repeating them, as a restart by hand under `mpiexec` does. `--checkpoint process`
 has no such fault, nor has a program that writes its marker before the next step's line.
+
+The two programs were built. Their `strace` records up to the marker are equal byte for byte, and after a restart one prints `3 4` and the other `4`.
+
+**Test.** `tests/known_issues/test_programs.py`.

@@ -1,6 +1,17 @@
-# A listing of `/dev/shm` misses another node's files
+# A listing of `/dev/shm` missed another node's files
 
-**Open.** Found by the model that fixed [shm-file-is-absent-on-other-node](shm-file-is-absent-on-other-node.md), and reproduced.
+Found by the model that fixed [shm-file-is-absent-on-other-node](shm-file-is-absent-on-other-node.md). A `glob` found nothing, and the rank took its default.
 
-Only a look by name asks the other nodes. A listing does not show which name the program wants. Failing it whenever another node has any
-file there would fail jobs in which each rank rightly globs for its own. No fix was built.
+**Cause.** Only a look by name asked the other nodes.
+
+**Fix.** A listing asks them too, and shows their ranks' files as one node would. The process may then `stat` them, so `ls -l` and `find` work. Opening
+one fails the job, as on one node. The names and sizes come from empty files in the run directory (`pilot/files/shared_memory.py`). Jobs of earlier
+releases are as they were.
+
+**Cost.** A round trip for each such listing. A job that takes every name in the listing for its own, and was right only because each rank had a node to
+itself, now fails as it does with two ranks on a node.
+
+**Options that lost.** Failing at the listing would fail ranks that rightly glob for their own. Stand-ins in `/dev/shm` itself would take the name from a rank
+that stages its own copy.
+
+**Test.** `tests/files/test_refusals.py`, `test_a_listing_of_shared_memory_shows_another_nodes_file`.

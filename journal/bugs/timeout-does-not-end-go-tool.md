@@ -6,6 +6,7 @@ Found by a model testing the core's checkpoints. `timeout` and `kill` did not en
 
 **Fix.** The tracer turns a stand-in back into the real signal, and what the tool sends into a stand-in. It first has the tool put the ignored signals back to their defaults, since Go keeps SIGINT and SIGHUP ignored if it finds them so.
 
-On a node that forbids tracing, only SIGKILL ends a Go tool.
+Where tracing fails, the proxy leaves a note in the run directory. The process then puts SIGINT and SIGHUP back to their defaults before it starts the tool, and from
+then on `kill` sends the real signal before the stand-in. All other processes ignore the real one.
 
 **Test.** `tests/files/test_unobserved.py`.

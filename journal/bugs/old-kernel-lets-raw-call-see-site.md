@@ -1,0 +1,11 @@
+# Before Linux 5.8, a raw system call can see the node's own files and ids
+
+Admitted by the manual, and reproduced by a model that fixed bugs, with the filter of such a kernel.
+
+**Open.** That kernel can only allow a call or kill its process. An inline look at a path is allowed in a job that has the site's software, and reaches the node's
+file. An inline call with a made-up process id finds nobody. A raw mapping can keep old bytes ([files.md](../../docs/files.md#static-programs-go-programs-and-raw-system-calls)).
+
+Killing such looks in every job was built, and makes the test pass. It was undone: the filter cannot see the path, so it would also kill a tool that rightly reads the
+site's files, and any site's program that runs on a C library of its own.
+
+**Test.** `tests/known_issues/test_nodes.py`.

@@ -1,0 +1,12 @@
+# A rank that is always a set ahead can pass for one that wrote at the start too
+
+What is left of [mixed-restart-set-counts](mixed-restart-set-counts.md), found by the models that fixed it and tried to break it.
+
+**Open.** Holding the rank shows whether the marker waits for its write ([workers-initial-state-fails-the-job](workers-initial-state-fails-the-job.md)). That settles
+it for a file that is known to be a rank's state, by its number or by `--restart-files`. For any other, a marker that does not wait proves nothing: an
+output server's snapshot is written in just that way, and passing its sets over would fail a sound job. So from the second set on such a file is let through.
+
+By reading, the same goes for numbered files of which the marker's writer has none, and in a shared file for a part that is far smaller than the others, or
+if all other ranks are ahead and the marker's writer has only the first part.
+
+**Test.** `tests/known_issues/test_nodes.py`.

@@ -1,0 +1,9 @@
+# With `--checkpoint files`, a helper that no image can hold is gone after a restart
+
+What is left of [move-drops-helper-of-earlier-step](move-drops-helper-of-earlier-step.md), found by the model that fixed it.
+
+**Open.** The capture tries to save what `before` has left running. If that has a socket or a device, is static, or finds no spare memory, the set counts without
+it, and the pilot's log says so. Passing the set over would fail jobs with a monitor that they can do without, which may be why they chose this mode. Running
+`before` again could overwrite the restart files.
+
+**Test.** `tests/known_issues/test_nodes.py`.

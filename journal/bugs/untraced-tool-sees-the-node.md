@@ -1,0 +1,9 @@
+# Where `ptrace` is forbidden, a static tool has the node's user ids and signals
+
+What is left of [saved-user-id-is-stale-after-move](saved-user-id-is-stale-after-move.md) and [timeout-does-not-end-go-tool](timeout-does-not-end-go-tool.md), found
+by the model that fixed them.
+
+**Open.** Only the tracer can change what such a program's calls return, or send its signals on as stand-ins. So it sees the new account, and by reading, a SIGTERM that it
+sends to a dynamically linked process is ignored. Failing the job would turn away every tool that calls `stat` and does not care for the owner.
+
+**Test.** `tests/known_issues/test_nodes.py`.
