@@ -7,6 +7,9 @@ kernel gives a process whatever its account can read. Refusing the store's path 
 to the kernel itself, nor one that reads the site's credentials and asks the store. That would be a guard that only looks like one. Encrypting each
 user's data fails for the same reason: the proxy that holds the key has the same account.
 
-People who must not see each other's data need a deployment each, under their own accounts.
+Landlock needs no root, and was weighed but not built. Kernels before 5.13 lack it, so a job would be fenced at one site and not at the next. Nor does it stop a
+program from asking the queue, through its socket, to run a command under the same account outside the fence.
+
+`add-user` says so when the second person is let in. People who must not see each other's data need a deployment each, under their own accounts.
 
 **Test.** `tests/known_issues/test_deployments.py`.

@@ -7,7 +7,8 @@ watches it.
 
 Sending new files along is no safe fix. The other jobs of that directory and fetches into it also make files there, so a job's result
 would depend on its neighbours. A rollback would also have to bring each file again at the same step. It would take a command that names
-the file, with a record like that of signals, which is a new feature.
+the file, with a record like that of signals, which is a new feature. So no fix is possible for a file that is merely made: after `submit` has returned,
+the submitter's machine may be off.
 
 **Done.** `run` watches the top of each input directory, and names the first new file and the ways to stop the job (`cli/late_inputs.py`).
 

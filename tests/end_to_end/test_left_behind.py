@@ -245,3 +245,7 @@ def test_data_among_a_sites_software_must_not_change_over_a_move(lab, top):
     hurry.touch()
     lab.towline("wait", job.id, check=False)
     assert f"{data}, which the program reads, differs" in lab.towline("status", job.id).stdout
+
+
+def test_the_folder_that_mamba_run_lists_is_there_and_empty(run):
+    assert run("--", "sh", "-c", "ls ~/.cache/mamba/proc && echo listed") == "listed\n"

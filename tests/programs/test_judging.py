@@ -79,3 +79,13 @@ def test_a_sites_own_home_is_not_judged_as_the_submitters_if_the_job_has_that_ho
         (False, "data/x", Was.UNKNOWN),
     ]:
         assert LeftBehind(tmp_path, "east", {}, has_own_system=has_own_system).was(f"{tmp_path}/service/{name}") is was
+
+
+def test_an_installations_settings_for_network_devices_may_be_missing(tmp_path):
+    (tmp_path / "in").mkdir()
+    (settings := tmp_path / "mpi/etc/libnl").mkdir(parents=True)
+    (settings / "classid").touch()
+    (tmp_path / "mpi/lib/ucx").mkdir(parents=True)
+    (tmp_path / SURVEY_FILE).write_bytes(member(tmp_path / "in", "true", software="mine").bundle[SURVEY_FILE])
+    for path in (f"{settings}/classid", f"{tmp_path}/mpi/lib/ucx"):
+        assert LeftBehind(tmp_path, "east", {}, has_own_system=True).was(path) is Was.NOTHING

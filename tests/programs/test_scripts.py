@@ -219,3 +219,15 @@ def test_a_start_up_file_with_a_secret_stays_behind(home, tmp_path, place, line,
     script(tmp_path / "in/go", b"#!/bin/csh\necho\n")
     bundle, name = member(tmp_path / "in", "./go", software="mine").bundle, f"root{home}/{place}"
     assert bool(bundle.get(name, bundle.get(os.path.dirname(name)))) == travels
+
+
+def test_mamba_run_brings_its_environment_and_takes_no_lock(home, tmp_path, monkeypatch):
+    subprocess.run(["/usr/bin/python3", "-m", "venv", "--without-pip", prefix := home / "sci"], check=True)
+    (prefix / "conda-meta").mkdir()
+    script(home / "build/micromamba", b"#!/bin/sh\n")
+    monkeypatch.setenv("PATH", f"{home}/build:{os.environ['PATH']}")
+    words = ["micromamba", "run", "-p", str(prefix), "python"]
+    for command in (words, ["sh", "-c", " ".join(words)]):
+        found = member(tmp_path / "in", *command, software="mine")
+        assert prefix / "lib" in brought(found) and found.spec.env["MAMBA_USE_LOCKFILES"] == "false"
+    assert "MAMBA_USE_LOCKFILES" not in member(tmp_path / "in", "micromamba", "list").spec.env

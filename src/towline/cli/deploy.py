@@ -86,6 +86,7 @@ def add_user(name: str, directory: Path, admin: bool) -> None:
     """Issue a credential, and write a home for its holder in DIR."""
     deploy.export_person(Home(default_home()), Identity("admin" if admin else "user", name), directory)
     note(f"give {directory} to {name}, to use as TOWLINE_HOME")
+    note("all jobs run under one account, so their programs can read other users' data, and others' can read theirs")
 
 
 @click.command()

@@ -145,7 +145,7 @@ def _member(
     texts = [before or "", after or "", *(word for program in programs for word in program.argv)]
     _refuse_empty_cells(parameters, texts, resolver.code, directory, job.parameters or "")
     machine.shell.refuse_secrets(resolver.code, lambda: resolver.imported(texts), directory, texts, env)
-    env = machine.shell.tuning | env
+    env = machine.shell.tuning | resolver.variables() | env
     success = optional(job.success_text)
     spec = JobSpec(
         programs=programs,

@@ -19,7 +19,7 @@ from towline.programs.python import modules_in
 from towline.programs.shell_text import COMMAND_START, LONGEST_LINE, SHELL, code_lines, read_script
 from towline.programs.vendor import suits_any_vendor
 from towline.protocol.base import Refusal
-from towline.protocol.jobs import BuiltWith, Mpi, Program
+from towline.protocol.jobs import WRITABLE_VARIABLE, BuiltWith, Mpi, Program
 from towline.protocol.software import SITES_COMMAND
 
 # These run what their arguments name, and are taken from where they are installed.
@@ -68,6 +68,7 @@ class Resolver:
             else:
                 self._add_shells_scripts("\n".join(" ".join(argv[at : at + 8]) for at in range(len(argv))))
                 self._commands.reader.start_csh(" ".join(argv[:3]))
+                self._commands.reader.activate(" ".join(argv[:8]))
                 self.add_command_line(argv[1:], is_python=path.name.startswith("python"))
         except OSError as error:
             raise Refusal(f"cannot read {error.filename}: {error.strerror}") from None
@@ -95,6 +96,11 @@ class Resolver:
     def imported(self, texts: Sequence[str]) -> set[Path]:
         """The submitter's own Python modules that the job's code or these commands import."""
         return {path for python in self._commands.pythons for path in own_imports(python, self.code, texts)}
+
+    def variables(self) -> dict[str, str]:
+        """Those that the job needs besides the submitter's. `mamba run` fails if it can make no lock in ~/.cache."""
+        needs_lock = self._commands.reader.runs_in_mamba and WRITABLE_VARIABLE not in self._env
+        return {"MAMBA_USE_LOCKFILES": "false"} if needs_lock else {}
 
     def suits_any_vendor(self) -> bool:
         return suits_any_vendor(self._started, self._libraries)

@@ -36,6 +36,7 @@ _ACTIVATE = re.compile(
     r"\bactivate(?: +--?[\w-]+)* +([\w./+-]+)"
     r"|\b(?:conda|mamba|micromamba) +run\b.*? (?:-[np]|--name|--prefix)[ =]+(\S+)"
 )
+_MAMBA_RUN = re.compile(r"mamba +run\b")
 _CONDA_ROOT = re.compile(
     r"(/[\w./+-]+)/(?:(?:conda)?bin/(?:activate|conda|mamba)|etc/profile\.d/(?:conda|mamba)\.c?sh)\b"
 )
@@ -77,6 +78,7 @@ class ShellReader:
         self._conda_roots: dict[str, None] = {}
         self.searched: dict[Path, None] = {}  # what the scripts put on PATH
         self.activated: dict[Path, None] = {}  # the `bin` folders of conda environments
+        self.runs_in_mamba = False
         self.sourced: dict[Path, str] = {}  # each with its text as `read` gives it
         self.start_up: set[Path] = set()  # those of them that a shell reads unasked
 
@@ -121,13 +123,18 @@ class ShellReader:
             self._source(self._directory / name)
         for name in filter(LOGIN_FILE.fullmatch, _DOT_FILE.findall(text)):  # however the script gets to it
             self._source(Path(self._env.get("HOME", "/"), name))
-        for names in _ACTIVATE.findall(text):
+        self.activate(text)
+        return text
+
+    def activate(self, command: str) -> None:
+        """If the command enters a conda environment."""
+        self.runs_in_mamba |= bool(_MAMBA_RUN.search(command))
+        for names in _ACTIVATE.findall(command):
             if prefix := next(
                 (each for each in self._environments("".join(names)) if os.path.isdir(each / "conda-meta")), None
             ):
                 self.activated[prefix / "bin"] = None
                 self.search(str(prefix / "bin"))
-        return text
 
     def search(self, *entries: str) -> None:
         folders = (Path(os.path.normpath(self._directory / entry)) for entry in entries if _UNKNOWN not in entry)

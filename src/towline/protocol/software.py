@@ -52,6 +52,7 @@ MACHINES_PATH = re.compile(
     r"|pbs\.conf|towline)(/.*)?"
     # Caches that programs are known to rebuild from their inputs.
     r"|.*/(__pycache__|\.terminfo|\.nv|\.fontconfig|\.?cache/(fontconfig|matplotlib|pip|numba|ccache|fenics|pyop2))(/.*)?"
+    r"|.*/\.cache/mamba/proc(/.*)?"
 )
 # These suit only the C library that they were made for.
 LIBC_DATA = re.compile(r"/usr/(lib|share)/locale(-langpack)?(/.*)?|/etc/locale\.alias|.*/gconv(/.*)?")

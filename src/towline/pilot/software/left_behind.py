@@ -41,6 +41,7 @@ from towline.protocol.software import (
 # Paths about a machine's own devices and identity. Programs probe for them, and may rightly find them missing.
 _OF_THE_MACHINE = re.compile(
     rf"{MACHINES_PATH.pattern}|/(usr/)?s?bin/(nvidia-smi|lsb_release)"
+    r"|.*/etc/(libnl(-3)?|libibverbs\.d|rdma|ucx)(/.*)?|.*/lib(64)?/(ucx|libibverbs)(/.*)?"  # as in conda's packages
     r"|.*/lib(cuda|nvidia-[\w-]+|amdhip64|hsa-runtime64|ze_loader|OpenCL|ibverbs|rdmacm|psm\w*|cxi|nss_\w+)\.so[\d.]*"
 )
 _GITS_SETTING = re.compile(r"\.(gitconfig|config/git(/.*)?)")

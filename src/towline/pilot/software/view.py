@@ -30,6 +30,7 @@ from towline.store.tree import MAX_LINKS, Directory, Entry, File, Symlink, is_wi
 
 # A site's program runs on the site's C library, and meets the submitter's system files only where the site lacks them.
 _FOR_ALL_PROGRAMS = re.compile(r"/(usr/(local/)?)?s?bin(/|$)|/etc/|/usr/share/zoneinfo/")
+_MAMBAS_PROCESSES = "/.cache/mamba/proc"  # `mamba run` must list this folder, and cannot make it
 _KERNELS = ("/proc/", "/sys/", "/dev/")
 
 
@@ -284,6 +285,8 @@ class View:
         path, is_here = found.shown, os.path.lexists(found.real)
         if is_here and not (Use.READ in use and os.path.isdir(found.real)):
             return found
+        if not is_here and path.endswith(_MAMBAS_PROCESSES):
+            return self._stand_in(path, path)
         if not is_here and path not in self._withheld and (setting := self.left_behind.sites_setting(path, own=own)):
             return Found("site", setting, setting)
         was = self.was(path, own=own)

@@ -1,0 +1,24 @@
+# Leads about the clients and the job's software
+
+Those that repeated have files in `bugs/`. These were tried by a model, and hold.
+
+| Lead | Result |
+|---|---|
+| Tables and job files as people save them | 139 variants of three samples were given to the readers. Each read as its original did, or was refused with the cause. Two messages name the line but only hint at the cause: a Markdown fence around a table, and `1.0` for a member. |
+| The 33 known bugs about software, under `--software site` | 25 were right. Six showed [two](bugs/sites-software-reads-two-versions.md) [bugs](bugs/sites-home-fails-sites-software.md). A script's own Python is the site's there, as promised, and a helper's private library fails the job with the remedy. |
+| `mpiexec` after `&&`, in a variable or after an assignment passes the refusal | It does. With two ranks in it the job fails, and the message names the second `MPI_Init`; Open MPI's fails for its shared mapping. With one rank it prints what the script prints under `mpiexec`. |
+| `--open-mpi` with a conda environment that has UCX, for a C program | Runs. For Python see [the bug](bugs/conda-open-mpi-fails-for-ucx.md). |
+| A Python with the usual tokens set imports xarray and mpi4py | Runs, so the check on `os.environ` does not turn such jobs away. |
+
+The other places that were suspected of the same mistakes as known bugs have been mended with those. They were checked by reading, and not run again.
+
+| Place | File in `bugs/` |
+|---|---|
+| `Drain`, `SetPriority` and `Steer` come twice; a file keeps its size and time | `late-cancel-kills-next-job`, `key-ignores-brought-directory` |
+| A link into the results; the mode of the user's folder | `link-into-results-dangles`, `fetch-opens-private-folder` |
+| A killed fetch forgets its intention | `killed-fetch-drops-appended-lines`, `edit-after-killed-fetch-is-overwritten` |
+| The success check passes over a file with an input's size and time | `old-log-passes-success-check` |
+| Output is cut short after 5 s; a rescue mixes versions; shown lines are never compared | `run-exits-0-with-stdout-lost`, `rescue-skips-linked-output`, `live-output-is-spliced` |
+| A lone member goes to `DIR` itself | `fetch-swaps-members-folders` |
+| `lib*.a` is hidden; any command is swapped | `listing-hides-your-files`, `script-chosen-python-replaced` |
+| A long search path is cut; programs share one folder of libraries | `long-stack-loses-library-folders`, `earlier-steps-library-is-loaded` |
