@@ -284,3 +284,15 @@ def test_a_new_leader_asks_for_no_more_workers_than_the_last_of_a_budget_can_win
     bench.tell(events.SiteChanged(site="pool", reachable=True, used_slot_hours=10 - left_slot_s / 3600))
     orders = bench.tell(*(events.JobSubmitted(job=str(job), user="ada", ranks=1) for job in range(100)))
     assert len(only(RequestPilot, orders + bench.wait(60))) == nodes
+
+
+@pytest.mark.parametrize("places", [[("a", "x", 2)], [("a", "x", 1), ("a", "y", 1)], [("a", "x", 1), ("b", "y", 1)]])
+def test_a_job_whose_start_breaks_off_tries_the_other_nodes_in_turn(places):
+    bench = Bench(**{name: site(slots_per_node=2, node_limit=2, max_nodes_per_pilot=2) for name in "ab"})
+    bench.tell(*(bench.running(*place) for place in places))
+    start(bench, bench.submit("has the name", 1))
+    tried = only(PlaceJob, bench.submit("1", 1))
+    for _ in range(3):
+        tried += only(PlaceJob, bench.tell(events.JobStopping(job="1"), events.JobVacated(job="1")) + bench.wait(30))
+    first, second, *others = [(order.shares[0].pilot, order.shares[0].node) for order in tried]
+    assert first != second and others == [first, second]

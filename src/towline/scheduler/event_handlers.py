@@ -191,13 +191,18 @@ class EventHandlers:
         state = self._state
         assert job.gang
         job.phase, job.wait.false_starts = "running", 0
+        job.wait.refused_by.clear()
         job.progress.base_s = job.cuts.saved_s + age_s / costs.slowdown(job, job.gang.sites)
         job.progress.at_s, job.stay.started_s = state.now_s, state.now_s
         self._transfers.started(job, age_s)
 
     def _broke(self, job: Job) -> None:
         state = self._state
-        if job.phase == "starting":
+        if job.phase == "starting" and job.gang:
+            nodes = {node for node, _ in job.gang.parts}
+            if not nodes.isdisjoint(job.wait.refused_by):  # no others were to be had, so all get a new turn
+                job.wait.refused_by.clear()
+            job.wait.refused_by |= nodes
             job.wait.false_starts += 1
             if job.wait.false_starts > FREE_FALSE_STARTS:
                 job.wait.retry_at_s = state.now_s + state.timing.lease_s * min(2.0**job.wait.false_starts / 64, 16)

@@ -80,7 +80,8 @@ class Room:
         gangs = [gang for site in fitting if (gang := self._gang({site: job.spec.ranks}, [site]))]
         if len(gangs) < 2:
             return gangs[0] if gangs else None
-        return max(gangs, key=lambda gang: costs.worth(job, gang, now_s))
+        untried = [gang for gang in gangs if job.wait.refused_by.isdisjoint(node for node, _ in gang.parts)]
+        return max(untried or gangs, key=lambda gang: costs.worth(job, gang, now_s))
 
     def across_sites(self) -> Gang | None:
         job = self._job
@@ -157,10 +158,18 @@ class Room:
                 offers.append((pilot, sum(ranks for _, ranks in parts), parts))
         return offers
 
+    def _best_offers_at(self, site: Site, wanted: int) -> list[tuple[Pilot, int, Parts]]:
+        """Leaves out the nodes on which the job's start has just broken off, if the others will do."""
+        offers, untried = self._offers_at(site), []
+        for pilot, _, offered in offers if self._job.wait.refused_by else ():
+            if parts := [part for part in offered if part[0] not in self._job.wait.refused_by]:
+                untried.append((pilot, sum(ranks for _, ranks in parts), parts))
+        return untried if untried and sum(ranks for _, ranks, _ in untried) >= wanted else offers
+
     def _parts_at(self, site: Site, wanted: int) -> Parts:
         """A gang lives as long as its shortest pilot, so it takes few pilots, with deadlines close together."""
         now_s = self._state.now_s
-        offers = sorted(self._offers_at(site), key=lambda offer: (-offer[0].deadline_s, -offer[1]))
+        offers = sorted(self._best_offers_at(site, wanted), key=lambda offer: (-offer[0].deadline_s, -offer[1]))
         covered = 0
         for pilot, ranks, _ in offers:
             covered += ranks
