@@ -1,6 +1,6 @@
 # Leads about the clients and the job's software
 
-Those that repeated have files in `bugs/`. These were tried by a model, and hold.
+Those that repeated have files in `bugs/`. These hold. A model ran each, unless its row says otherwise.
 
 | Lead | Result |
 |---|---|
@@ -9,6 +9,8 @@ Those that repeated have files in `bugs/`. These were tried by a model, and hold
 | `mpiexec` after `&&`, in a variable or after an assignment passes the refusal | It does. With two ranks in it the job fails, and the message names the second `MPI_Init`; Open MPI's fails for its shared mapping. With one rank it prints what the script prints under `mpiexec`. |
 | `--open-mpi` with a conda environment that has UCX, for a C program | Runs. For Python see [the bug](bugs/conda-open-mpi-fails-for-ucx.md). |
 | A Python with the usual tokens set imports xarray and mpi4py | Runs, so the check on `os.environ` does not turn such jobs away. |
+| `--input-from` splits hard links | By reading: it does, on purpose, as `cp` would. Each name has the right content, and a job that writes one must not change another that it took under a second pattern. |
+| After a keyed repeat of an old cycle, a new job's `--input-from forecast` means the newest cycle's | By reading: it does, as a name is promised to. Changing that was rejected in `key-refuses-repeated-cycle`. Use the ids that the repeat prints. |
 
 The other places that were suspected of the same mistakes as known bugs have been mended with those. They were checked by reading, and not run again.
 

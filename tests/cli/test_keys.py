@@ -214,3 +214,10 @@ def test_a_cycle_by_names_can_be_submitted_again(towline, client):
             yield client.submit(job_of(towline, key=f"a{number}", needs=["forecast"]))
 
     assert list(cycles()) == list(cycles()) == [["2"], ["3"], ["4"], ["5"]]
+
+
+def test_an_empty_list_means_no_job(client):
+    assert client.rerun([]) == client.cancel([]) == client.wait([]) == []
+    client.remove([])
+    assert list(client.watch([])) == [[]]
+    assert [job.id for job in client.jobs()] == ["1"]

@@ -1,10 +1,14 @@
+from pathlib import Path
+
 import click
+import msgspec
+import numpy
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from towline.cli.job_options import build_job
-from towline.client import Job, Refusal
+from towline.client import Command, Job, Refusal
 from towline.client.members import expand
 from towline.client.placeholders import fill, fill_command
 from towline.client.table import read_parameters
@@ -361,3 +365,26 @@ def test_a_variable_that_a_shell_would_change_is_refused_unless_it_is_in_single_
 def test_a_command_of_very_many_words_is_filled():
     names = [f"day{number}.nc" for number in range(60_000)]  # which took hours when each word looked at all before it
     assert fill_command(["./merge", *names, "{a}"], {"a": "x y"}) == ["./merge", *names, "x y"]
+
+
+def test_a_job_takes_the_numbers_and_paths_that_a_script_has(tmp_path):
+    plain = Job(
+        command=["echo", "in", "0.1"],
+        ranks=2,
+        array="3",
+        max_slowdown=1.5,
+        needs=[7],
+        bring=["b"],
+    )
+    job = Job(
+        command=["echo", Path("in"), numpy.float32(0.1)],
+        ranks=numpy.int64(2),
+        array=3,
+        max_slowdown=numpy.float32(1.5),
+        needs=numpy.arange(7, 8),
+        bring=Path("b"),
+    )
+    assert msgspec.json.encode(job) == msgspec.json.encode(plain)
+    assert Command(numpy.int64(1), Path("my model")).argv == ["my model"]
+    with pytest.raises(ValueError, match="`time`: '90' is not a duration"):
+        Job(command="true", ranks=1, time=90)

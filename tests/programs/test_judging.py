@@ -89,3 +89,10 @@ def test_an_installations_settings_for_network_devices_may_be_missing(tmp_path):
     (tmp_path / SURVEY_FILE).write_bytes(member(tmp_path / "in", "true", software="mine").bundle[SURVEY_FILE])
     for path in (f"{settings}/classid", f"{tmp_path}/mpi/lib/ucx"):
         assert LeftBehind(tmp_path, "east", {}, has_own_system=True).was(path) is Was.NOTHING
+
+
+def test_the_survey_knows_which_homes_there_are_wherever_the_submitters_is(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    (tmp_path / SURVEY_FILE).write_bytes(survey([tmp_path / "in"], (), (), (), {}))
+    monkeypatch.setattr("towline.pilot.software.left_behind._is_same", lambda *_: False)  # the site's /home is another
+    assert LeftBehind(tmp_path, "east", {}, has_own_system=True).was("/home/a-packager/lib/libz.so") is Was.NOTHING

@@ -120,7 +120,8 @@ class Client:
 
     def watch(self, ids: Sequence[JobId]) -> Iterator[list[JobStatus]]:
         """Yields the jobs now and after each change, until all have ended."""
-        return self._iterate(output.changes(self._session, listed(ids), removed_ok=True))
+        named = listed(ids)
+        return self._iterate(output.changes(self._session, named, removed_ok=True)) if named else iter([[]])
 
     def wait(self, ids: Sequence[JobId], timeout_s: float | None = None) -> list[JobStatus]:
         """Returns once all the jobs have ended, successfully or not, or raises TimeoutError."""
@@ -289,7 +290,8 @@ class Client:
         memory_per_rank_bytes: int | None = None,
     ) -> list[JobId]:
         """Submits ended jobs again, with the inputs that they had, and with any limits that are given here."""
-        named = self._run(find_ids(self._session, listed(ids)))
+        if not (named := self._run(find_ids(self._session, listed(ids)))):
+            return []
         request = api.Rerun(key=_once(), ids=named, from_checkpoint=from_checkpoint)
         request.max_time_s, request.memory_per_rank_bytes = max_time_s, memory_per_rank_bytes
         if from_checkpoint or max_time_s or memory_per_rank_bytes:

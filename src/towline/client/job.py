@@ -1,5 +1,6 @@
 """A job or an array as a user describes it: in a TOML file, on the command line or in Python."""
 
+import numbers
 import os
 import re
 import shlex
@@ -25,12 +26,36 @@ _PARSERS: dict[str, Callable[[str], object]] = {
     "max_uncopied": parse_duration,
     "memory_per_rank": parse_size,
 }
+_LISTS = ("bring", "sites", "templates", "needs", "input_from")
 _CHOICES = {"software": ("mine", "site"), "checkpoint": ("process", "files"), "vendors": ("one", "any")}
 _QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""")
 _WORD = re.compile(rf"(?:{_QUOTED.pattern}|\S)+", re.DOTALL)
 _EXPANSION = re.compile(r"`|\$(?=[\w{(])")
 _SHELL_SIGN = re.compile(rf"[<>|&;*?]|\[(?=.+\])|^[~#]|{_EXPANSION.pattern}")
 _SIGN_IN_VALUE = re.compile(r"\$(?=[A-Za-z_{(])|(?<![^:])~(?=/|$)")
+
+
+def _plain(value: object) -> object:
+    """Python's own type for a path, or for one of NumPy's numbers or arrays."""
+    if isinstance(value, os.PathLike):
+        return os.fspath(value)
+    if isinstance(value, list | tuple | range):
+        return list(map(_plain, value))
+    return value.tolist() if hasattr(value, "tolist") else value
+
+
+def _make_plain(described: "Command | Job") -> None:
+    """Nothing checks the types of what comes from Python."""
+    for field, given in msgspec.structs.asdict(described).items():
+        value = _plain(given)
+        if field in _PARSERS and isinstance(value, int | float):
+            value = str(value)
+        elif field in _LISTS and isinstance(value, str | int):
+            value = [value]
+        elif field == "command" and not isinstance(given, str | None):
+            words = [given] if isinstance(given, os.PathLike) else given
+            value = [str(word) if isinstance(word, numbers.Number) else os.fsdecode(word) for word in words]
+        setattr(described, field, value)
 
 
 def _check_values(described: "Command | Job") -> None:
@@ -68,6 +93,7 @@ class Command(msgspec.Struct, forbid_unknown_fields=True):
     memory_per_rank: str | None = None
 
     def __post_init__(self) -> None:
+        _make_plain(self)
         _check_values(self)
         if self.ranks < 1:
             raise ValueError("`ranks` must be at least 1")
@@ -127,13 +153,9 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     project: str = ""
 
     def __post_init__(self) -> None:
-        for field in ("bring", "sites", "templates", "needs", "input_from"):
-            if isinstance(value := getattr(self, field), str | int):  # from Python, where nothing checks the types
-                setattr(self, field, [value])
+        _make_plain(self)
         for field, value in msgspec.structs.asdict(self).items():
-            if isinstance(value, os.PathLike):
-                setattr(self, field, os.fspath(value))
-            elif field in _CHOICES and value is not None and value not in _CHOICES[field]:
+            if field in _CHOICES and value is not None and value not in _CHOICES[field]:
                 raise ValueError(f"`{field}` must be {' or '.join(map(repr, _CHOICES[field]))}")
         if self.programs and (self.command or self.ranks):
             raise ValueError("`programs` takes the place of `command` and `ranks`: give one or the other")

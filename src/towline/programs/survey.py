@@ -38,6 +38,7 @@ MOST_NAMES_IN_ONE = 100_000
 # pass. Listing a directory may take a round trip to a file server.
 MOST_NEARBY, MOST_OF_THE_SYSTEM, MOST_NAMES, MOST_S = 1_000, 3_000, 100_000, 2.0
 _MOST_IDENTITIES = 1_000
+_BUILDERS_HOMES = "/home"  # packaged programs probe the paths at which they were built, such as /home/conda
 _SYSTEM_TREES = ("/etc", "/usr", "/var")
 _NOT_WORTH_LISTING = re.compile(
     rf"^({MACHINES_PATH.pattern})$|{SECRET_PATH.pattern}"
@@ -163,7 +164,7 @@ def survey(
     parents = sorted({str(path.parent) for path in inputs})
     for path in {
         Path(os.path.realpath(each))
-        for each in (home, *parents, *searched, *_SYSTEM, *library_dirs, "/dev/shm", "/tmp")
+        for each in (home, *parents, *searched, *_SYSTEM, *library_dirs, "/dev/shm", "/tmp", _BUILDERS_HOMES)
     }:
         for directory in itertools.takewhile(lambda each: each not in known, map(str, (*reversed(path.parents), path))):
             surveyor.visit(directory)
