@@ -290,9 +290,11 @@ __attribute__((noinline)) static long make_link(struct call *call) {
 
 /* The kernel takes the loader or the restorer for a process's executable. The link is read through this library. */
 __attribute__((noinline)) static long execute_link(struct call *call) {
-    char program[PATH_MAX / 4] = "";
+    char program[PATH_MAX / 4] = "", kernels[sizeof program] = "";
     long length = readlink((char *)call->arg[0], program, sizeof program);
-    if (length > 0 && length < (long)sizeof program && !access(program, X_OK)) call->arg[0] = (long)program;
+    SYS(readlink, call->arg[0], kernels, sizeof kernels - 1);
+    if (length > 0 && length < (long)sizeof program && strcmp(program, kernels) && !access(program, X_OK))
+        call->arg[0] = (long)program;
     return needs_no_mapping(call) ? make_path_call(call) : with_mapped_paths(call, make_path_call);
 }
 

@@ -1,6 +1,8 @@
 """Scripts as people write them, under real proxies, moved between two nodes until they end."""
 
 import asyncio
+import secrets
+import socket
 import subprocess
 import sys
 
@@ -270,3 +272,20 @@ async def test_processor_times_in_proc_go_on(tmp_path):
 
 async def test_a_process_that_exits_after_a_move_frees_its_robust_mutex(tmp_path):
     assert await output_after_move(tmp_path, build("shared_mutex.c", tmp_path)) == "1\n"
+
+
+async def test_a_helper_that_cannot_be_restored_does_not_keep_the_ranks_from_restarting(tmp_path):
+    """It listens at an abstract address that is then taken."""
+    address = f"\0{secrets.token_hex()}"
+    helper = f"import socket, time; (s := socket.socket(1)).bind({address!r}); s.listen()"
+    helper += "; open('up', 'w'); time.sleep(600)"
+    before = f'{sys.executable} -c "{helper}" >&- 2>&- & until [ -e up ]; do sleep 0.05; done'
+    script = "if [ -e marker ]; then echo restarted; else while :; do echo > marker; sleep 0.2; done; fi"
+    async with Rig(tmp_path / "rig") as rig:
+        nodes = await rig.add_nodes("a")
+        spec = await rig.spec(1, "sh", "-c", script, before=before, checkpoint="files", restart_marker="marker")
+        checkpoint = await (run := rig.launch(spec, nodes)).cut()
+        await run.stop()
+        with socket.socket(socket.AF_UNIX) as taken:
+            taken.bind(address)
+            assert await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited)) == "restarted\n"

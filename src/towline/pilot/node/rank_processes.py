@@ -20,6 +20,7 @@ from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
 from towline.pilot.files import Workspace
 from towline.pilot.image import Processes, job_input, layout
 from towline.pilot.image.limits import lowered
+from towline.pilot.image.records import CannotRestore, NodeIsBusy
 from towline.pilot.node.cores import CoreClaim
 from towline.pilot.node.environment import build_environment, find_executable
 from towline.pilot.node.memory_use import use_above
@@ -121,8 +122,13 @@ class RankProcesses:
     async def load_helpers(self, saved: Sequence[Digest]) -> None:
         """They stay parked."""
         await self.processes.saved_ranks(saved)
-        if self.ranks_of("before"):
-            await self.load("before", saved)
+        try:
+            if self.ranks_of("before"):
+                await self.load("before", saved)
+        except NodeIsBusy:
+            raise
+        except CannotRestore as error:  # the ranks themselves can start on any node
+            log.warning("this restart lacks what `before` has left running: %s", error)
 
     async def _fetch(self, name: str) -> None:
         path = self._files.cwd / name
