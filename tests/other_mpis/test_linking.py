@@ -120,7 +120,9 @@ def test_the_address_sanitizer_reports_a_fault(towline):
         ("./model_$CASE; /usr/bin/python3 -c pass", "mpich"),
         ('"./${NAME}"; /usr/bin/python3 -c pass', "mpich"),
         ("/usr/bin/python3 -c \"import os; os.system(f'./model_{case}')\"", "mpich"),
+        ("/usr/bin/python3 -c \"import os; os.system('./model_' + case)\"", "mpich"),
         ("/usr/bin/python3 -c 'import dedalus' >out/$CASE", "openmpi4"),
+        ("mkdir -p ./out/$CASE ./$CASE; /usr/bin/python3 -c 'import dedalus'", "openmpi4"),
         ("/usr/bin/python3 -c 'import mpi4py' >./$CASE", "openmpi4"),
     ],
 )

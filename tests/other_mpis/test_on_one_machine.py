@@ -1,11 +1,12 @@
 """Programs built with Open MPI and Intel MPI give what their own launchers give."""
 
 import sys
+from pathlib import Path
 
 import pytest
 
 from tests.other_mpis.installations import FORTRAN_INTERFACES, MPIS, OPEN_MPI_5
-from tests.support.scenario import files_of
+from tests.support.scenario import compile_into, files_of
 
 CXX = """
 #include <iostream>
@@ -143,3 +144,11 @@ def test_a_module_of_open_mpis_that_no_submission_can_see_fails_with_a_remedy_th
 def test_a_job_with_no_mpi_gets_the_rank_under_either_launchers_name(towline):
     towline.script("farm.sh", "echo $OMPI_COMM_WORLD_RANK/$OMPI_COMM_WORLD_SIZE $PMI_RANK")
     assert sorted(towline("run", "-n", 2, "./farm.sh").stdout.splitlines()) == ["0/2 0", "1/2 1"]
+
+
+def test_a_program_of_mpichs_in_a_job_that_seemed_to_use_open_mpi_fails_with_a_remedy_that_works(towline):
+    compile_into(towline.cwd, "mpicc.mpich", Path(__file__).parents[1] / "upgrade/programs/sums.c")
+    start = "import os; os.execv(name := 'ledom/.'[::-1], [name, '1'])"
+    failed = towline("run", "-n", 2, "--", "/usr/bin/python3", "-c", start, status=1)
+    assert "Give the path of a program that is built with MPICH in full" in failed.stderr
+    towline("run", "-n", 2, "--", "/usr/bin/python3", "-c", start, "./model")

@@ -1,5 +1,7 @@
 /* The MPI calls that the fabric must know about under any library: those that block, and the start and the end. */
 #include "library.h"
+#include <fnmatch.h>
+#include <link.h>
 
 /* Python loads Open MPI where RTLD_NEXT does not look. */
 static void *find_hidden(const char *name) {
@@ -110,6 +112,19 @@ static void open_world(void) {
     collectives_note_world();
 }
 
+/* Code that is linked with the other MPI would pass that one's handles to this, or start it with no launcher. */
+static void refuse_other_mpi(void *caller) {
+    Dl_info info;
+    struct link_map *map;
+    if (!dladdr1(caller, &info, (void **)&map, RTLD_DL_LINKMAP)) return;
+    Elf64_Addr names = 0;
+    for (Elf64_Dyn *entry = map->l_ld; entry->d_tag; entry++)
+        if (entry->d_tag == DT_STRTAB) names = entry->d_un.d_ptr + (entry->d_un.d_ptr < map->l_addr ? map->l_addr : 0);
+    for (Elf64_Dyn *entry = map->l_ld; entry->d_tag; entry++)
+        if (entry->d_tag == DT_NEEDED && !fnmatch(OTHER_LIBRARY_FILES, (char *)names + entry->d_un.d_val, FNM_EXTMATCH))
+            die(STARTED_WITH_OTHER_LIBRARY);
+}
+
 /* A library's start and end lose some memory, partly in components that are gone when a sanitizer looks for leaks. */
 void __lsan_disable(void) __attribute__((weak)), __lsan_enable(void) __attribute__((weak));
 #define EXCUSING_LEAKS(expression) \
@@ -122,7 +137,7 @@ void __lsan_disable(void) __attribute__((weak)), __lsan_enable(void) __attribute
 
 #define STARTS(name) \
     EXPORT int name(ARGS(long)) { \
-        before_start(__builtin_return_address(0)); \
+        refuse_other_mpi(__builtin_return_address(0)); \
         int error = WHILE_BLOCKING(EXCUSING_LEAKS(HIDDEN(name)(ARGS()))); \
         after_start(); \
         if (!error) open_world(); \

@@ -80,7 +80,6 @@ uint64_t matched_word_of(handle comm, int rank);
 
 /* The rest is in each library's own folder, mostly in library.c. */
 
-void before_start(void *caller); /* of MPI_Init, with an address in the code that calls it */
 void after_start(void); /* of MPI_Init, even if that has failed */
 void prepare_world(void);
 void before_finalize(void);

@@ -6,6 +6,10 @@
 #define LIBRARY_FILE "libmpi.so.12"
 #define STARTED_WITHOUT_PROVIDER \
     "the program uses an MPI library other than MPICH: rebuild it with MPICH's compiler wrappers"
+#define OTHER_LIBRARY_FILES "libmpi.so.40"
+#define STARTED_WITH_OTHER_LIBRARY \
+    "code that is built with Open MPI started MPI, but nothing at submission showed that the job uses Open MPI. " \
+    "Submit it with --open-mpi DIR, where DIR holds that Open MPI, such as /usr"
 /* A user who sets such a variable wants the library's own collectives. */
 #define ALGORITHM_VARIABLES "MPIR_CVAR_*_@(ALGORITHM|JSON_FILE|SHORT_MSG_SIZE)=*"
 /* For the calls of MPI 4 whose names end in _c. */

@@ -2,21 +2,6 @@
 #include "fabric/libfabric/provider.h"
 #include "fabric/mpi/collectives.h"
 #include "mpich.h"
-#include <link.h>
-
-/* MPICH's symbols come first, so a module that is linked with Open MPI would pass its handles to MPICH. */
-void before_start(void *caller) {
-    Dl_info info;
-    struct link_map *map;
-    if (!dladdr1(caller, &info, (void **)&map, RTLD_DL_LINKMAP)) return;
-    Elf64_Addr names = 0;
-    for (Elf64_Dyn *entry = map->l_ld; entry->d_tag; entry++)
-        if (entry->d_tag == DT_STRTAB) names = entry->d_un.d_ptr + (entry->d_un.d_ptr < map->l_addr ? map->l_addr : 0);
-    for (Elf64_Dyn *entry = map->l_ld; entry->d_tag; entry++)
-        if (entry->d_tag == DT_NEEDED && !strcmp((char *)names + entry->d_un.d_val, "libmpi.so.40"))
-            die("code that is built with Open MPI started MPI, but nothing at submission showed that the job uses Open "
-                "MPI. Submit it with --open-mpi DIR, where DIR holds that Open MPI, such as /usr");
-}
 
 void after_start(void) { slab_is_done(); }
 

@@ -5,6 +5,10 @@
 #define LIBRARY_NAME "Open MPI"
 #define LIBRARY_FILE "libmpi.so.40"
 #define STARTED_WITHOUT_PROVIDER "this Open MPI has started without Towline's provider. Submit the job with --open-mpi"
+#define OTHER_LIBRARY_FILES "libmpi?(ch).so.12"
+#define STARTED_WITH_OTHER_LIBRARY \
+    "code that is built with MPICH started MPI, but at submission the job seemed to use Open MPI. Give the path of " \
+    "a program that is built with MPICH in full in the job's command or script, and leave out --open-mpi"
 /* A user who sets such a variable wants the library's own collectives. */
 #define ALGORITHM_VARIABLES "OMPI_MCA_coll_tuned_*=*"
 #define IF_WIDE_COUNTS(...)

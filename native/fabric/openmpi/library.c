@@ -5,8 +5,6 @@
 
 enum { MPI_COMBINER_NAMED, MPI_COMBINER_DUP, MPI_COMBINER_CONTIGUOUS };
 
-void before_start(void *caller) { (void)caller; }
-
 void after_start(void) {}
 
 void report_error(handle comm, int error) { LIBRARY(MPI_Comm_call_errhandler, comm, error); }

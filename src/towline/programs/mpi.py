@@ -16,6 +16,7 @@ from towline.host.elf import Loaded
 from towline.programs import parts
 from towline.programs.elf import OPEN_MPI_LIBRARY, Binary, LibraryPath, find_library
 from towline.programs.parts import Part
+from towline.programs.shell_text import COMMAND_START
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import BuiltWith, Mpi
 from towline.protocol.software import OPEN_MPI_COMPONENTS
@@ -27,7 +28,10 @@ _COMPONENT = re.compile(
     r"|reachable_weighted|pmix_(ext|pmix)\dx|ess_pmi|schizo_(flux|ompi|orte)|state_app|errmgr_default_app)\.so"
 )
 _COMPONENT_DIRS = ("openmpi", "openmpi/lib/openmpi3", "openmpi3")  # beside the library: upstream's, and Debian's
-_VARIABLE_PART = re.compile(r"\$\w+|\$?\{[^{}\n]{0,80}\}|\$\([^()\n]{0,80}\)|%[sd]")
+_VARIABLE_PART = re.compile(
+    r"\$\w+|\$?\{[^{}\n]{0,80}\}|\$\([^()\n]{0,80}\)|%[sd]"
+    r"""|["'] ?\+ ?[\w.\[\]()]{1,80}(?: ?\+ ?["'])?"""  # as in "./model_" + case
+)
 _REMEDY = (
     "Submit it with --open-mpi DIR, where DIR holds an Open MPI 4.1 or 5 that has libfabric, such as Debian's or that "
     "of `conda create -p DIR -c conda-forge openmpi=5`. The program need not be rebuilt"
@@ -107,9 +111,10 @@ def spelt_out_in(texts: Iterable[str]) -> Callable[[Path], bool]:
     for text in texts:
         if "mpi4py" in text:
             return lambda _: False
-        for word in re.findall(r"[\w./*+-]+", _VARIABLE_PART.sub("*", text.replace('"', ""))):
-            if (name := os.path.basename(word)).strip("*") or word.startswith("./"):
-                patterns.add(name)
+        code = _VARIABLE_PART.sub("*", text).replace('"', "")
+        patterns.update(name for name in re.findall(r"[\w.*+-]+(?![\w.*+/-])", code) if name.strip("*"))
+        if re.search(rf"{COMMAND_START}\./\*+(?![\w.*+/-])", code, re.MULTILINE):  # a command such as ./$EXE
+            patterns.add("*")
     return lambda path: any(fnmatch.fnmatchcase(path.name, each) for each in patterns)
 
 
