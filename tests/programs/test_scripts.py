@@ -231,3 +231,19 @@ def test_mamba_run_brings_its_environment_and_takes_no_lock(home, tmp_path, monk
         found = member(tmp_path / "in", *command, software="mine")
         assert prefix / "lib" in brought(found) and found.spec.env["MAMBA_USE_LOCKFILES"] == "false"
     assert "MAMBA_USE_LOCKFILES" not in member(tmp_path / "in", "micromamba", "list").spec.env
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "export PATH=/usr/bin:/bin\nbash <<END\nmodule load netcdf\nEND",
+        "env -i bash <<END\nmodule load netcdf\nEND",
+        "echo $((1<<bits))\ntype module && module load netcdf",
+    ],
+)
+def test_a_call_that_works_here_and_that_no_node_could_watch_for_is_refused(tmp_path, monkeypatch, lines):
+    monkeypatch.delenv("BASH_FUNC_module%%", raising=False)
+    monkeypatch.setenv("MODULEPATH", "/opt/modules")
+    script(tmp_path / "go", f"#!/bin/bash\n{lines}\n".encode())
+    with pytest.raises(Refusal, match="calls `module load`"):
+        member(tmp_path, "./go")

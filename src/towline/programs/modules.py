@@ -24,6 +24,7 @@ _SETS_UP = re.compile(
 )
 _SET_BY_MODULES = ("BASH_FUNC_module%%", "MODULEPATH", "MODULESHOME", "LMOD_CMD")
 _ASKS = re.compile(r"\b(?:command[ \t]+-[vV]|type|which|hash|declare|typeset)(?:[ \t]+-\w+)*[ \t]+(?:module|ml)\b")
+_DROPS_PATH = re.compile(r"\b(?:PATH=|setenv +PATH |set +path *=)(?![^\n;]*\$\{?(?:PATH|path)\b)|\benv +-i\b")
 _CASE = re.compile(
     r"\bcase[ \t][^\n]{1,200}?[ \t]in\b.{0,20000}?\besac\b|\bswitch[ \t]*\(.{0,20000}?\bendsw\b", re.DOTALL
 )
@@ -41,25 +42,28 @@ class ModuleCalls:
         self.works_in_bash = "BASH_FUNC_module%%" in os.environ and not is_elsewhere
         # Where there are modules, one of a script's branches is for this machine, and a rank would not take it.
         self._has_modules = any(name in os.environ for name in _SET_BY_MODULES)
-        self._may_call = self._is_careful = False
+        self._is_careful = self._drops_path = False
+        self._doubtful: Refusal | None = None  # for a call that may never run
 
     @property
     def need_watching(self) -> bool:
         """Whether only running the job can tell. A script that asks whether there are modules must hear a no."""
-        return self._may_call and not self._is_careful
+        return self._doubtful is not None and not self._is_careful
 
     def check(self, text: str, what: str, *, is_sourced: bool = False) -> None:
         if (self.works_in_bash and "bash" in text.partition("\n")[0]) or sets_up_modules(text):
             return
         code = "\n".join(code_lines(text))
         self._is_careful |= bool(_ASKS.search(code))
-        if not self._call_in(code):
-            return
-        self._may_call, sure = True, without_here_documents(code)
-        if not self._has_modules:
-            sure = "" if is_sourced or _ASKS.search(code) else _CASE.sub("", sure)
-        if call := self._call_in(sure):
-            raise Refusal(f"{what} calls `{call}`, {MODULES_REMEDY}")
+        self._drops_path |= bool(_DROPS_PATH.search(code))
+        if call := self._call_in(code):
+            self._doubtful, sure = Refusal(f"{what} calls `{call}`, {MODULES_REMEDY}"), without_here_documents(code)
+            if not self._has_modules:
+                sure = "" if is_sourced or _ASKS.search(code) else _CASE.sub("", sure)
+            if self._call_in(sure):
+                raise self._doubtful
+        if self._doubtful and self._has_modules and (self._is_careful or self._drops_path):  # no node would see it
+            raise self._doubtful
 
     def _call_in(self, code: str) -> str | None:
         lines = (line for line in code.split("\n") if re.search(r"\b(module|ml)[ \t]", line))

@@ -60,10 +60,10 @@ def code_lines(text: str) -> list[str]:
 
 
 def without_here_documents(code: str) -> str:
-    kept, lines = [], iter(code.split("\n"))
+    kept, lines, ends = [], iter(code.split("\n")), set(map(str.strip, code.split("\n")))
     for line in lines:
         kept.append(line)
-        for end in _HERE_DOCUMENT.findall(line):
+        for end in filter(ends.__contains__, _HERE_DOCUMENT.findall(line)):  # unlike the shift in $((1<<bits))
             while next(lines, end).strip() != end:
                 pass
     return "\n".join(kept)
