@@ -9,6 +9,8 @@ pushes the last one out.
 **Fix.** `native/fabric/openmpi/transfers.c` keeps that error from the handler and tries again, which reads the list anew. The 65th error is
 reported.
 
+Later, 40 runs of that stress and 100 of a plain put passed on a loaded machine.
+
 **Not taken.** Attaching the whole address space once would also lift the library's limit of 64 regions, but its cache would use that
 registration for every later window, and no access would be checked.
 

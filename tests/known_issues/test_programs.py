@@ -112,6 +112,12 @@ def test_a_delete_callback_of_the_world_opens_a_file_under_intel_mpi(towline):
     return runs_right(towline, "-n", 1, "./model")
 
 
+@known_issue("intel-aliased-collective-is-accepted")
+def test_a_sum_whose_input_is_its_output_is_an_error_under_intel_mpi(towline):
+    MPIS["intel"].build(PROGRAMS / "same_buffer.c", towline.cwd)
+    return runs_right(towline, "-n", 2, "./model")
+
+
 @known_issue("logical-accumulate-of-reals-aborts")
 def test_a_logical_accumulate_takes_a_real_type(two_sites, tmp_path):
     return prints_right(two_sites(), tmp_path / "in", "logical_accumulate.c")
