@@ -10,4 +10,4 @@ deployment that has really lost all its records has no use for that data. Record
 
 **Options.** The authority alone cannot be the id, since it is replaced with the credentials. So a store notes it again whenever its own records are served.
 
-**Test.** The last two tests of `tests/coordinator/test_whose_records.py`.
+**Test.** `test_a_new_deployment_does_not_take_...` and `test_a_store_tells_lost_records_...` in `tests/coordinator/test_whose_records.py`.

@@ -316,3 +316,34 @@ async def test_a_store_tells_lost_records_from_those_of_another_authority(stores
     assert await is_stranger()
     await admin(stores, "real").usage("a")  # the deployment has only replaced its credentials
     assert not await is_stranger()
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+async def test_an_empty_disk_adopts_records_of_another_authority_only_on_the_operators_word(stores, is_late):
+    await use_disk(stores, "theirs", "theirs")
+    await admin(stores, "theirs").usage("c")
+    shutil.rmtree(stores.home.credentials)
+    issue_all(stores.home)
+    for site in "abc":
+        stores.kill(site, 0, "gateway")
+        await stores.start(site, 0, "gateway")
+    await swap_disks(stores, "ab", shutil.rmtree)
+    stores.kill("c", 0)
+    consent = stores.home.path / "consent"
+    store = MirroredStore(SqliteStore(stores.home.path / "new"), stores.network("coordinator", "a"), consent)
+    stores.closing(store)
+    term = await store.campaign() if is_late else None
+    await stores.start("c", 0)
+    if term:
+        await term.ended()
+        await term.resign()
+    with pytest.raises(Deposed, match=r"store 0 at c was last served under other credentials.*create the file"):
+        while True:  # a term may begin before that store has answered
+            term = await store.campaign()
+            assert not await term.load()
+            await term.ended()
+            await term.resign()
+    consent.touch()
+    while read_meta(await (term := await store.campaign()).load()).id != "theirs":
+        await term.ended()
+        await term.resign()

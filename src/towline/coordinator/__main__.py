@@ -38,7 +38,7 @@ async def open_control_store(network: Network, index: int) -> ControlStore:
         from towline.coordinator.control.etcd import open_etcd  # grpc is slow to import
 
         return await open_etcd(home, index)
-    return MirroredStore(SqliteStore(path), network)
+    return MirroredStore(SqliteStore(path), network, path / "adopt-records")
 
 
 async def serve(home: Home, site: str, index: int) -> None:

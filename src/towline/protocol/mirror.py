@@ -18,6 +18,7 @@ class MirrorPage(Record):
     mark: MirrorMark
     records: dict[str, bytes] = {}  # in the order of their keys; empty at the end
     records_id: str = ""  # of the records that the server's data belongs to, if it has been told
+    had_other_authority: bool = False  # when those records were last served
 
 
 class UpdateMirror(Message):

@@ -16,6 +16,7 @@ MAX_BACKLOG_BYTES = 4 * MIRROR_PAGE_BYTES
 class Claim(NamedTuple):
     lineage: Lineage
     records_id: str  # of the records that the server's data belongs to, if it has been told
+    had_other_authority: bool  # when those records were last served
 
 
 async def ask_claim(server: Server) -> Claim:
@@ -26,7 +27,8 @@ async def ask_claim(server: Server) -> Claim:
     except Damaged:
         lineage = Lineage()
     # The server refuses older terms by its mark, so the mark's term stands even if the rest is worthless.
-    return Claim(lineage if lineage.mark == page.mark else Lineage(term=page.mark.term), page.records_id)
+    lineage = lineage if lineage.mark == page.mark else Lineage(term=page.mark.term)
+    return Claim(lineage, page.records_id, page.had_other_authority)
 
 
 async def read_all(server: Server, lineage: Lineage) -> CheckedRecords:

@@ -14,7 +14,7 @@ with one site, all are.
   damaged disk no term begins until a mirror has intact records. Mirrors are written afresh every few hours, so that
   damage does not wait in one unseen.
 - A mirror of another deployment's records counts as empty, and is never written. A disk that has no id yet takes that
-  of the mirrors, if they agree.
+  of the mirrors, if they agree. If one was last served under another authority, that takes the operator's word.
 
 Commits that are not replicated can be lost with the disk. `state/committed_statuses.py` shows users nothing that
 must last until it is replicated, and `state/rollback.py` recovers from the loss of the rest.
@@ -26,6 +26,7 @@ import itertools
 import logging
 import math
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import msgspec
 
@@ -58,11 +59,16 @@ class _Distrust:
     """The mirrors whose claims are worthless."""
 
     own_id: str
+    consent: Path | None  # if this file exists, records from under another authority are this deployment's
     damaged: set[Server] = field(default_factory=set)
     strangers: set[Lineage] = field(default_factory=set)  # of foreign records on servers that remember no id
 
     def is_foreign(self, claim: Claim) -> bool:
         return claim.lineage in self.strangers or (bool(self.own_id) and claim.records_id not in ("", self.own_id))
+
+    def awaits_consent(self, claim: Claim) -> bool:
+        """A reused `path` looks just like the last copy of records whose authority was lost with their disk."""
+        return claim.had_other_authority and not self.own_id and not (self.consent and self.consent.exists())
 
     def lineage(self, server: Server, claim: Claim) -> Lineage:
         if self.is_foreign(claim):
@@ -76,11 +82,17 @@ class _Distrust:
         if not self.own_id and len(set(owners.values())) > 1:
             listed = ", ".join(f"{server} has {owner[:8]}" for server, owner in owners.items())
             raise Deposed(f"the stores hold the records of several deployments ({listed}): give the strays empty paths")
+        if doubtful := [str(server) for server, claim in claims.items() if self.awaits_consent(claim)]:
+            raise Deposed(
+                f"the data at {', '.join(doubtful)} was last served under other credentials. If it is another "
+                "deployment's, give that server an empty `path`. If this deployment has lost its coordinator's disk "
+                f"and replaced all its credentials, create the file {self.consent}"
+            )
 
 
 class MirroredStore:
-    def __init__(self, local: ControlStore, network: Network) -> None:
-        self._local = local
+    def __init__(self, local: ControlStore, network: Network, consent: Path | None = None) -> None:
+        self._local, self._consent = local, consent
         self._fleet = Fleet(network)
         self._wait_s = network.deployment.timing.lease_s / 8
         self._copies = network.deployment.copies
@@ -112,7 +124,7 @@ class MirroredStore:
             own = check_records(records)
         except Damaged as damage:
             log.error("this disk is damaged, so the records must come from a mirror: %s", damage)
-        distrust = _Distrust(_lasting_id(own.records) if own else "")
+        distrust = _Distrust(_lasting_id(own.records) if own else "", self._consent)
         better, highest_term = await self._find_better(own, distrust)
         if term.number <= highest_term:
             term = await self._local.campaign(highest_term)
@@ -354,6 +366,8 @@ class MirroredTerm:
     async def _bring_up(self, mirror: Mirror) -> None:
         if not mirror.heard or mirror.base is None:  # it is a waste to load everything for one that is away
             claim = await ask_claim(mirror.server)
+            if self._distrust.awaits_consent(claim):
+                raise StoreError("it was last served under other credentials", "fenced")
             if self._distrust.is_foreign(claim):
                 mirror.heard = True
                 mirror.restart(None)

@@ -34,8 +34,12 @@ class Fence:
     @property
     def is_stranger(self) -> bool:
         """For a foreign server: whether nothing ties its data to this deployment, whatever records that has lost."""
-        is_only_the_buckets = self.owner_id != self.records_id
-        return is_only_the_buckets or self._index.facts.get("authority", self._authority_mark) != self._authority_mark
+        return self.owner_id != self.records_id or self.had_other_authority
+
+    @property
+    def had_other_authority(self) -> bool:
+        """When its own records were last served."""
+        return bool(self._index.facts.get("authority", self._authority_mark) != self._authority_mark)
 
     def is_foreign_to(self, leader: Leader) -> bool:
         if self._buckets_id not in ("", self.records_id, leader.records_id.value):

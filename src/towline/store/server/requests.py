@@ -266,7 +266,8 @@ class Requests:
                 collection, recent = self._store.collector.find(request.ticket), isinstance(request, SweepRecent)
                 return await uninterrupted(self._store.collector.sweep(collection, request.holds, only_recent=recent))
             case ReadMirror():
-                return replace(cast(MirrorPage, await self.mirror.answer(request)), records_id=self._fence.records_id)
+                page, fence = cast(MirrorPage, await self.mirror.answer(request)), self._fence
+                return replace(page, records_id=fence.records_id, had_other_authority=fence.had_other_authority)
             case UpdateMirror() | RefillMirror():
                 return await self.mirror.answer(request)
             case GetUsage():
