@@ -53,7 +53,7 @@ def test_a_file_that_went_beside_the_script_is_compared_whatever_is_added_there(
     (code / "ids").touch()
     assert client.submit(job) == first
     (code / "settings").write_text("2")
-    with pytest.raises(Refusal, match="a difference in the files beside its scripts or libraries"):
+    with pytest.raises(Refusal, match="a difference in the file settings, which went with it from beside its scripts"):
         client.submit(job)
 
 

@@ -344,10 +344,14 @@ def test_one_column_may_have_spaces_if_the_job_names_it(tmp_path):
     assert member.spec.programs[0].argv[1] == "2020-01-01 06:00"
 
 
-def test_a_placeholder_may_be_a_heading_with_its_unit():
-    values = {"dt_s": "600", "visc_m_2_s": "1.5", "t_end": "9", "depth": "4"}
+def test_a_placeholder_may_be_a_heading_with_its_unit(tmp_path):
+    (tmp_path / "p.csv").write_text("dt (s),visc [m^2/s],t.end,depth (%),x_0,max depth\n600,1.5,9,4,1,5\n")
+    [values] = read_parameters(tmp_path / "p.csv").values()
     assert fill("{dt (s)} {Visc [m^2/s]:.2f} {t.end} {depth (%)} {{dt (s)}}", values) == "600 1.50 9 4 {dt (s)}"
-    assert fill(code := "{print (x)} {depth++} {depth()} {t,end} {a[1]} {os.sep}", values) == code
+    assert (
+        fill(code := "{print (x)} {depth++} {depth()} {t,end} {x[0]} {max(depth)} {{x[0]}} {x.0} {os.sep}", values)
+        == code
+    )
     for wrong, meant in [("{dt (min)}", "dt_s"), ("{depth (m)}", "depth"), ("{t ennd}", "t_end")]:
         with pytest.raises(Refusal, match=f"there is no parameter .* Did you mean {{{meant}}}"):
             fill(wrong, values)

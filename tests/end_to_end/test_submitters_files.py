@@ -267,3 +267,10 @@ def test_import_never_misses_a_folder_that_stayed_behind(lab, run, top, software
     )
     assert run(*command, top / "code/main.py", "runs.low-res.config") == "none\n"
     assert run(*command, lab.shared / top.name / "code/main.py", "runs.high-res.config") == "2\n"
+
+
+def test_packages_of_any_name_are_listed_and_the_librarys_own_tries_fail_nothing(run, top):
+    main = "import copy, pickle, pkgutil, runs; print(*(each.name for each in pkgutil.iter_modules(runs.__path__)))"
+    packages = {f"code/runs/{name}/__init__.py": "" for name in ("2020", "base", "high-res")}
+    write(top, {"code/main.py": main, "code/org/notes": "", **packages})
+    assert run("--", PYTHON, top / "code/main.py") == "2020 base high-res\n"

@@ -8,12 +8,13 @@ import shlex
 from collections.abc import Iterator, Mapping
 from decimal import Decimal, InvalidOperation
 
-from towline.client.table import column_name
+from towline.client.table import Column, column_name
 from towline.protocol.base import Refusal
 
 Values = Mapping[str, str | None]  # None: the member's cell is empty
 
 _HEADING = r"[A-Za-z_](?:[\w -]|[./](?=\w))*(?:\([^{}():!\n]+\)|\[[^{}\[\]:!\n]+\])?"  # perhaps with a unit
+_WORDS = re.compile(r"[\w -]+")
 _INSIDE = rf"({_HEADING})(?:([:!])([^{{}}]*))?"
 _PLACEHOLDER = re.compile(rf"\{{(?P<escaped>\{{(?:\w+|{_HEADING})(?::[^{{}}]*)?\}})\}}|(?<!\$)\{{{_INSIDE}\}}")
 _FORMAT = re.compile(r"\+?(0?[1-9]\d?)?(d|(\.\d\d?)?[eEfg])")
@@ -39,9 +40,9 @@ def fill(text: str, values: Values, *, shell: bool = False) -> str:
         escaped, heading, mark, form = found.groups()
         if escaped:
             heading = escaped[1:-1].partition(":")[0]
-            return escaped if column_name(heading) in values or _complaint(escaped, heading, values) else found[0]
+            return escaped if _is_column(heading, values) or _complaint(escaped, heading, values) else found[0]
         name = column_name(heading)
-        if name not in values:
+        if not _is_column(heading, values):
             if (not mark or _ANY_FORMAT.fullmatch(form)) and (complaint := _complaint(found[0], heading, values)):
                 raise Refusal(complaint)
             return found[0]
@@ -57,6 +58,14 @@ def fill(text: str, values: Values, *, shell: bool = False) -> str:
         return value
 
     return _PLACEHOLDER.sub(replace, text)
+
+
+def _is_column(heading: str, values: Values) -> bool:
+    """With punctuation it must be the table's own heading, since `{x[0]}` and `{max(depth)}` are a program's syntax."""
+    if _WORDS.fullmatch(heading):
+        return column_name(heading) in values
+    headings = (each.heading for each in values if isinstance(each, Column))
+    return heading.lower().split() in (each.lower().split() for each in headings)
 
 
 def columns_named_in(text: str) -> set[str]:
@@ -118,7 +127,8 @@ def _complaint(placeholder: str, heading: str, values: Values) -> str | None:
     elif quantity := re.match(r"(.*) [(\[]", heading):  # the column may have another unit, or none
         likely = [each for each in values if f"{each}_".startswith(f"{column_name(quantity[1])}_")]
     else:
-        likely = difflib.get_close_matches(name, [each for each in values if "_" in each], 1, cutoff=0.9)
+        several = [each for each in values if "_" in each and _WORDS.fullmatch(heading)]
+        likely = difflib.get_close_matches(name, several, 1, cutoff=0.9)
     if likely:
         return f"there is no parameter {placeholder}. Did you mean {{{likely[0]}}}?"
     if not is_word:

@@ -36,6 +36,17 @@ class _Row(NamedTuple):
     width: int  # the number of cells, including those empty ones
 
 
+class Column(str):
+    """A column's name, which remembers its heading in the table."""
+
+    heading: str
+
+    def __new__(cls, heading: str) -> "Column":
+        column = super().__new__(cls, column_name(heading))
+        column.heading = heading
+        return column
+
+
 class _Mistake(Exception):
     def __init__(self, line: int, problem: str) -> None:
         super().__init__(f"line {line}: {problem}")
@@ -120,7 +131,7 @@ def _refuse_spaces_as_delimiters(rows: list[_Row]) -> None:
 
 
 def _header(row: _Row) -> list[str]:
-    names = [column_name(cell) for cell in row.cells]
+    names: list[str] = list(map(Column, row.cells))
     if names[0] in _ROW_LABELS:
         names[0] = ""
     for cell, name in list(zip(row.cells, names, strict=True))[not names[0] :]:

@@ -32,7 +32,7 @@ from towline.store.tree_in import TreeUploader, hash_files
 from towline.store.tree_scan import Scanned, Scanner, mark_shared
 
 _LOADERS_CACHE = f"{COPIES}/etc/ld.so.cache"  # it changes with any package, and the job's libraries count themselves
-_MOST_BESIDE_IDS = 50_000  # in one submission. Beyond that, only the first member with each bundle has them
+_MOST_BESIDE_IDS = 20_000  # in one submission. Beyond that, only the first member with each bundle has them
 
 
 class Submission:
@@ -145,16 +145,18 @@ def _identify(members: Sequence[Member], *, is_repeat: bool) -> None:
             files.pop(_LOADERS_CACHE, None)
             went = [source for name, source in bundle if name in member.notes and isinstance(source, Path)]
             beside = oldest_in(member.listable, files.values()) if is_repeat else went
-            ids[bundle] = hash_files(files), former, sorted(filter(None, map(_id_of, beside)))
+            ids[bundle] = hash_files(files), former, sorted(filter(None, (_id_of(each, is_repeat) for each in beside)))
         spec = member.spec
         spec.content_id, spec.former_content_id, beside_ids = ids[bundle]
         spec.needs_id, room = member.needs.id if member.needs else "", room - len(beside_ids)
         spec.beside_ids = beside_ids if is_first or room > 0 else []
 
 
-def _id_of(path: Path) -> str | None:
+def _id_of(path: Path, may_stay: bool) -> str | None:
+    """A hash, and after a space the name, for a refusal. The name of a file that may stay behind is never sent."""
+    name = "" if may_stay else os.fsencode(path.name).decode(errors="replace")[-40:]
     with contextlib.suppress(OSError, StoreError, Refusal):  # such as a log that is growing
-        return hash_files({f"{COPIES}{path}": path})[:16]
+        return hash_files({f"{COPIES}{path}": path})[:16] + f" {name}"
     return None
 
 

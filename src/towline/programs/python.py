@@ -145,9 +145,14 @@ def _namespaces_in(directory: str) -> list[str]:
 
 def _folders_in(directory: str) -> list[str]:
     with contextlib.suppress(OSError):
-        folders = (each for each in os.scandir(directory) if each.name.isidentifier() and each.is_dir())
+        folders = (each for each in os.scandir(directory) if each.is_dir() and _may_be_a_package(each))
         return sorted(each.path for each in folders if os.access(each.path, os.R_OK) and not parts.is_common(each.path))
     return []
+
+
+def _may_be_a_package(folder: os.DirEntry[str]) -> bool:
+    """`pkgutil` lists one of any name that has no dot, if it is marked as a package."""
+    return folder.name.isidentifier() or ("." not in folder.name and os.path.isfile(f"{folder.path}/__init__.py"))
 
 
 def _is_module(path: str) -> bool:

@@ -69,7 +69,9 @@ def _in_detail(spec: JobSpec, old: JobSpec) -> list[str]:
         spec, old = (replace(each, content_id="", needs_id="") for each in (spec, old))
     elif old.content_id == spec.former_content_id:
         spec = replace(spec, content_id=old.content_id)
-    is_beside_same = not spec.content_id or set(old.beside_ids) <= set(spec.beside_ids)
+    hashes = {each.partition(" ")[0] for each in spec.beside_ids}
+    went = (each.partition(" ") for each in old.beside_ids if spec.content_id)
+    changed = sorted(name for hashed, _, name in went if hashed not in hashes)
     # A needed job that has been removed since is missing from `spec`. But a name may have come to mean another job.
     other_needs = ["the jobs that it needs"] if spec.needs_id and not set(spec.needs) <= set(old.needs) else []
     spec, old = _comparable(spec), _comparable(old)
@@ -78,7 +80,7 @@ def _in_detail(spec: JobSpec, old: JobSpec) -> list[str]:
     return [
         *(f"the {_WORDS[name]}" if name in _WORDS else f"`{name}`" for name in names if name != "env"),
         *(f"the variable {name[:80]}" for name in variables),
-        *(() if is_beside_same else ["the files beside its scripts or libraries"]),
+        *(f"the file {name}, which went with it from beside its scripts or libraries" for name in changed),
     ] or other_needs
 
 

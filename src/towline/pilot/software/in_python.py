@@ -4,7 +4,7 @@ Python answers two kinds of question from its memory, where the proxy would not 
 
 - It copies the environment as it starts. For a variable that stayed behind as a secret, it now calls `getenv`.
 - Its import trusts one listing of each folder, which lacks the subfolders that stayed behind. Before it gives a module
-  up, it now looks for a subfolder of that name.
+  up, it now looks for a subfolder of that name, unless a module of the standard library is trying it as it loads.
 """
 
 import os
@@ -24,6 +24,12 @@ class Variables(dict):
             import ctypes
             ctypes.CDLL(None).getenv(name)
         raise KeyError(name)
+def is_only_tried():
+    frame = sys._getframe(2)
+    while frame.f_back and frame.f_code.co_filename.startswith("<frozen importlib"):
+        frame = frame.f_back
+    top, library = frame.f_globals.get("__name__", "").partition(".")[0], getattr(sys, "stdlib_module_names", ())
+    return frame.f_code.co_name == "<module>" and (top in library or top in ("copy", "pickle"))
 class Subfolders:
     partial = dict()
     @classmethod
@@ -31,7 +37,9 @@ class Subfolders:
         last = name.rpartition(".")[2]
         for entry in sys.path if path is None else path:
             finder = sys.path_importer_cache.get(entry) if isinstance(entry, str) else None
-            if hasattr(finder, "_path_cache") and cls.is_partial(entry) and os.path.isdir(entry + "/" + last):
+            if hasattr(finder, "_path_cache") and cls.is_partial(entry) and not is_only_tried():
+                if not os.path.isdir(entry + "/" + last):
+                    continue
                 finder._path_cache.add(last)
                 return sys.modules["_frozen_importlib_external"].PathFinder.find_spec(name, path, target)
     @classmethod
