@@ -6,7 +6,8 @@ hour, and the job then waited for a budget of which it had used under one per ce
 **Cause.** Bills are differences of stored Unix times. A step back between two terms shows at once, but one forward looks like an outage.
 
 **Fix.** The agent says how long ago a pilot's proxies began, which they count on a steady clock. If the record has the pilot running from over a lease
-before that, the difference is a step, and the times of the pilot and its jobs move by it. It is never taken for more than the gap between the terms.
+before that, the difference is a step, and the times of the pilot and its jobs move by it. It is never taken for more than the gaps between terms
+since the pilot was last checked. The first fix went by the last gap alone, and a model that tried to break it restarted twice before the agent was heard.
 The same moves `launched_at`, which a step back had left alone.
 
 **Options.** `launched_ago_s` was there already, but a restarted agent may count it from its own start. A real outage would then pass for a step, and go unbilled.

@@ -91,3 +91,17 @@ def test_a_step_of_the_clock_before_a_restart_is_not_billed(step_s, also):
     least_s = alive_s - (50 if step_s < 0 else 25)  # a step back hides the outage
     assert least_s < billed.slot_hours * 3600 / 2 < alive_s + 25
     assert least_s < first.ended_at - first.started_at < alive_s + 25
+
+
+def test_nor_is_one_that_two_terms_pass_over_before_the_agent_is_heard():
+    scene = Scene("ab", compute="b", budget_slot_hours=0.5)
+    job = scene.submit(ranks=2, steps=10_000)
+    scene.until_checkpoints(job, 2)
+    scene.replicas[0].host.wall_offset_s += 3600
+    scene.faults.strike("agent_crash", "b", 16)
+    for _ in range(2):
+        scene.faults.strike("coordinator_crash", "a", 0.1)
+        scene.wait(3)
+    scene.wait(60)
+    (billed,) = scene.ask(api.GetAccounts())
+    assert billed.slot_hours * 3600 / 2 < scene.kernel.now_s and scene.status(job).state == "running"

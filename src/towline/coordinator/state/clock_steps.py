@@ -10,7 +10,7 @@ from typing import Any
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Job, Pilot
 from towline.coordinator.state.tables import Tables
-from towline.protocol.base import JobId, PilotId
+from towline.protocol.base import JobId
 from towline.protocol.site import PilotNews
 
 
@@ -30,19 +30,22 @@ class StepsForward:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._inherited_until_at = context.tables.meta.committed_at
-        self._gap_s = context.unix_s - self._inherited_until_at  # no step is longer, however late some news comes
-        self._shifted_pilots: set[PilotId] = set()
         self._shifted_jobs: set[JobId] = set()  # a job may be on several pilots
+        for name, pilot in context.tables.pilots.items():
+            if pilot.started_at is not None:
+                pilot.unchecked_s += context.unix_s - self._inherited_until_at
+                context.tables.pilots.put(name, pilot)
 
     def follow(self, pilot: Pilot, news: PilotNews) -> None:
         """Moves the times of a pilot and its jobs, if it is recorded as running from before a proxy of it began."""
         context, until_at = self._context, self._inherited_until_at
-        if pilot.started_at is None or pilot.started_at > until_at or news.proxies_up_s is None:
+        if pilot.started_at is None or not pilot.unchecked_s or news.proxies_up_s is None:
             return
-        step_s = min(context.unix_s - news.proxies_up_s - pilot.started_at, self._gap_s)
-        if step_s < context.timing.lease_s or news.id in self._shifted_pilots:
+        step_s = min(context.unix_s - news.proxies_up_s - pilot.started_at, pilot.unchecked_s)  # the news may be late
+        pilot.unchecked_s = 0.0
+        context.tables.pilots.put(news.id, pilot)
+        if step_s < context.timing.lease_s:
             return
-        self._shifted_pilots.add(news.id)
         _shift_pilot(context.tables, pilot, step_s)
         if news.id in context.unseen_pilots:
             context.unseen_pilots[news.id] += step_s

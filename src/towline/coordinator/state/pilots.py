@@ -180,10 +180,12 @@ class Pilots:
 
     def _as_of_now(self, pilot: Pilot) -> PilotNews:
         """The pilot's stored news with its durations updated: a guess until the agent's hello replaces it."""
-        unix_s = self._context.tables.meta.committed_at
-        age_s = self._context.inherited_age_s(pilot.started_at or pilot.requested_at)
+        unix_s = (
+            self._context.unix_s - pilot.unchecked_s if pilot.started_at else self._context.tables.meta.committed_at
+        )
+        age_s = max(0.0, unix_s - (pilot.started_at or pilot.requested_at))
         ends_in_s = None if pilot.deadline_at is None else max(0.0, pilot.deadline_at - unix_s)
-        launched_ago_s = pilot.launched_at and self._context.inherited_age_s(pilot.launched_at)
+        launched_ago_s = pilot.launched_at and max(0.0, unix_s - pilot.launched_at)
         return msgspec.structs.replace(pilot.news, age_s=age_s, ends_in_s=ends_in_s, launched_ago_s=launched_ago_s)
 
 
