@@ -227,3 +227,12 @@ def test_a_filled_template_is_newer_than_what_was_made_from_another_members(user
     user("wait", second)
     assert user("logs", second).stdout == "4\n"
     assert (user.cwd / "config").read_text() == "{member}\n"
+
+
+def test_a_filled_template_that_is_only_passed_on_stays_older_than_what_was_made_from_it(user):
+    (user.cwd / "config").write_text("{member}\n")
+    script = "[ state -nt config ] || { sleep 0.1; cp config state; }; echo step >> state; cat state"
+    [first] = submit(user, script, "--array", 3, "--template", "config")
+    [second] = submit(user, script, "--input-from", f"{first}:*")
+    user("wait", second)
+    assert user("logs", second).stdout == "3\nstep\nstep\n"

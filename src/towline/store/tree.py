@@ -106,6 +106,7 @@ class Tree(msgspec.Struct):
     # In a job's output only:
     nameless: list[Nameless] = []
     linked_symlinks: dict[int, int] = {}  # by index: the earlier symbolic link that is the same inode
+    passed_on: list[int] = []  # in inputs only: those of `supplied` that another job had filled, and not in `given`
 
     @property
     def inside(self) -> list[Entry]:

@@ -82,6 +82,7 @@ class Join:
         given = self._givers.keys() - self._alike - filled
         tree.given = [at for at, path in enumerate(paths) if path in given]
         tree.supplied = [at for at, path in enumerate(paths) if path in given or path in filled]
+        tree.passed_on = [at for at, path in enumerate(paths) if path in self._filled_by_giver]
         return tree
 
     def _has_room_for_link(self, giver: str, path: bytes) -> bool:

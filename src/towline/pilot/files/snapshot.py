@@ -188,7 +188,7 @@ async def get_inputs(launch: Launch, reader: Reader) -> SavedFiles:
     tree = await read_tree(reader, launch.spec.inputs)
     if tree.given or not launch.spec.submitted_inputs:  # earlier releases did not tell other jobs' files from those
         newest_ns = max((_history_of(entry).btime_ns for entry in tree.inside), default=0)
-        for index in set(tree.supplied).difference(tree.given):
+        for index in set(tree.supplied).difference(tree.given, tree.passed_on):
             if isinstance(entry := tree.entries[index], File):
                 entry.mtime_ns = max(newest_ns + 1, int(launch.placed_at * 1e9))
     return _from_tree(tree)
