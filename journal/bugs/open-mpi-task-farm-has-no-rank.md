@@ -4,7 +4,7 @@ Found by a model testing scientists' programs. The script chose its task by `OMP
 
 **Cause.** Nothing in the job was linked with an MPI, so it got MPICH's variables alone.
 
-**Fix.** Such a job gets both launchers' variables.
+**Fix.** Such a job gets both launchers' variables. At first an MPICH binary that only lay among the inputs undid that.
 
 **Not chosen.** Giving them to every job would mislead a script that picks its binary by the launcher. Searching the scripts for the name misses those of R,
 and names that are built. `SLURM_PROCID` stays unset, as under `mpiexec`.

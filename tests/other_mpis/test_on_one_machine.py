@@ -142,6 +142,7 @@ def test_a_module_of_open_mpis_that_no_submission_can_see_fails_with_a_remedy_th
 
 
 def test_a_job_with_no_mpi_gets_the_rank_under_either_launchers_name(towline):
+    compile_into(towline.cwd, "mpicc.mpich", Path(__file__).parents[1] / "upgrade/programs/sums.c")  # and never run
     towline.script("farm.sh", "echo $OMPI_COMM_WORLD_RANK/$OMPI_COMM_WORLD_SIZE $PMI_RANK")
     assert sorted(towline("run", "-n", 2, "./farm.sh").stdout.splitlines()) == ["0/2 0", "1/2 1"]
 

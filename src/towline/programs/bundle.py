@@ -254,7 +254,7 @@ class Bundle:
             self.stdin,
             tuple(filter(self.command_dirs.__contains__, map(os.path.abspath, os.get_exec_path()))),
             self.watches_modules,
-            self.mpi.decide() is None,
+            not (use := self.mpi.decide()) or use.evidence < Evidence.SPELT_OUT,
         )
 
 

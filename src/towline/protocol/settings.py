@@ -37,7 +37,9 @@ class Submitter(Record):
     command_dirs: list[bytes] = []  # where the job's own commands lie, if its PATH is the site's
     watches_python: bool = False  # see pilot/software/in_python.py. A job from before that meets no new check
     watches_modules: bool = False  # its scripts name `module load` where it may never run
-    lacks_mpi: bool = False  # nothing of it is linked with one, so its scripts may be written for any launcher
+    lacks_mpi: bool = (
+        False  # nothing that it is seen to run is linked with one, so its scripts may be written for any launcher
+    )
 
 
 def withheld_remedy(name: str) -> str:
