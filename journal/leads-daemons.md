@@ -14,6 +14,11 @@ Suspected bugs that had no case, and what became of each.
 | With `patience_s = 4` pilots never join | [short-patience-ends-sound-pilots](bugs/short-patience-ends-sound-pilots.md) |
 | Two deployments with one `s3_url` | Earlier: [two-deployments-share-one-s3-url](bugs/two-deployments-share-one-s3-url.md) |
 | All three coordinators stop leading on the way to 150,000 jobs | Earlier: [slow-load-leaves-no-leader](bugs/slow-load-leaves-no-leader.md). Not run again. |
+| A refused `remove` has already ended a stuck job | [refused-remove-ends-a-job](bugs/refused-remove-ends-a-job.md) |
+| This release's `down` on an earlier one's daemons | [down-saves-nothing-of-earlier-release](bugs/down-saves-nothing-of-earlier-release.md) |
+| Gathered outputs are cached without their inputs | [gathered-output-keeps-other-inputs](bugs/gathered-output-keeps-other-inputs.md) |
+| A failed attempt with retries left waits to store its files | [retry-waits-for-discarded-files](bugs/retry-waits-for-discarded-files.md) |
+| A member that waits for room keeps its turn | [member-without-room-keeps-its-turn](bugs/member-without-room-keeps-its-turn.md) |
 
 ## Tried, and holding
 
@@ -23,6 +28,10 @@ Suspected bugs that had no case, and what became of each.
 | A purge of both copies of an output | `fetch` exits 1 and puts no file under its name. `status` says that every copy is destroyed. |
 | 100 members of 100,000 ranks with programs of different sizes | 4 s in the scheduler on nodes of 128 slots, within a lease. The time grows with the nodes of a job, and smaller nodes were not tried. |
 | A replica is removed just after "member votes" | Not in nine restarts of three real replicas, each stopped as soon as the last had voted. A host that had been silent rather than down was not tried. |
+| Stores of mixed releases | With servers of `7f5d46f` or `e28670a` beside this release's, in one site and across two, a job was cut, moved twice and fetched whole, and `remove` freed all. A fetch keeps its data for two minutes longer, under any release. |
+| A saturated link cuts a cancel short | Three jobs of 50 MB behind 4 MB/s, with a lease of 4 s, kept all their files. The cancel took 170 s, and said meanwhile that the sound store had fallen silent. |
+| S3 chunks count on their ETag | They do for a checkpoint, as `docs/storage.md` has always said. Bytes that were changed under an unchanged ETag passed that check, and were found and dropped by the first read and by an output's check. |
+| Disks that seem empty and then come back, and stores that are filled at random | 400 seeds in the simulation and 9 on real daemons lost nothing, and got all room back. Both are now tests. |
 
 ## Read, but not tried
 
@@ -37,5 +46,7 @@ Suspected bugs that had no case, and what became of each.
 
 ## Not tried
 
-S3 chunks that count on their ETag; stores of mixed releases; a saturated link that cuts a cancel short; a member that waited 25 s for slots, and a link
-that stays booked; SIGILL at a site that lacks an instruction; etcd 3.6.
+A member that waited 25 s for slots, and a link
+that stays booked; SIGILL at a site that lacks an instruction; etcd 3.6, which was not to be had.
+
+After a change from one coordinator to three and back, jobs that `accept-loss` had deleted came back from the old mirrors. A model saw that once.

@@ -8,6 +8,6 @@ Found by a model testing at scale, in the fix of [replayed-signal-kills-restarte
 **Fix.** `RunClock` stands still while the ranks are parked, or the lead sees a stall. Ranks that neither talk nor write do run on without a lease,
 so their repeat can now come early by the length of the outage. That is the lesser evil: it harms only a program that was still setting its handler
 up during the outage, whereas a late one was lost to any program. Time is still no measure of progress, so a job that is much faster after its
-restart can end first, which `history` says.
+restart can [end first](fast-restart-ends-before-its-signal.md).
 
 **Test.** `test_a_repeated_signal_does_not_wait_out_an_earlier_pause` in `tests/coordinator/test_signals.py`.

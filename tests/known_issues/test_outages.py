@@ -1,11 +1,13 @@
 """Waits that keep data safe, and work that has nowhere to go."""
 
 import json
+import signal
 import subprocess
 import time
 
 from tests.known_issues.runner import known_issue
 from tests.support.lab import site, trace, wait_until
+from towline.client import Client
 from towline.protocol.deployment import Timing
 
 TIMING = Timing(lease_s=4.0, patience_s=8.0)
@@ -79,3 +81,22 @@ def test_a_job_with_much_uncopied_work_leaves_a_silent_site_after_patience_s(sta
     lab.fault("site_cut_off", site=silent)
     time.sleep(3 * TIMING.patience_s)
     return len(status(lab, job)["incarnations"]) > 1
+
+
+@known_issue("fast-restart-ends-before-its-signal")
+def test_a_job_that_is_much_faster_after_a_restart_gets_its_signal_again(start_lab, tmp_path):
+    (shared := tmp_path / "shared").mkdir()
+    lab = start_lab(sites("east", "west"), timing=TIMING, stores=1, gateways=1, shared=[str(shared)])
+    wait = f"until [ -e {shared}/go ]; do sleep 0.1; done; true"
+    script = f"trap 'echo got; touch got' USR1; touch began; {wait}"
+    job = submit(lab, tmp_path, "--checkpoint-every", "1h", "--", "sh", "-c", script)
+    wait_until(lambda: "began" in lab.towline("ls", job, check=False).stdout)
+    time.sleep(8)
+    with Client(lab.home) as client:
+        client.signal([job], signal.SIGUSR1)
+    wait_until(lambda: "got" in lab.towline("ls", job, check=False).stdout)
+    lab.kill(lab.wait_for_pilot().id)
+    wait_until(lambda: len(status(lab, job)["incarnations"]) > 1)
+    (shared / "go").touch()
+    lab.towline("wait", job, "--timeout", "100s")
+    return "got" in lab.towline("logs", job).stdout
