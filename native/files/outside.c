@@ -48,30 +48,37 @@ void note_not_found(const char *path) {
 /* ---- the files that ranks on other nodes have made in /dev/shm: see pilot/files/shared_memory.py ---- */
 
 #define ELSEWHERE "/proc/self/fd/1023/elsewhere"
-static int has_listed_memory;
 
 /* Opens the directory that stands in for them, if `directory` is /dev/shm. Returns PASS if not, or a verdict. */
 long open_elsewhere(struct call *call, const struct stat *directory) {
     struct stat memory;
     if (file_table->alone || shim_level() < 3 || SYS(stat, "/dev/shm", &memory)) return PASS;
     if (memory.st_dev != directory->st_dev || memory.st_ino != directory->st_ino) return PASS;
-    if (consent_for_path(call, (struct request){NOT_IN_MEMORY}, AT_FDCWD, "/dev/shm") == ASK) return ASK;
-    has_listed_memory = 1;
+    if (call->number != SYS_unlinkat &&
+        consent_for_path(call, (struct request){NOT_IN_MEMORY}, AT_FDCWD, "/dev/shm") == ASK)
+        return ASK;
     long fd = SYS(open, ELSEWHERE, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     return fd < 0 ? PASS : fd;
 }
 
-/* For a `stat` that has found nothing. `ls -l` and `du` go on to look at each name that they have listed. */
-long stat_elsewhere(struct call *call) {
-    const char *path = (char *)call->arg[1], *name = path;
+/* For a `stat`, an `unlink` or a look at extended attributes that has found nothing. It succeeds for a name that a
+ * listing on this node has shown. */
+long try_elsewhere(struct call *call) {
+    int has_at = call->number > SYS_llistxattr;
+    long *a = call->arg, at = has_at ? a[0] : AT_FDCWD;
+    const char *path = (char *)a[has_at], *name = path;
+    char stand_in[sizeof ELSEWHERE + 1 + NAME_MAX] = ELSEWHERE "/";
     struct stat directory;
-    if (!has_listed_memory || !path) return -ENOENT;
+    if (file_table->alone || !path) return -ENOENT;
     if (!strncmp(path, "/dev/shm/", strlen("/dev/shm/"))) name += strlen("/dev/shm/");
-    if (!*name || strchr(name, '/') || SYS(newfstatat, call->arg[0], name == path ? "." : "/dev/shm", &directory, 0))
+    if (!*name || strchr(name, '/') || strlen(name) > NAME_MAX || SYS(access, strcat(stand_in, name), F_OK) ||
+        SYS(newfstatat, at, name == path ? "." : "/dev/shm", &directory, 0))
         return -ENOENT;
     long fd = open_elsewhere(call, &directory);
     if (fd < 0) return fd == ASK ? ASK : -ENOENT;
-    long *a = call->arg, result = raw_syscall(call->number, fd, (long)name, a[2], a[3], a[4], 0);
     SYS(close, fd);
+    a[has_at] = (long)stand_in;
+    long result = perform(call);
+    a[has_at] = (long)path;
     return result;
 }

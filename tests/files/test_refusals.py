@@ -234,10 +234,10 @@ async def test_a_listing_of_shared_memory_shows_another_nodes_file(job, monkeypa
     monkeypatch.setattr(job.spaces[0]._shared_memory._objects, "made", lambda: [(b"", name.encode())])
     monkeypatch.setattr(os.path, "getsize", lambda path: 77 if path == name.encode() else getsize(path))
     assert await b.shell(f"echo {name}*; ls -a /dev/shm | grep -cx '[.]'") == f"{name}\n1\n"
-    assert " 77 " in await b.shell(f"ls -l /dev/shm | grep {name[9:]}")
+    assert (await b.shell(f"ls -l {name}* 2>&1")).split()[4] == "77"
     assert await b.shell(f"find /dev/shm -maxdepth 1 -path {name} -printf %s || true") == "77"
+    assert await b.shell(f"du -b {name}*; rm {name}*") == f"77\t{name}\n"
     await job.cut()
-    monkeypatch.undo()
     assert await b.shell(f"echo {name}*") == f"{name}*\n"
 
 

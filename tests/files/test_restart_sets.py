@@ -408,7 +408,9 @@ async def test_so_is_one_whose_numbered_file_has_been_removed_for_the_next(watch
     assert watched.verdicts == verdicts
 
 
-@pytest.mark.parametrize("then", ["cat part.{0}.1 > part.{0}.0; rm part.{0}.1", "rm part.{1}.1"])
+@pytest.mark.parametrize(
+    "then", ["cat part.{0}.1 > part.{0}.0; rm part.{0}.1", "rm part.{1}.1", "[ {1} = 0 ] || rm part.{1}.1"]
+)
 async def test_numbered_pieces_that_are_merged_or_date_from_the_start_are_not_ahead(watched, then):
     a, b = await watched.start(2, restart_marker="done")
     await b.shell("echo 0 > part.0.1" if "{1}" in then else ":")
@@ -447,7 +449,6 @@ async def test_a_rank_that_is_always_a_set_ahead_is_not_taken_to_have_begun_earl
 ):
     monkeypatch.setattr(awaited_writes, "LEAST_HOLD_S", 1e6)
     monkeypatch.setattr(awaited_writes, "LONGEST_HOLD_S", 1e6)
-    monkeypatch.setattr(awaited_writes, "LEEWAY", 1e9)
     a, b = await watched.start(2, restart_marker="done", **options)
     await b.shell("echo 1 > state.1")
     leads = watched.job.spaces[1]._markers._versions._awaited._leads
@@ -462,8 +463,8 @@ async def test_a_rank_that_is_always_a_set_ahead_is_not_taken_to_have_begun_earl
 
 @pytest.mark.parametrize(("name", "passed_over"), [("snapshot", 1), ("state.1", 2)])
 async def test_a_file_that_was_also_written_at_the_start_is_not_ahead(job, watched, monkeypatch, name, passed_over):
-    monkeypatch.setattr(awaited_writes, "LEAST_HOLD_S", 0.01)
-    monkeypatch.setattr(awaited_writes, "LEEWAY", 1e9)
+    monkeypatch.setattr(awaited_writes, "LEAST_HOLD_S", 0.1)
+    monkeypatch.setattr(awaited_writes, "LONGEST_HOLD_S", 1e6)
     (a,) = await watched.start(1, ranks_per_node=2, restart_marker="done")
     b = await job.process(0, rank=1)
     await b.shell(f"echo 0 > {name}")
@@ -471,6 +472,23 @@ async def test_a_file_that_was_also_written_at_the_start_is_not_ahead(job, watch
         await b.shell(f"echo 1 > {name}")
         await a.shell("echo > done")
     assert watched.verdicts == [False] * passed_over + [True] * (4 - passed_over)
+
+
+async def test_the_holds_of_ranks_that_write_in_turn_add_up(monkeypatch):
+    clock_s, awaited, paths = [0.0], awaited_writes.AwaitedWrites(), {rank: b"state.%d" % rank for rank in (1, 2, 3)}
+
+    async def pass_time(waiting, limit_s):
+        waiting.close()
+        clock_s[0] += limit_s
+
+    monkeypatch.setattr(awaited_writes, "now_s", lambda: clock_s[0])
+    monkeypatch.setattr(asyncio, "wait_for", pass_time)
+    for sets in (1, 2, 3):
+        for rank, path in paths.items():
+            await awaited.on_closed(rank, path)
+        awaited.on_whole_set(dict.fromkeys(paths.values(), sets + 1), [0])
+    monkeypatch.undo()
+    assert all(awaited.is_awaited(rank, path) for rank, path in paths.items())
 
 
 async def test_nor_is_an_open_history_or_a_shared_file_that_was_also_written_at_the_start(watched):

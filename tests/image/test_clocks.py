@@ -60,3 +60,15 @@ async def test_a_timer_that_runs_out_during_a_capture_fires_once(job, monkeypatc
     await job.move()
     job.go_on()
     assert await job.output() == "ready\n1\n"
+
+
+async def test_it_does_not_fire_the_threads_other_timers(job, monkeypatch):
+    step = capture.read_timers
+    monkeypatch.setattr(capture, "read_timers", lambda *args, **kwargs: time.sleep(1.1) or step(*args, **kwargs))
+    start = "create(4, os.getpid()); libc.timer_settime(timer, 0, struct.pack('4q', 0, 0, 3600, 0), None)"
+    start += "; watchdog = ctypes.c_void_p(timer.value); create(4, os.getpid())"
+    left = "left = ctypes.create_string_buffer(32); libc.timer_gettime(watchdog, left)"
+    await start_python(job, TIMER + start, f"{left}; print(struct.unpack('4q', left)[2] > 3000)")
+    await job.move()
+    job.go_on()
+    assert await job.output() == "ready\nTrue\n"

@@ -12,7 +12,6 @@ from dataclasses import dataclass, field
 from towline.host.clock import now_s
 
 LEAST_HOLD_S, LONGEST_HOLD_S = 2.0, 10.0
-LEEWAY = 0.5  # as a share of the hold: by how much the marker's delay may differ from it
 _DELAYS_NEEDED = 2  # with holds of two lengths, since one marker may be that late by chance
 
 
@@ -24,7 +23,7 @@ class _Lead:
     closed_s: float  # when it first closed one of them for the last set
     gap_s: float = 0.0  # from then until the marker, when it was last left alone
     held_s: float = 0.0
-    delays: int = 0  # of the marker, by about as long as the rank was held
+    delays: int = 0  # of the marker, while the rank was held
     has_closed: bool = False
     marked: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -67,8 +66,7 @@ class AwaitedWrites:
             if not lead.paths or gap_s < lead.held_s:
                 del self._leads[rank]
             elif lead.held_s:
-                leeway_s = LEEWAY * lead.held_s
-                lead.delays += lead.gap_s - leeway_s <= gap_s - lead.held_s <= 2 * lead.gap_s + leeway_s
+                lead.delays += gap_s >= lead.gap_s + lead.held_s / 2  # or it is just slower than the longest hold
             else:
                 lead.gap_s = gap_s
             lead.marked.set()

@@ -30,6 +30,7 @@ class SharedMemory:
         self._elsewhere = context.run_dir / _ELSEWHERE
         self._listing = asyncio.Lock()
         self._listed: dict[bytes, int] | None = None  # the sizes of the other nodes' files, while they are asked for
+        self._shown: set[str] = set()
         self._sought: set[bytes] = set()
         self._missed: set[bytes] = set()
         self._own: dict[bytes, None] = {}  # the names that this node's ranks have made or removed
@@ -56,10 +57,14 @@ class SharedMemory:
             self._exchange.flush(SoughtInMemory(0, SHARED_MEMORY_DIR))
             await self._exchange.settle()
             listed, self._listed = self._listed, None
-            sizes = {os.fsdecode(os.path.basename(path)): listed[path] for path in listed if not os.path.lexists(path)}
             self._elsewhere.mkdir(exist_ok=True)
-            for name in set(os.listdir(self._elsewhere)) - sizes.keys():
-                (self._elsewhere / name).unlink()
+            for name in self._shown - set(os.listdir(self._elsewhere)):  # a process has removed it
+                self.note_changed(os.path.join(SHARED_MEMORY_DIR, os.fsencode(name)))
+            shown = (path for path in listed if path not in self._own and not os.path.lexists(path))
+            sizes = {os.fsdecode(os.path.basename(path)): listed[path] for path in shown}
+            gone, self._shown = self._shown - sizes.keys(), set(sizes)
+            for name in gone:
+                (self._elsewhere / name).unlink(missing_ok=True)
             for name, size_bytes in sizes.items():
                 with (self._elsewhere / name).open("ab") as file:
                     file.truncate(size_bytes)

@@ -195,7 +195,7 @@ class RanksAhead:
     def __init__(self, rule: Rule, ranks: int) -> None:
         self._rule, self._ranks = rule, ranks
         self._led_from_start: dict[bytes, bool] = {}  # whether the file has been one version ahead at every look
-        self._always_lost: dict[tuple[bytes, int], bool] = {}  # whether the set's file has been gone at every look
+        self._always_odd: dict[tuple[bytes, int], bool] = {}  # whether it has led or lacked its file at every look
         self._extents: dict[bytes, tuple[int, int]] = {}  # at the last look, and at how many looks it had risen
         self._headers: dict[bytes, int] = {}  # the fewest small places that have led at any look
 
@@ -228,9 +228,10 @@ class RanksAhead:
                 lost = each.lost(own.count) if keeps_only_the_last else None
             else:
                 lost = each.lost(sets) if each.count == sets + 1 else None
-            # One that is gone at every look was written at the start too, or is a scratch file.
-            was_always = self._always_lost.get((each.role, each.rank))
-            self._always_lost[each.role, each.rank] = bool(lost) and was_always is not False
+            # What is so at every look comes of a file that was written at the start too, or of a scratch file.
+            is_odd = bool(lost) or each.count > (own.count if own else sets)
+            was_always = self._always_odd.get((each.role, each.rank))
+            self._always_odd[each.role, each.rank] = is_odd and was_always is not False
             is_replaced = own and each.count > own.count and _differ_in_one_number(lost or b"", own.latest[0][0])
             if lost and (is_replaced or not was_always):
                 obstacle = f"rank {each.rank}, which writes no marker, had removed {readable(lost)} for a later set"

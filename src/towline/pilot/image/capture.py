@@ -122,7 +122,9 @@ def capture_rank(
             space = AddressSpace(remote, node.memory_maps.pop(pid), report.vdso, report.excluded, node.mapped)
             process.state = _capture_process(remote, report, found, status, space, captured.files)
             while True:  # until no timer has run out between the look at the signals and that at the timers
-                process.state.timers = read_timers(remote, pids, keeps_thread_ids=node.level > FIRST_LEVEL)
+                process.state.timers = read_timers(
+                    remote, pids, parked.since_s, keeps_thread_ids=node.level > FIRST_LEVEL
+                )
                 before, status = status, procfs.table(pid, "status") if process.state.timers else status
                 if not (int(before[b"ShdPnd"], 16) ^ int(status[b"ShdPnd"], 16)) & ~_IGNORED_SIGNALS:
                     break

@@ -34,6 +34,7 @@ class Parked:
     remotes: dict[int, RemoteProcess] = field(default_factory=dict)
     # The children of the rank parent and of each parked process, including children that have ended.
     children: dict[int, list[int]] = field(default_factory=dict)
+    since_s: float = field(default_factory=now_s)  # when parking began
 
     def family(self, tops: Iterable[int]) -> list[int]:
         """The processes among `tops` and their descendants that are alive."""

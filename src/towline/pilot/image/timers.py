@@ -4,8 +4,10 @@ import os
 import re
 import struct
 import time
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
+from towline.host.clock import now_s
 from towline.pilot.image import layout, procfs
 from towline.pilot.image.pids import PidTable
 from towline.pilot.image.records import CannotRestore, Timer
@@ -22,9 +24,10 @@ _SKIPPED_AT_ONCE = 10_000
 _OWNER_SHIFT, _KIND_BITS, _IS_OF_THREAD = 3, 7, 4
 
 
-def read_timers(remote: RemoteProcess, pids: PidTable, *, keeps_thread_ids: bool) -> list[Timer]:
+def read_timers(remote: RemoteProcess, pids: PidTable, parked_since_s: float, *, keeps_thread_ids: bool) -> list[Timer]:
     """The C of the first release gives threads new ids, so its timers cannot be tied to them."""
-    timers = []
+    timers: list[Timer] = []
+    suspects: dict[tuple[int, int], list[Timer]] = defaultdict(list)  # by signal and thread
     for number, signal_number, value, how, whom, target, clock in _TIMER.findall(procfs.read(remote.pid, "timers")):
         with remote.scratch_page() as page:
             remote.call(Call.TIMER_GETTIME, int(number), page)
@@ -40,10 +43,20 @@ def read_timers(remote: RemoteProcess, pids: PidTable, *, keeps_thread_ids: bool
         _name_threads(timer, remote.pid, int(target), pids)
         if (timer.thread or timer.clock_thread) and not keeps_thread_ids:
             raise UnknownState("has a timer that is tied to a thread, and is from an older Towline. Submit it again")
-        if timer.thread and _waits_for_thread(timer.signal, remote.pid, int(target)):
-            timer.setting = timer.setting[: -len(_AT_ONCE)] + _AT_ONCE
+        if timer.thread and _may_have_run_out(timer, now_s() - parked_since_s):
+            suspects[timer.signal, int(target)].append(timer)
         timers.append(timer)
+    for (number, thread), (timer, *others) in suspects.items():
+        if not others and _waits_for_thread(number, remote.pid, thread):  # the signal does not say whose it is
+            timer.setting = timer.setting[: -len(_AT_ONCE)] + _AT_ONCE
     return sorted(timers, key=lambda timer: timer.id)
+
+
+def _may_have_run_out(timer: Timer, within_s: float) -> bool:
+    interval_s, left_s = (
+        seconds + nanoseconds / 1e9 for seconds, nanoseconds in struct.iter_unpack("2q", timer.setting)
+    )
+    return bool(0 <= interval_s - left_s <= within_s)
 
 
 def _waits_for_thread(number: int, pid: int, thread: int) -> bool:
