@@ -23,6 +23,11 @@ def alive(session):
     return False
 
 
+def is_reached(destination):
+    """With the file `other-server`, the jobs are not at the default server."""
+    return destination.partition("@")[2] == "other" * (QUEUE / "other-server").exists()
+
+
 def jobs():
     found = {file.stem: json.loads(file.read_text()) for file in QUEUE.glob("*.job")}
     return {id: job for id, job in found.items() if "session" not in job or alive(job["session"])}
@@ -60,7 +65,7 @@ def qsub(arguments):
         parser.add_argument(f"-{flag}")
     parser.add_argument("command", nargs="*")
     args = parser.parse_args(arguments)
-    if args.q not in (None, "workq"):
+    if (args.q or "workq").partition("@")[0] != "workq" or not is_reached(args.q or ""):
         sys.exit("qsub: Unknown queue")
     resources = dict(each.split("=", 1) for each in args.l)
     if not args.command:  # a script runs as the child of a shell
@@ -71,16 +76,17 @@ def qsub(arguments):
 
 
 def qselect(arguments):
-    name = dict(zip(arguments[::2], arguments[1::2], strict=True)).get("-N")
-    print(*(id for id, job in jobs().items() if name in (None, job["name"])), sep="\n")
+    options = dict(zip(arguments[::2], arguments[1::2], strict=True))
+    if is_reached(options.get("-q", "")):
+        print(*(id for id, job in jobs().items() if options.get("-N") in (None, job["name"])), sep="\n")
 
 
 def qstat(arguments):
     assert arguments[:3] == ["-f", "-F", "json"]
     known, shown = jobs(), {}
     for id in (asked := arguments[3 : 4 if (QUEUE / "only-the-first").exists() else None]):
-        if job := known.get(id):
-            shown[id] = {
+        if is_reached(id) and (job := known.get(id.partition("@")[0])):
+            shown[id.partition("@")[0]] = {
                 "Job_Name": job["name"],
                 "job_state": job["state"],
                 "Resource_List": {"nodect": job["nodes"], **job.get("resources", {})},
@@ -95,7 +101,7 @@ def qstat(arguments):
 
 
 def qdel(arguments):
-    for id in set(arguments) & set(jobs()):
+    for id in {id.partition("@")[0] for id in arguments if is_reached(id)} & set(jobs()):
         end(jobs()[id])
 
 

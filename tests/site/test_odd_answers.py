@@ -66,6 +66,16 @@ async def test_pbs_pilots_that_qstat_leaves_out_are_asked_for_and_one_that_can_n
     assert found == {"p1": "queued", "p2": "queued", "p3": "refused"}
 
 
+@pytest.mark.parametrize("setting", [{"queue": "workq@other"}, {"queue": "workq", "options": ["-q", "workq@other"]}])
+async def test_pbs_pilots_at_another_server_are_listed_and_cancelled(describe, fake_queue, setting):
+    provider = open_provider(describe(PbsConfig(env=fake_queue, setup=["sleep 600"], **setting)), "here")
+    Path(fake_queue["FAKE_QUEUE"], "other-server").touch()
+    await provider.submit(PilotRequest(id="p1", nodes=1))
+    assert [(each.id, each.state) for each in await provider.poll()] == [("p1", "running")]
+    await provider.cancel("p1")
+    assert not await provider.poll()
+
+
 @pytest.mark.parametrize("notice", ["SIGUSR1", "SIGTERM"])
 async def test_a_pbs_notice_reaches_the_proxy_once_and_the_job_lasts_until_that_ends(
     describe, fake_queue, tmp_path, notice

@@ -50,6 +50,9 @@ class PbsProvider:
     def __init__(self, site: Site, config: PbsConfig) -> None:
         self._site, self._config, self._files = site, config, shell.PilotFiles(site)
         self._env = os.environ | {"QSCACHE_BYPASS": "true"} | config.env  # a cached qstat denies new jobs
+        # qsub alone follows a queue such as workq@other to its server. The other commands must be sent there.
+        queue = shell.option(config.options, "q") or config.queue or ""
+        self._at_server = "".join(queue.partition("@")[1:])
         self._submitted: dict[PilotId, int] = {}  # each pilot's node count, until the pilot has ended
         self._foreign: set[str] = set()  # the account's other jobs, which need not be asked about again
 
@@ -101,10 +104,14 @@ class PbsProvider:
         return listing
 
     async def _select(self, *options: str) -> list[str]:
-        return (await shell.run(["qselect", "-u", getpass.getuser(), *options], self._env)).check().split()
+        where = ["-q", self._at_server] if self._at_server else []
+        return (await shell.run(["qselect", "-u", getpass.getuser(), *where, *options], self._env)).check().split()
+
+    def _addressed(self, ids: list[str]) -> list[str]:
+        return [id if "@" in id else id + self._at_server for id in ids]
 
     async def _describe(self, ids: list[str]) -> list[Listed]:
-        done = await shell.run(["qstat", "-f", "-F", "json", *ids], self._env)
+        done = await shell.run(["qstat", "-f", "-F", "json", *self._addressed(ids)], self._env)
         _check_but_for_gone_jobs(done)
         try:
             listing = self.parse(done.stdout)
@@ -149,7 +156,7 @@ class PbsProvider:
 
     async def cancel(self, pilot: PilotId) -> None:
         if ids := await self._select("-N", self._site.queue_name(pilot)):
-            _check_but_for_gone_jobs(await shell.run(["qdel", *ids], self._env))
+            _check_but_for_gone_jobs(await shell.run(["qdel", *self._addressed(ids)], self._env))
         self._files.remove_script(pilot)
         self._submitted.pop(pilot, None)
 

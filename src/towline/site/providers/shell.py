@@ -180,3 +180,9 @@ def parse_clock_s(text: str) -> float | None:
 
 def parse_count(text: str) -> int | None:
     return int(text) if re.fullmatch(r"[1-9][0-9]{0,5}", text) else None
+
+
+def option(options: list[str], letter: str, name: str = "") -> str | None:
+    """The value of the last `-letter` or `--name` among a queue command's options."""
+    found = re.findall(rf"(?:^| )(?:--{name}[= ]|-{letter} ?)(\S+)", " ".join(options))
+    return found[-1] if found else None

@@ -62,20 +62,17 @@ def environment(config: SlurmConfig) -> dict[str, str]:
         if not name.startswith(_PERSONAL)
         and not (is_in_a_job and name.startswith("SLURM") and not name.startswith(_OF_THE_CLUSTER))
     }
-    if clusters := _option(config, "clusters", "M") or os.environ.get("SBATCH_CLUSTERS"):
+    if clusters := shell.option(config.options, "M", "clusters") or os.environ.get("SBATCH_CLUSTERS"):
         env["SLURM_CLUSTERS"] = clusters  # which, unlike an option of sbatch, reaches every command
     return env | config.env
 
 
-def _option(config: SlurmConfig, name: str, letter: str) -> str | None:
-    found = re.findall(rf"(?:^| )(?:--{name}[= ]|-{letter} ?)(\S+)", " ".join(config.options))
-    return found[-1] if found else None
-
-
 async def limits(config: SlurmConfig) -> Limits:
     env = environment(config)
-    partition = _option(config, "partition", "p") or config.partition or env.get("SBATCH_PARTITION")
-    return await read_limits(env, partition, _option(config, "qos", "q") or config.qos or env.get("SBATCH_QOS"))
+    partition = shell.option(config.options, "p", "partition") or config.partition or env.get("SBATCH_PARTITION")
+    return await read_limits(
+        env, partition, shell.option(config.options, "q", "qos") or config.qos or env.get("SBATCH_QOS")
+    )
 
 
 class SlurmProvider:
