@@ -2,15 +2,22 @@ import json
 import resource
 import tempfile
 
+import pytest
+
 from tests.support.lab import site, trace, wait_until
 from towline import deploy
 from towline.client import Client
+from towline.coordinator.leader import not_leader
 from towline.doctor import examine
 from towline.doctor.host import check_host
+from towline.doctor.routes import check_routes
 from towline.host.home import Home
+from towline.net.channel import Channel
+from towline.net.network import Network
 from towline.protocol.deployment import StoreConfig
 from towline.protocol.identity import Identity
 from towline.protocol.providers import CommandConfig, LocalConfig, SlurmConfig
+from towline.protocol.site import SaveWork
 
 
 def verdicts(findings):
@@ -79,6 +86,21 @@ def test_a_users_file_need_not_list_the_store_servers_of_today(describe, start_d
     wait_until(lambda: verdicts(examine(home, pilot_wait_s=0))["here", "storage"][0] == "ok")
     found = verdicts(examine(Home(tmp_path / "ann"), pilot_wait_s=0))
     assert {verdict for verdict, _ in found.values()} == {"ok"} and ("here", "route to store-here-1") in found, found
+
+
+@pytest.mark.parametrize("leads", [True, False])
+async def test_a_sites_own_home_is_told_whether_a_coordinator_leads(describe, monkeypatch, leads):
+    def answer(*_):
+        if not leads:
+            raise not_leader("there is no quorum")
+        return {}
+
+    monkeypatch.setattr("towline.doctor.routes._ANSWER_WITHIN_S", 60 if leads else 2)
+    home = describe(LocalConfig())
+    network, address = Network(home, Identity("coordinator", "0", "here")), home.deployment.coordinators[0].address
+    with await network.listen(address, lambda link: Channel(link, SaveWork, answer).wait_closed()):
+        found = verdicts(await check_routes(home, Identity("agent", "0", "here"), []))
+    assert ("", "leader") not in found if leads else "there is no quorum" in found["", "leader"][1]
 
 
 def wait_for_agent(home):

@@ -11,11 +11,12 @@ from towline.doctor.finding import Finding
 from towline.doctor.host import is_here
 from towline.host.home import Home
 from towline.host.services import Service, services
-from towline.net.leader import LeaderConnection
+from towline.net.leader import LeaderConnection, NoneLeads
 from towline.net.network import Network
 from towline.protocol.api import BeginUpload, GetSites, SiteStatus, UploadPlan
-from towline.protocol.base import Endpoint, Refusal
+from towline.protocol.base import Endpoint, JobId, Refusal
 from towline.protocol.identity import Identity
+from towline.protocol.site import SaveWork, Saving
 from towline.protocol.store import Hold
 from towline.store.admin import site_usage
 from towline.store.api import StoreError
@@ -40,10 +41,13 @@ async def check_routes(home: Home, identity: Identity, sites: Sequence[str]) -> 
     findings += filter(None, await asyncio.gather(*(_knock(network, each) for each in coordinators)))
     with contextlib.closing(LeaderConnection(network, _ANSWER_WITHIN_S)) as leader:
         plan = None
-        if identity.is_person:
-            try:
+        try:
+            if identity.is_person:
                 plan = await leader.call(BeginUpload(key=secrets.token_hex(16)), UploadPlan)
-            except (OSError, Refusal) as error:
+            else:  # the one thing that an agent can ask with no effect. An earlier release hangs up on it
+                await leader.call(SaveWork(pilots=[], asked_for=[]), dict[JobId, Saving])
+        except (OSError, Refusal) as error:
+            if identity.is_person or isinstance(error, NoneLeads | Refusal):
                 remedy = "run `towline up` at each site; three replicas need all three for their first start"
                 findings.append(Finding("", "leader", "fail", str(error), "" if isinstance(error, Refusal) else remedy))
         # A user's deployment.toml need not list the store servers of today.

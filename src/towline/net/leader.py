@@ -17,6 +17,10 @@ _SILENCE_S = 2.0  # with replicas, a leader that froze or was cut off must be le
 R = TypeVar("R")
 
 
+class NoneLeads(ConnectionError):
+    """No replica has taken the request, and at least one has said that it does not lead."""
+
+
 async def find_leader(
     network: Network,
     request: Message,
@@ -32,6 +36,7 @@ async def find_leader(
     replicas = network.deployment.coordinators
     problems: dict[Endpoint, str] = {}
     asking: set[Endpoint] = set()
+    refusing: set[Endpoint] = set()
 
     async def ask(endpoint: Endpoint) -> tuple[Channel, Any]:
         link = await network.dial(endpoint, role="coordinator", timeout_s=5.0)
@@ -56,9 +61,10 @@ async def find_leader(
                     raise
                 if isinstance(error, Revoked) and network.identity.is_person:
                     raise Refusal(str(error), "revoked") from None
+                (refusing.add if isinstance(error, Refusal) else refusing.discard)(endpoint)
                 problems[endpoint] = f"{endpoint.site}: {error}"
             await asyncio.sleep(next(waits))
-        raise ConnectionError(f"no coordinator answers ({'; '.join(problems.values())})")
+        raise (NoneLeads if refusing else ConnectionError)(f"no coordinator answers ({'; '.join(problems.values())})")
 
     attempts = [functools.partial(insist, replica.endpoint) for replica in replicas]
     return await first_success(attempts, 0.0, lambda found: found[0].close())
