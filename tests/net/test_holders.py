@@ -122,6 +122,14 @@ async def test_a_home_from_a_backup_revokes_a_role_that_the_person_was_given_sin
     assert await is_served(backup, since)
 
 
+async def test_a_home_from_a_backup_passes_over_an_admin_who_was_revoked_since(stores):
+    credentials.issue(stores.home, first := Identity("admin", "0-first"))
+    admin, backup = copy_of(stores.home, "admin"), copy_of(stores.home, "backup")
+    await deploy.revoke(admin, [first])
+    assert not [each for each in await deploy.revoke(backup, [ANN]) if each.kind == "store"]
+    assert not await is_served(admin, ANN) and await is_served(admin, BOB)
+
+
 async def test_it_says_so_if_that_credential_may_have_a_random_serial_number(stores, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(credentials, "_current_serial", lambda *_: x509.random_serial_number())

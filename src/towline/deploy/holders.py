@@ -75,12 +75,16 @@ async def revoke(home: Home, holders: Sequence[Identity]) -> dict[Service, str]:
     daemons = services(home.deployment)
     admins = [each for each in home.people() if each.role == "admin"]
     # First learn every daemon's list, since this home's may be from a backup.
-    unheard = await revocation_push.ask(Network(home, admins[0]), daemons, _TELL_LIMIT_S) if admins else {}
+    unheard: dict[Service, str] = {}
+    for admin in admins:  # it may then hold admins who have been revoked since, and whom no daemon answers
+        if len(unheard := await revocation_push.ask(Network(home, admin), daemons, _TELL_LIMIT_S)) < len(daemons):
+            break
+    admins.sort(key=lambda each: (each not in holders and credentials.is_revoked(home, each), each in holders))
     held = [each for each in holders if home.credential(each).exists()]
     unknown = [str(each) for each in held if credentials.has_unknown_successor(home, each)]
     if holders or revocations_of(home).lacks_some:
         credentials.revoke(home, map(home.credential, held), [each for each in holders if each not in held])
-    admin = min(admins, key=lambda each: each in holders, default=Identity("admin", getpass.getuser()))
+    admin = admins[0] if admins else Identity("admin", getpass.getuser())
     issue_all(home, admin.name)
     others = [each for each in daemons if each.identity not in holders]
     missed = await revocation_push.tell(Network(home, admin), others, _TELL_LIMIT_S)

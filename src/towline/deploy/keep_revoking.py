@@ -28,8 +28,9 @@ async def _keep_trying(path: Path) -> None:
         revocations_of(home).learn(list_file(home).read_bytes())
         coordinators = [each for each in services(home.deployment) if each.kind == "coordinator"]
         wait_s = home.deployment.timing.lease_s / 4
-        if len(await revocation_push.tell(Network(home, home.people()[0]), coordinators, wait_s)) < len(coordinators):
-            return
+        for admin in (each for each in home.people() if each.role == "admin"):  # some may have been revoked
+            if len(await revocation_push.tell(Network(home, admin), coordinators, wait_s)) < len(coordinators):
+                return
         await asyncio.sleep(wait_s)
 
 

@@ -129,10 +129,13 @@ def held(home: Home) -> list[Identity]:
     return found
 
 
+def is_revoked(home: Home, identity: Identity) -> bool:
+    return revocations_of(home).is_revoked(identity, _read(home.credential(identity))[1])
+
+
 def has_unknown_successor(home: Home, identity: Identity) -> bool:
     """Whether the home's credential is revoked already, and is from a release that drew serial numbers at random."""
-    _, serial = _read(home.credential(identity))
-    return revocations_of(home).is_revoked(identity, serial) and is_random(identity, serial)
+    return is_revoked(home, identity) and is_random(identity, _read(home.credential(identity))[1])
 
 
 def revoke(home: Home, files: Iterable[Path], unheld: Iterable[Identity] = ()) -> None:
