@@ -43,6 +43,10 @@ Suspected bugs that had no case, and what became of each.
 | `over_budget` is kept for a term, and forgotten at a failover | It is judged afresh from the stored hours. See [cut-off-pool-overruns-budget](bugs/cut-off-pool-overruns-budget.md). |
 | A batch site that has granted nothing is never taken for full | Its requests are bounded by `max_pilots`, and hold no nodes. |
 | A refusal from `sbatch` with "to contact" or "temporarily" | It is tried again after growing pauses, and shown in `sites`. A request that may have been accepted must not count as refused. |
+| A new leader's scheduler is not told of released pilots, so it may exceed `max_pilots` | The agent counts every pilot until the queue has let go of it, and holds the submission back. |
+| A site whose provider was removed keeps using its pilots | No job is placed at a site without a provider, and its agent does not start. Its pilots end after `orphan_s`. |
+| A site is taken for full only after four times `patience_s`, however short its waits | Meant: a pool that grants within a second would count as full after any hiccup. The manual now says so. |
+| With a coordinator of `7f5d46f` and new pilots, `why` does not name the older side | That text is the old coordinator's. The pilot gives the cause when it refuses the launch. |
 
 ## Not tried
 

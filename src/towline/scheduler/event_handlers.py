@@ -260,7 +260,8 @@ class EventHandlers:
         elif news.state == "running" and news.nodes:
             if not pilot.nodes:
                 self._pilot_started(pilot, news)
-                pilot.retiring |= outdated
+                pilot.is_outdated = outdated
+                pilot.retiring |= outdated and was_queued
                 if was_queued and outdated:
                     self._refused(site, "its pilots run an older release of Towline; upgrade the site")
                 else:

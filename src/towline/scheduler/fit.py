@@ -142,6 +142,7 @@ class Room:
         for pilot in pilots.values():
             if (
                 pilot.retiring
+                or pilot.is_outdated
                 or pilot in self._avoid
                 or pilot.deadline_s < least_deadline_s
                 or pilot in self._state.silent
