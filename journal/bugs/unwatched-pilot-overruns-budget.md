@@ -1,9 +1,9 @@
 # A pilot that no agent watches can spend beyond the budget
 
-Open. Found by a model while it fixed [cut-off-pool-overruns-budget](cut-off-pool-overruns-budget.md). Two shapes remain, each bounded by `orphan_s` a pilot.
+Open. Found by a model while it fixed [cut-off-pool-overruns-budget](cut-off-pool-overruns-budget.md). Two shapes remain.
 
 - A pilot starts while the site has no agent. Nothing can tell it what is left, so it waits `orphan_s` for one.
-- A pilot ends while both its agent and the coordinator are down. It does end with the budget, but nobody saw when. It is billed only until it was last seen,
+- A pilot ends while both its agent and the coordinator are down, or both restart before its end has been reported. It does end with the budget, but nobody knows when. It is billed only until it was last seen,
   so the rest can be spent a second time.
 
 **Attempts.** A deadline in the request would have to assume that every queued request starts at once, and would shorten pilots that a running agent could

@@ -63,3 +63,14 @@ def test_an_agent_that_has_never_been_told_the_budget_keeps_only_pilots_with_job
     rig.advance(TIMING.patience_s + 1)
     assert (Release() in rig.inbox(("idle", 0))) == bool(budget_slot_hours)
     assert Release() not in rig.inbox(("busy", 0))
+
+
+def test_a_new_leader_bills_all_that_the_agent_saw_its_pilot_spend():
+    scene = Scene("ab", compute="b", budget_slot_hours=BUDGET_SLOT_S / 3600)
+    scene.users.append(User(scene, "user0", [Wish(4, 10_000)]))
+    spent = scene.slot_s_granted("b", 20)
+    scene.faults.strike("site_cut_off", "b", 150)
+    scene.faults.strike("coordinator_crash", "a", 1)
+    spent += scene.slot_s_granted("b", 200)
+    scene.faults.strike("coordinator_crash", "a", 1)
+    assert 0.9 * BUDGET_SLOT_S < spent + scene.slot_s_granted("b", 200) <= BUDGET_SLOT_S

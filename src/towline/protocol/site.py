@@ -50,6 +50,7 @@ class PilotNews(Record):
     warned: bool = False
     silent_for_s: float | None = None  # how long one of its proxies has been silent, if so long that it may be dead
     end: PilotEnd | None = None
+    seen_ago_s: float | None = None  # once it has ended: since this agent last saw it run, if it ever did
     most_nodes: int | None = None  # it was refused for its size, and a request for no more than these may start
     detail: str = ""
 

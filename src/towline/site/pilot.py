@@ -34,6 +34,7 @@ class Pilot:
     seen_queued_at_s: float = 0.0
     launched_at_s: float | None = None  # the earliest that the site can have begun to charge for it
     proxies_began_at_s: float | None = None  # by their own word, which a restart of the agent does not change
+    seen_at_s: float | None = None  # when a proxy or the queue last showed that it ran
     starting_at_s: float | None = None
     deadline_s: float | None = None
     kill_at_s: float | None = None  # once warned
@@ -81,6 +82,7 @@ class Pilot:
             warned=self.kill_at_s is not None,
             silent_for_s=self.silence_s(now_s) if self.is_quiet else None,
             end=self.end,
+            seen_ago_s=now_s - self.seen_at_s if self.end and self.seen_at_s is not None else None,
             most_nodes=self.listed.most_nodes if self.listed else None,
             detail=self.detail,
         )

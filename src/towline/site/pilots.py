@@ -93,8 +93,9 @@ class Pilots:
         if (key := self.links.pop(link, None)) and (node := self.node(key)):
             node.link = None
 
-    def heard(self, key: NodeKey, node: Node, now_s: float) -> None:
-        node.heard_at_s = now_s
+    def heard(self, key: NodeKey, pilot: Pilot, now_s: float) -> None:
+        node = pilot.nodes[key[1]]
+        node.heard_at_s = pilot.seen_at_s = now_s
         if not (node.has_lifeline or node.dead) and now_s >= node.retie_at_s:
             node.has_lifeline = True
             self._do(TieLifeline(key, node.info.endpoint, node.instance))
@@ -120,6 +121,7 @@ class Pilots:
             if listed.state == "queued":  # a pilot that is starting would be cancelled as a surplus request
                 self._on_change(pilot)
         if listed.state == "running":
+            pilot.seen_at_s = max(pilot.seen_at_s or asked_at_s, asked_at_s)
             if pilot.starting_at_s is None:
                 pilot.starting_at_s = now_s
                 pilot.launched_at_s = max(pilot.submitted_at_s, pilot.seen_queued_at_s)

@@ -256,7 +256,7 @@ class AgentState:
             if isinstance(message, RenewNodeLease):
                 self._out.append(ev.Answer(link, Refusal("this connection has not joined, or has been replaced")))
             return
-        self.pilots.heard(key, pilot.nodes[key[1]], now_s)
+        self.pilots.heard(key, pilot, now_s)
         match message:
             case Join():
                 self._out.append(ev.Answer(link, None))

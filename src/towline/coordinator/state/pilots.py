@@ -163,6 +163,8 @@ class Pilots:
         context, lease_s = self._context, self._context.timing.lease_s
         ended_at, seen_at = context.unix_s - news.age_s, context.unseen_pilots.pop(news.id, None)
         if seen_at is not None and news.end != "expired" and ended_at > self._began_at - lease_s:
+            if news.seen_ago_s is not None:
+                seen_at = max(seen_at, context.unix_s - news.seen_ago_s + lease_s)
             ended_at = min(ended_at, seen_at)
         if pilot.deadline_at is not None:
             ended_at = min(ended_at, pilot.deadline_at + lease_s)
