@@ -7,12 +7,16 @@ from towline.embedded import describe_local
 from towline.protocol.deployment import Timing
 
 
-def test_a_copy_that_cannot_fit_is_not_begun_and_is_made_once_it_fits(towline):
+def start_with_a_small_site(towline):
     home = describe_local(towline.home, "ab", timing=Timing(lease_s=8, patience_s=16))
     small = home.deployment.sites["b"]
     small.provider, small.agents, small.stores[0].quota_bytes = None, [], 50 << 20
     home.save(home.deployment)
     towline("up")
+
+
+def test_a_copy_that_cannot_fit_is_not_begun_and_is_made_once_it_fits(towline):
+    start_with_a_small_site(towline)
 
     def stored_mb():
         return (
@@ -33,3 +37,20 @@ def test_a_copy_that_cannot_fit_is_not_begun_and_is_made_once_it_fits(towline):
     towline("run", "-n", 1, "--", "true")
     towline("remove", 1)
     towline("wait", 2)
+
+
+def test_an_older_checkpoint_makes_room_for_it_although_the_newest_is_far_smaller(towline, tmp_path):
+    start_with_a_small_site(towline)
+    steps = ["head -c 30M /dev/urandom > big", "rm big", "head -c 30M /dev/urandom > out"]
+    script = "".join(
+        f"until [ -e {tmp_path}/go-{number} ]; do sleep 0.1; done; {step}; touch {tmp_path}/done-{number}; "
+        for number, step in enumerate(steps)
+    )
+    options = ["--checkpoint-every", "1h", "--env", f"TOWLINE_WRITABLE={tmp_path}"]
+    towline("submit", "-n", 1, *options, "--", "sh", "-c", script)
+    for number in (0, 1):
+        (tmp_path / f"go-{number}").touch()
+        wait_until((tmp_path / f"done-{number}").exists)
+        towline("checkpoint", 1)
+    (tmp_path / "go-2").touch()
+    towline("wait", 1, "--timeout", "150s")

@@ -209,13 +209,12 @@ class Replication:
     def _await_room(self, copying: Copying, site: str) -> None:
         """Such a try writes next to nothing, so it is soon made again."""
         context = self._context
-        context.garbage_marks += site not in copying.too_large_for
         copying.too_large_for.add(site)
         if self.is_whole_in_reach(copying):
             copying.withdrawn[site] = context.now_s + context.timing.patience_s, self.storage[site].usage.free_bytes
 
     def awaits_room_at(self, site: str) -> bool:
-        return any(site in copying.too_large_for and not copying.durable for copying in self.active)
+        return any(site in each.too_large_for and site not in each.flying and not each.durable for each in self.active)
 
     def _review_withdrawals(self, copying: Copying) -> None:
         for site, (until_s, room_bytes) in list(copying.withdrawn.items()):

@@ -15,7 +15,7 @@ that another root shares are never counted as freed. In order:
 
 A job's newest checkpoint never goes, nor the last stored cut that its next builds on.
 
-An output's second copy is not begun if even step 4 would not make room for it. Steps 1 and 2 are taken while it waits.
+An output's second copy is not begun if it seems not to fit even after step 4. Steps 1 to 4 are taken while it waits.
 """
 
 import math
@@ -207,12 +207,10 @@ class Room:
 
     def _make_room(self, site: str, shortage_bytes: int) -> None:
         room, storage = self._sites[site], self._replication.storage[site]
-        if not shortage_bytes:
-            is_awaited = self._replication.awaits_room_at(site)
-            room.acted_at_s, room.is_exhausted, storage.keeps_caches = None, False, not is_awaited
-            if is_awaited:
-                self._retention.give_up_idle_uploads(site)
+        if not (shortage_bytes or self._replication.awaits_room_at(site)):
+            room.acted_at_s, room.is_exhausted, storage.keeps_caches = None, False, True
             return
+        room.is_exhausted &= shortage_bytes > 0
         if room.acted_at_s is None:
             self._collect_soon(room, storage)
         elif storage.measured_since_s < room.acted_at_s:
@@ -224,12 +222,12 @@ class Room:
             self._collect_soon(room, storage)
         elif (
             self._drop_stuck_cuts(site)
-            or self._drop_older_checkpoints(site, shortage_bytes)
+            or self._drop_older_checkpoints(site, max(1, shortage_bytes))
             or (storage.usage.full and self._replication.withdraw_stuck_output(site))
         ):
             room.is_exhausted = False
             self._collect_soon(room, storage)
-        else:
+        elif shortage_bytes:
             room.is_exhausted = not self._copy_stored_cuts(site)
 
     def _collect_soon(self, room: _SiteRoom, storage: Storage) -> None:
