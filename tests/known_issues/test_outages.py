@@ -1,11 +1,13 @@
 """Waits that keep data safe, and work that has nowhere to go."""
 
+import asyncio
 import json
 import signal
 import subprocess
 import time
 
 from tests.known_issues.runner import known_issue
+from tests.support.full_store import chunks_worth_after_a_collection
 from tests.support.lab import site, trace, wait_until
 from towline.client import Client
 from towline.protocol.deployment import Timing
@@ -100,3 +102,8 @@ def test_a_job_that_is_much_faster_after_a_restart_gets_its_signal_again(start_l
     (shared / "go").touch()
     lab.towline("wait", job, "--timeout", "100s")
     return "got" in lab.towline("logs", job).stdout
+
+
+@known_issue("full-store-keeps-thin-packs")
+def test_a_full_store_with_nothing_else_to_delete_frees_the_unneeded_part_of_a_pack(tmp_path):
+    return asyncio.run(chunks_worth_after_a_collection(tmp_path, keeps_second=True)) == 5

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from tests.store.steps import CUT, SIZES, assert_readable, failure, keeping, write
+from tests.support.full_store import chunks_worth_after_a_collection
 from tests.support.stores import Stores
 from towline.net.credentials import issue
 from towline.protocol.identity import Identity
@@ -273,3 +274,7 @@ async def test_lasting_roots_are_marked_once_and_go_when_they_are_no_longer_list
     await assert_readable(client, chunks)
     await admin.collect("a", keeping(), audit=False)
     assert stores.blobs("a") == []
+
+
+async def test_a_full_store_empties_a_thin_pack_into_the_room_that_the_same_collection_frees(tmp_path):
+    assert await chunks_worth_after_a_collection(tmp_path, keeps_second=False) == 1

@@ -38,6 +38,7 @@ _COMPACTED_BYTES_PER_SWEEP = 4 << 30
 _OWN_PACKS_PER_DIRECTORY = 4096
 _ROOM_PER_ALLOWANCE = 16  # a node may have two packs under way, and each may pass its allowance by a chunk
 _ROWS_OF_PACK = "FROM chunks WHERE blob > ?1 || '@' AND blob < ?1 || 'A'"  # A follows @
+_ANY_ROW = f"SELECT 1 {_ROWS_OF_PACK} LIMIT 1"
 
 log = logging.getLogger(__name__)
 
@@ -214,7 +215,10 @@ class Packs:
                 await self._clear_directory(directory)
         freed_bytes, compacted_bytes = 0, 0
         is_short = self._room.free_bytes() < self._room.stored_bytes / 4
-        for pack in sorted(filter(is_over, self._thinned)):
+        # Those with nothing left go first, since the others need room to be emptied into.
+        query, thinned = self._store.index.query, sorted(filter(is_over, self._thinned))
+        in_use = await self._off_loop(lambda: {pack for pack in thinned if query(_ANY_ROW, (pack,))})
+        for pack in sorted(thinned, key=in_use.__contains__):
             with _logged_failure(pack):
                 self._thinned.discard(pack)
                 size_bytes = (await self._known(pack)).get(pack, 0)
@@ -264,7 +268,7 @@ class Packs:
         """Only if the index has no chunk in it."""
 
         def is_unused(db: sqlite3.Connection) -> bool:
-            return not db.execute(f"SELECT 1 {_ROWS_OF_PACK} LIMIT 1", (pack,)).fetchone()
+            return not db.execute(_ANY_ROW, (pack,)).fetchone()
 
         if pack in self._taking:
             return False
