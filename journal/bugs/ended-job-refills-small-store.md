@@ -11,7 +11,8 @@ copy begins again once the site has a tenth more room than the last try had. The
 room during that try, so it also begins again after ten times `patience_s`, and then at longer and longer gaps.
 
 The first try took the room of a try from the last probe before it. If others then filled the disk and freed it again, the copy waited for
-the timer. Now, the first time, only what the store took meanwhile counts.
+the timer. Counting only what the store took meanwhile still went wrong when that probe was older than the job's checkpoints. Now the first
+withdrawal ends as soon as the site is no longer full, which the check below has made harmless.
 
 Each try that could not succeed still filled the store for a little over `patience_s`. So the coordinator now tells the store how much room the site
 has or could make, and the store adds up what it lacks of an output before it fetches any. If that is more, it refuses, and is asked again after

@@ -187,9 +187,8 @@ class Replication:
                 patiences = min(_FIRST_ABSENCE_PATIENCES << copying.withdrawals, _LONGEST_ABSENCE_PATIENCES)
                 usage = self.storage[site].usage
                 before = copying.usage_before.pop(site, usage)
-                # What the store took is too low a guess, which is right to try once: others may have filled its disk.
-                taken_bytes = max(0, usage.stored_bytes - before.stored_bytes)
-                room_bytes = before.free_bytes if copying.withdrawals else min(before.free_bytes, taken_bytes)
+                # The first try may have begun on old figures. The next is not begun unless it seems to fit.
+                room_bytes = before.free_bytes if copying.withdrawals else 0
                 copying.withdrawn[site] = context.now_s + patiences * context.timing.patience_s, room_bytes
                 copying.withdrawals += 1
                 if site in copying.flying:
