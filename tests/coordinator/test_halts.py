@@ -303,6 +303,7 @@ def test_a_remove_that_is_refused_ends_no_job(obstacle):
     job = state.tables.jobs[stuck]
     scene.users[1].cancel(stuck)
     scene.until(lambda: "ends the wait" in state.ask(ADMIN, api.Explain(id=stuck)))
+    scene.until(lambda: job.holds_slots == (obstacle == "slots"))
     with pytest.raises(Refusal, match="must first start from it" if obstacle == "needed" else "still being stopped"):
         state.ask(ADMIN, api.Remove(ids=[stuck, done] if obstacle == "needed" else [stuck]))
     assert job.outcome is None
