@@ -2,6 +2,7 @@ import json
 import subprocess
 
 import psutil
+import pytest
 
 from tests.support.command import Command
 from tests.support.lab import wait_until
@@ -188,6 +189,23 @@ printf 'c\\nd\\n' | while read line; do timeout 100 ./send; done
         ids = subprocess.check_output([shell, "-e", "script"], cwd=towline.cwd, env=env, text=True, input="").split()
         towline("wait", *ids)
         assert [towline("logs", job).stdout.strip() for job in ids] == ["plain", "30000", "wrapped", "a", "b", "", ""]
+
+
+@pytest.mark.parametrize(
+    ("shell", "script"),
+    [
+        ("dash", "while read x; do $T submit -n 1 -- cat; done <<END\na\nb\nEND"),
+        ("dash", "while read x; do $T submit -n 1 -- cat\ndone <<A\na\nb\nA\nexit\n$T submit -n 1 -- cat <<B\ndeck\nB"),
+        ("bash", ". ./library; each < <(printf 'a\\nb\\n'); true"),
+    ],
+)
+def test_no_job_gets_the_rest_of_a_loops_list(towline, shell, script):
+    towline.script("library", "each() { while read x; do $T submit -n 1 -- cat; done; }")
+    towline.script("script", script)
+    env = towline.env | {"T": str(towline.program)}
+    ids = subprocess.check_output([shell, "-e", "script"], cwd=towline.cwd, env=env, text=True, input="").split()
+    towline("wait", *ids)
+    assert [towline("logs", job).stdout for job in ids] == ["", ""]
 
 
 def test_a_table_may_be_piped_in(towline):

@@ -392,3 +392,15 @@ def test_a_job_takes_the_numbers_and_paths_that_a_script_has(tmp_path):
     assert Command(numpy.int64(1), Path("my model")).argv == ["my model"]
     with pytest.raises(ValueError, match="`time`: '90' is not a duration"):
         Job(command="true", ranks=1, time=90)
+
+
+def test_any_heading_is_a_placeholder_whatever_its_spacing(tmp_path):
+    (tmp_path / "p.csv").write_text("No. of steps,Porosity %,H [m] max,dt (s)\n100,30,2,5\n")
+    [values] = read_parameters(tmp_path / "p.csv").values()
+    assert (
+        fill("{No. of steps:04} {porosity%} {H [m] max} {dt(s)} {{Porosity %}}", values) == "0100 30 2 5 {Porosity %}"
+    )
+
+
+def test_an_array_may_be_a_range():
+    assert Job(command="true", ranks=1, array=range(1, 4)).array == "1,2,3"

@@ -137,6 +137,17 @@ def test_a_stop_file_in_the_input_directory_reaches_the_job(two_sites, tmp_path)
     return "seen" in lab.towline("logs", job).stdout
 
 
+@known_issue("note-beside-script-breaks-key")
+def test_a_list_of_ids_beside_the_script_leaves_a_repeat_a_repeat(towline, tmp_path):
+    (tmp_path / "code").mkdir()
+    for name in ("model.py", "ids"):
+        (tmp_path / "code" / name).touch()
+    command = [towline.program, "submit", "--key", "k", "--software", "mine", "-n", "1", "/usr/bin/python3"]
+    command.append(tmp_path / "code/model.py")
+    (tmp_path / "code/ids").write_bytes(subprocess.check_output(command, cwd=towline.cwd, env=towline.env, input=b""))
+    return subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"").returncode == 0
+
+
 @known_issue("key-ignores-new-file-beside-script")
 def test_a_new_file_in_a_folder_that_the_job_lists_is_no_repeat(towline, tmp_path):
     (tmp_path / "code").mkdir()

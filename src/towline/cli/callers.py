@@ -12,8 +12,13 @@ from pathlib import Path
 
 from towline.programs.shell_text import COMMAND_START, SHELL, code_lines, read_script
 
-_READS = re.compile(rf"{COMMAND_START}(read|mapfile|readarray|select)\b")
-_SUBMITS_A_HERE_DOCUMENT = re.compile(r'(?i)submit[\w"}]*[ \t].*<<')
+_MAY_READ = re.compile(rf"{COMMAND_START}((read|mapfile|readarray|select|source)\b|\.[ \t])")
+# A here-document on that very command, and its text up to the first expansion.
+_HERE_DOCUMENT = re.compile(
+    r"""(?i:submit)[\w"}]*[ \t](?:\\\n|>&|"[^"]*"|'[^']*'|[^;&|\n"'])*?<<-?[ \t]*["'\\]?(?P<end>[\w!-]+).*\n"""
+    r"(?P<text>[^$`\\]*?)(?:[$`\\]|^\t*(?P=end)$)",
+    re.MULTILINE,
+)
 
 
 def callers_with_stdin() -> list[Path] | None:
@@ -28,15 +33,19 @@ def callers_with_stdin() -> list[Path] | None:
     return callers
 
 
-def only_passes_it_on(process: Path) -> bool:
+def only_passes_it_on(process: Path, data: bytes | None = None) -> bool:
     """Whether it is a shell whose script reads nothing, or has the pipe only to give it to `submit`.
 
-    dash opens a command's here-document itself, just as it does a loop's, so only its script tells them apart.
+    dash opens a command's here-document itself, just as it does a loop's, so only its script tells them apart. Until
+    the pipe's `data` is known, any of the here-documents that it gives to `submit` will do.
     """
     with contextlib.suppress(OSError):
-        if re.fullmatch(SHELL, shell := _program(process)) and (lines := code_lines(_script_of(process))):
-            gives_it = shell == "dash" and _has_redirected(process) and any(map(_SUBMITS_A_HERE_DOCUMENT.search, lines))
-            return gives_it or not any(map(_READS.search, lines))
+        if re.fullmatch(SHELL, shell := _program(process)):
+            script = _script_of(process)
+            for found in _HERE_DOCUMENT.finditer(script) if shell == "dash" and _has_redirected(process) else ():
+                if data is None or data.replace(b"\t", b"").startswith(os.fsencode(found["text"]).replace(b"\t", b"")):
+                    return True
+            return not any(map(_MAY_READ.search, code_lines(script)))
     return False
 
 

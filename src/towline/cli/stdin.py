@@ -22,6 +22,7 @@ from towline.cli.common import note
 from towline.protocol.base import Refusal
 
 _PIPE_WAIT_S = 0.25
+_LEFT = "the job does not get this pipe, which the caller reads too. If it should, give --stdin FILE"
 
 
 @contextlib.contextmanager
@@ -46,6 +47,9 @@ def own_stdin() -> Iterator[str | None]:
             yield copy
     elif callers and _is(stat.S_IFIFO) and all(map(only_passes_it_on, callers)) and _can_borrow(callers[0]):
         with _borrowed_stdin() as copy:
+            if copy and not all(only_passes_it_on(each, Path(copy).read_bytes()) for each in callers):
+                note(_LEFT)
+                copy = None
             yield copy
     elif _is(stat.S_IFREG) and os.fstat(0).st_size and not os.lseek(0, 0, os.SEEK_CUR):
         with saved_stdin() as copy:
@@ -53,7 +57,7 @@ def own_stdin() -> Iterator[str | None]:
             yield copy
     else:
         if _is(stat.S_IFIFO) and (any(fcntl.ioctl(0, termios.FIONREAD, bytes(4))) or _has_producer()):
-            note("the job does not get this pipe, which the caller reads too. If it should, give --stdin FILE")
+            note(_LEFT)
         yield None
 
 

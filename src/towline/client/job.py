@@ -50,6 +50,8 @@ def _make_plain(described: "Command | Job") -> None:
         value = _plain(given)
         if field in _PARSERS and isinstance(value, int | float):
             value = str(value)
+        elif field == "array" and isinstance(value, list):
+            value = ",".join(map(str, value))
         elif field in _LISTS and isinstance(value, str | int):
             value = [value]
         elif field == "command" and not isinstance(given, str | None):

@@ -1,6 +1,7 @@
 """Fills `{member}` and `{column}` into a job's texts. A value is always text: it never becomes part of a command."""
 
 import difflib
+import functools
 import itertools
 import os
 import re
@@ -15,8 +16,6 @@ Values = Mapping[str, str | None]  # None: the member's cell is empty
 
 _HEADING = r"[A-Za-z_](?:[\w -]|[./](?=\w))*(?:\([^{}():!\n]+\)|\[[^{}\[\]:!\n]+\])?"  # perhaps with a unit
 _WORDS = re.compile(r"[\w -]+")
-_INSIDE = rf"({_HEADING})(?:([:!])([^{{}}]*))?"
-_PLACEHOLDER = re.compile(rf"\{{(?P<escaped>\{{(?:\w+|{_HEADING})(?::[^{{}}]*)?\}})\}}|(?<!\$)\{{{_INSIDE}\}}")
 _FORMAT = re.compile(r"\+?(0?[1-9]\d?)?(d|(\.\d\d?)?[eEfg])")
 _ANY_FORMAT = re.compile(r"(.?[<>=^])?[-+]?#?\d*[,_]?(\.\d+)?[a-zA-Z%]?")  # all that Python takes
 INTERPRETER = re.compile(
@@ -30,19 +29,41 @@ _TAKES_A_VALUE = re.compile(r"[-+]\w*[oO]|--(rcfile|init-file)")  # a shell's op
 _ALL_CODE = re.compile(r"eval|ssh|watch|parallel|[gmn]?awk|g?sed|sqlite3")  # their first word, at least, is code
 
 
+@functools.lru_cache(maxsize=16)
+def _placeholders(headings: tuple[str, ...]) -> re.Pattern[str]:
+    """Finds the table's own headings with any spacing, and whatever else looks like a heading."""
+    own = (" *".join(map(re.escape, each)) for each in headings)
+    heading = "(?i:" + "|".join([*own, _HEADING]) + ")"
+    escaped = rf"\{{(\{{(\w+|{heading})(?::[^{{}}]*)?\}})\}}"
+    return re.compile(rf"{escaped}|(?<!\$)\{{({heading})(?:([:!])([^{{}}]*))?\}}")
+
+
+def _squeezed(heading: str) -> str:
+    return "".join(heading.lower().split())
+
+
 def fill(text: str, values: Values, *, shell: bool = False) -> str:
     """Replaces `{name}` and `{name:FORMAT}`, and `{{word}}` by `{word}` where that would not be kept as it is.
 
     Other braces are kept.
     """
+    if "{" not in text:
+        return text
+    signed = {
+        _squeezed(each.heading): each
+        for each in values
+        if isinstance(each, Column) and not _WORDS.fullmatch(each.heading)
+    }
+
+    def name_for(heading: str) -> str:
+        """With punctuation it must be the table's own heading: `{x[0]}` and `{max(depth)}` are a program's syntax."""
+        return column_name(heading) if _WORDS.fullmatch(heading) else signed.get(_squeezed(heading), "")
 
     def replace(found: re.Match[str]) -> str:
-        escaped, heading, mark, form = found.groups()
+        escaped, within, heading, mark, form = found.groups()
         if escaped:
-            heading = escaped[1:-1].partition(":")[0]
-            return escaped if _is_column(heading, values) or _complaint(escaped, heading, values) else found[0]
-        name = column_name(heading)
-        if not _is_column(heading, values):
+            return escaped if name_for(within) in values or _complaint(escaped, within, values) else found[0]
+        if (name := name_for(heading)) not in values:
             if (not mark or _ANY_FORMAT.fullmatch(form)) and (complaint := _complaint(found[0], heading, values)):
                 raise Refusal(complaint)
             return found[0]
@@ -57,19 +78,11 @@ def fill(text: str, values: Values, *, shell: bool = False) -> str:
             )
         return value
 
-    return _PLACEHOLDER.sub(replace, text)
-
-
-def _is_column(heading: str, values: Values) -> bool:
-    """With punctuation it must be the table's own heading, since `{x[0]}` and `{max(depth)}` are a program's syntax."""
-    if _WORDS.fullmatch(heading):
-        return column_name(heading) in values
-    headings = (each.heading for each in values if isinstance(each, Column))
-    return heading.lower().split() in (each.lower().split() for each in headings)
+    return _placeholders(tuple(signed)).sub(replace, text)
 
 
 def columns_named_in(text: str) -> set[str]:
-    headings = [found[2] for found in _PLACEHOLDER.finditer(text) if found[2]]
+    headings = [found[3] for found in _placeholders(()).finditer(text) if found[3]]
     return set(map(column_name, headings + re.findall(r"TOWLINE_PARAMETER_(\w+)", text)))
 
 
