@@ -1,5 +1,6 @@
 """The steps of "Backup" and "Restoring" in docs/operations.md."""
 
+import json
 import shutil
 import subprocess
 
@@ -7,6 +8,7 @@ import boto3
 
 from tests.store.test_s3 import endpoint  # noqa: F401
 from tests.support.command import TOWLINE
+from tests.support.lab import wait_until
 from towline.host.home import Home
 from towline.host.supervisor import running_pid
 
@@ -24,6 +26,42 @@ def test_after_down_stay_nothing_but_resume_starts_the_daemons(towline):
             towline("sites")
         finally:
             unit.terminate()
+
+
+def test_a_running_job_resumes_from_a_backup_during_which_the_crontab_line_ran(towline, tmp_path):
+    towline("init")
+    home, go = Home(towline.home), tmp_path / "gate/go"
+    go.parent.mkdir()
+    (site,) = home.deployment.sites.values()
+    records, store = paths = [home.resolve(each.path) for each in (*home.deployment.coordinators, *site.stores)]
+
+    def status():
+        return json.loads(towline("status", 1, "--json").stdout)
+
+    towline("up")
+    script = f"until [ -e {go} ]; do head -c 1000000 /dev/urandom > state; sleep 0.2; done; echo done"
+    options = "--checkpoint-every", "2s", "--env", f"TOWLINE_WRITABLE={go.parent}"
+    towline("submit", "-n", 1, *options, "--", "sh", "-c", script)
+    wait_until(lambda: len(status()["checkpoints"]) >= 2)
+
+    towline("down", "--stay")
+    copies = [shutil.copytree(records, tmp_path / "records")]
+    towline("up", status=1)
+    assert not running_pid(home)
+    copies.append(shutil.copytree(store, tmp_path / "store"))
+    towline("up", "--resume")
+    go.touch()
+    towline("wait", 1)
+
+    towline("down", "--stay")
+    for path, copy in zip(paths, copies, strict=True):
+        shutil.rmtree(path)
+        shutil.copytree(copy, path)
+    towline("up", "--resume")
+    subprocess.run([TOWLINE, "status"], env=towline.env, capture_output=True)  # until the agent has had its say
+    towline("accept-loss")
+    towline("wait", 1)
+    assert status()["incarnations"][-1]["resumed_from"] and towline("logs", 1).stdout == "done\n"
 
 
 def test_a_backup_of_a_store_in_s3_brings_back_a_job_that_was_removed(endpoint, towline, tmp_path):  # noqa: F811

@@ -1,9 +1,15 @@
 import json
 import subprocess
+from types import SimpleNamespace
+
+import pytest
 
 from tests.support.command import TOWLINE
 from tests.support.lab import wait_until
 from towline.client import Client
+from towline.client.output import changes
+from towline.protocol import api
+from towline.protocol.base import Refusal
 
 
 def status(towline, job):
@@ -73,6 +79,16 @@ def test_a_job_that_is_removed_before_its_watcher_has_heard_is_given_as_it_ended
         assert [(job.state, job.exit_status) for job in list(updates)[-1]] == [("completed", 0), ("failed", 1)]
         towline("down"), towline("up")
         assert [(job.state, job.exit_status) for job in list(too_late)[-1]] == [("completed", 0), ("failed", 1)]
+
+
+async def test_one_whose_end_has_been_forgotten_is_not_taken_for_a_success():
+    async def call(*_):
+        return SimpleNamespace(jobs=[], removed={"1": api.Removed()})
+
+    session, seen = SimpleNamespace(leader=SimpleNamespace(call=call)), [SimpleNamespace(id="1", state="running")]
+    with pytest.raises(Refusal, match="job 1 is gone, and how it ended is no longer known"):
+        async for _ in changes(session, ["1"], removed_ok=True, seen=seen):
+            pass
 
 
 def test_reruns_keep_to_the_limits_of_their_own_arrays(towline):

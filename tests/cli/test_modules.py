@@ -32,6 +32,12 @@ def test_it_fails_the_job_if_it_runs_and_only_then(towline, shell, lines, softwa
     assert "called `module`" in failed.stderr and "Load the modules before" in failed.stderr and not failed.stdout
 
 
+def test_a_file_that_is_always_sourced_always_fails_the_job(towline):
+    write(towline, "bash", "source ./derecho.env")
+    failed = towline("run", "-n", 1, "./go", status=1)
+    assert "Load the modules before" in failed.stderr and not failed.stdout
+
+
 def test_a_script_that_asks_whether_there_are_modules_hears_a_no(towline):
     write(towline, "bash", "if command -v module; then\n module load netcdf\nfi")
     assert towline("run", "-n", 1, "./go").stdout == "done\n"

@@ -112,8 +112,6 @@ def unmount(scene, site, which=slice(None)):
         server.stop(0.1)
         server.disk.wipe()
         server.fencing = Fencing(server.host.name)
-    # A verdict that was right when it was given may reach the records only once the disks are back.
-    scene.stores.vanished.update(chunk for chunk in scene.stores.destroyed if not scene.servers_with(chunk))
 
     def mount():
         for server, state in real:
@@ -162,6 +160,8 @@ def test_whatever_disks_seem_empty_for_a_while_all_that_had_counted_is_whole_onc
     servers, mounts = [(site, slice(index, index + 1)) for site in sites for index in (0, 1)], []
     for site, which in draw.sample(servers, draw.randint(2, len(servers))):
         mounts.append(unmount(scene, site, which))
+        # A verdict that was right when it was given may reach the records only once the disks are back.
+        scene.stores.vanished.update(chunk for chunk in scene.stores.destroyed if not scene.servers_with(chunk))
         pause()
     for mount in draw.sample(mounts, len(mounts)):
         mount()

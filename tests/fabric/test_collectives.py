@@ -11,6 +11,7 @@ from tests.fabric.against_stock import lines_of, lines_through_moves
 from tests.support.memory_store import MemoryStore
 from tests.support.mesh import Mesh, spec_of, until
 from towline.pilot.fabric import placement
+from towline.protocol.levels import LEVEL
 
 NATIVE = Path(__file__).parents[2] / "native"
 MPICHS_OWN = {"MPIR_CVAR_BARRIER_INTRA_ALGORITHM": "auto"}
@@ -136,7 +137,8 @@ async def test_a_communicator_that_only_reduces_learns_of_a_move_once_all_have_c
     assert 20 < calls[3] < 70  # straight to the root, as on one node, until the last rank's calls have ended
 
 
-async def test_alltoallv_of_level_2_uses_bundles_only_while_they_save_messages(tmp_path):
+@pytest.mark.parametrize("level", [2, LEVEL])
+async def test_alltoallv_uses_bundles_only_at_level_2_and_while_they_save_messages(tmp_path, level):
     script = """if 1:
         import sys, numpy
         from mpi4py import MPI
@@ -145,9 +147,13 @@ async def test_alltoallv_of_level_2_uses_bundles_only_while_they_save_messages(t
         for _ in range(300): world.Alltoallv([numpy.ones(400), counts], [room, counts])
         print(room.sum())
     """
-    for partners, total, least_bytes, most_bytes in ("all", 400, 0, 1000), ("one", 100, 290 * 800, 300 * 900):
+    direct, bundled = (290 * 800, 300 * 900), (0, 1000)
+    for partners, total, (least_bytes, most_bytes) in (
+        ("all", 400, bundled if level == 2 else direct),
+        ("one", 100, direct),
+    ):
         spec = spec_of(4, sys.executable, "-c", script, partners)
-        async with Mesh(tmp_path, spec, [("a", [0, 1]), ("a", [2, 3])], level=2) as mesh:
+        async with Mesh(tmp_path, spec, [("a", [0, 1]), ("a", [2, 3])], level=level) as mesh:
             assert await mesh.finish() == [f"{total}.0\n"] * 4
             sent = {(sender, receiver): size for sender, receiver, size in mesh.fabrics[0].profile().pairs}
         assert least_bytes <= sent.get((0, 3), 0) <= most_bytes  # bundles go from 0 to 2, and from 1 to 3

@@ -461,6 +461,15 @@ async def test_a_rank_that_is_always_a_set_ahead_is_not_taken_to_have_begun_earl
     assert watched.verdicts == [False] * 5
 
 
+async def test_a_snapshot_that_another_node_also_wrote_at_the_start_is_not_ahead(watched):
+    a, b = await watched.start(2, restart_marker="done")
+    await b.shell("echo 0 > snapshot")
+    for _ in range(3):
+        await b.shell("echo 1 > snapshot")
+        await a.shell("echo > done")
+    assert watched.verdicts == [False, True, True]
+
+
 @pytest.mark.parametrize(("name", "passed_over"), [("snapshot", 1), ("state.1", 2)])
 async def test_a_file_that_was_also_written_at_the_start_is_not_ahead(job, watched, monkeypatch, name, passed_over):
     monkeypatch.setattr(awaited_writes, "LEAST_HOLD_S", 0.1)

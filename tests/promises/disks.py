@@ -29,9 +29,7 @@ class Disks:
 
     def __init__(self, stores, scratch):
         self._all_stores, self._scratch, self.moves = list(stores), scratch, 0
-        self._look()
-
-    def _look(self):
+        self._later = None  # a second look, which serves only for chunks that have moved since this one
         self._stores, self._indexes, self._files = [], [], defaultdict(list)
         scratch = Path(tempfile.mkdtemp(dir=self._scratch))
         for store in self._all_stores:
@@ -45,6 +43,8 @@ class Disks:
     def close(self):
         for index in self._indexes:
             index.close()
+        if self._later:
+            self._later.close()
 
     def count(self):
         rows = sum(index.execute("SELECT count(*) FROM chunks").fetchone()[0] for index in self._indexes)
@@ -68,9 +68,11 @@ class Disks:
     def read(self, digest):
         """None if there is no sound copy. A chunk that is moved out of its pack during the look is followed."""
         if (data := self._sound_copy(digest)) is None and self._has_lost_its_pack(digest):
-            self.close()
-            self._look()
-            data = self._sound_copy(digest)
+            if not self._later or (data := self._later._sound_copy(digest)) is None:
+                if self._later:
+                    self._later.close()
+                self._later = Disks(self._all_stores, self._scratch)
+                data = self._later._sound_copy(digest)
             self.moves += data is not None
         return data
 

@@ -42,9 +42,10 @@ def owed_steps(record, answer, processes):
     """For each rank that outlived the request and was not replaced: the steps that it had printed by then."""
     if answer.action == "release" or any(answer.asked_s < each.born_s < answer.at_s for each in processes):
         return {}
-    promised = answer.partial or (answer.action == "checkpoint" and answer.state in ("running", "completed"))
+    is_saved = answer.action == "checkpoint" and answer.state in ("running", "completed")
+    promised = answer.partial or is_saved
     failures_s = [note.at_s for each in processes for note in each.notes if note.kind == "f"]
-    if any(answer.asked_s - 1 < at_s < answer.at_s for at_s in failures_s):
+    if not is_saved and any(answer.asked_s - 1 < at_s < answer.at_s for at_s in failures_s):
         return {}  # the program failed meanwhile, and a retry resumes from the newest checkpoint
     is_calm = _is_calm(record, answer.asked_s - _AFTERMATH_S, answer.at_s)
     may_lack_room = answer.action == "cancel" and record.all("quota")

@@ -196,6 +196,10 @@ static void empty_blocks(void) {
     MPI_Alltoallv(all, one, places, MPI_INT, got, one, places, MPI_INT, WORLD);
     if (me == 2) signal_rank(3);
     CHECK(got[me ^ 2] == (me ^ 2));
+    one[me ^ 2] = 0; /* and the same with nothing to trade */
+    if (me == 3) await_rank(2);
+    MPI_Alltoallv(all, one, places, MPI_INT, got, one, places, MPI_INT, WORLD);
+    if (me == 2) signal_rank(3);
 }
 
 /* Arguments */

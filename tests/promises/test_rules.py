@@ -1,0 +1,77 @@
+"""The checker's excuses reach no further than they must. The notes and disks here are made up."""
+
+import contextlib
+import sqlite3
+from types import SimpleNamespace
+
+import blake3
+import pytest
+
+from tests.promises.coupled_rules import owed_signals
+from tests.promises.disks import look_at
+from tests.promises.notes import Note, Process
+from tests.promises.steering_rules import owed_steps
+
+OLD, NEW = 10, 12
+
+
+def note(kind, at_s, peer=0):
+    return Note(kind, at_s, peer, (0, 0), 0.0, 0.0)
+
+
+def life(born_s, steps, parent=None, first_step=0, pause_s=0, got=()):
+    """A step takes a second. The pause follows the tenth. `got` has pairs of a signal and the time when it came."""
+    notes = [note("p", born_s + step + pause_s * (step > 10), first_step + step) for step in range(1, steps + 1)]
+    notes += [note("u", at_s, number) for number, at_s in got]
+    return Process(born_s, born_s, 0, parent, first_step, 0, 0, "", sorted(notes, key=lambda each: each.at_s))
+
+
+def record_of(lives, sent=()):
+    events = [SimpleNamespace(number=number, at_s=at_s) for number, at_s in sent]
+    return SimpleNamespace(
+        all=lambda event, job=None: events if event.startswith("signal ") else [],
+        notes=lambda job: SimpleNamespace(processes=dict(enumerate(lives))),
+        lab_events=[],
+    )
+
+
+@pytest.mark.parametrize(
+    ("pause_s", "steps", "got", "owed"),
+    [
+        pytest.param(0, 40, [], set(), id="the repeat is not due, and the newer signal waits behind it"),
+        pytest.param(0, 55, [], {OLD, NEW}, id="the repeat is late"),
+        pytest.param(100, 58, [], {OLD, NEW}, id="a pause in the first life excuses little"),
+        pytest.param(0, 20, [(OLD, 1002)], {NEW}, id="nothing is left for the newer signal to wait for"),
+    ],
+)
+def test_a_signal_is_owed_as_far_into_the_run_as_it_first_came(pause_s, steps, got, owed):
+    first = life(0, 50, pause_s=pause_s, got=[(OLD, 45.5 + pause_s)])
+    second = life(1000, steps, first, first_step=5, got=got)
+    record = record_of([first, second], [(OLD, 45 + pause_s), (NEW, 1001)])
+    assert set(owed_signals(record, "job", second)) == owed
+
+
+def test_a_signal_that_no_life_has_got_is_owed_at_once():
+    first = life(0, 50)
+    second = life(1000, 11, first, first_step=5)
+    assert set(owed_signals(record_of([first, second], [(NEW, 500)]), "job", second)) == {NEW}
+
+
+@pytest.mark.parametrize(("action", "state", "owed"), [("checkpoint", "running", {0: 20}), ("hold", "queued", {})])
+def test_a_failure_of_the_program_does_not_excuse_a_checkpoint_that_reports_success(action, state, owed):
+    (rank := life(0, 20)).notes.append(note("f", 20.7))
+    answer = SimpleNamespace(action=action, state=state, partial=False, asked_s=20.5, at_s=22)
+    assert owed_steps(record_of([rank]), answer, [rank]) == owed
+
+
+def test_following_a_chunk_out_of_its_pack_does_not_find_another_that_came_late(tmp_path):
+    (chunks := tmp_path / "store-0/chunks").mkdir(parents=True)
+    moved, late = (blake3.blake3(data).hexdigest() for data in (b"moved", b"late"))
+    (chunks / "pack").write_bytes(b"moved")
+    with contextlib.closing(sqlite3.connect(chunks.with_name("index.sqlite"), isolation_level=None)) as index:
+        index.execute("CREATE TABLE chunks (digest, data, blob)")
+        index.execute("INSERT INTO chunks VALUES (?, NULL, 'pack@0+5:')", [moved])
+        with look_at(tmp_path) as disks:
+            index.executemany("INSERT INTO chunks VALUES (?, ?, NULL)", [(moved, b"moved"), (late, b"late")])
+            (chunks / "pack").unlink()
+            assert disks.has(moved) and not disks.has(late)
