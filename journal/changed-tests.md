@@ -1,4 +1,4 @@
-# Tests that changed since the last release
+# Tests that changed since 7f5d46f
 
 A model that had not written the changes read every line that an existing test has lost or changed since 7f5d46f, and
 asked whether the test is as strict as before. No test was deleted. Of 62 changed files, most only gained lines.
@@ -8,7 +8,7 @@ weaker without need, and are strict again.
 
 | Test | What changed | Why | Verdict |
 |---|---|---|---|
-| `promises/coupled_rules.py` | After a restart, a signal is owed only once the earlier signals have been repeated. | A repeated signal now comes at its own time. | **Weaker.** New signals get the same grace, and a pause in an earlier life lengthens it. So the check cannot see a new signal that is held up behind a repeated one. |
+| `promises/coupled_rules.py` | After a restart, a signal is owed only once the earlier signals have been repeated. | A repeated signal now comes at its own time. | **Weaker**, by need. At first new signals got the same grace, and any pause lengthened it. It has since been [narrowed](#signals-that-are-owed). |
 | `client/test_replay.py` | A replayed line that differs is shown again, with all after it. | Two runs' lines were spliced. | **Weaker** on "repeats no line", and stricter on "shows the true run". A new test tries 1,000 random histories. |
 | `cli/test_run.py`, however `run` ends | After SIGKILL the temporary folder need not be empty. | It holds the only copy of the work. | **Weaker** on tidiness, by need. It now demands the result file after every signal. |
 | `coordinator/test_halts.py`, a cancel that cannot be saved | State, checkpoint and reason were checked at the end, but no longer after the fault has healed. | Files with one copy may now become the output later. | Was weaker without need. **Strict again.** |
@@ -17,7 +17,7 @@ weaker without need, and are strict again.
 | Broken build "names the pages of a cut that failed" | A directed scene replaces the random faults. | Only lucky seeds caught it. | As strict on the rule. It no longer shows that random faults would find this bug. |
 | Broken build "counts chunks that it hashed long ago" | The edit names other text. | The code moved. | The same break. |
 | Broken builds, failed reads | A second round hits every chunk. | The drawn fault could miss. | Stricter. |
-| `upgrade/test_from_release.py` | Starts from two releases. | There are two. | Stricter. |
+| `upgrade/test_from_release.py` | Starts from each earlier release. | There are now three. | Stricter. |
 | `coordinator/test_timeline.py` | Leaves out the first job's samples. | Copies of inputs now count as traffic. | As strict about the job that it judges. |
 | `net/test_revocation.py` | Daemons must learn of a revocation with no second command. | They now do. | Stricter. |
 | `client/test_fetching.py` | A killed write leaves a true prefix. The old mixture counts as an edit. | Edits were taken for torn writes. | Stricter: more edits, and the inode. |
@@ -43,3 +43,69 @@ A second reader judged what changed after that, up to 75f5e6c, and what the tabl
 | `cli/test_jobs.py`, stdin in a loop | Two more loops, and so a second warning. | They lost their lists. | Stricter. |
 | `other_mpis/test_habits.py` | More cases, and each job names the MPI that built it. | `submit` names it too. | Stricter. Every earlier case remains. |
 | `image/test_families.py`, `end_to_end/test_submitters_files.py` | One more way to call, and one more fact to compare. | New fixes. | Stricter. |
+
+## Since 2590d9e
+
+A model that had not written the changes read every line that an existing test lost or changed from 2590d9e to eb14aa1.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `files/test_restart_sets.py`, a file also written at the start | `state.1` counts from set 3, where it never did. Both rows moved to one node. | **Weaker**, by need: the job is sound. A new test refuses a rank that really is ahead. The row of `snapshot` had lost its second node: **strict again**. |
+| `programs/test_scripts.py`, `module load` | The `case` and `source` forms are refused only if the submitter has modules. | **Weaker**, on purpose: elsewhere they are accepted, and fail the job if they run. `cli/test_modules.py` checks that, now also for a plain `source`. |
+| `fabric/test_collectives.py`, bundles | It ran at level 2 only. | **Weaker**, on purpose: new jobs get no bundles. Their traffic was not checked at all: **strict again** on that. |
+| `coordinator/test_records.py`, a removal | One page of ends may stay. | **Weaker** by that one key, which `wait` needs. Stricter in that it tests the bound. |
+| `cli/test_control.py`, a removed job | It expects the true ends after a restart. | Stricter. But the refusal for a forgotten end had lost its only test, and **has one again**, with a made-up reply. |
+| `coordinator/test_storage_upkeep.py` | `unmount` marked chunks as vanished for good, for a new test. | That excused later losses in the old test too. **Strict again.** |
+| `files/test_refusals.py`, a listing of `/dev/shm` | The reader removes the file, where its maker did. No `ls -l` of the folder. | Both checks had gone. **Strict again.** |
+| `promises/workload.py`, `users.py` | Lines that begin with "drawn" are compared apart. Inputs may be kept. | As strict: only the new model prints such lines or keeps its inputs. |
+| `scheduler/test_spanning.py` | The sites allow the pilots of two nodes that the test gives them. | As strict. |
+| `store/test_slow_gateway.py`, `files/test_unobserved.py`, `site/fake_queue.py` | A shared relay, an untraced variant, a second server. | As strict: the old case of each is unchanged. |
+| `habits.c`, `transfers.c`, `client/test_appending.py`, `store/test_s3.py`, `end_to_end/test_submitters_files.py`, `other_mpis/test_habits.py`, `upgrade/` | More cases or facts. | Stricter. |
+| `files/nodes.py`, `support/mesh.py`, `coordinator/test_throttles.py` | New arguments, and a field's name. | No check changed. |
+| `simulation/seams.py`, since 7f5d46f | A stand-in for the ballast runs each transaction once. | No check changed: no simulated database is ever full. So only `store/test_ballast.py` tries a commit that is run again. |
+
+### Tests that left `known_issues`
+
+Each successor was run against the code of 2590d9e, and fails there.
+
+| Issue | Verdict on its successor |
+|---|---|
+| `down` restarts a saved job | As strict. It waits for the refusal of a pilot, not for 25 s. |
+| A short `MPI_Ibcast`; an installed package's variable | Stricter. |
+| Empty blocks in `MPI_Alltoallv` | Stricter, once a call that trades nothing had been put back. |
+| Edges of an epoll; a robust mutex; an id in an inline call | As strict on the fixed shape, though with no lab. The shapes that remain still show as known issues. |
+| A long flag in a mapping | Stricter. The old program never failed; the new known issue does. |
+| A listing of `/dev/shm` | One node only pretended to have the file. **Strict again:** `end_to_end/test_shared_memory.py` has two real ones. |
+
+### Signals that are owed
+
+`owed_signals` was given made-up notes with steps of 1 s. The first life got a signal 40 s after the checkpoint. These are the steps after a restart at which each
+form first reports a missing signal. Most of the cases are now in `promises/test_rules.py`.
+
+| Case | 7f5d46f | 2590d9e | Now |
+|---|---|---|---|
+| The repeat never comes | 11, too soon | 53 | 53 |
+| The same, and the first life had paused for 100 s | 11, too soon | 158 | 56 |
+| The repeat has come, and a newer signal does not | 12 | 53 | 13 |
+| No life has got the signal | 11 | 11 | 11 |
+| A third life, 25 s before the signal | 11, too soon | 11, too soon | 37 |
+
+It is stricter than at 2590d9e, and weaker than at 7f5d46f, which demanded repeats sooner than [the manual](../docs/commands.md) gives them. Beyond the manual it allows
+up to 4 s for each pause. No form checks that a repeat is not early, or the signals' order. It would misjudge two signals of one number, which no campaign sends to a job.
+
+### The checker's rules
+
+| Change | Verdict |
+|---|---|
+| The auditor follows a chunk out of a pack that has gone | Needed, but it then used the newer index for all chunks, and so could miss a copy that came late. **Narrowed** to the chunks that moved. |
+| The auditor's listing goes on when a folder is removed | As strict. Every chunk is still read and hashed. |
+| No work is owed to a request during which the program failed | It also excused a `checkpoint` that reported success, which the manual does not. **Narrowed.** `hold` and `cancel` keep the excuse, though `hold` too should fail then. |
+
+### Two cases whose scripts no longer fit
+
+**`crontab-line-spoils-backup`.** `cli/test_backup.py` was weaker than the case: it showed that `up` is refused, but restored no running job. It now does, on one
+site. The case itself passed once with the manual's new steps, `down --stay` and `up --resume`: no file vanished, and the job resumed from its checkpoint.
+With a plain `down`, the crontab line still starts the daemons.
+
+**`mixed-restart-set-counts`.** Another model wrote a variant that kills the pilots whether or not the torn set counts, and accepts no failed job. That model saw
+it fail at 7f5d46f. It is stricter than the case, and passed when run once at ba5a6cb: the torn set did not count, and the restarted job gave the right sums.

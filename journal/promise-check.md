@@ -163,7 +163,7 @@ The counts are [at the end](#the-figures-of-earlier-passes).
 | Five more roots were "whole at one site", in two looks. All lacked a chunk other than the root, at a site with packs. | `Path.glob` raises when a directory goes away under it, and the auditor took that for a wiped disk and kept half a listing. The mechanism was reproduced, but those two looks cannot be repeated. So some of the 17 earlier reports may have had this cause too. The fourth check saw it happen. |
 
 The checker's rules were changed after a report three times: twice for the auditor, and once to owe no work to a request during which the
-program itself failed. Nobody else has reviewed those three changes. Since a request can now be refused, only its last try is judged.
+program itself failed. A model that had not written the changes has [reviewed all three](changed-tests.md#the-checkers-rules), and narrowed two. Since a request can now be refused, only its last try is judged.
 
 ### Tests that their authors changed
 

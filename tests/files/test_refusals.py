@@ -236,6 +236,11 @@ async def test_a_listing_of_shared_memory_shows_another_nodes_file(job, monkeypa
     assert await b.shell(f"echo {name}*; ls -a /dev/shm | grep -cx '[.]'") == f"{name}\n1\n"
     assert (await b.shell(f"ls -l {name}* 2>&1")).split()[4] == "77"
     assert await b.shell(f"find /dev/shm -maxdepth 1 -path {name} -printf %s || true") == "77"
+    assert " 77 " in await b.shell(f"ls -l /dev/shm | grep {name[9:]}")
+    await job.cut()
+    with monkeypatch.context() as patch:  # its maker has removed it
+        patch.setattr(job.spaces[0]._shared_memory._objects, "made", list)
+        assert await b.shell(f"echo {name}*") == f"{name}*\n"
     assert await b.shell(f"du -b {name}*; rm {name}*") == f"77\t{name}\n"
     await job.cut()
     assert await b.shell(f"echo {name}*") == f"{name}*\n"
