@@ -8,7 +8,7 @@ import operator
 def drifting_breaches(record, submission):
     """Yields the number of a promise, and how it was broken."""
     job = submission.job
-    for result in record.all("fetched", job) if submission.program == "drifter" else ():
+    for result in record.all("fetched", job) if getattr(submission, "program", "") == "drifter" else ():
         ends = [each for each in record.notes(job).processes.values() if each.notes[-1].kind == "e"]
         ended = [[each for each in ends if each.rank == rank] for rank in range(submission.ranks)]
         written = [result.orders.get(f"order.drawn.{rank}", "") for rank in range(submission.ranks)]

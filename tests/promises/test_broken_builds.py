@@ -41,7 +41,10 @@ def kill_its_pilot(stage):
 
 def signal_it(stage):
     assert stage.await_messages("job", COUPLED.ranks)
+    # Until the coordinator has heard of the start, it takes no signal, and the checker is owed none.
+    assert wait_for(lambda: stage.users.statuses["job"].state == "running", 120.0)
     stage.users.signal("job", signal.SIGUSR1)
+    assert Record(stage.recorder.directory).all("signal taken")
 
 
 def signal_it_and_kill_its_pilot(stage):

@@ -77,7 +77,8 @@ class Cluster:
     def __init__(self, lab, name, directory, nodes, processes, settings):
         self.lab, self.name, self.directory, self.node_count = lab, name, directory, nodes
         self.login, self.config = lab.address(name), directory / "slurm.conf"
-        self.env = {**os.environ, "PATH": PATH, "SLURM_CONF": str(self.config)}
+        # Pilots are login shells, which must not depend on the tester's own start-up files.
+        self.env = {**os.environ, "PATH": PATH, "SLURM_CONF": str(self.config), "HOME": str(directory)}
         self._processes = processes
         directory.mkdir(mode=0o700)
         hosts = {f"n{index}": lab.address(name, f"node{index}") for index in range(nodes)}

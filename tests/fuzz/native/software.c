@@ -17,6 +17,8 @@ void shim_enter(void) {}
 void shim_leave(void) {}
 void shim_on_restore(void (*hook)(void)) {}
 void set_up_identity(int argc, char **argv, char **env) {}
+int starts_untraced_program(void) { return 0; }
+void set_shield_for_go(sighandler_t handler) {}
 void set_up_account(void) {}
 void set_up_submitters_paths(void) {}
 void set_up_dlopen(const char *library_path) {}

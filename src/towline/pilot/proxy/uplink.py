@@ -41,7 +41,7 @@ class Uplink:
         self._channels: list[Channel] = []  # the joined one, and any whose Join is under way
         self._renew_now = asyncio.Event()
         self._heard_s = now_s()
-        self._paid_time = asyncio.timeout(None)
+        self._paid_time = asyncio.Timeout(None)
 
     @property
     def _timing(self) -> Timing:
