@@ -46,7 +46,7 @@ A second reader judged what changed after that, up to 75f5e6c, and what the tabl
 
 ## Since 2590d9e
 
-A model that had not written the changes read every line that an existing test lost or changed from 2590d9e to eb14aa1.
+A model that had not written the changes read every line that an existing test lost or changed from 2590d9e to d37e4a5.
 
 | Test | What changed | Verdict |
 |---|---|---|
@@ -62,6 +62,8 @@ A model that had not written the changes read every line that an existing test l
 | `store/test_slow_gateway.py`, `files/test_unobserved.py`, `site/fake_queue.py` | A shared relay, an untraced variant, a second server. | As strict: the old case of each is unchanged. |
 | `habits.c`, `transfers.c`, `client/test_appending.py`, `store/test_s3.py`, `end_to_end/test_submitters_files.py`, `other_mpis/test_habits.py`, `upgrade/` | More cases or facts. | Stricter. |
 | `files/nodes.py`, `support/mesh.py`, `coordinator/test_throttles.py` | New arguments, and a field's name. | No check changed. |
+| `coordinator/test_halts.py`, a refused `remove`; the broken builds of signals | Each first waits for the state that it is about. | As strict: the same refusal, and the same rule, must follow. |
+| `cli/test_small_store.py`, `promises/drifting_rules.py`, `support/slurm.py`, `fuzz/native/` | A shared set-up, a field that a rerun lacks, a home for pilots, more stubs. | No check changed. |
 | `simulation/seams.py`, since 7f5d46f | A stand-in for the ballast runs each transaction once. | No check changed: no simulated database is ever full. So only `store/test_ballast.py` tries a commit that is run again. |
 
 ### Tests that left `known_issues`
