@@ -1,13 +1,16 @@
 """A rank's clocks and timers are one over a move, however they are asked for."""
 
+import os
 import re
+import struct
 import time
+from unittest import mock
 
 import pytest
 
 from tests.image.node import build
 from tests.image.test_resources import start_python
-from towline.pilot.image import capture
+from towline.pilot.image import capture, timers
 
 
 async def test_every_clock_goes_on_and_all_agree(job):
@@ -72,3 +75,22 @@ async def test_it_does_not_fire_the_threads_other_timers(job, monkeypatch):
     await job.move()
     job.go_on()
     assert await job.output() == "ready\nTrue\n"
+
+
+def test_a_heartbeat_that_runs_out_while_timers_are_read_does_not_fire_a_disarmed_one(monkeypatch):
+    pid, disarmed, heartbeat = os.getpid(), bytes(32), [struct.pack("4q", 3600, 0, 0, 5)]
+    listing = b"ID: %d\nsignal: 32/0\nnotify: signal/tid.%d\nClockID: 1\n"
+    status, remote = {b"SigPnd": b"0"}, mock.MagicMock(pid=pid)
+
+    def read_setting(*_):
+        if remote.call.call_args.args[1] == 0:
+            return disarmed
+        heartbeat.append(struct.pack("4q", 3600, 0, 3599, 0))
+        status[b"SigPnd"] = b"80000000"
+        return heartbeat[-2]
+
+    remote.read = read_setting
+    monkeypatch.setattr(timers.procfs, "read", lambda *_: listing % (0, pid) + listing % (1, pid))
+    monkeypatch.setattr(timers.procfs, "table", lambda *_: status)
+    found = timers.read_timers(remote, mock.Mock(program_pid=int), timers.now_s() - 2, keeps_thread_ids=True)
+    assert found[0].setting == disarmed

@@ -28,10 +28,15 @@ def read_timers(remote: RemoteProcess, pids: PidTable, parked_since_s: float, *,
     """The C of the first release gives threads new ids, so its timers cannot be tied to them."""
     timers: list[Timer] = []
     suspects: dict[tuple[int, int], list[Timer]] = defaultdict(list)  # by signal and thread
-    for number, signal_number, value, how, whom, target, clock in _TIMER.findall(procfs.read(remote.pid, "timers")):
-        with remote.scratch_page() as page:
-            remote.call(Call.TIMER_GETTIME, int(number), page)
-            setting = remote.read(page, _SETTING_BYTES)
+    listed = _TIMER.findall(procfs.read(remote.pid, "timers"))
+    threads = {int(target) for *_, whom, target, _ in listed if whom == b"tid"}
+    waiting = _waiting_signals(remote.pid, threads)
+    while True:  # until no signal has come meanwhile, so that the settings show whose each can be
+        settings = [_read_setting(remote, int(number)) for number, *_ in listed]
+        before, waiting = waiting, _waiting_signals(remote.pid, threads)
+        if before == waiting:
+            break
+    for (number, signal_number, value, how, whom, target, clock), setting in zip(listed, settings, strict=True):
         timer = Timer(
             id=int(number),
             clock=int(clock),
@@ -47,9 +52,15 @@ def read_timers(remote: RemoteProcess, pids: PidTable, parked_since_s: float, *,
             suspects[timer.signal, int(target)].append(timer)
         timers.append(timer)
     for (number, thread), (timer, *others) in suspects.items():
-        if not others and _waits_for_thread(number, remote.pid, thread):  # the signal does not say whose it is
+        if not others and waiting.get(thread, 0) & layout.signal_bit(number):  # the signal does not say whose it is
             timer.setting = timer.setting[: -len(_AT_ONCE)] + _AT_ONCE
     return sorted(timers, key=lambda timer: timer.id)
+
+
+def _read_setting(remote: RemoteProcess, number: int) -> bytes:
+    with remote.scratch_page() as page:
+        remote.call(Call.TIMER_GETTIME, number, page)
+        return remote.read(page, _SETTING_BYTES)
 
 
 def _may_have_run_out(timer: Timer, within_s: float) -> bool:
@@ -59,9 +70,10 @@ def _may_have_run_out(timer: Timer, within_s: float) -> bool:
     return bool(0 <= interval_s - left_s <= within_s)
 
 
-def _waits_for_thread(number: int, pid: int, thread: int) -> bool:
+def _waiting_signals(pid: int, threads: set[int]) -> dict[int, int]:
     """A thread takes its signals into its memory as it parks, so no image holds one that has come since."""
-    return bool(int(procfs.table(pid, f"task/{thread}/status")[b"SigPnd"], 16) & layout.signal_bit(number))
+    alive = (thread for thread in threads if os.path.exists(f"/proc/{pid}/task/{thread}"))
+    return {thread: int(procfs.table(pid, f"task/{thread}/status")[b"SigPnd"], 16) for thread in alive}
 
 
 def _name_threads(timer: Timer, pid: int, target: int, pids: PidTable) -> None:
