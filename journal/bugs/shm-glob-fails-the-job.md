@@ -4,7 +4,7 @@ Found by a model that tried to break the fix of [shm-listing-misses-other-node](
 
 **Cause.** Only the process that had listed could `stat` another node's file, but a shell lists and its child looks.
 
-**Fix.** Any process on the node can `stat` or remove a name that a listing there has shown. Removing it hides it on that node, and leaves the other node's file alone.
+**Fix.** Any process on the node can `stat` a name that a listing there has shown, and [`rm` can remove it](shm-file-is-removed-twice.md). Removing it hides it on that node, and leaves the other node's file alone.
 So after a listing, `[ -e F ] || cp` finds another node's `F`, and reading it fails the job, as it does on one node.
 
 **Test.** `tests/files/test_refusals.py`, `test_a_listing_of_shared_memory_shows_another_nodes_file`.

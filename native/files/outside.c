@@ -62,7 +62,7 @@ long open_elsewhere(struct call *call, const struct stat *directory) {
 }
 
 /* For a `stat`, an `unlink` or a look at extended attributes that has found nothing. It succeeds for a name that a
- * listing on this node has shown. */
+ * listing on this node has shown, but an `unlink` only if the proxy agrees. */
 long try_elsewhere(struct call *call) {
     int has_at = call->number > SYS_llistxattr;
     long *a = call->arg, at = has_at ? a[0] : AT_FDCWD;
@@ -77,6 +77,9 @@ long try_elsewhere(struct call *call) {
     long fd = open_elsewhere(call, &directory);
     if (fd < 0) return fd == ASK ? ASK : -ENOENT;
     SYS(close, fd);
+    struct request request = {NOT_IN_MEMORY, .detail = OUTSIDE_NAME};
+    long verdict = call->number == SYS_unlinkat ? consent_for_path(call, request, at, path) : 0;
+    if (verdict) return verdict;
     a[has_at] = (long)stand_in;
     long result = perform(call);
     a[has_at] = (long)path;

@@ -246,6 +246,28 @@ async def test_a_listing_of_shared_memory_shows_another_nodes_file(job, monkeypa
     assert await b.shell(f"echo {name}*") == f"{name}*\n"
 
 
+@pytest.mark.parametrize("path", ["$f", "${f##*/}"])
+async def test_a_rank_cannot_claim_another_nodes_file_in_shared_memory_by_removing_it(job, path, monkeypatch):
+    _, b = await job.start(2)
+    name, lexists = await show_other_nodes_file(job, b, monkeypatch), os.path.lexists
+    claim = f"f={name}; cd /dev/shm; unlink {path} 2>/dev/null || echo lost"
+    assert await b.shell(claim) == "lost\n"  # to its maker
+    await job.cut()
+    monkeypatch.setattr(os.path, "lexists", lambda path: path == name.encode() or lexists(path))
+    monkeypatch.setattr(job.spaces[0]._shared_memory._objects, "has_made", lambda *_: True)
+    assert await b.shell(claim) == "lost\n"
+    with pytest.raises(CannotCut, match=f"two ranks use {name}"):
+        await job.cut()
+
+
+async def show_other_nodes_file(job, rank, monkeypatch):
+    name, getsize = f"/dev/shm/ticket-{job.path.name}-{os.getpid()}", os.path.getsize
+    monkeypatch.setattr(job.spaces[0]._shared_memory._objects, "made", lambda: [(b"", name.encode())])
+    monkeypatch.setattr(os.path, "getsize", lambda path: 0 if path == name.encode() else getsize(path))
+    assert await rank.shell(f"echo {name}*") == f"{name}\n"
+    return name
+
+
 async def test_a_cache_outside_is_read_only_for_every_call_and_nothing_is_dropped_there_in_silence(job, tmp_path):
     (cache := tmp_path / ".cache").mkdir()
     a, b = await job.start(2)

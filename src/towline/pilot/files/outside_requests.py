@@ -7,7 +7,7 @@ import os
 from towline.pilot.files.errors import Unseen
 from towline.pilot.files.file_table import MAX_FILES, OUTSIDE, UNREAD, WRITABLE
 from towline.pilot.files.identities import Identities
-from towline.pilot.files.outside import Outside
+from towline.pilot.files.outside import Outside, program_names
 from towline.pilot.files.outside_inputs import OutsideInputs
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import ASK_AGAIN, Handlers, Kind, Request
@@ -41,8 +41,9 @@ class OutsideRequests:
     async def _not_in_memory(self, request: Request) -> int:
         if (path := _path_of(request)) == SHARED_MEMORY_DIR:
             await self._memory.list_elsewhere()
-        else:
-            await self._memory.on_not_found(path, request.thread)
+        elif b"rm" not in program_names(request.thread):  # which only tidies up, and may remove a stand-in
+            await self._memory.on_not_found(path)
+            return -errno.ENOENT
         return int(self._header.epoch)
 
     async def _write(self, request: Request) -> int:

@@ -15,7 +15,7 @@ from towline.host.tasks import Tasks
 from towline.pilot.contracts import CannotCut, NodeContext
 from towline.pilot.files.changes import SoughtInMemory
 from towline.pilot.files.exchange import Exchange
-from towline.pilot.files.outside import Outside, program_names, two_ranks_use
+from towline.pilot.files.outside import Outside, two_ranks_use
 from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, NodeObjects
 
 PATIENCE_S = 60.0
@@ -42,9 +42,9 @@ class SharedMemory:
             if len(self._own) > _MOST_NAMES:
                 del self._own[next(iter(self._own))]
 
-    async def on_not_found(self, path: bytes, thread: int) -> None:
+    async def on_not_found(self, path: bytes) -> None:
         """Returns once every other node has said whether it has the file."""
-        if not self._outside.is_one_ranks(path) or path in self._own or b"rm" in program_names(thread):
+        if not self._outside.is_one_ranks(path) or path in self._own:
             return
         self._sought.add(path)
         self._exchange.flush(SoughtInMemory(0, path))
