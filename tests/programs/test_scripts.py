@@ -208,6 +208,8 @@ def test_the_folder_that_a_shells_settings_go_through_travels(home, tmp_path):
         ("api_token:   Zx81kqPw7Lm2", False),
         ("setenv DB_PASSWORD \\\n  hunter2hunter2", False),
         ('{"secret_key": "Zx81kqPw7Lm2Rt"}', False),
+        ('{"pad_token": "<extra_id_0>"}', True),
+        ('{"password": "my old boat"}', False),
         ('{"token": "3f2b8c1e-9d4a-4e7b-a1c5-6f0e2d9b7a34"}', False),
         ("sort_key   = 'temperature'", True),
         ('{"time_key": "ocean_time", "pad_token": "<endoftext>"}', True),

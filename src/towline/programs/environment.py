@@ -89,8 +89,9 @@ _TOO_PLAIN_FOR_A_SECRET = re.compile(r"[-+]?(\d{1,3}|\d{0,3}\.\d{1,3})|(?i:true|
 _VALUE = r"""["']?([^\s"'$`]{8,})"""
 _ASSIGNMENTS = (re.compile(rf"\b(\w{{1,80}}) ?[=:] ?{_VALUE}"), re.compile(rf"\bsetenv[ \t]+(\w+)[ \t]+{_VALUE}"))
 _MEMBER = re.compile(rf'\b(\w{{1,80}})"?[ \t]*[=:][ \t(]*{_VALUE}')  # as in JSON, or in aligned columns
+_QUOTED_PASSWORD = re.compile(r"""(?i)pass(?:word|wd|phrase)"?[ \t]*[=: \t][ \t]*["'](?=\w[^"'$`\n]{7,}["'])""")
 _SURELY_SECRET_NAME = re.compile(r"(?i)(secret|pass(word|wd|phrase)|(api|access|auth|private|secret)_?(key|token))$")
-_TOKEN = re.compile(r"(?i).*token=.*\d.*")  # a tokenizer's has no digit
+_TOKEN = re.compile(r"(?i).*token=(?![<\[]).*\d.*")  # a tokenizer's is in brackets, or has no digit
 _ONE_WORD = re.compile(r"[A-Za-z0-9+_-][A-Za-z0-9+/_-]{23,}=*")
 _HEXADECIMAL = re.compile(r"(?=.*[a-f])[0-9a-f]{32,}", re.IGNORECASE)
 _CHANGE_OF_KIND = re.compile(r"(?=[a-z][A-Z0-9]|[A-Z][0-9]|[0-9][A-Za-z]|[A-Z]{2}[a-z])")
@@ -111,6 +112,8 @@ def holds_secret(text: str) -> bool:
     """Whether the text of a settings file or a shell's start-up file seems to hold a secret."""
     text = text.replace("\\\n", " ")
     if _SECRET_VALUE.search(text) or any(looks_secret(*pair) for each in _ASSIGNMENTS for pair in each.findall(text)):
+        return True
+    if _QUOTED_PASSWORD.search(text):  # which may have spaces
         return True
     # These are mostly data, in which a hash or a `time_key` is no sign by itself.
     members = (pair for pair in _MEMBER.findall(text) if _SECRET_NAME.search(pair[0]))
