@@ -24,3 +24,9 @@ Tried on the scheduler alone: 7 ranks, sites of 4 slots, and an hour in which ev
 An untried pair looks better than a measured one, so each is tried once, for about 3 s, and left by a checkpoint. Then the job stays, or
 goes back to the least bad. That ends by itself, loses no work and breaks no promise. Believing that untried pairs are as slow would save
 those moves, but would keep a job on a bad link for its whole run when another pair is fast.
+
+## Not tried
+
+Under a coordinator of `7f5d46f` with newer pilots, `why` was seen to promise a start and not to name the older side. That text is the old release's. After a
+move, `strace true` hung in two jobs, where `7f5d46f` makes it fail at once. A `before` step whose helper keeps its stdout open holds the ranks back while `status`
+says `running`. A third site's cached inputs were not freed for an output that waited for room, on `7f5d46f` too.

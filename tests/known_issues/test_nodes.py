@@ -49,6 +49,20 @@ async def test_a_series_of_one_size_that_a_restart_begins_anew_keeps_its_records
         return "abc\n" in [path.read_text() for path in output.glob("series*")]
 
 
+@known_issue("restart-file-gets-needless-copy")
+@in_a_loop
+async def test_a_state_that_shrinks_only_across_a_restart_gets_no_copy(tmp_path):
+    async with watched_job(tmp_path) as watched:
+        saved = None
+        for versions in (("aaaa", "bbbb", "cccc", "ddddd"), ("eeee", "ffff", "gggg", "hhhhh")):
+            (rank,) = await watched.start(1, saved, restart_marker="done")
+            for version in versions:
+                await rank.shell(f"echo {version} > state; echo > done")
+            saved = await watched.job.cut()
+        output = await watched.job.fetch(await output_of(watched.job))
+        return [path.name for path in output.glob("state*")] == ["state"]
+
+
 @known_issue("rank-ahead-passes-for-early-start")
 @in_a_loop
 async def test_no_set_counts_while_a_rank_is_always_ahead_in_a_file_with_no_number(tmp_path):
