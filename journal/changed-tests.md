@@ -111,3 +111,9 @@ With a plain `down`, the crontab line still starts the daemons.
 
 **`mixed-restart-set-counts`.** Another model wrote a variant that kills the pilots whether or not the torn set counts, and accepts no failed job. That model saw
 it fail at 7f5d46f. It is stricter than the case, and passed when run once at ba5a6cb: the torn set did not count, and the restarted job gave the right sums.
+
+## Two scenes that depend on the draws
+
+One more call to a thread in every collection shifted the simulation's draws, and two tests failed. The broken build "names the pages of a cut that failed" was no
+longer caught with seed 1, though it was with 11 of 12. And the test of the largest submission met the scheduler's periodic record. Neither test was changed: the call
+is now made only when there are packs to put in order, and both pass again. Both scenes still rest on their seed, and the next such change may upset them.

@@ -217,8 +217,9 @@ class Packs:
         is_short = self._room.free_bytes() < self._room.stored_bytes / 4
         # Those with nothing left go first, since the others need room to be emptied into.
         query, thinned = self._store.index.query, sorted(filter(is_over, self._thinned))
-        in_use = await self._off_loop(lambda: {pack for pack in thinned if query(_ANY_ROW, (pack,))})
-        for pack in sorted(thinned, key=in_use.__contains__):
+        if len(thinned) > 1:
+            await self._off_loop(lambda: thinned.sort(key=lambda pack: bool(query(_ANY_ROW, (pack,)))))
+        for pack in thinned:
             with _logged_failure(pack):
                 self._thinned.discard(pack)
                 size_bytes = (await self._known(pack)).get(pack, 0)
