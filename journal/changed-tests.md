@@ -112,8 +112,14 @@ With a plain `down`, the crontab line still starts the daemons.
 **`mixed-restart-set-counts`.** Another model wrote a variant that kills the pilots whether or not the torn set counts, and accepts no failed job. That model saw
 it fail at 7f5d46f. It is stricter than the case, and passed when run once at ba5a6cb: the torn set did not count, and the restarted job gave the right sums.
 
-## Two scenes that depend on the draws
+## Scenes that depend on the draws
 
-One more call to a thread in every collection shifted the simulation's draws, and two tests failed. The broken build "names the pages of a cut that failed" was no
-longer caught with seed 1, though it was with 11 of 12. And the test of the largest submission met the scheduler's periodic record. Neither test was changed: the call
-is now made only when there are packs to put in order, and both pass again. Both scenes still rest on their seed, and the next such change may upset them.
+One more call to a thread in every collection shifted the simulation's draws, and three tests failed. The broken build "names the pages of a cut that failed" was no
+longer caught with seed 1, though it was with 11 of 12. The test of the largest submission met the scheduler's periodic record, and that of one wipe under two cuts saw no cut destroyed. No test was changed: the call
+is now made only when there are packs to put in order, and they pass again. These scenes still rest on their seed, and the next such change may upset them.
+
+With those draws, proxies that had no agent spent 400.2 of a budget of 400 slot-seconds. That was the product's fault: they now end a sixteenth of a lease sooner.
+
+The broken build "a user's signal is dropped" failed twice, and no second reader has judged its mending. It dropped only the order, so a job that happened to move got
+the signal with its launch, and there was no breach to find. It now drops the signal from both. The first guess, that the signal had been sent before the
+coordinator knew of the start, was wrong.

@@ -93,7 +93,7 @@ BROKEN = {
     ),
     "a user's signal is dropped": (
         *(0, "ran on without the signals", COUPLED, signal_it),
-        *("src/towline/coordinator/state/dispatch.py", "len(job.signals) > run.signalled", "False"),
+        *("src/towline/coordinator/state/launches.py", "numbers=job.signals", "numbers=[]"),
     ),
     "a restore repeats a user's signal": (
         *(0, "but its user sent", COUPLED, signal_it_and_kill_its_pilot),

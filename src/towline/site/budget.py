@@ -34,7 +34,7 @@ class Budget:
 
     def paid_for_s(self, now_s: float) -> float | None:
         """For a proxy, which leaves the agent time to act first."""
-        return None if self._left_slot_s is None else self._ends_at_s + self._margin_s / 2 - now_s
+        return None if self._left_slot_s is None else self._ends_at_s + self._margin_s / 4 - now_s
 
     def review(self, now_s: float) -> None:
         if self._left_slot_s is None:
