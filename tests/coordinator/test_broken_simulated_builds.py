@@ -170,8 +170,12 @@ def thaw_as_the_store_begins(seed):
 
 
 def a_cut_fails_after_its_pages_are_stored():
-    """They are collected before the next cut begins."""
-    scene = Scene("ab", compute="b")
+    """They are collected before the next cut begins, unless the draws put that collection off."""
+    for seed in (1, 2, 3):
+        fail_a_cut_at_its_root(Scene("ab", compute="b", seed=seed))
+
+
+def fail_a_cut_at_its_root(scene):
     job = scene.submit(ranks=2, steps=300, checkpoint_every_s=10)
     scene.until(lambda: scene.gangs and scene.gangs[-1].steps)
     (hosted,) = nodes_of(scene, job)[0]._proxy._hosted.values()

@@ -147,8 +147,9 @@ def test_the_largest_submission_fits_one_commit_and_its_removal_leaves_only_a_bo
     scene = Scene()
     scene.submit(steps=1)
     scene.settle()
-    scene.wait(100)  # for the periodic records of that job: its traffic, and what the scheduler has learned
-    before, spec = set(scene.control.records), scene.users[0].specs[0]
+    scene.wait(100)  # for the periodic record of that job's traffic
+    # What the scheduler has learned is one record, which is first written whenever its turn meets a pilot.
+    before, spec = {*scene.control.records, "note/experience"}, scene.users[0].specs[0]
     commits = []
     scene.checker.committed = commits.append
     with pytest.raises(Refusal, match="1 to 5,000 jobs"):
