@@ -116,7 +116,11 @@ it fail at 7f5d46f. It is stricter than the case, and passed when run once at ba
 
 One more call to a thread in every collection shifted the simulation's draws, and three tests failed. The broken build "names the pages of a cut that failed" was no
 longer caught with seed 1, though it was with 11 of 12. The test of the largest submission met the scheduler's periodic record, and that of one wipe under two cuts saw no cut destroyed. No test was changed: the call
-is now made only when there are packs to put in order, and they pass again. These scenes still rest on their seed, and the next such change may upset them.
+is now made only when there are packs to put in order, and they pass again. These scenes still rested on their seed.
+
+Later they were run on 20 seeds. The largest submission failed on 4, always for the one record of what the scheduler has learned. That record is written
+only while there is a pilot, so waiting 100 s did not ensure it. The test now counts it among the records from before, as it was on every seed that passed. The
+broken build's trial runs on seeds 1 to 3: the real build must pass all, and the broken one be caught on any. The scene of the wipe passed on all 20 and is unchanged.
 
 With those draws, proxies that had no agent spent 400.2 of a budget of 400 slot-seconds. That was the product's fault: they now end a sixteenth of a lease sooner.
 

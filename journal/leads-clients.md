@@ -10,6 +10,8 @@ Those that repeated have files in `bugs/`. These hold. A model ran each, unless 
 | `--open-mpi` with a conda environment that has UCX, for a C program | Runs. For Python see [the bug](bugs/conda-open-mpi-fails-for-ucx.md). |
 | A Python with the usual tokens set imports xarray and mpi4py | Runs, so the check on `os.environ` does not turn such jobs away. |
 | `--input-from` splits hard links | By reading: it does, on purpose, as `cp` would. Each name has the right content, and a job that writes one must not change another that it took under a second pattern. |
+| A fetch of an array after one of a member's rerun puts the older job into that member's folder | By reading: it does. Any series of fetches must leave what the last alone would, and the rerun can be fetched again. |
+| A farm that picks its task by `SLURM_PROCID` | By reading: the variable is unset, as under `mpiexec`. Setting it would make libraries take the job for one of `srun`. |
 | After a keyed repeat of an old cycle, a new job's `--input-from forecast` means the newest cycle's | By reading: it does, as a name is promised to. Changing that was rejected in `key-refuses-repeated-cycle`. Use the ids that the repeat prints. |
 
 The other places that were suspected of the same mistakes as known bugs have been mended with those. They were checked by reading, and not run again.
