@@ -90,6 +90,7 @@ _VALUE = r"""["']?([^\s"'$`]{8,})"""
 _ASSIGNMENTS = (re.compile(rf"\b(\w{{1,80}}) ?[=:] ?{_VALUE}"), re.compile(rf"\bsetenv[ \t]+(\w+)[ \t]+{_VALUE}"))
 _MEMBER = re.compile(rf'\b(\w{{1,80}})"?[ \t]*[=:][ \t(]*{_VALUE}')  # as in JSON, or in aligned columns
 _QUOTED_PASSWORD = re.compile(r"""(?i)pass(?:word|wd|phrase)"?[ \t]*[=: \t][ \t]*["'](?=\w[^"'$`\n]{7,}["'])""")
+_BARE_PASSWORD = re.compile(r"(?im)^[ \t]*[\w.-]{0,80}pass(?:word|wd|phrase)[ \t]*[=:][ \t]*\w[^$`#;\n]{6,}\w")
 _SURELY_SECRET_NAME = re.compile(r"(?i)(secret|pass(word|wd|phrase)|(api|access|auth|private|secret)_?(key|token))$")
 _TOKEN = re.compile(r"(?i).*token=(?![<\[]).*\d.*")  # a tokenizer's is in brackets, or has no digit
 _ONE_WORD = re.compile(r"[A-Za-z0-9+_-][A-Za-z0-9+/_-]{23,}=*")
@@ -113,7 +114,7 @@ def holds_secret(text: str) -> bool:
     text = text.replace("\\\n", " ")
     if _SECRET_VALUE.search(text) or any(looks_secret(*pair) for each in _ASSIGNMENTS for pair in each.findall(text)):
         return True
-    if _QUOTED_PASSWORD.search(text):  # which may have spaces
+    if _QUOTED_PASSWORD.search(text) or _BARE_PASSWORD.search(text):  # which may have spaces
         return True
     # These are mostly data, in which a hash or a `time_key` is no sign by itself.
     members = (pair for pair in _MEMBER.findall(text) if _SECRET_NAME.search(pair[0]))
