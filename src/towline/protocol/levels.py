@@ -11,4 +11,4 @@ job agree to speak as the release that first launched it did.
 """
 
 FIRST_LEVEL = 0
-LEVEL = 3  # of this release
+LEVEL = 4  # of this release
