@@ -81,3 +81,15 @@ proof: the file begins with it, or it belongs to a restart set.
 
 What is left of a guess: a buffer that is written whole for each set, archived by copying *after* the marker, and emptied at the start. A
 restart by hand loses it too. With `--restart-files`, nothing is inferred.
+
+## Signs of a state
+
+That rule still lost a series of one size, and kept a state in text that had grown twice. Both came from judging by the writes alone.
+
+| Further fact | Verdict |
+|---|---|
+| The restarted program read the file before changing it | Used. Alone it leaves copies of status files, and of the older of two rolling sets. |
+| Two versions differ in most bytes | So do a file of fill values and the same file with its records. |
+| Some byte changes at every set | So does the count of records in a series' header. |
+| **Of the bytes that one version changes, most get a third value in the next** | Used. A version that is read half written shows fill values or records, and so no third value. |
+| Comparing at the cuts, in the store | Cuts are rare, and the version before would have to be kept. Each node samples 4 KiB of its own files at a whole set instead, for the first ten versions. |

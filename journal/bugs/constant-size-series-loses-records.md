@@ -1,10 +1,14 @@
-# A series of one size that is saved whole is taken for a restart file
+# A series of one size that was saved whole was taken for a restart file
 
-A lead from a model that read the fixes of restart sets. It repeats: a program saves `a--`, `ab-` and `abc`, and after a restart begins with `d--`. The output has no
+A lead from a model that read the fixes of restart sets. A program saved `a--`, `ab-` and `abc`, and after a restart began with `d--`. The output had no
 copy with `abc`.
 
-**Open.** Its calls are those of a restart file or a status file, of which no copy is wanted. Keeping every file that has no number in its name was built. It
-mends this, and fails 11 tests, since each restart then leaves a copy of the model's state. Asking whether the restarted program has read the file would
-still leave copies of status files and of the older of two rolling sets. Only the contents of two versions could tell.
+**Cause.** Only the calls that wrote a file were looked at, and those of such a series are a restart file's.
 
-**Test.** `tests/known_issues/test_nodes.py`.
+**Fix.** The copy goes only on a sign that the file is a state: a restarted program has read it, or the program changes the same bytes of it again and
+again (`pilot/files/state_signs.py`). [restart-sets.md](../restart-sets.md#signs-of-a-state) has the options.
+[state-like-series-loses-records](state-like-series-loses-records.md) and [unread-state-gets-needless-copy](unread-state-gets-needless-copy.md) remain.
+
+**Failed try.** Keeping every file that has no number in its name failed 11 tests, since each restart then left a copy of the model's state.
+
+**Test.** `tests/files/test_restart_sets.py`, `test_a_series_of_one_size_that_a_restart_begins_anew_keeps_its_records`.

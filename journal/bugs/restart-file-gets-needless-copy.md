@@ -3,10 +3,12 @@
 Found by the `random` campaign, seed 9401. One rank's state, in text, had 24, 23, 23, 23, 23, 24, 23, 23 and 25 bytes in its nine sets. No byte was lost or wrong.
 `lasting` showed the same with seed 9441.
 
-**Open.** A file that grows twice and is never seen to shrink a little passes for a history, and is kept. An incarnation does not know the sizes of the
-one before, so it misses a shrinking across a restart. That cause is inferred from the sizes, and the test shows it.
+**Cause.** A file that grew twice and was never seen to shrink a little passed for a history, whatever else was known of it.
 
-**Not built.** Comparing with the size that the restart found would see it. But a history that is begun anew, and is then a little shorter than the old one,
-would pass for a state, and its records would be lost. An extra file is the lesser harm.
+**Fix.** It is a state all the same if a restart has read it, its same bytes change again and again, and it goes on at about its size
+([restart-sets.md](../restart-sets.md#signs-of-a-state)). That also ends the copies of a set whose folder is renamed before it is removed.
 
-**Test.** `tests/known_issues/test_nodes.py`.
+**Rejected.** Comparing only with the size that the restart found. A history that is begun anew, and is then a little shorter than the old one,
+would pass for a state, and its records would be lost.
+
+**Test.** `tests/files/test_restart_sets.py`, `test_a_state_that_the_restart_reads_gets_no_copy`.

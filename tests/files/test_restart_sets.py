@@ -233,6 +233,7 @@ async def test_records_from_before_a_restart_are_kept_if_the_program_starts_thei
     saved = None
     for start in range(3):
         _, rank = await job.start(2, saved, checkpoint="files", restart_marker="done")
+        await rank.shell("cat settings; [ ! -e state ] || cat state")
         await rank.shell(f"{start_anew}; [ ! -e moved ] || mv moved moved.{start}; echo set > settings")
         for step in range(2):
             record = f"echo {start}.{step} | dd of=out/history bs=4 seek={step} conv=notrunc status=none"
@@ -545,6 +546,69 @@ async def test_so_does_one_that_is_saved_under_each_sets_number(job, watched, se
         saved = await job.cut()
     copies = (await job.fetch(await output_of(job))).glob("*.before-*")
     assert [path.name for path in copies] == [f"series.{10 + sets}.before-restart-1"]
+
+
+async def copies_after(watched, runs, save, start="true", node=0):
+    """Each run gives one version for each set."""
+    saved = None
+    for versions in runs:
+        ranks = await watched.start(2, saved, restart_marker="done*")
+        await ranks[1 - node].shell(f"{start} || true")
+        for version in versions:
+            await ranks[node].shell(f"{save.format(version)}; echo > done")
+        saved = await watched.job.cut()
+    output = await watched.job.fetch(await output_of(watched.job))
+    return [path.read_text().strip("\0\n") for path in sorted(output.rglob("*.before-restart*"))]
+
+
+@pytest.mark.parametrize(
+    ("save", "node"),
+    [
+        ("echo {} > series", 0),
+        ("echo {} > series; cat series", 1),
+        ("echo {} > new; mv new series", 1),
+        ("echo {} | dd of=series conv=notrunc status=none", 0),
+        ("{{ echo {}; head -c 99999 /dev/zero; }} > series", 1),
+    ],
+)
+@pytest.mark.parametrize("sets", [2, 4])
+async def test_a_series_of_one_size_that_a_restart_begins_anew_keeps_its_records(watched, save, node, sets):
+    runs = [
+        [f"{count}:{records[: 2 * count]:-<8}" for count in range(1, sets + 1)] for records in ("aabbccdd", "eeffgghh")
+    ]
+    assert await copies_after(watched, runs, save, node=node) == [runs[0][-1]]
+
+
+@pytest.mark.parametrize("node", [0, 1])
+@pytest.mark.parametrize(
+    "runs",
+    [[("aaaa", "bbbb", "cccc", "ddddd"), ("eeee", "ffff", "gggg", "hhhhh")], [("a---", "ab--"), ("abc-", "abcd")]],
+    ids=["grows twice", "is filled in"],
+)
+async def test_a_state_that_the_restart_reads_gets_no_copy(watched, runs, node):
+    assert await copies_after(watched, runs, "echo {} > state", "cat state", node) == []
+
+
+@pytest.mark.parametrize("first", [("a", "a", "ab", "abc"), ("a", "a", "ba", "cba", "dcba")], ids=["last", "first"])
+async def test_a_growing_series_is_kept_although_the_restart_reads_it(watched, first):
+    assert await copies_after(watched, [first, ("x", "x")], "echo {} > series", "cat series") == [first[-1]]
+
+
+@pytest.mark.parametrize(
+    "save",
+    [
+        "yes {} | head -c 999999 > status",
+        "echo month $(({} / 2)) > status",
+        "echo {0} > rolling.$(({0} % 2))",
+    ],
+)
+async def test_a_file_whose_same_bytes_change_again_and_again_gets_no_copy(watched, save):
+    assert await copies_after(watched, [range(6), range(6, 9)], save, node=1) == []
+
+
+async def test_a_set_whose_folder_is_rotated_gets_no_copy(watched):
+    save = "mkdir new; echo {} > new/state; rm -rf old; [ ! -e last ] || mv last old; mv new last"
+    assert await copies_after(watched, [range(5), range(5, 8)], save, "cat last/state", node=1) == []
 
 
 async def test_a_set_is_passed_over_if_the_folder_of_a_share_has_been_renamed(watched):

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from tests.files.nodes import running_job
 from tests.files.test_refusals import show_other_nodes_file
-from tests.files.test_restart_sets import Watched, output_of
+from tests.files.test_restart_sets import Watched, copies_after
 from tests.files.test_unobserved import build_with_path
 from tests.image.node import Job
 from tests.image.test_clocks import TIMER
@@ -35,32 +35,19 @@ async def watched_job(path):
             task.cancel()
 
 
-@known_issue("constant-size-series-loses-records")
+@known_issue("state-like-series-loses-records")
 @in_a_loop
-async def test_a_series_of_one_size_that_a_restart_begins_anew_keeps_its_records(tmp_path):
+async def test_a_series_of_one_size_that_a_restart_reads_and_begins_anew_keeps_its_records(tmp_path):
     async with watched_job(tmp_path) as watched:
-        saved = None
-        for versions in (("a--", "ab-", "abc"), ("d--", "de-", "def")):
-            (rank,) = await watched.start(1, saved, restart_marker="done")
-            for version in versions:
-                await rank.shell(f"echo {version} > series; echo > done")
-            saved = await watched.job.cut()
-        output = await watched.job.fetch(await output_of(watched.job))
-        return "abc\n" in [path.read_text() for path in output.glob("series*")]
+        runs = ("a--", "ab-", "abc"), ("d--", "de-", "def")
+        return await copies_after(watched, runs, "echo {} > series", "cat series") == ["abc"]
 
 
-@known_issue("restart-file-gets-needless-copy")
+@known_issue("unread-state-gets-needless-copy")
 @in_a_loop
-async def test_a_state_that_shrinks_only_across_a_restart_gets_no_copy(tmp_path):
+async def test_a_status_file_of_runs_with_two_sets_gets_no_copy(tmp_path):
     async with watched_job(tmp_path) as watched:
-        saved = None
-        for versions in (("aaaa", "bbbb", "cccc", "ddddd"), ("eeee", "ffff", "gggg", "hhhhh")):
-            (rank,) = await watched.start(1, saved, restart_marker="done")
-            for version in versions:
-                await rank.shell(f"echo {version} > state; echo > done")
-            saved = await watched.job.cut()
-        output = await watched.job.fetch(await output_of(watched.job))
-        return [path.name for path in output.glob("state*")] == ["state"]
+        return await copies_after(watched, ["12", "34"], "echo {} > status") == []
 
 
 @known_issue("rank-ahead-passes-for-early-start")

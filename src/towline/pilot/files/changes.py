@@ -92,6 +92,20 @@ class Marked(_Change):
     sizes: dict[int, int] = {}  # of the share's files, by id
 
 
+class ReadAtRestart(_Change):
+    """A process on the sender has read this file of a restart set as the restart found it. `id` is 0."""
+
+    path: bytes
+
+
+class Compared(_Change):
+    """Of three versions of a file in a row, the second changed these bytes. See `state_signs.py`. `id` is 0."""
+
+    name: bytes  # a path, or one without its numbers
+    stayed_bytes: int
+    renewed_bytes: int
+
+
 class Semaphore(_Change):
     """A process on the sender uses this named semaphore. `id` is 0."""
 
@@ -134,9 +148,9 @@ class Stuck(_Change):
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
 _AboutOutside = Semaphore | ReadOutside | SoughtInMemory | RefusedInCache
-Change = (
-    NameChange | ContentChange | Claimed | Recalled | Released | Dropped | ShortOfRoom | Marked | Stuck | _AboutOutside
-)
+_AboutSets = Marked | ReadAtRestart | Compared
+_AboutClaims = Claimed | Recalled | Released
+Change = NameChange | ContentChange | _AboutClaims | Dropped | ShortOfRoom | _AboutSets | Stuck | _AboutOutside
 
 encode_changes = msgspec.msgpack.Encoder().encode
 decode_changes = msgspec.msgpack.Decoder(list[Change]).decode

@@ -259,8 +259,8 @@ class FrozenFiles:
 
     def _read_ns(self, inode: Inode) -> int:
         """The access time that a read on this node had given the file by the cut, or 0."""
-        shown = self._replica.attributes(inode.id) if inode.id in self._replica.slots else None
-        return int(shown.read_ns) if shown and shown.id == inode.id and shown.read_ns <= self._frozen_ns else 0
+        read_ns = self._replica.read_ns(inode.id)
+        return read_ns if read_ns <= self._frozen_ns else 0
 
     async def _put(self, ranges: list[tuple[int, int, int]], packer: Packer) -> list[tuple[int, Extent]]:
         for count, (file_id, first, end) in enumerate(ranges):

@@ -23,8 +23,9 @@ _FILES_PER_TURN = 256
 class EarlierVersions:
     """On the first node, which hears of every change."""
 
-    def __init__(self, saved: SavedFiles, model: Model, rule: Rule) -> None:
-        self._model, self._set_files = model, SetFiles(saved, model, rule)
+    def __init__(self, saved: SavedFiles, model: Model, rule: Rule, *, needs_signs: bool) -> None:
+        self._model, self._set_files = model, SetFiles(saved, model, rule, needs_signs=needs_signs)
+        self.on_sign = self._set_files.on_sign
         # Each version that is kept, with the name under which it may yet prove to be a restart file.
         roles = saved.earlier.roles or [b""] * len(saved.earlier.files)
         self._kept = list(zip(saved.earlier.files, roles, strict=True))
@@ -38,7 +39,8 @@ class EarlierVersions:
         self._in_scratch = {
             entry.path: file_id for file_id, entry, _ in saved.listing if entry.path.startswith(SCRATCH_TOP)
         }
-        model.on_discarding, model.on_writing = self._set_files.on_discarding, self._on_writing
+        model.on_discarding.append(self._set_files.on_discarding)
+        model.on_writing.append(self._on_writing)
 
     def _on_writing(self, inode: Inode, change: Wrote | Resized) -> None:
         if self._set_files.on_writing(inode, change) and (path := self._model.path(inode.id)) in self._in_scratch:
@@ -63,13 +65,16 @@ class EarlierVersions:
                 self._kept.append(self._found.pop(file_id))
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
-        self._kept = [(self._followed(file), role) for file, role in self._kept if not self._set_files.is_in_set(role)]
+        is_in_set = self._set_files.is_in_set
+        self._kept = [(self._followed(file), role) for file, role in self._kept if not is_in_set(role, file.size_bytes)]
         return Earlier(
             files=[file for file, _ in self._kept],
             roles=[role for _, role in self._kept],
             written_whole=written_whole,
             roles_in_sets=list(self._set_files.roles),
             growths=dict(self._set_files.growths),
+            read_roles=list(self._set_files.read_roles),
+            renewals=dict(self._set_files.renewals),
         )
 
     def _followed(self, file: File) -> File:

@@ -64,7 +64,8 @@ class Markers:
         all_mark = self.rule.writers == context.launch.spec.ranks
         self._versions = Versions(self.rule, replica.model) if self._is_strict and not all_mark else None
         self._ahead = RanksAhead(self.rule, context.launch.spec.ranks)
-        self.on_whole_set: Callable[[], None] = lambda: None  # when it becomes known on this node
+        self.on_whole_set: list[Callable[[], None]] = []  # when it becomes known on this node
+        self.on_own_change: Callable[[Change], None] = lambda change: None
         self._everywhere: Counter[int] = Counter()  # finished shares, by rank
         self._ordered = exchange.nodes > 1 and self.rule.writers > 1
         self._unordered: deque[asyncio.Future[bool]] = deque()  # one for each held process
@@ -85,6 +86,7 @@ class Markers:
 
     def _on_own_change(self, change: Change) -> None:
         self._shares.on_change(change)
+        self.on_own_change(change)
         is_touch = isinstance(change, Touched) and change.mtime_ns is not None
         if is_touch and self._replica.is_file(change.id) and self.rule.is_marker(self._replica.model.path(change.id)):
             self._touched.add(change.id)
@@ -206,7 +208,8 @@ class Markers:
         shares[marked.rank] += 1
         whole = self.rule.is_whole(shares)
         if whole:
-            self.on_whole_set()
+            for listener in self.on_whole_set:
+                listener()
             if self._versions:
                 self._versions.on_whole_set(shares)
         if len(shares) > self.rule.writers:

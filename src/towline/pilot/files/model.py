@@ -127,8 +127,8 @@ class Model:
         self.latest_ns = 0  # of all changes
         self.views: list[View] = []
         self.watched: dict[int, list[Spans[None]]] = {}  # by file: each gets the ranges that are written or cut off
-        self.on_discarding: Callable[[Inode], None] | None = None  # before a file is emptied, or loses its last name
-        self.on_writing: Callable[[Inode, Wrote | Resized], None] | None = None  # after any `on_discarding`
+        self.on_discarding: list[Callable[[Inode], None]] = []  # before a file is emptied, or loses its last name
+        self.on_writing: list[Callable[[Inode, Wrote | Resized], None]] = []  # after any `on_discarding`
 
     def view(self) -> View:
         """Kept up until it is removed from `views`."""
@@ -205,16 +205,16 @@ class Model:
                 inode.size = change.end
             inode.is_rewritten |= not change.appended
         else:
-            if self.on_discarding and not change.size:
-                self.on_discarding(inode)
+            for listener in () if change.size else self.on_discarding:
+                listener(inode)
             for start, end in [(change.size, END)] if parts is None else parts:
                 inode.sources.clear(start, end)
             inode.shrinks += change.size < inode.size
             inode.was_emptied |= not change.size
             inode.is_reserved &= bool(change.size)
             inode.size, inode.is_rewritten = change.size, True
-        if self.on_writing:
-            self.on_writing(inode, change)
+        for on_writing in self.on_writing:
+            on_writing(inode, change)
 
     def touch(self, change: Touched) -> None:
         inode, time_ns = self._note_changed(change.id, change.time_ns), change.time_ns
@@ -263,7 +263,8 @@ class Model:
     def _displace(self, parent: int, name: bytes, time_ns: int) -> None:
         """A file that loses its last name lives on in UNLINKED, until no node has it open."""
         if self.on_discarding and len((displaced := self.inodes[self.inodes[parent].children[name]]).links) == 1:
-            self.on_discarding(displaced)
+            for listener in self.on_discarding:
+                listener(displaced)
         inode = self._unlink(parent, name, time_ns)
         if stat.S_ISDIR(inode.mode):
             self._forget(inode)

@@ -177,6 +177,11 @@ class Replica:
     def attributes(self, file_id: int) -> Attributes:
         return self.file_table.attributes(self.slots[file_id])
 
+    def read_ns(self, file_id: int) -> int:
+        """The access time that a read on this node has given the file, or 0."""
+        shown = self.attributes(file_id) if file_id in self.slots else None
+        return int(shown.read_ns) if shown and shown.id == file_id else 0
+
     def show(self, inode: Inode) -> None:
         """After a drain under the file's lock, or for a directory under the lock on names."""
         shown = self.attributes(inode.id)
@@ -500,10 +505,10 @@ class Replica:
     def opened(self, file_id: int, flags: int) -> Iterator[int]:
         """Needs the lock on names and the file's, and a drain under both."""
         try:
-            fd = self._try_open(file_id, flags)
+            fd = self.try_open(file_id, flags)
         except PermissionError:
             with self.modes.way_into(file_id):
-                fd = self._try_open(file_id, flags)
+                fd = self.try_open(file_id, flags)
         if fd is None:
             raise Unseen(self.model.path(file_id), "removed")
         try:
@@ -514,7 +519,7 @@ class Replica:
     async def open(self, file_id: int, flags: int) -> int:
         """For a caller that holds no lock."""
         with contextlib.suppress(PermissionError):
-            if (fd := self._try_open(file_id, flags)) is not None:
+            if (fd := self.try_open(file_id, flags)) is not None:
                 return fd
         with self.pinned(file_id):
             async with self.file_table.names, self.entry(file_id).lock:
@@ -522,7 +527,7 @@ class Replica:
                 with self.opened(file_id, flags) as found:
                     return os.dup(found)
 
-    def _try_open(self, file_id: int, flags: int) -> int | None:
+    def try_open(self, file_id: int, flags: int) -> int | None:
         return open_if_same(self.root_fd, self.model.path(file_id), flags, self.entry(file_id).inode)
 
 

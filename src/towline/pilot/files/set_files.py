@@ -2,24 +2,26 @@
 
 A file belongs to a set if all of it was written between two markers, and the program is seen to replace such a file for
 a later set with no restart between. It has a *role*: its path, or if it bears a marker's number, its path with the
-numbers left out. A file that grows from set to set has none, whatever is done with it later, and even if it is written
-whole each time.
+numbers left out. A series may be saved in just that way, so the file must also show a sign of being a state
+(`state_signs.py`). Any other, such as one that grows, must show both signs, and keep about its size at the restart.
 """
 
 import re
 from collections import Counter
 from dataclasses import dataclass, field
 
-from towline.pilot.files.changes import Resized, Wrote
+from towline.pilot.files.changes import Compared, Resized, Wrote
 from towline.pilot.files.model import Inode, Model
 from towline.pilot.files.restart_sets import Rule, without_numbers
 from towline.pilot.files.snapshot import SavedFiles
 from towline.pilot.files.spans import Spans
+from towline.pilot.files.state_signs import Sign
 
 _MOST_ROLES = 20_000
 _OVERWRITES = 2  # one proves nothing: a history may be made of fill values, which its records then replace
 _GROWTHS = 2  # one proves nothing either: a step's number may gain a digit
 _WAVERS = -1  # in the place of that count: its size goes up and down, as that of a state in text does
+_SAME_SIZE = 0.75  # the share of its old size that a file has at least, if it is not begun anew
 
 
 @dataclass
@@ -31,8 +33,12 @@ class _Writes:
 
 
 class SetFiles:
-    def __init__(self, saved: SavedFiles, model: Model, rule: Rule) -> None:
-        self._model, self._rule = model, rule
+    def __init__(self, saved: SavedFiles, model: Model, rule: Rule, *, needs_signs: bool) -> None:
+        """The nodes of a job that an earlier release launched give no signs."""
+        self._model, self._rule, self._needs_signs = model, rule, needs_signs
+        self.read_roles = set(saved.earlier.read_roles)  # of files that a restarted program has read
+        self.renewals = Counter(saved.earlier.renewals)  # by role: above 0 if most of what changes, changes again
+        self._first_sizes: dict[bytes, int] = {}  # by role: of this incarnation's first whole version
         self.roles = set(saved.earlier.roles_in_sets)  # that are known to be those of restart files
         self.written_whole = set(saved.earlier.written_whole)  # for one set, and not changed since
         self._own_versions: dict[int, int] = {}  # those of them that this incarnation wrote, and their overwrites
@@ -50,8 +56,19 @@ class SetFiles:
         is_numbered = any(each and each <= numbers for each in self._marker_numbers)
         return without_numbers(path) if is_numbered else path
 
-    def is_in_set(self, role: bytes) -> bool:
-        return role in self.roles and self.growths[role] < _GROWTHS
+    def is_in_set(self, role: bytes, size_bytes: int) -> bool:
+        """For a version of that size which a restart found."""
+        was_read, is_renewed = role in self.read_roles, self.renewals[role] > 0
+        if role in self.roles and self.growths[role] < _GROWTHS:
+            return was_read or is_renewed or not self._needs_signs
+        return was_read and is_renewed and self._first_sizes.get(role, 0) >= _SAME_SIZE * size_bytes
+
+    def on_sign(self, sign: Sign) -> None:
+        if isinstance(sign, Compared):
+            if sign.name in self.renewals or len(self.renewals) < _MOST_ROLES:
+                self.renewals[sign.name] += sign.renewed_bytes - sign.stayed_bytes
+        else:
+            _add_roles(self.read_roles, sign.path)
 
     def on_writing(self, inode: Inode, change: Wrote | Resized) -> bool:
         """Returns whether it is the first change to the file since the last marker."""
@@ -75,6 +92,8 @@ class SetFiles:
                 self.written_whole.add(file_id)
                 self._own_versions[file_id] = 0 if writes.overwrites is None else writes.overwrites + 1
                 path = self._model.path(file_id)
+                for role in {path, without_numbers(path)} if len(self._first_sizes) < _MOST_ROLES else ():
+                    self._first_sizes.setdefault(role, inode.size)
                 if without_numbers(path) != path:
                     numbered_bytes[without_numbers(path)] += inode.size
                 if self._has_grown(path, inode.size):
@@ -87,7 +106,7 @@ class SetFiles:
                 del self.growths[role]
         for path in self._replaced:
             if without_numbers(path) not in grown:
-                self._learn(path)
+                _add_roles(self.roles, path)
         self._writes.clear()
         self._replaced.clear()
 
@@ -102,10 +121,11 @@ class SetFiles:
             del self._sizes[next(iter(self._sizes))]
         return has_grown
 
-    def _learn(self, path: bytes) -> None:
-        self.roles.add(without_numbers(path))
-        if len(self.roles) < _MOST_ROLES:
-            self.roles.add(path)
+
+def _add_roles(roles: set[bytes], path: bytes) -> None:
+    roles.add(without_numbers(path))
+    if len(roles) < _MOST_ROLES:
+        roles.add(path)
 
 
 def _numbers(path: bytes) -> frozenset[bytes]:

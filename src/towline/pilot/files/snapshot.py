@@ -57,7 +57,9 @@ class Earlier(msgspec.Struct):
     written_whole: list[int] = []
     roles_in_sets: list[bytes] = []
     is_final: bool = False  # only the output is worth comparing byte by byte
-    growths: dict[bytes, int] = {}  # as in `set_files.py`
+    growths: dict[bytes, int] = {}  # this and the next two are as in `set_files.py`
+    read_roles: list[bytes] = []
+    renewals: dict[bytes, int] = {}
 
 
 class Part(Versioned):

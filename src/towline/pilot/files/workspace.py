@@ -57,7 +57,8 @@ from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
 from towline.pilot.files.room import Room
 from towline.pilot.files.shared_memory import SharedMemory
-from towline.pilot.files.snapshot import OutsideFacts, get_inputs, get_saved, is_input
+from towline.pilot.files.snapshot import OutsideFacts, SavedFiles, get_inputs, get_saved, is_input
+from towline.pilot.files.state_signs import Sign, StateSigns
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.tracer import Tracer
 from towline.pilot.files.turn_requests import TurnRequests
@@ -143,9 +144,8 @@ class Workspace:
         if saved and context.node == 0:
             self._cuts.repacking.inherit(files)
             replica.cleared.paths |= files.cleared
-        if self._own_restarts and context.node == 0:
-            self._cuts.earlier = EarlierVersions(files, replica.model, self._markers.rule)
-            self._markers.on_whole_set = self._cuts.earlier.on_whole_set
+        if self._own_restarts:
+            self._watch_set_files(files)
         self._content.start()
         self._exchange.start(self._on_note, self._on_change)
         self._requests.listen(self._context.run_dir / "files.socket")
@@ -160,6 +160,23 @@ class Workspace:
         for program in spec.programs:
             if program.source == "input":
                 await self.materialize(self.cwd / program.executable)
+
+    def _watch_set_files(self, files: SavedFiles) -> None:
+        markers, has_signs = self._markers, self._context.launch.level >= 4
+        if self._context.node == 0:
+            self._cuts.earlier = EarlierVersions(files, self._replica.model, markers.rule, needs_signs=has_signs)
+            markers.on_whole_set.append(self._cuts.earlier.on_whole_set)
+        if has_signs and not markers.rule.has_files:
+            signs = StateSigns(self._replica, files.earlier.written_whole, self._pass_on_sign)
+            markers.on_own_change = signs.on_own_change
+            markers.on_whole_set.append(signs.on_whole_set)
+
+    def _pass_on_sign(self, sign: Sign) -> None:
+        if self._cuts.earlier:
+            self._cuts.earlier.on_sign(sign)
+        else:
+            self._replica.outbox.append(sign)
+            self._exchange.ring()
 
     def rank_setup(self, rank: int) -> RankSetup:
         scratch = self._replica.mounts.scratch
@@ -334,6 +351,8 @@ class Workspace:
             self._unlinked.hurry()
         elif isinstance(change, Marked):
             self._markers.on_marked(change, origin)
+        elif isinstance(change, Sign) and self._cuts.earlier:
+            self._cuts.earlier.on_sign(change)
         elif isinstance(change, Semaphore):
             self._outside.on_semaphore(change.path, origin)
         elif isinstance(change, SoughtInMemory):
