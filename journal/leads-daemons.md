@@ -51,6 +51,6 @@ Suspected bugs that had no case, and what became of each.
 ## Not tried
 
 A member that waited 25 s for slots, and a link
-that stays booked; SIGILL at a site that lacks an instruction; etcd 3.6, which was not to be had.
+that stays booked; etcd 3.6, which was not to be had.
 
 After a change from one coordinator to three and back, jobs that `accept-loss` had deleted came back from the old mirrors. A model saw that once.

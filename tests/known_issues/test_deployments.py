@@ -2,10 +2,8 @@
 
 import contextlib
 import subprocess
-import tomllib
 from pathlib import Path
 
-import tomli_w
 from cryptography import x509
 
 from tests.known_issues.runner import known_issue
@@ -15,29 +13,11 @@ from tests.support.scenario import compile_into
 from tests.upgrade.test_from_release import Job, install_release, write_trace
 from towline import lab as labs
 from towline.embedded import describe_local
-from towline.host.cpu import cpu_flags
 from towline.net import credentials
 from towline.net.revocation import decode_list, list_file
 from towline.protocol.identity import Identity
 
 PROGRAMS = Path(__file__).with_name("programs")
-
-
-@known_issue("added-site-changes-results")
-def test_a_submission_gives_the_same_bits_once_a_site_with_older_processors_is_added(towline):
-    assert "fma" in cpu_flags()
-    subprocess.run(["gcc", PROGRAMS / "checksum.c", "-o", towline.cwd / "model", "-lm"], check=True)
-    file = describe_local(towline.home, "ab").file
-    both = tomllib.loads(file.read_text())
-    older = [flag for flag in cpu_flags() if not flag.startswith(("fma", "avx2", "avx5", "avx_", "amx"))]
-    both["sites"]["b"] |= {"queue_wait_s": 3600, "cpu_flags": older}
-    results = set()
-    for deployment in (both | {"sites": {"a": both["sites"]["a"]}}, both):
-        file.write_text(tomli_w.dumps(deployment))
-        towline("up")
-        results.add(towline("run", "-n", 1, "--", "./model").stdout)
-        towline("down")
-    return len(results) == 1
 
 
 @known_issue("job-reads-other-users-output")

@@ -85,6 +85,25 @@ def test_the_baseline_is_what_all_allowed_sites_have():
     assert bench.submit("1", 2)[0].cpu_flags == ["sse2"]
 
 
+def test_a_repeat_keeps_its_baseline_while_the_sites_that_suit_it_can_hold_the_job():
+    wide, narrow = ["avx2", "sse2"], ["sse2"]
+    bench = Bench(new=site(slots_per_node=2, node_limit=1), old=site(slots_per_node=2, node_limit=2))
+    bench.tell(bench.running("new", "x", cpu_flags=wide), *(bench.running("old", n, cpu_flags=narrow) for n in "yz"))
+    assert only(PlaceJob, bench.submit("1", 2, earlier_cpu_flags=wide))[0].cpu_flags == wide
+    assert not only(PlaceJob, bench.submit("2", 2, earlier_cpu_flags=wide))
+    assert "another list of --site options" in " ".join(bench.scheduler.why(bench.now_s, "2"))
+    assert only(PlaceJob, bench.submit("3", 4, earlier_cpu_flags=wide))[0].cpu_flags == narrow
+
+
+def test_a_repeat_that_waits_while_an_older_site_is_learned_keeps_the_baseline_of_the_first_run():
+    bench = Bench(new=site(slots_per_node=2, node_limit=1), old=site(slots_per_node=2, node_limit=1))
+    for job, command in zip("123", ["same", "same", "other"], strict=True):
+        bench.submit(job, 2, command=command)
+    bench.tell(bench.running("new", "x", cpu_flags=["avx2", "sse2"]))
+    (place,) = only(PlaceJob, bench.tell(bench.running("old", "y", cpu_flags=["sse2"])) + bench.wait(1))
+    assert (place.job, place.cpu_flags) == ("3", ["sse2"])
+
+
 def test_the_baseline_is_the_same_on_each_kind_of_node_at_a_site():
     bench = Bench(a=site(slots_per_node=2, node_limit=2))
     bench.tell(bench.running("a", "x", cpu_flags=["avx2"]), bench.running("a", "y", cpu_flags=["avx2", "avx512f"]))

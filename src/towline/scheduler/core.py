@@ -6,6 +6,7 @@ from towline.protocol.base import JobId, PilotId
 from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
 from towline.scheduler import (
     admission,
+    baselines,
     bottlenecks,
     crowding,
     excess,
@@ -159,6 +160,10 @@ class Scheduler:
         """How the site's storage, uplink or quota holds jobs back, and what would help."""
         self.state.advance(now_s)
         return "; ".join(bottlenecks.at(self.state, self.state.sites[site])) or None
+
+    def older_site(self, job: JobId) -> str:
+        """A site that the job holds and could do without, whose processors lack what another's have. Or empty."""
+        return baselines.older_site(self.state.jobs[job]) if job in self.state.jobs else ""
 
     def slowdown(self, job: JobId) -> float | None:
         """How many times as long the job's steps have been measured to take across its present sites."""

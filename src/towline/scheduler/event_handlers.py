@@ -6,7 +6,7 @@ import math
 import msgspec
 
 from towline.protocol.site import UNMASKED, PilotNews
-from towline.scheduler import costs, events, moves
+from towline.scheduler import baselines, costs, events, moves
 from towline.scheduler.admission import ranks_per_node, refusal
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import RefuseJob
@@ -161,7 +161,7 @@ class EventHandlers:
             cuts=Cuts(saved_s=event.progress_s, checkpoint_sites=holders),
             measured=Measured(size_bytes=event.state_bytes),
         )
-        job.choose_baseline()
+        baselines.choose(job)
         user.jobs[job] = None
         state.changed = True
         state.refile(job)
@@ -340,7 +340,7 @@ class EventHandlers:
         if processors != site.processors:
             site.processors = processors
             for job in self._state.jobs.values():
-                job.choose_baseline()
+                baselines.choose(job)
 
     def _learn_memory(self, site: Site, memory_bytes: int) -> None:
         """Goes by the largest node seen, and refuses the jobs that have not run and turn out never to fit."""

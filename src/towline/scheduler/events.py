@@ -40,6 +40,8 @@ class JobSubmitted(Record):
     any_vendor: bool = False  # it computes the same on processors of all vendors
     max_slowdown: float | None = None  # the highest slowdown that it accepts in order to span sites
     max_uncopied_s: float | None = None  # the most work that may be saved at one site only
+    command: str = ""  # jobs with the same one must compute the same
+    earlier_cpu_flags: list[str] = []  # the baseline that its command has run with
     # The rest is for a job that is told again after a failover.
     age_s: float = 0.0
     compiled_for: list[str] = []
@@ -101,7 +103,7 @@ class JobVacated(Record):
     """
 
     job: JobId
-    lacking_site: str = ""  # it lacks a file that the job has open, so the job keeps to the others if they can hold it
+    lacking_site: str = ""  # it lacks an open file or an instruction, so the job keeps to any others that hold it
 
 
 class JobBlocked(Record):

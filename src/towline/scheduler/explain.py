@@ -2,7 +2,7 @@
 
 import math
 
-from towline.scheduler import bottlenecks, costs, queue, reservations, sharing
+from towline.scheduler import baselines, bottlenecks, costs, queue, reservations, sharing
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Job
 from towline.scheduler.placement import spans_from_s
@@ -69,6 +69,11 @@ def _why_closed(job: Job, site: Site) -> str:
         return f"{site.name} is drained"
     if site.over_budget:
         return f"{site.name} has spent its budget of {site.config.budget_slot_hours:g} slot-hours"
+    if baselines.is_inherited(job):
+        return (
+            f"the CPUs at {site.name} may round otherwise than those of this command's earlier runs "
+            "(with another list of --site options it starts afresh, and may use them)"
+        )
     if not may_suit(Processors.of(job.cpu_flags).vendors, site.processors):
         return f"the CPUs at {site.name} are another vendor's, which may change its results (see --vendors)"
     return f"the CPUs at {site.name} differ from those that the job keeps to"

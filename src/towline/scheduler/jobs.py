@@ -11,7 +11,7 @@ from towline.protocol.orders import Profile
 from towline.protocol.transfers import Urgency
 from towline.scheduler.events import JobSubmitted, Share
 from towline.scheduler.packing import Packed
-from towline.scheduler.processors import baseline_for, may_suit
+from towline.scheduler.processors import may_suit
 from towline.scheduler.sites import Link, Node, Site
 
 Phase = Literal["waiting", "starting", "running", "stopping"]
@@ -337,11 +337,6 @@ class Job:
 
     def can_use(self, site: Site) -> bool:
         return site.open and site in self.per_node and (not self.cpu_flags or may_suit(self.cpu_flags, site.processors))
-
-    def choose_baseline(self) -> None:
-        if not self.cpu_flags_fixed:
-            sites = [(site.processors, site.config.node_limit * site.config.slots_per_node) for site in self.per_node]
-            self.cpu_flags = baseline_for(sites, self.spec.compiled_for, self.spec.any_vendor)
 
     def footprint(self, site: Site, ranks: int) -> float:
         """The slots that so many ranks take up at a site, with those that their memory or cores leave unusable."""

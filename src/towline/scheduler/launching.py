@@ -1,6 +1,6 @@
 """Turns each claim whose slots are clear and whose checkpoint counts into an incarnation."""
 
-from towline.scheduler import neighbours, uncounted
+from towline.scheduler import baselines, neighbours, uncounted
 from towline.scheduler.events import Share
 from towline.scheduler.instructions import PlaceJob, PrepareJob
 from towline.scheduler.jobs import Claim, Job
@@ -73,7 +73,7 @@ def _launch(state: State, job: Job, claim: Claim) -> None:
     if job.wait.reserved_s is not None and not _is_wide(state, job):
         job.wait.reserved_s = None
     job.wait.backfilled = not claim.earned
-    job.cpu_flags_fixed = True
+    baselines.fix(job)
     state.occupy(job, claim.gang)
     order = PlaceJob(job=job.id, shares=_shares(job, claim), cpu_flags=sorted(job.cpu_flags), why=claim.why)
     order.on_loan = job.wait.backfilled and job.wait.is_borrowing

@@ -1,7 +1,7 @@
 """Which processors a job runs on, and which features it is shown. Results differ by both, so placement must not decide.
 
-A baseline follows from the job's sites alone, until the job's first launch fixes it. It names a vendor, unless the job
-is known to compute the same on all.
+A new baseline follows from the job's sites alone, and the job's first launch fixes it. It names a vendor, unless the
+job is known to compute the same on all.
 """
 
 import functools

@@ -11,6 +11,7 @@ import math
 from collections.abc import Mapping
 
 from towline.coordinator.state.agents import Agents
+from towline.coordinator.state.baselines import recall_older_jobs
 from towline.coordinator.state.clock_steps import follow_step_back
 from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.context import Context
@@ -64,6 +65,7 @@ class Coordinator:
         scheduler = Scheduler(deployment.sites, deployment.links, deployment.timing, f"t{term}-", deployment.shares)
         self.tables = Tables(records, limit_bytes)
         follow_step_back(self.tables, unix_s)
+        recall_older_jobs(self.tables)
         self.context = context = Context(deployment, term, self.tables, scheduler, now_s, unix_s)
         context.is_mirrored = mirrored
         self._experience = Experience(context)

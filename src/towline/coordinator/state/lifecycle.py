@@ -2,6 +2,7 @@
 
 from towline.coordinator.state import roomless
 from towline.coordinator.state.agents import Agents
+from towline.coordinator.state.baselines import command_of
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.controls import Controls
@@ -44,6 +45,9 @@ def introduce(context: Context, replication: Replication, job: Job, age_s: float
     event.age_s, event.priority = age_s, event.priority if job.priority is None else job.priority
     event.cpu_flags, event.progress_s, event.state_bytes = job.cpu_flags, job.progress_s, job.state_bytes
     event.checkpoint_sites = replication.holders(job.kept[-1].root) if job.kept else []
+    event.command = command_of(context.tables, job)
+    if earlier := context.tables.baselines.get(event.command):
+        event.earlier_cpu_flags = earlier.cpu_flags
     spec = context.tables.specs[job.id]
     for node in job.run.nodes if job.run else ():
         memory_bytes = sum(spec.size_at(rank).memory_bytes or 0 for rank in node.ranks)

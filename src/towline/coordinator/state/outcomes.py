@@ -10,6 +10,7 @@
 """
 
 import re
+import signal
 
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
@@ -24,6 +25,7 @@ from towline.scheduler import events
 
 MAX_STRIKES = 3
 MAX_EXCUSES = 3
+ILLEGAL_INSTRUCTION = 128 + signal.SIGILL
 MAX_REASON_CHARS = 8000
 MAX_SETBACK_CHARS = 300
 _NOT_SAVED = "its newest work could not be saved"
@@ -128,6 +130,10 @@ class Outcomes:
             job.excuses += 1
             self.drop_ending(job)
             self._context.narrate(job, "excused", f"a pilot was lost as it failed, so it runs again: {failure}")
+        elif ending.exit_status == ILLEGAL_INSTRUCTION and (site := self._context.scheduler.older_site(job.id)):
+            run.lacking_site = site  # the job keeps off it from now on, so this ends when no older site is left
+            self.drop_ending(job)
+            self._context.narrate(job, "excused", f"{site} may lack an instruction, so it runs elsewhere: {failure}")
         elif job.retries_used < retries:
             job.retries_used += 1
             self.drop_ending(job)

@@ -224,6 +224,13 @@ class Account(Record):
     slot_s: dict[str, dict[int, float]] = {}  # by site, and by the day since 1970 in UTC
 
 
+class Baseline(Record):
+    """The processor features that a command was last shown."""
+
+    cpu_flags: list[str]
+    used_at: float
+
+
 class Upload(Record):
     user: str
     age_s: float = 0.0  # roughly: it is stored only now and then

@@ -8,6 +8,7 @@
 
 from dataclasses import dataclass, field
 
+from towline.coordinator.state import baselines
 from towline.coordinator.state.accounts import charge, held_until_at, slots_by_site
 from towline.coordinator.state.agents import Agents, Fences
 from towline.coordinator.state.context import Context, Stopwatch
@@ -96,6 +97,7 @@ class Runs:
             raise AssertionError(f"the placement of job {job.id} does not cover each rank once")
         if job.run is None and not job.epochs_before:
             job.cpu_flags, job.level = order.cpu_flags, LEVEL
+            baselines.remember(context, job)
         resume, job.wanted_cut = job.kept[-1] if job.kept else None, 0
         epoch, step = next_epoch(context.tables, job), job.run.step if job.run else "ranks"
         run = job.run = Run(incarnation=Incarnation(job.id, epoch), nodes=nodes, placed_at=context.unix_s)

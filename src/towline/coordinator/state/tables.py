@@ -9,6 +9,7 @@ import msgspec
 from towline.coordinator.state.records import (
     RECORDS_VERSION,
     Account,
+    Baseline,
     Copies,
     Job,
     Meta,
@@ -72,6 +73,7 @@ class Tables:
         self.sites = Table("site", Site)
         self.traffic = Table("traffic", TrafficSample)
         self.accounts = Table("account", Account)
+        self.baselines = Table("baseline", Baseline)  # by command; see `baselines.py`
         self.notes = Table("note", bytes)  # opaque, and versioned by whoever writes them
         self._tables: dict[str, Table[Any]] = {
             table.name: table for table in vars(self).values() if isinstance(table, Table)

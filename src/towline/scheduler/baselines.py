@@ -1,0 +1,43 @@
+"""Gives each job its processor baseline: that of its command's earlier runs, or else the one that its sites share."""
+
+from towline.scheduler.admission import refusal
+from towline.scheduler.jobs import Job
+from towline.scheduler.processors import baseline_for, may_suit
+
+
+def choose(job: Job) -> None:
+    if job.cpu_flags_fixed:
+        return
+    earlier = frozenset(job.spec.earlier_cpu_flags)
+    suited = {site.name: site for site in job.per_node if earlier and may_suit(earlier, site.processors)}
+    if suited and not refusal(suited, job.spec):
+        job.cpu_flags = earlier
+    else:
+        sites = [(site.processors, site.config.node_limit * site.config.slots_per_node) for site in job.per_node]
+        job.cpu_flags = baseline_for(sites, job.spec.compiled_for, job.spec.any_vendor)
+
+
+def fix(job: Job) -> None:
+    """Repeats that already wait keep to it too, whatever is learned of the sites before they start."""
+    if job.spec.command and not job.cpu_flags_fixed:
+        flags = sorted(job.cpu_flags)
+        for other in job.user.jobs:
+            if other.spec.command == job.spec.command:
+                other.spec.earlier_cpu_flags = flags
+    job.cpu_flags_fixed = True
+
+
+def is_inherited(job: Job) -> bool:
+    """Whether the same job with other `--site` options could be given another baseline."""
+    return not job.cpu_flags_fixed and job.cpu_flags == frozenset(job.spec.earlier_cpu_flags)
+
+
+def older_site(job: Job) -> str:
+    """A site of its gang that lacks a feature of another site, if the job can run without it. Or empty."""
+    suited = [site for site in job.per_node if may_suit(job.cpu_flags, site.processors)]
+    for site in sorted(job.gang.sites if job.gang else (), key=lambda site: len(site.processors.flags)):
+        others = {each.name: each for each in suited if each is not site}
+        has_more = any(not each.processors.flags <= site.processors.flags for each in others.values() if each.open)
+        if has_more and not refusal(others, job.spec):
+            return site.name
+    return ""
