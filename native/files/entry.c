@@ -298,6 +298,12 @@ __attribute__((noinline)) static long make_link(struct call *call) {
 __attribute__((noinline)) static long execute_link(struct call *call) {
     char program[PATH_MAX / 4] = "", kernels[sizeof program] = "";
     long length = readlink((char *)call->arg[0], program, sizeof program);
+    if (*program && !strcmp(program, shim_program()) && shim_program_is_replaced()) {
+        static const char reason[] = "towline: a program ran its own /proc/PID/exe after its file was replaced or "
+                                     "removed. Leave the file in place while it runs\n";
+        SYS(write, STDERR_FILENO, reason, strlen(reason));
+        return -ENOENT;
+    }
     SYS(readlink, call->arg[0], kernels, sizeof kernels - 1);
     if (length > 0 && length < (long)sizeof program && strcmp(program, kernels) && !access(program, X_OK))
         call->arg[0] = (long)program;

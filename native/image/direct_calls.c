@@ -115,7 +115,7 @@ EXPORT long wrapped_syscall(long number, long a, long b, long c, long d, long e,
     case SYS_getrlimit: return getrlimit(a, (void *)b);
     case SYS_setrlimit: return setrlimit(a, (void *)b);
     case SYS_kill: return kill(a, b);
-    case SYS_tkill: return tgkill(getpid(), a, b);
+    case SYS_tkill: return WITH_HOST_PID(SYS(tkill, host_task(a), host_signal(b)));
     case SYS_tgkill: return tgkill(a, b, c);
     case SYS_wait4: return wait4(a, (void *)b, c, (void *)d);
     case CALL_PIDFD_OPEN: return pidfd_open(a, b);

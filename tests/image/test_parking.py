@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 from tests.image.node import build
+from towline.pilot.contracts import CannotCut
 from towline.pilot.image.processes import Processes
 
 
@@ -139,3 +140,19 @@ async def test_a_signal_arrives_however_the_program_asked_for_it(job):
     await job.move()
     job.go_on()
     assert await job.output() == "10\n" * 4
+
+
+@pytest.mark.parametrize("moved", [False, True])
+async def test_a_debugger_needs_no_help_from_the_proxy_with_ids_and_signals(job, moved):
+    await job.start(build("debugger.c", job.inputs).name, "go")
+    if moved:
+        await job.move()
+    job.go_on()
+    assert await job.output() == "1 1 1 1 1\n"
+
+
+async def test_a_cut_does_not_wait_for_a_process_whose_debugger_it_has_parked(job):
+    await job.start(build("debugger.c", job.inputs).name, ".", "for ever")
+    await job.until_printed("1")
+    with pytest.raises(CannotCut, match=r"debugger is being traced\. Run without"):
+        await job.cut()

@@ -289,3 +289,20 @@ async def test_a_helper_that_cannot_be_restored_does_not_keep_the_ranks_from_res
         with socket.socket(socket.AF_UNIX) as taken:
             taken.bind(address)
             assert await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited)) == "restarted\n"
+
+
+async def runs_itself_after(tmp_path, command):
+    (inputs := tmp_path / "inputs").mkdir()
+    build("runs_itself.c", inputs, "-DVERSION=2").rename(inputs / "new")
+    build("runs_itself.c", inputs, "-DVERSION=1").rename(inputs / "old")
+    script = f"[ $PMI_RANK = 1 ] || ./old 'sleep 0.3; {command}' 2>&1"
+    return (await run_with_moves(tmp_path, inputs, "sh", "-c", script))[0]
+
+
+async def test_a_program_runs_itself_though_its_file_was_copied(tmp_path):
+    assert await runs_itself_after(tmp_path, "cp old copy; mv copy old") == "version 1\n"
+
+
+@pytest.mark.parametrize("command", ["mv new old", "rm old"])
+async def test_a_program_that_runs_itself_never_gets_another(tmp_path, command):
+    assert "after its file was replaced or removed. Leave" in await runs_itself_after(tmp_path, command)

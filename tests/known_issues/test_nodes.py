@@ -15,6 +15,7 @@ from tests.files.test_unobserved import build_with_path
 from tests.image.node import Job
 from tests.image.test_clocks import TIMER
 from tests.image.test_resources import start_python
+from tests.image.test_scripts import runs_itself_after
 from tests.known_issues.runner import known_issue
 from tests.support.rig import Rig
 from towline.pilot.files import filters, tracer
@@ -151,3 +152,9 @@ async def test_a_static_program_that_cannot_be_traced_sees_the_ranks_first_accou
 def test_300_like_nodes_give_out_different_ids_after_a_move():
     held = [first_generation(node) for node in range(300)]
     return len({PidTable(next_generation(node, held[-1], held)).program_pid(1000) for node in range(300)}) == 300
+
+
+@known_issue("replaced-program-cannot-run-itself")
+@in_a_loop
+async def test_a_program_whose_file_was_replaced_runs_itself(tmp_path):
+    return await runs_itself_after(tmp_path, "mv new old") == "version 1\n"

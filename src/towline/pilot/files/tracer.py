@@ -26,7 +26,7 @@ from towline.host.descriptors import pidfd_open
 from towline.pilot.files import raw_ids, traced_signals
 from towline.pilot.files.errors import Unaimed
 from towline.pilot.files.filters import ID_ARGUMENTS, MARK, PATH_CALLS, only_looks
-from towline.pilot.files.glibc_calls import part_at
+from towline.pilot.files.glibc_calls import Part, part_at
 from towline.pilot.files.raw_paths import EXECVE, Detour, RawPaths, path_given
 from towline.pilot.files.traced_owner import TracedOwner
 from towline.pilot.files.unobserved import reads_by_itself
@@ -110,8 +110,10 @@ class Tracer:
         """For a call at `address` that the filter holds. If its ids are wrong, it is broken off and made again."""
         changed = raw_ids.with_host_ids(thread, number, arguments)
         known = [ctypes.c_int(old).value for old, new in zip(arguments, changed, strict=True) if old != new]
-        if not known or (abs(known[0]) < NOBODY and number != raw_ids.PTRACE and part_at(thread, address)):
-            return  # the latter: the shim has translated it, to an id that a restored process once had
+        # The shim may have translated it, to an id that a restored process once had. An older shim leaves ptrace alone.
+        translated_at = (Part.SHIM,) if number == raw_ids.PTRACE else tuple(Part)
+        if not known or (abs(known[0]) < NOBODY and part_at(thread, address) in translated_at):
+            return
         async with self._attaching:  # a signal makes a thread ask again
             if os.path.exists(f"/proc/self/task/{int(procfs.table(thread, 'status')[b'TracerPid'])}"):
                 return

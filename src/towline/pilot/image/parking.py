@@ -25,6 +25,7 @@ from towline.pilot.image.remote_process import RemoteProcess
 _FIRST_RETRY_S, _LAST_RETRY_S = 0.001, 0.02
 _LIMIT_S = 20.0  # a no-cut section may be waiting for a file from another site
 _LIMIT_WITHOUT_SHIM_S = 2.0
+_FIRST_LOOK_S = 0.5  # at why a process has not stopped
 _CALL_BITS = 16
 _sigqueue = ctypes.CDLL(None).sigqueue
 
@@ -68,7 +69,7 @@ async def park_all(
                 # Twice, because what ends while the rank parent's children are listed can hide another.
                 if not running and accounted_for(parked) and not _find_running(rank_parent_pid, parked, passes_over):
                     return parked
-                _give_up_on(running, now_s() - started_s)
+                _give_up_on(running, parked, now_s() - started_s)
                 for pid in running:
                     _sigqueue(pid, layout.PARK_SIGNAL, ctypes.c_ulong(_call_of(pid)))
                 await _accept_until_parked(listener, parked, running, retry_s)
@@ -129,12 +130,16 @@ def _find_running(rank_parent_pid: int, parked: Parked, passes_over: bool) -> li
     return running
 
 
-def _give_up_on(running: list[int], waited_s: float) -> None:
-    if waited_s < _LIMIT_WITHOUT_SHIM_S:
+def _give_up_on(running: list[int], parked: Parked, waited_s: float) -> None:
+    if waited_s < _FIRST_LOOK_S:
         return
     for pid in running:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             status = procfs.table(pid, "status")
+            if int(status[b"TracerPid"]) in parked.remotes:  # it gets no signal until that one is released
+                raise CannotCut(f"{procfs.name(pid)} is being traced. Run without the debugger")
+            if waited_s < _LIMIT_WITHOUT_SHIM_S:
+                continue
             age_s = now_s() - procfs.stat(pid).field(22) / os.sysconf("SC_CLK_TCK")
             has_shim = int(status[b"SigCgt"], 16) & layout.signal_bit(layout.PARK_SIGNAL)
             if not has_shim and age_s > _LIMIT_WITHOUT_SHIM_S and not loads_shim(pid):
