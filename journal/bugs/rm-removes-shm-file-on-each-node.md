@@ -1,8 +1,13 @@
-# `rm` of a file in `/dev/shm` succeeds once on each node
+# `rm` of a file in `/dev/shm` succeeded once on each node
 
-What is left of [shm-file-is-removed-twice](shm-file-is-removed-twice.md), found by the model that fixed it.
+What was left of [shm-file-is-removed-twice](shm-file-is-removed-twice.md), found by the model that fixed it. `rm TICKET && work` worked twice.
 
-**Open.** `rm` removes only its node's stand-in, so `rm TICKET && work` can work twice. Refusing `rm` too would fail scripts that tidy up with a glob
-([shm-glob-fails-the-job](shm-glob-fails-the-job.md)), which are far more common. The cure is to have the maker's node remove the file and answer. It has not been built.
+**Cause.** `rm` removed only its node's stand-in.
 
-**Test.** `tests/known_issues/test_nodes.py`.
+**Fix.** The maker's node removes the real file and answers, and only then may the stand-in go (`pilot/files/shared_memory.py`). No cut is taken in between,
+since a restored `rm` would find nothing, and the task would be done by nobody.
+
+**Rejected.** Refusing `rm` fails scripts that tidy up with a glob ([shm-glob-fails-the-job](shm-glob-fails-the-job.md)). Passing on `rm -f` too would let
+`rm -f /dev/shm/stage.*` on a fast node take the file that a slow one still needs, in a script that is sound with one rank a node. It claims nothing.
+
+**Test.** `tests/files/test_refusals.py`, `test_only_one_rm_of_another_nodes_file_in_shared_memory_succeeds`.

@@ -5,6 +5,6 @@ Found by a model that tried to break the fix of [shm-glob-fails-the-job](shm-glo
 **Cause.** That fix let any process remove the stand-in for another node's file, while the maker's node could still remove the real one.
 
 **Fix.** Such an `unlink` asks the proxy, which lets only `rm` go on. For any other program it is a look by name: it finds nothing, and the job fails if the other node
-still has the file and the rank does not make its own. [rm-removes-shm-file-on-each-node](rm-removes-shm-file-on-each-node.md) remains.
+still has the file and the rank does not make its own. For `rm` see [rm-removes-shm-file-on-each-node](rm-removes-shm-file-on-each-node.md).
 
 **Test.** `tests/files/test_refusals.py`, `test_a_rank_cannot_claim_another_nodes_file_in_shared_memory_by_removing_it`.

@@ -56,7 +56,8 @@ enum {
     COUNT_BLOCKS,
     MAKE_WRITABLE,
     REMOVED_MUCH,
-    NO_ROOM
+    NO_ROOM,
+    REMOVE_ELSEWHERE
 };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
 enum { RANK_GIVEN = 1, RANK_GIVEN_NO_FILE }; /* `to` of a request about a path; `from` is then the rank */

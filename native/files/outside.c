@@ -77,7 +77,7 @@ long try_elsewhere(struct call *call) {
     long fd = open_elsewhere(call, &directory);
     if (fd < 0) return fd == ASK ? ASK : -ENOENT;
     SYS(close, fd);
-    struct request request = {NOT_IN_MEMORY, .detail = OUTSIDE_NAME};
+    struct request request = {shim_level() >= 4 ? REMOVE_ELSEWHERE : NOT_IN_MEMORY, .detail = OUTSIDE_NAME};
     long verdict = call->number == SYS_unlinkat ? consent_for_path(call, request, at, path) : 0;
     if (verdict) return verdict;
     a[has_at] = (long)stand_in;

@@ -241,7 +241,7 @@ async def test_a_listing_of_shared_memory_shows_another_nodes_file(job, monkeypa
     with monkeypatch.context() as patch:  # its maker has removed it
         patch.setattr(job.spaces[0]._shared_memory._objects, "made", list)
         assert await b.shell(f"echo {name}*") == f"{name}*\n"
-    assert await b.shell(f"du -b {name}*; rm {name}*") == f"77\t{name}\n"
+    assert await b.shell(f"du -b {name}*; rm -f {name}*") == f"77\t{name}\n"
     await job.cut()
     assert await b.shell(f"echo {name}*") == f"{name}*\n"
 
@@ -258,6 +258,28 @@ async def test_a_rank_cannot_claim_another_nodes_file_in_shared_memory_by_removi
     assert await b.shell(claim) == "lost\n"
     with pytest.raises(CannotCut, match=f"two ranks use {name}"):
         await job.cut()
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.05])
+async def test_only_one_rm_of_another_nodes_file_in_shared_memory_succeeds(job, monkeypatch, delay_s):
+    _, b, c = await job.start(3, delay_s=delay_s)
+    await show_other_nodes_file(job, b, monkeypatch)
+    name, unlink = await show_other_nodes_file(job, c, monkeypatch), os.unlink
+    held = {name.encode()}
+
+    def pretend(path, **options):
+        held.remove(path) if path in held else unlink(path, **options)
+
+    monkeypatch.setattr(os, "unlink", pretend)
+    for _ in range(2):  # its maker may make it again
+        claim = f"for i in 1 2; do rm {name} 2>/dev/null && echo won & done; wait"
+        assert "".join(await asyncio.gather(b.shell(claim), c.shell(claim))) == "won\n" and not held
+        await job.cut()
+        held.add(name.encode())
+        for rank in (b, c):
+            assert await rank.shell(f"echo {name}*") == f"{name}\n"
+    await b.shell(f"rm -rf {name}")
+    assert held
 
 
 async def show_other_nodes_file(job, rank, monkeypatch):

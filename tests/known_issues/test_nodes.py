@@ -9,7 +9,6 @@ import time
 from pathlib import Path
 
 from tests.files.nodes import running_job
-from tests.files.test_refusals import show_other_nodes_file
 from tests.files.test_restart_sets import Watched, copies_after
 from tests.files.test_unobserved import build_with_path
 from tests.image.node import Job
@@ -115,16 +114,6 @@ async def test_two_timers_of_one_thread_that_run_out_during_a_capture_are_not_lo
         return await job.output() == "ready\nTrue\n"
     finally:
         await job.close()
-
-
-@known_issue("rm-removes-shm-file-on-each-node")
-@in_a_loop
-async def test_rm_of_a_file_in_shared_memory_does_not_succeed_while_its_maker_keeps_it(tmp_path, monkeypatch):
-    async with running_job(tmp_path) as job:
-        _, b = await job.start(2)
-        name = await show_other_nodes_file(job, b, monkeypatch)
-        removed = await b.shell(f"rm {name} && echo removed || true")
-        return not removed or bool(job.failures)
 
 
 @known_issue("old-kernel-lets-raw-call-see-site")

@@ -38,7 +38,8 @@ JOB_PATH = "/dev/fd/800"
 SYSTEM_PATH = re.compile(r"/(usr|s?bin|lib\w*|etc|var|run)(/|$)")
 # What describes the machine that a program runs on. It is always the site's, and may be absent there.
 MACHINES_PATH = re.compile(
-    r"/(proc|sys|boot)(/.*)?|/dev(/(?!shm(/|$)).*)?|/run(/(?!media(/|$)).*)?|/dev/shm/(sem\.|mpich|__KMP|pym-|ucx).*"
+    r"/(proc|sys|boot)(/.*)?|/dev(/(?!shm(/|$)).*)?|/run(/(?!media(/|$)).*)?"
+    r"|/dev/shm/((sem\.|mpich|__KMP|pym-|ucx).*|towline-\d+(/.*)?)"
     r"|/tmp/\.(X11|ICE|XIM|font)-unix(/.*)?|/tmp/\.X\d+-lock"
     r"|/var/(run|log|lock|spool|(db|cache)/(nscd|ldconfig)|lib/(sss|nscd|dpkg|apt|rpm|dbus|systemd|ca-certificates))(/.*)?"
     r"|/usr/(local/)?(share|lib)/(ssl|ca-certificates|crypto-policies|terminfo|debug|os-release)(/.*)?|/lib/terminfo(/.*)?"

@@ -123,6 +123,14 @@ class SoughtInMemory(_Change):
     size_bytes: int = 0
 
 
+class RemovedInMemory(_Change):
+    """A process on the node `asker` wants this file in /dev/shm removed, or as an answer, it has been. `id` is 0."""
+
+    path: bytes
+    asker: int
+    is_answer: bool = False
+
+
 class RefusedInCache(_Change):
     """A process on the sender was not allowed to change this path, and went on. `id` is 0."""
 
@@ -147,7 +155,7 @@ class Stuck(_Change):
 
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
-_AboutOutside = Semaphore | ReadOutside | SoughtInMemory | RefusedInCache
+_AboutOutside = Semaphore | ReadOutside | SoughtInMemory | RemovedInMemory | RefusedInCache
 _AboutSets = Marked | ReadAtRestart | Compared
 _AboutClaims = Claimed | Recalled | Released
 Change = NameChange | ContentChange | _AboutClaims | Dropped | ShortOfRoom | _AboutSets | Stuck | _AboutOutside

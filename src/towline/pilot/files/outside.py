@@ -27,10 +27,15 @@ _COPYING_TOOLS = {b"cp", b"mv", b"install", b"rsync", b"tar", b"tee", b"dd"}
 _MOST_REFUSED = 5
 
 
+def command_words(thread: int) -> list[bytes]:
+    with contextlib.suppress(OSError):  # it has gone
+        return Path(f"/proc/{thread}/cmdline").read_bytes().split(b"\0")
+    return [b""]
+
+
 def program_names(thread: int) -> set[bytes]:
     with contextlib.suppress(OSError):  # it has gone
-        first_word = Path(f"/proc/{thread}/cmdline").read_bytes().partition(b"\0")[0]
-        return {os.path.basename(first_word), Path(f"/proc/{thread}/comm").read_bytes().strip()}
+        return {os.path.basename(command_words(thread)[0]), Path(f"/proc/{thread}/comm").read_bytes().strip()}
     return set()
 
 

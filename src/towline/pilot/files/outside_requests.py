@@ -3,11 +3,12 @@
 import contextlib
 import errno
 import os
+import re
 
 from towline.pilot.files.errors import Unseen
 from towline.pilot.files.file_table import MAX_FILES, OUTSIDE, UNREAD, WRITABLE
 from towline.pilot.files.identities import Identities
-from towline.pilot.files.outside import Outside, program_names
+from towline.pilot.files.outside import Outside, command_words, program_names
 from towline.pilot.files.outside_inputs import OutsideInputs
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import ASK_AGAIN, Handlers, Kind, Request
@@ -17,6 +18,7 @@ from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 _MOST_TO_REMEMBER = MAX_FILES // 2
 _NO_FILE = 2  # RANK_GIVEN_NO_FILE in native/files/call.h
 _OUTSIDE_NAME, _OUTSIDE_PERHAPS, _OUTSIDE_NAMELESS = 1, 2, 3
+_FORCE = re.compile(rb"-[a-zA-Z]*f[a-zA-Z]*|--force")
 
 
 class OutsideRequests:
@@ -31,6 +33,7 @@ class OutsideRequests:
             Kind.READ_OUTSIDE: self._read,
             Kind.IDENTIFY: lambda request: identities.identify(_path_of(request)),
             Kind.NOT_IN_MEMORY: self._not_in_memory,
+            Kind.REMOVE_ELSEWHERE: self._remove_elsewhere,
             Kind.KILLED: self._killed,
         }
 
@@ -45,6 +48,13 @@ class OutsideRequests:
             await self._memory.on_not_found(path)
             return -errno.ENOENT
         return int(self._header.epoch)
+
+    async def _remove_elsewhere(self, request: Request) -> int:
+        """`rm -f` claims nothing, since it always succeeds. It must not take a file that another node still uses."""
+        if b"rm" not in program_names(request.thread) or any(map(_FORCE.fullmatch, command_words(request.thread))):
+            return await self._not_in_memory(request)
+        is_removed = await self._memory.remove_elsewhere(_path_of(request), request.thread)
+        return int(self._header.epoch) if is_removed else -errno.ENOENT
 
     async def _write(self, request: Request) -> int:
         if request.detail == _OUTSIDE_NAMELESS:

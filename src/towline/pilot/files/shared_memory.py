@@ -3,17 +3,19 @@
 On one machine it would have found the file. A rank that goes on to make its own, as `cp` does after a look, has missed
 nothing, so it is given some time for that. No cut is taken meanwhile.
 
-A process that lists /dev/shm is shown such files too, by way of empty ones of their size in the run directory.
+A process that lists /dev/shm is shown such files too, by way of empty ones of their size in the run directory. If
+it removes one, the maker's node removes the real file and says so, so that only one of several ranks succeeds.
 """
 
 import asyncio
 import contextlib
 import os
 from collections.abc import Iterator
+from pathlib import Path
 
 from towline.host.tasks import Tasks
 from towline.pilot.contracts import CannotCut, NodeContext
-from towline.pilot.files.changes import SoughtInMemory
+from towline.pilot.files.changes import RemovedInMemory, SoughtInMemory
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.outside import Outside, two_ranks_use
 from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, NodeObjects
@@ -34,6 +36,8 @@ class SharedMemory:
         self._sought: set[bytes] = set()
         self._missed: set[bytes] = set()
         self._own: dict[bytes, None] = {}  # the names that this node's ranks have made or removed
+        self._removing: list[tuple[bytes, int]] = []  # paths and threads, until the other nodes have answered
+        self._removers: dict[bytes, int] = {}  # the thread for which each was removed, until that removes the stand-in
 
     def note_changed(self, path: bytes) -> None:
         if self._outside.is_one_ranks(path):
@@ -53,6 +57,7 @@ class SharedMemory:
 
     async def list_elsewhere(self) -> None:
         async with self._listing:
+            self._forget_removers()
             self._listed = {}
             self._exchange.flush(SoughtInMemory(0, SHARED_MEMORY_DIR))
             await self._exchange.settle()
@@ -60,7 +65,9 @@ class SharedMemory:
             self._elsewhere.mkdir(exist_ok=True)
             for name in self._shown - set(os.listdir(self._elsewhere)):  # a process has removed it
                 self.note_changed(os.path.join(SHARED_MEMORY_DIR, os.fsencode(name)))
-            shown = (path for path in listed if path not in self._own and not os.path.lexists(path))
+            shown = (
+                path for path in listed.keys() - self._own.keys() - self._removers.keys() if not os.path.lexists(path)
+            )
             sizes = {os.fsdecode(os.path.basename(path)): listed[path] for path in shown}
             gone, self._shown = self._shown - sizes.keys(), set(sizes)
             for name in gone:
@@ -68,6 +75,44 @@ class SharedMemory:
             for name, size_bytes in sizes.items():
                 with (self._elsewhere / name).open("ab") as file:
                     file.truncate(size_bytes)
+
+    async def remove_elsewhere(self, path: bytes, thread: int) -> bool:
+        """Whether the thread may remove the stand-in. One that has missed the answer asks again, and gets the same."""
+        self._removing.append((path, thread))
+        try:
+            async with self._listing:
+                self._forget_removers()
+                if path not in self._removers and self._stand_in(path).exists():  # or the thread has given up
+                    self._exchange.flush(RemovedInMemory(0, path, self._exchange.node))
+                    await self._exchange.settle()
+                if path not in self._removers:
+                    self._drop_stand_in(path)
+                return self._removers.get(path) == thread
+        finally:
+            self._removing.remove((path, thread))
+
+    def on_removed(self, change: RemovedInMemory) -> None:
+        path = change.path
+        if change.is_answer and change.asker == self._exchange.node:
+            self._removers[path] = self._removing[0][1]  # the lock is taken in that order
+            self._shown.discard(self._stand_in(path).name)
+        elif not change.is_answer and any(path == made for _, made in self._objects.made()):
+            with contextlib.suppress(OSError):  # a rank here was first
+                os.unlink(path)
+                self._exchange.flush(RemovedInMemory(0, path, change.asker, is_answer=True))
+
+    def _stand_in(self, path: bytes) -> Path:
+        return self._elsewhere / os.fsdecode(os.path.basename(path))
+
+    def _drop_stand_in(self, path: bytes) -> None:
+        self._stand_in(path).unlink(missing_ok=True)
+        self._shown.discard(self._stand_in(path).name)
+
+    def _forget_removers(self) -> None:
+        for path, thread in list(self._removers.items()):
+            if not (self._stand_in(path).exists() and os.path.exists(f"/proc/{thread}")):
+                self._drop_stand_in(path)
+                del self._removers[path]
 
     def _answers(self) -> Iterator[SoughtInMemory]:
         for _, path in self._objects.made():
@@ -93,6 +138,9 @@ class SharedMemory:
             self._fail(two_ranks_use(path))
 
     def check(self, *, final: bool) -> None:
+        self._forget_removers()
+        if (self._removing or self._removers) and not final:  # restored, it would find no file, and nobody had won it
+            raise CannotCut("a process is removing another node's file in /dev/shm")
         for path in self._missed:
             if not final:
                 raise CannotCut(two_ranks_use(path))

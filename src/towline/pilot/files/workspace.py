@@ -22,6 +22,7 @@ from towline.pilot.files.changes import (
     Recalled,
     RefusedInCache,
     Released,
+    RemovedInMemory,
     Semaphore,
     ShortOfRoom,
     SoughtInMemory,
@@ -357,6 +358,8 @@ class Workspace:
             self._outside.on_semaphore(change.path, origin)
         elif isinstance(change, SoughtInMemory):
             self._shared_memory.on_change(change)
+        elif isinstance(change, RemovedInMemory):
+            self._shared_memory.on_removed(change)
         elif isinstance(change, RefusedInCache):
             self._outside.on_refused(change.path)
         elif isinstance(change, ReadOutside):
