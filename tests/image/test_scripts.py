@@ -144,6 +144,23 @@ async def test_so_does_such_a_helper_if_the_ranks_restart_from_their_own_files(t
     assert printed == ["once", printed[1], printed[1]] * 2
 
 
+@pytest.mark.parametrize("options", [{}, {"checkpoint": "files", "restart_marker": "marker"}])
+async def test_the_ranks_do_not_wait_for_a_helper_that_holds_the_before_steps_output(tmp_path, options):
+    before = f"(until [ -e {tmp_path}/go ]; do sleep 0.05; done; echo helped; touch helped; sleep 9999) &"
+    script = f"until [ -e helped ]; do touch {tmp_path}/ready; echo > marker; sleep 0.2; done; echo done"
+    async with Rig(tmp_path / "rig") as rig:
+        nodes = await rig.add_nodes("a")
+        spec = await rig.spec(1, "sh", "-c", script, before=before, env={"TOWLINE_WRITABLE": str(tmp_path)}, **options)
+        run = rig.launch(spec, nodes)
+        async with asyncio.timeout(120):
+            while not (tmp_path / "ready").exists():
+                await asyncio.sleep(0.05)
+        checkpoint = await run.cut()
+        await run.stop()
+        (tmp_path / "go").touch()
+        assert await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited)) == "helped\ndone\n"
+
+
 WORKERS = """
 import os, subprocess, sys, time
 data = bytearray(b"x") * (150 << 20)

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from tests.programs.test_resolve import member
+from towline.pilot.directories import MEMORY_PATH, account_directory
 from towline.pilot.files.outside_inputs import OutsideInputs
 from towline.pilot.software.cache import MOST_IDLE, SoftwareCache, bundle_name
 from towline.pilot.software.left_behind import LeftBehind, Was
@@ -63,6 +64,13 @@ def test_the_survey_knows_what_tmp_lacks_wherever_the_inputs_are(tmp_path, monke
     tempfile.NamedTemporaryFile(dir="/tmp").close()  # so that it looks like another directory, as a site's does
     left_behind = LeftBehind(tmp_path, "east", {}, has_own_system=True)
     assert left_behind.was("/tmp/sh.never-made") is left_behind.was("/tmp/.X11-unix/X0") is Was.NOTHING
+
+
+def test_towlines_own_folder_in_shared_memory_is_not_taken_for_the_submitters(tmp_path):
+    own = account_directory(MEMORY_PATH)
+    (tmp_path / SURVEY_FILE).write_bytes(survey([Path("/usr/share/inputs")], [], [], [], {}))
+    left_behind = LeftBehind(tmp_path, "east", {}, has_own_system=True)
+    assert left_behind.was(str(own)) is left_behind.was(f"{own}/never-made") is Was.NOTHING
 
 
 def test_a_sites_own_home_is_not_judged_as_the_submitters_if_the_job_has_that_home(tmp_path, monkeypatch):

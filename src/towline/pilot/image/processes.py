@@ -208,9 +208,14 @@ class Processes:
             self._parked = Parked({p.pid: p for tree in restoration.trees for p in tree.everyone})
 
     def _adopt(self, rank: int, entry: _Rank, stdio: Stdio | None) -> None:
-        """Without `stdio`, it has no processes."""
+        """Without `stdio`, it has no processes. As in a job script, the ranks do not wait for helpers of `before`."""
         self._ranks[rank] = entry
-        pipes = [fd for fd in (_fds(stdio)[1:] if stdio else ()) if stat.S_ISFIFO(os.fstat(fd).st_mode)]
+        ends_with_shell = rank == -1 and self._context.launch.level >= 4
+        pipes = [
+            fd
+            for fd in (_fds(stdio)[1:] if stdio and not ends_with_shell else ())
+            if stat.S_ISFIFO(os.fstat(fd).st_mode)
+        ]
         read_ends = [os.open(f"/proc/self/fd/{fd}", os.O_RDONLY | os.O_NONBLOCK) for fd in pipes]
         entry.finishing = asyncio.create_task(self._finish(entry.ending, read_ends))
 
