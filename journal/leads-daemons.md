@@ -19,6 +19,7 @@ Suspected bugs that had no case, and what became of each.
 | Gathered outputs are cached without their inputs | [gathered-output-keeps-other-inputs](bugs/gathered-output-keeps-other-inputs.md) |
 | A failed attempt with retries left waits to store its files | [retry-waits-for-discarded-files](bugs/retry-waits-for-discarded-files.md) |
 | A member that waits for room keeps its turn | [member-without-room-keeps-its-turn](bugs/member-without-room-keeps-its-turn.md) |
+| From one coordinator to three and back | [old-mirror-revives-given-up-jobs](bugs/old-mirror-revives-given-up-jobs.md) |
 
 ## Tried, and holding
 
@@ -52,5 +53,3 @@ Suspected bugs that had no case, and what became of each.
 
 A member that waited 25 s for slots, and a link
 that stays booked; etcd 3.6, which was not to be had.
-
-After a change from one coordinator to three and back, jobs that `accept-loss` had deleted came back from the old mirrors. A model saw that once.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import functools
 import shutil
 
@@ -135,6 +136,16 @@ def test_a_second_restore_of_one_backup_skips_what_the_first_has_used(replicas):
         term = state.tables.meta.skipped_terms + 1
     assert [meta.next_job for meta in metas] == [1_000_002, 2_000_002, 3_000_002]
     assert all(len({getattr(meta, name) for meta in metas}) == 3 for name in ("skipped_epochs", "promised"))
+
+
+def test_empty_records_skip_all_that_the_lost_ones_have_used_though_their_term_has_followed_those():
+    state = Coordinator(past(3)[0], 1_000_003, {}, 0.0, 0.0)
+    with pytest.raises(Refusal, match="out of date"):
+        greet(state, "b", highest_promise=1_000_000_018, highest_term=1_000_002)
+    state.ask(ADMIN, api.AcceptLoss())
+    meta = state.tables.meta
+    assert (meta.next_job, meta.skipped_epochs, meta.skipped_terms) == (2_000_001, 2_000_000, 2_000_003)
+    assert meta.promised > 1_000_000_018
 
 
 def test_an_agent_whose_address_is_not_listed_acts_only_while_no_listed_one_does():
@@ -347,3 +358,28 @@ async def test_an_empty_disk_adopts_records_of_another_authority_only_on_the_ope
     while read_meta(await (term := await store.campaign()).load()).id != "theirs":
         await term.ended()
         await term.resign()
+
+
+async def serve_with_replicas(stores, sites):
+    """After a lone coordinator, whose mirrors stay in the stores."""
+    await use_disk(stores, "first", "real")
+    await asyncio.gather(*map(admin(stores, "real").usage, "abc"))
+    network = stores.network("coordinator", "a")
+    network.deployment = copy.copy(network.deployment)
+    network.deployment.coordinators = network.deployment.coordinators * 3
+    replica = stores.closing(StoreAdmin(network, 1_000_002, lambda: 0, lambda: RecordsId("real", is_lasting=True)))
+    await asyncio.gather(*map(replica.usage, sites))
+
+
+@pytest.mark.parametrize("sites", ["abc", "ab"])
+async def test_an_empty_disk_takes_no_mirror_from_before_the_deployment_had_replicas(stores, sites):
+    await serve_with_replicas(stores, sites)
+    assert await use_disk(stores, "second") == ""
+    await use_disk(stores, "second", "real")
+    assert await use_disk(stores, "third") == "real"
+
+
+async def test_no_term_begins_on_a_disk_from_before_the_deployment_had_replicas(stores):
+    await serve_with_replicas(stores, "abc")
+    with pytest.raises(Deposed, match=r"before the deployment had several coordinators.*undo the edit"):
+        await use_disk(stores, "first")

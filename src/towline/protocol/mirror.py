@@ -19,6 +19,7 @@ class MirrorPage(Record):
     records: dict[str, bytes] = {}  # in the order of their keys; empty at the end
     records_id: str = ""  # of the records that the server's data belongs to, if it has been told
     had_other_authority: bool = False  # when those records were last served
+    replicas_term: int = 0  # the term in which they were last served, if that was by replicated coordinators
 
 
 class UpdateMirror(Message):

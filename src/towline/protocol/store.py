@@ -240,6 +240,7 @@ class Leader(Record):
     first_revision: _Number  # when the term began
     revision: _Number
     records_id: RecordsId = RecordsId()
+    is_replica: bool = False  # one of several, which keep no mirrors
 
 
 class MakeDurable(Message):

@@ -87,6 +87,7 @@ class StoreAdmin:
             first_revision=self._first_revision,
             revision=self._revision(),
             records_id=self._records_id(),
+            is_replica=len(self._fleet.network.deployment.coordinators) > 1,
         )
 
     async def _ask_any(self, site: str, key: str, request: Message, reply: Any, prompt_tries: int = 0) -> Any:

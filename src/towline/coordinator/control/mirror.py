@@ -17,6 +17,7 @@ class Claim(NamedTuple):
     lineage: Lineage
     records_id: str  # of the records that the server's data belongs to, if it has been told
     had_other_authority: bool  # when those records were last served
+    replicas_term: int  # the term in which they were last served, if that was by replicated coordinators
 
 
 async def ask_claim(server: Server) -> Claim:
@@ -28,7 +29,7 @@ async def ask_claim(server: Server) -> Claim:
         lineage = Lineage()
     # The server refuses older terms by its mark, so the mark's term stands even if the rest is worthless.
     lineage = lineage if lineage.mark == page.mark else Lineage(term=page.mark.term)
-    return Claim(lineage, page.records_id, page.had_other_authority)
+    return Claim(lineage, page.records_id, page.had_other_authority, page.replicas_term)
 
 
 async def read_all(server: Server, lineage: Lineage) -> CheckedRecords:

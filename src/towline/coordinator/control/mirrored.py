@@ -15,6 +15,8 @@ with one site, all are.
   damage does not wait in one unseen.
 - A mirror of another deployment's records counts as empty, and is never written. A disk that has no id yet takes that
   of the mirrors, if they agree. If one was last served under another authority, that takes the operator's word.
+- Replicated coordinators keep no mirrors, and have given up all records from before them. So a mirror that is older
+  than their term counts as empty, and no term begins on such a disk.
 
 Commits that are not replicated can be lost with the disk. `state/committed_statuses.py` shows users nothing that
 must last until it is replicated, and `state/rollback.py` recovers from the loss of the rest.
@@ -62,6 +64,14 @@ class _Distrust:
     consent: Path | None  # if this file exists, records from under another authority are this deployment's
     damaged: set[Server] = field(default_factory=set)
     strangers: set[Lineage] = field(default_factory=set)  # of foreign records on servers that remember no id
+    replicas_terms: dict[str, int] = field(default_factory=dict)  # by the records' id
+
+    async def ask(self, server: Server) -> Claim:
+        """What one server knows of replicas goes for all, since another may have been down in their time."""
+        claim = await ask_claim(server)
+        if claim.records_id and claim.replicas_term > self.replicas_terms.get(claim.records_id, 0):
+            self.replicas_terms[claim.records_id] = claim.replicas_term
+        return claim
 
     def is_foreign(self, claim: Claim) -> bool:
         return claim.lineage in self.strangers or (bool(self.own_id) and claim.records_id not in ("", self.own_id))
@@ -73,6 +83,8 @@ class _Distrust:
     def lineage(self, server: Server, claim: Claim) -> Lineage:
         if self.is_foreign(claim):
             return Lineage()
+        if claim.lineage.term < (replicas_term := self.replicas_terms.get(claim.records_id, 0)):
+            return Lineage(term=replicas_term)
         return Lineage(term=claim.lineage.term) if server in self.damaged else claim.lineage
 
     def require_one_owner(self, claims: dict[Server, Claim]) -> None:
@@ -142,6 +154,12 @@ class MirroredStore:
         own_lineage = own.lineage if own else Lineage()
         while True:
             found = await self._survey(own is not None and not own.records, distrust)
+            if own_lineage.term < distrust.replicas_terms.get(distrust.own_id, 0):
+                raise Deposed(
+                    "its `path` holds records from before the deployment had several coordinators. Jobs cannot be "
+                    "carried over: undo the edit. To give up all jobs and their data, name an empty `path`, and run "
+                    "`towline accept-loss`"
+                )
             highest_term = max(lineage.term for lineage in found.values())
             best, lineage = max(found.items(), key=lambda item: item[1].rank)
             if lineage.rank <= own_lineage.rank:
@@ -185,8 +203,8 @@ class MirroredStore:
         async def ask(server: Server) -> None:
             for retry_s in growing_waits():
                 with contextlib.suppress(StoreError):
-                    claims[server] = await ask_claim(server)
-                    found[server] = distrust.lineage(server, claims[server])
+                    claims[server] = await distrust.ask(server)
+                    found.update((each, distrust.lineage(each, claim)) for each, claim in claims.items())
                     break
                 await asyncio.sleep(min(retry_s, self._wait_s / 4))
             if self._suffice(found, is_new):
@@ -365,7 +383,7 @@ class MirroredTerm:
 
     async def _bring_up(self, mirror: Mirror) -> None:
         if not mirror.heard or mirror.base is None:  # it is a waste to load everything for one that is away
-            claim = await ask_claim(mirror.server)
+            claim = await self._distrust.ask(mirror.server)
             if self._distrust.awaits_consent(claim):
                 raise StoreError("it was last served under other credentials", "fenced")
             if self._distrust.is_foreign(claim):

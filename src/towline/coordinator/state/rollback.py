@@ -158,8 +158,11 @@ class RollbackRecovery:
         elif meta.behind is not None:
             self.require_checked()
             # The lost records may have accepted losses of their own, as after an earlier restore of the same backup.
-            skips = 1 + max(0, meta.lost_term // SKIPPED_TERMS - self._context.term // SKIPPED_TERMS)
-            meta.skipped_terms, meta.lost_term = self._context.term + skips * SKIPPED_TERMS, 0
+            # The term may have followed theirs already, so the revision tells how often these records have skipped.
+            term = self._context.term
+            all_skips = 1 + max(meta.lost_term, term) // SKIPPED_TERMS
+            skips = max(1, all_skips - meta.revision // SKIPPED_REVISIONS)
+            meta.skipped_terms, meta.lost_term = all_skips * SKIPPED_TERMS + term % SKIPPED_TERMS, 0
             meta.skipped_epochs = max(meta.skipped_epochs, meta.epoch_floor) + skips * SKIPPED_EPOCHS
             meta.next_job += skips * SKIPPED_JOBS
             meta.revision += skips * SKIPPED_REVISIONS

@@ -41,6 +41,10 @@ class Fence:
         """When its own records were last served."""
         return bool(self._index.facts.get("authority", self._authority_mark) != self._authority_mark)
 
+    @property
+    def replicas_term(self) -> int:
+        return self.leader.term if self.leader and self.leader.is_replica else 0
+
     def is_foreign_to(self, leader: Leader) -> bool:
         if self._buckets_id not in ("", self.records_id, leader.records_id.value):
             return True

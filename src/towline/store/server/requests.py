@@ -267,7 +267,8 @@ class Requests:
                 return await uninterrupted(self._store.collector.sweep(collection, request.holds, only_recent=recent))
             case ReadMirror():
                 page, fence = cast(MirrorPage, await self.mirror.answer(request)), self._fence
-                return replace(page, records_id=fence.records_id, had_other_authority=fence.had_other_authority)
+                page.records_id, page.had_other_authority = fence.records_id, fence.had_other_authority
+                return replace(page, replicas_term=fence.replicas_term)
             case UpdateMirror() | RefillMirror():
                 return await self.mirror.answer(request)
             case GetUsage():
