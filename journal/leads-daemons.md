@@ -20,6 +20,7 @@ Suspected bugs that had no case, and what became of each.
 | A failed attempt with retries left waits to store its files | [retry-waits-for-discarded-files](bugs/retry-waits-for-discarded-files.md) |
 | A member that waits for room keeps its turn | [member-without-room-keeps-its-turn](bugs/member-without-room-keeps-its-turn.md) |
 | From one coordinator to three and back | [old-mirror-revives-given-up-jobs](bugs/old-mirror-revives-given-up-jobs.md) |
+| A refused output drops other jobs' older checkpoints | [refused-output-drops-checkpoints-in-vain](bugs/refused-output-drops-checkpoints-in-vain.md) |
 
 ## Tried, and holding
 

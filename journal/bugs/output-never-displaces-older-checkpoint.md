@@ -7,6 +7,6 @@ filled the store, so nothing dropped that checkpoint.
 
 **Fix.** A refused output counts as a shortage. The site frees what it can, step by step, and measures after each.
 
-**Cost.** While an output waits that fits nowhere, other jobs keep only their newest checkpoint at that site.
+**Cost.** While an output waits that [might fit](refused-output-drops-checkpoints-in-vain.md), other jobs keep only their newest checkpoint at that site.
 
 **Test.** `test_an_older_checkpoint_makes_room_for_it_although_the_newest_is_far_smaller` in `tests/cli/test_small_store.py`.

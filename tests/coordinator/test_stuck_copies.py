@@ -3,10 +3,13 @@
 import asyncio
 from types import SimpleNamespace
 
+import pytest
+
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.coordinator.state.replication import Replication
 from towline.protocol import api
+from towline.protocol.store import Usage
 from towline.store.api import StoreError
 from towline.store.server.copying import Puller
 
@@ -14,8 +17,8 @@ from towline.store.server.copying import Puller
 class Rig:
     """One copy from a to b, with lease_s 10."""
 
-    def __init__(self):
-        scene = Scene("ab", compute="b")
+    def __init__(self, sites="ab"):
+        scene = Scene(sites, compute="b")
         scene.ask(api.GetSites())
         tickets = iter(range(10**6))
         self.context = SimpleNamespace(
@@ -29,7 +32,7 @@ class Rig:
         )
         self.replication = Replication(self.context)
         self.copying = self.replication.begin("root", ["a"], (), lambda: None)
-        self.replication.copied(self.copying.flying["a"], None)
+        self.replication.copied(self.copying.flying["a"], 100)
 
     def fail(self):
         self.replication.copied(self.copying.flying["b"], StoreError("store 0 at b is out of reach"))
@@ -43,6 +46,16 @@ class Rig:
             self.replication.tick()
             longest_s = max(longest_s, self.copying.stuck_for_s())
         return longest_s
+
+
+@pytest.mark.parametrize(
+    ("sites", "whole_bytes", "is_of_use"), [("ab", 100, True), ("ab", 99, False), ("abc", 100, False)]
+)
+def test_room_is_made_for_a_refused_copy_only_if_it_can_fit_and_no_other_site_takes_it(sites, whole_bytes, is_of_use):
+    rig = Rig(sites)
+    rig.replication.storage["b"].usage = Usage(stored_bytes=whole_bytes - 10, free_bytes=10, servers_up=1)
+    rig.replication.copied(rig.copying.flying["b"], StoreError("the store at b is too full", "too_large"))
+    assert rig.replication.awaits_room_at("b") == is_of_use
 
 
 def test_blips_in_a_long_copy_do_not_add_up():

@@ -43,7 +43,7 @@ class StoreErrands:
             case do.MakeDurable(ticket):
                 task = self._copies[ticket] = self._start(
                     lambda: self._make_durable(instruction),
-                    lambda state, result: state.copied(ticket, result if isinstance(result, StoreError) else None),
+                    lambda state, result: state.copied(ticket, result),
                 )
                 task.add_done_callback(lambda _: self._copies.pop(ticket))
             case do.CallOff(ticket) if ticket in self._copies:

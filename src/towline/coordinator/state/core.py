@@ -179,9 +179,9 @@ class Coordinator:
     def agent_left(self, site: str) -> None:
         self._agents.disconnected(site)
 
-    def copied(self, ticket: int, error: StoreError | None) -> None:
-        self._rollback.check_store(error)
-        self._replication.copied(ticket, error)
+    def copied(self, ticket: int, result: int | StoreError) -> None:
+        self._rollback.check_store(result)
+        self._replication.copied(ticket, result)
 
     def gathered(self, job: JobId, ticket: int, result: Gathered) -> None:
         self._lifecycle.dependencies.gathered(job, ticket, result)

@@ -70,6 +70,7 @@ class Copying:
     withdrawn: dict[str, tuple[float, int]] = field(default_factory=dict)
     withdrawals: int = 0
     too_large_for: set[str] = field(default_factory=set)  # the sites that have not begun it, for want of room
+    size_bytes: int | None = None  # known once a site has it whole
     afresh: bool = False  # for an output, which no later checkpoint will check again
     durable: bool = False
     lost: str | None = None  # why it can never become durable
@@ -213,7 +214,17 @@ class Replication:
             copying.withdrawn[site] = context.now_s + context.timing.patience_s, self.storage[site].usage.free_bytes
 
     def awaits_room_at(self, site: str) -> bool:
-        return any(site in each.too_large_for and site not in each.flying and not each.durable for each in self.active)
+        """Whether an output has no other site to go to, and might fit at this one if enough were deleted."""
+        usage = self.storage[site].usage
+        return any(
+            site in each.too_large_for
+            and site not in each.flying
+            and not each.durable
+            and each.trouble is not None
+            and each.size_bytes is not None
+            and each.size_bytes <= usage.stored_bytes + usage.free_bytes
+            for each in self.active
+        )
 
     def _review_withdrawals(self, copying: Copying) -> None:
         for site, (until_s, room_bytes) in list(copying.withdrawn.items()):
@@ -246,23 +257,25 @@ class Replication:
                 self._step(copying)
                 copying.on_change()
 
-    def copied(self, ticket: int, error: StoreError | None) -> None:
+    def copied(self, ticket: int, result: int | StoreError) -> None:
+        """`result`: the bytes that the root reaches, if it is whole at the site."""
         if ticket not in self._tickets:
             return
         copying, site = self._tickets.pop(ticket)
         del copying.flying[site]
-        if error is None:
+        if not isinstance(result, StoreError):
+            copying.size_bytes = result
             copying.done.append(site)
             self.storage[site].arrived.add(copying.root)
             copying.failures.pop(site, None)
             copying.too_large_for.discard(site)
             copying.durable = len(copying.done) >= self._needed
-        elif error.code == "lost" or (error.code == "invalid" and copying.root not in self._copies):
+        elif result.code == "lost" or (result.code == "invalid" and copying.root not in self._copies):
             # A root that has once been whole is well-formed, so there `invalid` is about the request.
-            copying.lost = str(error)
+            copying.lost = str(result)
         else:
-            copying.failures[site] = (self._context.now_s, str(error))
-            if error.code == "too_large":
+            copying.failures[site] = (self._context.now_s, str(result))
+            if result.code == "too_large":
                 self._await_room(copying, site)
         self._step(copying)
         copying.on_change()

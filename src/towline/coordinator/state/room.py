@@ -15,7 +15,8 @@ that another root shares are never counted as freed. In order:
 
 A job's newest checkpoint never goes, nor the last stored cut that its next builds on.
 
-An output's second copy is not begun if it seems not to fit even after step 4. Steps 1 to 4 are taken while it waits.
+An output's second copy is not begun if it seems not to fit even after step 4. Steps 1 to 4 are taken while it waits,
+unless another site takes it or it would not fit even in an empty store.
 """
 
 import math
