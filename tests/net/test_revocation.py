@@ -72,7 +72,7 @@ def test_only_the_authoritys_own_newest_list_is_taken(sites):
     known.learn(lists[0])
     assert (known.number, len(known.serials), list_file(home).read_bytes()) == (2, 2, lists[1])
     with pytest.raises(ValueError, match="did not sign"):
-        known.learn(credentials.empty_revocation_list())
+        known.learn(credentials.list_for_etcd(()))
     for _ in range(500):
         damaged = bytearray(lists[1])
         damaged[draw.randrange(len(damaged))] ^= 1 << draw.randrange(8)

@@ -163,9 +163,9 @@ def revoke(home: Home, files: Iterable[Path], unheld: Iterable[Identity] = ()) -
         file.unlink()
 
 
-def empty_revocation_list() -> bytes:
-    """For etcd, which wants a list from its start, and does not check who signed it."""
-    return _revocation_list(_AUTHORITY_NAME, ec.generate_private_key(ec.SECP256R1()), 0, ())
+def list_for_etcd(serials: Iterable[int]) -> bytes:
+    """etcd wants a list from its start, and does not check who signed it."""
+    return _revocation_list(_AUTHORITY_NAME, ec.generate_private_key(ec.SECP256R1()), 0, serials)
 
 
 def _revocation_list(issuer: x509.Name, key: ec.EllipticCurvePrivateKey, number: int, serials: Iterable[int]) -> bytes:

@@ -74,6 +74,7 @@ class Revocations:
         self.lacks_some = False  # `data` does not list all of `serials`, or has not the highest number
         self._listed = frozenset[int]()
         self.on_change: list[Callable[[], object]] = []
+        self.on_meeting: list[Callable[[Identity, int], object]] = []  # with each certificate that a peer shows
         try:
             self._take(file.read_bytes())
         except FileNotFoundError:
@@ -103,6 +104,8 @@ class Revocations:
 
     def admits(self, sock: socket.socket, holder: Identity, serial: int) -> bool:
         """Whether the certificate is not revoked. If it is revoked later, the socket is shut down."""
+        for tell in self.on_meeting:
+            tell(holder, serial)
         if self.is_revoked(holder, serial):
             return False
         _peers.setdefault(sock, set()).add((holder, serial))
@@ -125,6 +128,7 @@ class Inquiry(Revocations):
     def __init__(self, known: Revocations) -> None:
         self._known = known
         self.number, self.data, self.serials = 0, b"", known.serials
+        self.on_meeting = known.on_meeting
 
     def learn(self, data: bytes) -> None:
         self._known.learn(data)

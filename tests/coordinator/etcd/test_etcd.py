@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import functools
 import itertools
 import os
 import random
@@ -12,6 +13,7 @@ import time
 
 import psutil
 import pytest
+from cryptography import x509
 
 from tests.coordinator.etcd.cluster import Cluster
 from towline.coordinator.control.api import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
@@ -223,18 +225,37 @@ async def test_an_older_disk_that_says_they_were_a_pair_is_not_believed(cluster,
     assert await cluster.insist("load") == {"first": "yes", "second": "yes"}
 
 
-async def test_only_a_coordinators_certificate_reaches_etcd(cluster):
-    async def answer(identity):
-        context = ssl.create_default_context(cafile=cluster.home.authority)
-        context.load_cert_chain(cluster.home.credential(identity))
-        address = split_address(cluster.home.deployment.coordinators[0].etcd_peer)
-        try:
-            reader, writer = await asyncio.open_connection(*address, ssl=context)
-            writer.write(b"GET /members HTTP/1.0\r\n\r\n")
-            return await reader.read()
-        except OSError:
-            return b""
+async def etcds_answer(cluster, identity):
+    context = ssl.create_default_context(cafile=cluster.home.authority)
+    context.load_cert_chain(cluster.home.credential(identity))
+    address = split_address(cluster.home.deployment.coordinators[0].etcd_peer)
+    try:
+        reader, writer = await asyncio.open_connection(*address, ssl=context)
+        writer.write(b"GET /members HTTP/1.0\r\n\r\n")
+        return await reader.read()
+    except OSError:
+        return b""
 
+
+async def test_etcd_refuses_a_former_replica_whose_serial_number_the_authority_never_had(cluster):
+    home, third = cluster.home, Identity("coordinator", "2", "c")
+    await cluster.kill(2)
+    credentials.issue(home, third, ["127.0.0.1"], x509.random_serial_number())  # as `7f5d46f` issued them
+    await cluster.start(2)
+    await cluster.settled()
+    assert b"peerURLs" in await etcds_answer(cluster, third)
+    await cluster.kill(2)
+    await cluster.paired()
+    await cluster.kill(0)  # so that it must have kept the number on its disk
+    credentials.revoke(home, [], unheld=[third])
+    await cluster.start(0)
+    await cluster.settled()
+    assert b"peerURLs" in await etcds_answer(cluster, Identity("coordinator", "1", "b"))
+    assert await etcds_answer(cluster, third) == b""
+
+
+async def test_only_a_coordinators_certificate_reaches_etcd(cluster):
+    answer = functools.partial(etcds_answer, cluster)
     assert b"peerURLs" in await answer(Identity("coordinator", "1", "b"))
     assert await answer(Identity("proxy", "node", "a")) == b""
     assert await answer(Identity("admin", "admin")) == b""

@@ -28,12 +28,11 @@ from towline.coordinator.control.etcd.admission import CATCH_UP_LIMIT_S, Admissi
 from towline.coordinator.control.etcd.client import Etcd, EtcdError, Health, Position
 from towline.coordinator.control.etcd.peers import POLL_EVERY_S, Admit, MemberStatus, Peer, Promote
 from towline.coordinator.control.etcd.process import Peering, quota_bytes, running_etcd
+from towline.coordinator.control.etcd.revoked import RevokedList
 from towline.coordinator.control.etcd.room import keep_room
 from towline.coordinator.control.etcd.salvage import MEMBER, ReplicaDisk, Salvage
 from towline.coordinator.control.etcd.writes import split
 from towline.host.clock import now_s
-from towline.host.disk import replace_file
-from towline.net.credentials import empty_revocation_list
 from towline.net.network import Network
 from towline.protocol.base import Refusal
 
@@ -85,14 +84,7 @@ class Member:
         self.etcd: Etcd | None = None  # set while the member votes
         self.admission: Admission | None = None
         self._is_firsthand = False
-        self._revoked = directory / "revoked.crl"
-        network.credential.revocations.on_change.append(self._show_revocations)
-
-    def _show_revocations(self) -> None:
-        try:
-            replace_file(self._revoked, self._network.credential.revocations.data or empty_revocation_list())
-        except OSError as error:
-            log.error("etcd cannot be told of revoked credentials: %s", error)
+        self._revoked = RevokedList(directory, network.credential.revocations)
 
     async def run(self) -> None:
         while True:
@@ -148,9 +140,9 @@ class Member:
 
     async def _start(self, stack: contextlib.AsyncExitStack, members: Mapping[str, str], token: str | None) -> Etcd:
         home = self._network.home
-        self._show_revocations()
+        self._revoked.write()
         credential = home.credential(self._network.identity)
-        peering = Peering(member_name(self._index), members, credential, home.authority, self._revoked, token)
+        peering = Peering(member_name(self._index), members, credential, home.authority, self._revoked.file, token)
         etcd = await stack.enter_async_context(running_etcd(self._disk.directory, MEMBER, peering))
         await etcd.retry(etcd.health, CATCH_UP_LIMIT_S)
         return etcd
