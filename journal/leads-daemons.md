@@ -20,6 +20,7 @@ Suspected bugs that had no case, and what became of each.
 | A failed attempt with retries left waits to store its files | [retry-waits-for-discarded-files](bugs/retry-waits-for-discarded-files.md) |
 | A member that waits for room keeps its turn | [member-without-room-keeps-its-turn](bugs/member-without-room-keeps-its-turn.md) |
 | From one coordinator to three and back | [old-mirror-revives-given-up-jobs](bugs/old-mirror-revives-given-up-jobs.md) |
+| The log's advice before `adopt-records` | [log-advises-emptying-the-last-copy](bugs/log-advises-emptying-the-last-copy.md) |
 | A refused output drops other jobs' older checkpoints | [refused-output-drops-checkpoints-in-vain](bugs/refused-output-drops-checkpoints-in-vain.md) |
 
 ## Tried, and holding
@@ -31,7 +32,7 @@ Suspected bugs that had no case, and what became of each.
 | 100 members of 100,000 ranks with programs of different sizes | 4 s in the scheduler on nodes of 128 slots, within a lease. The time grows with the nodes of a job, and smaller nodes were not tried. |
 | A replica is removed just after "member votes" | Not in nine restarts of three real replicas, each stopped as soon as the last had voted. A host that had been silent rather than down was not tried. |
 | Stores of mixed releases | With servers of `7f5d46f` or `e28670a` beside this release's, in one site and across two, a job was cut, moved twice and fetched whole, and `remove` freed all. A fetch keeps its data for two minutes longer, under any release. |
-| A saturated link cuts a cancel short | Three jobs of 50 MB behind 4 MB/s, with a lease of 4 s, kept all their files. The cancel took 170 s, and said meanwhile that the sound store had fallen silent. |
+| A saturated link cuts a cancel short | Three jobs of 50 MB behind 4 MB/s, with a lease of 4 s, kept all their files. The cancel took 170 s, and said meanwhile that the sound store had fallen silent. Four more runs, at 1 and 4 MB/s with one or two servers and gateways, never said so. A connection that brings nothing for half a lease is given up with those words, and tried again. |
 | S3 chunks count on their ETag | They do for a checkpoint, as `docs/storage.md` has always said. Bytes that were changed under an unchanged ETag passed that check, and were found and dropped by the first read and by an output's check. |
 | Disks that seem empty and then come back, and stores that are filled at random | 400 seeds in the simulation and 9 on real daemons lost nothing, and got all room back. Both are now tests. |
 

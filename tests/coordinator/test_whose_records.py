@@ -19,6 +19,7 @@ from towline.coordinator.control.mirror import ask_claim
 from towline.coordinator.control.mirrored import MirroredStore
 from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.state.core import Coordinator
+from towline.coordinator.state.instructions import Log
 from towline.coordinator.state.records import Meta
 from towline.coordinator.state.tables import META_KEY, encode, read_meta
 from towline.net.credentials import issue, issue_all
@@ -308,6 +309,14 @@ def test_a_new_deployment_does_not_take_a_strangers_data_for_its_own_loss(replic
     with contextlib.suppress(Refusal):
         state.ask(ADMIN, api.AcceptLoss())
     assert not state.tables.meta.id
+
+
+@pytest.mark.parametrize(("replicas", "is_stranger"), [(1, True), (1, False), (3, False)])
+def test_records_that_may_be_the_wrong_ones_do_not_advise_emptying_a_store(replicas, is_stranger):
+    state = Coordinator(past(replicas)[0], 1, {}, 0.0, 0.0, mirrored=replicas == 1)
+    state.probed("b", Usage(foreign_id="real", is_stranger=is_stranger, servers_up=1, problem="give it an empty one"))
+    logged = " ".join(each.text for each in state.seal().instructions if isinstance(each, Log))
+    assert "the data at b belongs to other records" in logged and "an empty one" not in logged
 
 
 async def test_a_store_tells_lost_records_from_those_of_another_authority(stores):

@@ -224,7 +224,7 @@ class MirroredStore:
             self._surveyed = None
             for task in asking:
                 task.cancel()
-        distrust.require_one_owner(claims)
+        distrust.require_one_owner({server: claims[server] for server in self._servers if server in claims})
         return found
 
 

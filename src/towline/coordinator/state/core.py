@@ -188,7 +188,7 @@ class Coordinator:
 
     def probed(self, site: str, result: Usage | StoreError) -> None:
         self._rollback.check_store(result)
-        self._maintenance.probed(site, result)
+        self._maintenance.probed(site, self._rollback.without_rash_advice(site, result))
         self._room.probed(site)
         if isinstance(result, Usage):
             self._replication.note_arrivals(site, result.arrivals)

@@ -17,6 +17,8 @@ the coordinator stores the fact and does nothing more, in this term or a later o
 
 import math
 
+from msgspec.structs import replace
+
 from towline.coordinator.state.agents import CLOCK_DRIFT
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.identity import RecordsIdentity
@@ -129,6 +131,13 @@ class RollbackRecovery:
         elif isinstance(result, Usage) and result.highest_revision > self._meta.revision:
             evidence = f"a store has seen revision {result.highest_revision}, and they are at {self._meta.revision}"
             self._halt(evidence, is_harmless=is_harmless)
+
+    def without_rash_advice(self, site: str, result: Usage | StoreError) -> Usage | StoreError:
+        """A store that refuses these records asks for an empty disk. But it may be the records that are wrong."""
+        may_be_wrong = not self.identity.lasting and (self.is_halted or self._may_catch_up)
+        if isinstance(result, Usage) and result.foreign_id and may_be_wrong:
+            return replace(result, problem=f"the data at {site} belongs to other records than this coordinator has")
+        return result
 
     def _check_id(self, who: str, remembered: str, agents_site: str | None = None) -> None:
         if agents_site and not self.identity.differs(remembered):
