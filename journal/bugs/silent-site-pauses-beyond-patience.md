@@ -2,12 +2,15 @@
 
 Found by a model that ran the known bugs. With 30 s of such work and a `patience_s` of 8, it paused for 75 s beside idle sites.
 
-Open. The wait is shorter, but still longer than `patience_s` for a job with much uncopied work. Restarting after `patience_s`
-would throw away up to six hours of work, whose only copy is at the silent site, for an outage of 90 s. `--max-uncopied` bounds both.
+**Cause.** The scheduler weighed the wait against the work that a restart would repeat, in three places: for a running job, and twice for a stopped one whose
+cut was at that site.
 
-**Cause.** The wait was three times the uncopied work, up to 20 times `patience_s`.
+**Fix.** All three waits end at `patience_s`. That work can be done again, and the site's cut is kept until the job is launched elsewhere. Only a job
+with no room to restart in still stays paused for as long as its work is worth, before it gives that up for a place in the queue.
 
-**Fix.** It is now the longer of `patience_s` and the uncopied work. Whatever the outage's length, the job then loses at most twice what the best
-choice would have.
+**Cost.** An outage of just over `patience_s` now costs the work since the last copy, which for a 30-hour member is one to five hours. A larger `patience_s`
+or `--max-uncopied` lowers that.
 
-**Test.** `tests/scheduler/test_stalls.py`, `test_a_job_at_a_silent_site_waits_no_longer_...`.
+**First try.** The longer of `patience_s` and the uncopied work. It loses at most twice what the best choice would, but does not keep the promise.
+
+**Tests.** `test_a_job_at_a_silent_site_restarts_after_patience_...` in `tests/scheduler/test_stalls.py`, and `test_a_cut_at_a_lost_site_...` in `test_transfers.py`.

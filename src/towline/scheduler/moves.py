@@ -81,11 +81,11 @@ def _has_room_without(job: Job, gang: Gang, pilot: Pilot) -> bool:
 
 
 def is_stranded(state: State, job: Job) -> bool:
-    """Whether a site of the job has been silent for longer than it would take to redo its uncopied work."""
+    """Whether a site of the job has been silent for `patience_s`."""
     if job.gang is None or job.phase == "stopping":
         return False
     silent_s = max((state.now_s - site.silent_since_s for site in job.gang.sites if not site.reachable), default=-1.0)
-    return silent_s >= max(state.timing.patience_s, job.done_s(state.now_s) - job.cuts.saved_s)
+    return silent_s >= state.timing.patience_s
 
 
 def _leave_silent_site(state: State, job: Job, site: Site) -> None:
@@ -99,6 +99,8 @@ def _leave_silent_site(state: State, job: Job, site: Site) -> None:
         if gang := room.at_one_site() or room.across_sites():
             state.stop(job, f"{site.name} is out of reach")
             state.claim(job, Claim(gang, [], f"{site.name} is out of reach"))
+        elif state.now_s - site.silent_since_s < job.done_s(state.now_s) - job.cuts.saved_s:
+            return  # with no room to restart in, a place in the queue is not yet worth its uncopied work
         elif sum(limits(job).values()) >= job.spec.ranks and _would_be_overtaken(state, job):
             state.stop(job, f"{site.name} is out of reach")
 
