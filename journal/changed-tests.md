@@ -93,7 +93,12 @@ form first reports a missing signal. Most of the cases are now in `promises/test
 | A third life, 25 s before the signal | 11, too soon | 11, too soon | 37 |
 
 It is stricter than at 2590d9e, and weaker than at 7f5d46f, which demanded repeats sooner than [the manual](../docs/commands.md) gives them. Beyond the manual it allows
-up to 4 s for each pause. No form checks that a repeat is not early, or the signals' order. It would misjudge two signals of one number, which no campaign sends to a job.
+up to 4 s for each pause. It would misjudge two signals of one number, which no campaign sends to a job.
+
+Two rules beside it check what no earlier form did. `early_repeats` reports a repeat that comes over 4 s sooner into the run than the signal first did, counting
+only steps clear of faults. `overtaking_signals` reports one that is noted in an earlier step than a signal sent before it.
+
+The tests of repeats in `coordinator/test_signals.py` keep their workloads and limits, but run without the cut that now follows a signal, which would leave nothing to repeat.
 
 ### The checker's rules
 
@@ -101,7 +106,12 @@ up to 4 s for each pause. No form checks that a repeat is not early, or the sign
 |---|---|
 | The auditor follows a chunk out of a pack that has gone | Needed, but it then used the newer index for all chunks, and so could miss a copy that came late. **Narrowed** to the chunks that moved. |
 | The auditor's listing goes on when a folder is removed | As strict. Every chunk is still read and hashed. |
-| No work is owed to a request during which the program failed | It also excused a `checkpoint` that reported success, which the manual does not. **Narrowed.** `hold` and `cancel` keep the excuse, though `hold` too should fail then. |
+| No work is owed to a request during which the program failed | It also excused a `checkpoint` that reported success, which the manual does not. **Narrowed.** `hold` and `cancel` keep it only for a failure that came before the request could arrive. |
+
+### The wait for a silent site
+
+Three tests in `tests/scheduler` demanded or allowed a wait beyond `patience_s`, against [the promise](bugs/silent-site-pauses-beyond-patience.md). They now demand a wait of
+89 s, and a restart within a tick of 90 s.
 
 ### Two cases whose scripts no longer fit
 

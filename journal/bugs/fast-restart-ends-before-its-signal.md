@@ -10,6 +10,12 @@ outside a program can tell which point of the new run matches that of the old.
 restart and still got no signal, since it ended within the margin that a repeat is given. With no margin the signal races the `trap`, and a job that had
 completed fails. Each further run also repeats whatever the job does outside its directory. So the change was taken out.
 
-**Not tried.** A checkpoint after every signal would leave little to repeat. It costs a cut for each, and cannot help while no checkpoint counts.
+**Fixed in part.** The scheduler now has the job cut and copied after each signal, so a restart seldom goes back to before one. That costs a cut for each
+signal, at most once in ten times as long as a cut takes, and at the urgency of a periodic one. Asking as `towline checkpoint` does was not chosen:
+a script that signals an ensemble every minute would take all the storage, and a `checkpoint` that waited might never return.
 
-**Test.** `tests/known_issues/test_outages.py`.
+**Open** if the pilot is lost before that cut is stored, or the site before it is copied. Closing that would mean holding each signal back until a checkpoint
+counts, which is minutes for a large job and for ever while the stores are full. The result is then that of a run whose signal came too late.
+
+**Tests.** `test_a_checkpoint_follows_a_signal_...` in `tests/coordinator/test_signals.py`, and one in `tests/scheduler/test_transfers.py`. What is open:
+`tests/known_issues/test_outages.py`.

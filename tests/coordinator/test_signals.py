@@ -7,10 +7,18 @@ import pytest
 from tests.simulation.rank_processes import RankProcesses
 from tests.support.scene import Scene
 from towline.protocol import api
+from towline.scheduler.transfers import Transfers
 
 
 @pytest.fixture
-def scene(monkeypatch):
+def scene(noting_scene, monkeypatch):
+    """The cut that follows a signal never comes, as when the storage is busy, so a restart has to repeat the signal."""
+    monkeypatch.setattr(Transfers, "signalled", lambda *_: None)
+    return noting_scene
+
+
+@pytest.fixture
+def noting_scene(monkeypatch):
     """Notes the epoch and the step of each delivery."""
     scene = Scene("ab", compute="b")
     scene.got = []
@@ -28,6 +36,20 @@ def send(scene, job):
 
 def until_step(scene, step):
     scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= step)
+
+
+@pytest.mark.parametrize("checkpoint_every_s", [None, 1000])
+def test_a_checkpoint_follows_a_signal_so_that_a_restart_need_not_guess_when_to_repeat_it(
+    noting_scene, checkpoint_every_s
+):
+    scene = noting_scene
+    job = scene.submit(ranks=1, steps=100, checkpoint_every_s=checkpoint_every_s)
+    until_step(scene, 40)
+    send(scene, job)
+    until_step(scene, 46)
+    scene.kill_pilots()
+    scene.settle()
+    assert ([epoch for epoch, _ in scene.got], scene.record(job).epoch) == ([1], 2)
 
 
 @pytest.mark.parametrize("has_checkpoint", [False, True])

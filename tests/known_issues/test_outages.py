@@ -82,10 +82,13 @@ def test_a_job_that_is_much_faster_after_a_restart_gets_its_signal_again(start_l
     job = submit(lab, tmp_path, "--checkpoint-every", "1h", "--", "sh", "-c", script)
     wait_until(lambda: "began" in lab.towline("ls", job, check=False).stdout)
     time.sleep(8)
+    for name in ("east", "west"):
+        lab.fault("storage_full", site=name)
     with Client(lab.home) as client:
         client.signal([job], signal.SIGUSR1)
     wait_until(lambda: "got" in lab.towline("ls", job, check=False).stdout)
     lab.kill(lab.wait_for_pilot().id)
+    lab.heal()
     wait_until(lambda: len(status(lab, job)["incarnations"]) > 1)
     (shared / "go").touch()
     lab.towline("wait", job, "--timeout", "100s")

@@ -1,14 +1,17 @@
 """Judges users' signals, and what `ls` and `cat` showed."""
 
 import itertools
+import statistics
 from collections import Counter
 
+from tests.promises.steering_rules import AFTERMATH_S, is_calm
 from tests.promises.workload import LINKED_LOG, own_input
 
 # A signal is owed to a rank that made this many steps later than this time after it was taken. No lease is that long.
 _DELIVERY_STEPS, _DELIVERY_S = 5, 6.0
 _REPEAT_FACTOR = 1.05  # a repeated signal comes this much later than it first did
 _LONGEST_STEP_S = 4.0  # a longer wait between two notes is a pause, of which no more is repeated
+_RECORDED_S = 1.0  # by then the coordinator knows when a signal came
 
 
 def coupled_breaches(record, submission):
@@ -22,6 +25,10 @@ def coupled_breaches(record, submission):
             yield 0, f"{process} got the signals {dict(got)}, but its user sent {dict(asked)}"
         if missed := owed_signals(record, job, process) - got:
             yield 0, f"{process} ran on without the signals {sorted(missed)}"
+        if early := early_repeats(record, job, process):
+            yield 0, f"{process} got the signals {early} sooner into its run than they first came"
+        if overtaking := overtaking_signals(record, job, process):
+            yield 0, f"{process} got the signals {overtaking} ahead of one that was sent before"
     for listing in record.all("ls", job):
         if listing.files.get("own") != ["file", len(own_input(job))] or listing.files[LINKED_LOG][0] != "link":
             yield 0, f"ls at {listing.at_s:.1f} shows its inputs wrongly"
@@ -55,10 +62,47 @@ def owed_signals(record, job, process):
     return owed
 
 
+def early_repeats(record, job, process):
+    """The first run surely took a usual step's time for each step that it made well clear of any fault."""
+    early, past = [], process.history()[: process.inherited]
+    for repeat in [note for note in process.notes if note.kind == "u"]:
+        own_rank = [each for each in record.notes(job).processes.values() if each.rank == process.rank]
+        first, life = _first_delivery(repeat.peer, own_rank)
+        if life is process or life.history()[: process.inherited] != past:  # or its checkpoint is of another run
+            continue
+        steps_s = [
+            note.at_s for note in life.history()[process.inherited :] if note.kind == "p" and note.at_s < first.at_s
+        ]
+        gaps = list(itertools.pairwise(steps_s))
+        if gaps and is_calm(record, first.at_s - AFTERMATH_S, first.at_s + _RECORDED_S):
+            usual_s = statistics.median(later - earlier for earlier, later in gaps)
+            ran_s = sum(
+                min(later - earlier, usual_s)
+                for earlier, later in gaps
+                if is_calm(record, earlier - AFTERMATH_S, later)
+            )
+            resumed_s = process.born_s - _LONGEST_STEP_S  # it notes its birth only when its step goes on
+            early += [repeat.peer] * (repeat.at_s - resumed_s < ran_s)
+    return early
+
+
+def overtaking_signals(record, job, process):
+    """A rank notes its signals once a step, in the order of their numbers, so only whole steps tell their order."""
+    history = process.history()
+    steps = itertools.accumulate(note.kind == "p" for note in history)
+    got = {note.peer: step for note, step in zip(history, steps, strict=True) if note.kind == "u"}
+    taken = [each.number for each in record.all("signal taken", job) if each.number in got]
+    return [later for earlier, later in itertools.combinations(taken, 2) if got[later] < got[earlier]]
+
+
+def _first_delivery(number, lives):
+    firsts = [(note, each) for each in lives for note in each.notes if (note.kind, note.peer) == ("u", number)]
+    return min(firsts, key=lambda pair: pair[0].at_s, default=(None, None))
+
+
 def _first_came_after_s(number, lives, process):
     """For how long the first life that got the signal had run since the step from which this process goes on."""
-    firsts = [(note, each) for each in lives for note in each.notes if (note.kind, note.peer) == ("u", number)]
-    note, life = min(firsts, key=lambda pair: pair[0].at_s, default=(None, None))
+    note, life = _first_delivery(number, lives)
     if not note or note.at_s > process.born_s:
         return 0.0
     step = sum(each.kind == "p" for each in process.history()[: process.inherited])

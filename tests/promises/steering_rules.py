@@ -4,7 +4,8 @@ import itertools
 
 from tests.promises.workload import DIGITS_A_STEP
 
-_AFTERMATH_S = 5.0  # for which a fault may still cost a job its ranks
+AFTERMATH_S = 5.0  # for which a fault may still cost a job its ranks
+_SLACK_S = 0.3  # between two notes of a rank, and for a request to arrive
 _HARMLESS = ("copy_disk", "clock_step", "disk_slow", "queue_down", "submit_times_out")
 
 
@@ -45,13 +46,13 @@ def owed_steps(record, answer, processes):
     is_saved = answer.action == "checkpoint" and answer.state in ("running", "completed")
     promised = answer.partial or is_saved
     failures_s = [note.at_s for each in processes for note in each.notes if note.kind == "f"]
-    if not is_saved and any(answer.asked_s - 1 < at_s < answer.at_s for at_s in failures_s):
-        return {}  # the program failed meanwhile, and a retry resumes from the newest checkpoint
-    is_calm = _is_calm(record, answer.asked_s - _AFTERMATH_S, answer.at_s)
+    if not is_saved and any(answer.asked_s - 1 < at_s < answer.asked_s + _SLACK_S for at_s in failures_s):
+        return {}  # the program failed before the request arrived, and its retry had dropped that work
+    was_calm = is_calm(record, answer.asked_s - AFTERMATH_S, answer.at_s)
     may_lack_room = answer.action == "cancel" and record.all("quota")
-    if not promised and (may_lack_room or not is_calm):
+    if not promised and (may_lack_room or not was_calm):
         return {}
-    alive_s = answer.asked_s - 0.3 * is_calm  # a rank may be stopped before it makes another note
+    alive_s = answer.asked_s - _SLACK_S * was_calm  # a rank may be stopped before it makes another note
     newest = {each.rank: each for each in processes if each.born_s < answer.asked_s}
     return {
         rank: max((note.peer for note in each.notes if note.kind == "p" and note.at_s < answer.asked_s), default=0)
@@ -60,7 +61,7 @@ def owed_steps(record, answer, processes):
     }
 
 
-def _is_calm(record, since_s, until_s):
+def is_calm(record, since_s, until_s):
     blows = [each for each in record.lab_events if _is_blow(each)]
     spans_s = [(each.at_s, getattr(each, "duration_s", 0) or 0) for each in blows + record.all("signalling")]
     return not any(at_s < until_s and since_s < at_s + duration_s for at_s, duration_s in spans_s)

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import blake3
 import pytest
 
-from tests.promises.coupled_rules import owed_signals
+from tests.promises.coupled_rules import early_repeats, overtaking_signals, owed_signals
 from tests.promises.disks import look_at
 from tests.promises.notes import Note, Process
 from tests.promises.steering_rules import owed_steps
@@ -55,6 +55,26 @@ def test_a_signal_that_no_life_has_got_is_owed_at_once():
     first = life(0, 50)
     second = life(1000, 11, first, first_step=5)
     assert set(owed_signals(record_of([first, second], [(NEW, 500)]), "job", second)) == {NEW}
+
+
+@pytest.mark.parametrize(("pause_s", "after_s", "early"), [(0, 3, [OLD]), (0, 33, [OLD]), (0, 41, []), (100, 41, [])])
+def test_a_repeat_may_not_come_sooner_into_the_run_than_the_signal_first_did(pause_s, after_s, early):
+    first = life(0, 50, pause_s=pause_s, got=[(OLD, 45.5 + pause_s)])
+    second = life(1000, 50, first, first_step=5, got=[(OLD, 1000 + after_s)])
+    assert early_repeats(record_of([first, second], [(OLD, 45 + pause_s)]), "job", second) == early
+
+
+@pytest.mark.parametrize(("new_at_s", "overtaking"), [(8.5, [NEW]), (9.4, []), (12.5, [])])
+def test_a_signal_may_not_overtake_one_that_was_sent_before(new_at_s, overtaking):
+    rank = life(0, 20, got=[(OLD, 9.5), (NEW, new_at_s)])
+    assert overtaking_signals(record_of([rank], [(OLD, 5), (NEW, 6)]), "job", rank) == overtaking
+
+
+@pytest.mark.parametrize(("action", "state"), [("hold", "queued"), ("cancel", "cancelled")])
+def test_a_failure_of_the_program_after_the_request_excuses_no_hold_or_cancel(action, state):
+    (rank := life(0, 20)).notes.append(note("f", 21.0))
+    answer = SimpleNamespace(action=action, state=state, partial=False, asked_s=20.5, at_s=22)
+    assert owed_steps(record_of([rank]), answer, [rank]) == {0: 20}
 
 
 @pytest.mark.parametrize(("action", "state", "owed"), [("checkpoint", "running", {0: 20}), ("hold", "queued", {})])

@@ -78,6 +78,12 @@ class JobExited(Record):
     job: JobId
 
 
+class JobSignalled(Record):
+    """Its ranks have just got a user's signal. A restart from before that can repeat it only roughly there."""
+
+    job: JobId
+
+
 class JobStalled(Record):
     """The ranks stand still (`stalled`), or go on again."""
 
@@ -207,6 +213,7 @@ Event = (
     | JobFound
     | JobStarted
     | JobExited
+    | JobSignalled
     | JobStalled
     | JobProfiled
     | JobStopping

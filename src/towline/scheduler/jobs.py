@@ -164,6 +164,8 @@ class Cuts:
     saved_s: float = 0.0  # progress in the newest checkpoint
     checkpoint_sites: list[Site] = field(default_factory=list)
     last_cut_s: float = 0.0
+    after_signal_s: float = -math.inf  # when the cut for its newest signal is due
+    saved_cut_s: float = -math.inf  # when the cut of its newest checkpoint was asked for
     interval_s: float = 0.0
     due_s: float = math.inf
     no_cut_before_s: float = -math.inf

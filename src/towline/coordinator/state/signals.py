@@ -6,6 +6,8 @@ program once, even if it is sent during a move, or a restart takes the program b
 The record also keeps how long the ranks had run when they first got each signal. After a restart they get it no sooner,
 since they may not have their handlers yet, and would take several for one. A signal that reaches no rank is named in
 the job's story.
+
+Time is a poor measure of progress, so the scheduler has the job cut after each signal, and few need to be repeated.
 """
 
 import signal
@@ -17,6 +19,7 @@ from towline.protocol.api import SendSignal
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.orders import NO_SIGNAL, Signalled
+from towline.scheduler import events
 
 MAX_SIGNALS = 10_000  # to one job
 _MAX_KEY_CHARS = 64
@@ -45,6 +48,9 @@ class Signals:
     def delivered(self, job: Job, run: Run, report: Signalled) -> None:
         if report.count < run.signalled or (report.count, report.phase) == (run.signalled, run.step):
             return
+        is_new = any(index >= run.signalled and index not in report.missed for index in report.times_s)
+        if is_new and self._context.tables.specs[job.id].checkpoint == "process":
+            self._context.tell(events.JobSignalled(job=job.id))
         run.signalled, run.step = report.count, report.phase
         for index in range(len(job.signal_times_s), min(report.count, len(job.signals))):
             job.signal_times_s = [*job.signal_times_s, report.times_s.get(index, 0.0)]

@@ -52,7 +52,10 @@ class Writes:
         cuts = job.cuts
         if job.phase == "running" and cuts.are_possible:
             cuts.interval_s = self._interval_s(job)
-            cuts.due_s = max(cuts.no_cut_before_s, -math.inf if cuts.failures else cuts.last_cut_s + cuts.interval_s)
+            due_s = cuts.last_cut_s + cuts.interval_s
+            if cuts.after_signal_s > cuts.last_cut_s:
+                due_s = min(due_s, cuts.after_signal_s)
+            cuts.due_s = max(cuts.no_cut_before_s, -math.inf if cuts.failures else due_s)
             heapq.heappush(self._due, (cuts.due_s, job.order, job))
 
     def _interval_s(self, job: Job) -> float:
