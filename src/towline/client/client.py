@@ -1,19 +1,16 @@
 """Every ability of the command line, as blocking calls."""
 
 import asyncio
-import concurrent.futures
-import contextlib
 import datetime
+import functools
 import os
 import secrets
-import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, TypeVar
-
-import uvloop
+from typing import Any, Literal, TypeVar
 
 from towline.client import download, looking, output, rescue, upload
+from towline.client.connection import Connection
 from towline.client.job import Job
 from towline.client.members import Member, expand
 from towline.client.names import find_ids, find_jobs, listed, read_words
@@ -21,18 +18,14 @@ from towline.client.output import Line, Restart
 from towline.client.releases import require_level
 from towline.client.session import Session, default_home, find_person
 from towline.host.home import Home
-from towline.host.tasks import batches, cancel_all
+from towline.host.tasks import batches
 from towline.protocol import api
 from towline.protocol.base import JobId, Message, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import BEING_SAVED, ENDED, JobSpec, JobStatus, StoryLine
 from towline.protocol.timeline import Timeline
-from towline.store.api import StoreError
 from towline.store.tree import Progress
 from towline.store.tree_patterns import Patterns
-
-if TYPE_CHECKING:
-    from towline.web.server import WebServer
 
 T = TypeVar("T")
 OnTrouble = Callable[[JobStatus], object]
@@ -67,20 +60,23 @@ class Client:
                 "no_deployment",
             )
         self.person = find_person(self.home, user)
-        # The client runs its own event loop in a thread. It can then be used inside another loop, as in a notebook, and
-        # its connections stay alive between calls.
-        self._loop = uvloop.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, name="towline", daemon=True)
-        self._thread.start()
+        self._new_session = functools.partial(Session, self.home, self.person, patience_s, on_delay)
+        self._connections = {os.getpid(): Connection(self._new_session)}
 
-        async def connect() -> Session:
-            return Session(self.home, self.person, patience_s, on_delay)
+    @property
+    def _connection(self) -> Connection:
+        """A forked process has no thread to run its parent's, and must not close that one either."""
+        if (pid := os.getpid()) not in self._connections:
+            self._connections[pid] = Connection(self._new_session)
+        return self._connections[pid]
 
-        self._session = self._run(connect())
-        self._page: WebServer | None = None
+    @property
+    def _session(self) -> Session:
+        return self._connection.session
 
     def submit(self, job: Job, progress: Progress | None = None) -> list[JobId]:
         """Returns once the submission is acknowledged: one id for each member."""
+        job = job.checked()
         return self.submit_members(expand(job, self.home.deployment), job.key, progress)
 
     def submit_members(
@@ -96,6 +92,7 @@ class Client:
 
     def check(self, job: Job) -> list[JobSpec]:
         """A dry run: raises the Refusal that `submit` would, sends no files, and returns what each member would run."""
+        job = job.checked()
         members = expand(job, self.home.deployment)
         self._run(upload.Submission(self._session, members, job.key).check())
         return [member.spec for member in members]
@@ -130,7 +127,7 @@ class Client:
         async def until_ended() -> list[JobStatus]:
             # The time counts from the first answer, so that a time-out of zero asks "have they ended yet?".
             async with asyncio.timeout(None if timeout_s is None else timeout_s + 2) as limit:
-                deadline_s = None if timeout_s is None else self._loop.time() + timeout_s
+                deadline_s = None if timeout_s is None else asyncio.get_running_loop().time() + timeout_s
                 async for jobs in output.changes(self._session, named, removed_ok=True):
                     latest = jobs
                     limit.reschedule(deadline_s)
@@ -339,26 +336,16 @@ class Client:
         def ask(_: Identity, request: Message) -> Awaitable[Any]:
             return self._session.leader.call(request, Any)
 
-        self._page = self._run(start_local_web(self.home, self.person, port, ask))
-        return self._page.url
+        page = self._run(start_local_web(self.home, self.person, port, ask))
+        self._connection.closing.push_async_callback(page.close)
+        return page.url
 
     def drain(self, site: str, *, draining: bool = True) -> None:
         """Moves all jobs off a site and stops requesting pilots there. `draining=False` puts it back in use."""
         self._call(api.Drain(site=site, draining=draining, once=_once()), type(None))
 
     def close(self) -> None:
-        async def finish() -> None:
-            if self._page:
-                await self._page.close()
-            await self._session.close()
-            await cancel_all(task for task in asyncio.all_tasks() if task is not asyncio.current_task())
-            await self._loop.shutdown_asyncgens()
-
-        if not self._loop.is_closed():
-            self._run(finish())
-            self._loop.call_soon_threadsafe(self._loop.stop)
-            self._thread.join()
-            self._loop.close()
+        self._connection.close()
 
     def __enter__(self) -> "Client":
         return self
@@ -374,18 +361,7 @@ class Client:
         return self._run(self._session.leader.call(request, reply))
 
     def _run(self, work: Awaitable[T]) -> T:
-        async def awaited() -> T:
-            try:
-                return await work
-            except StoreError as error:
-                raise Refusal(str(error), error.code) from None
-
-        future = asyncio.run_coroutine_threadsafe(awaited(), self._loop)
-        try:
-            return future.result()
-        finally:
-            with contextlib.suppress(concurrent.futures.InvalidStateError):
-                future.cancel()
+        return self._connection.run(work)
 
     def _iterate(self, source: AsyncIterator[T]) -> Iterator[T]:
         end: Any = object()

@@ -1,13 +1,15 @@
 """A job or an array as a user describes it: in a TOML file, on the command line or in Python."""
 
+import datetime
+import functools
 import numbers
 import os
 import re
 import shlex
 import tomllib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
@@ -17,6 +19,8 @@ from towline.host.text import read_text
 from towline.host.toml import read_toml
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import PROJECT_NAME
+
+D = TypeVar("D", "Command", "Job")
 
 _PARSERS: dict[str, Callable[[str], object]] = {
     "array": parse_array,
@@ -28,10 +32,10 @@ _PARSERS: dict[str, Callable[[str], object]] = {
 }
 _LISTS = ("bring", "sites", "templates", "needs", "input_from")
 _CHOICES = {"software": ("mine", "site"), "checkpoint": ("process", "files"), "vendors": ("one", "any")}
-_QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""")
+_QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""", re.DOTALL)
 _WORD = re.compile(rf"(?:{_QUOTED.pattern}|\S)+", re.DOTALL)
 _EXPANSION = re.compile(r"`|\$(?=[\w{(])")
-_SHELL_SIGN = re.compile(rf"[<>|&;*?]|\[(?=.+\])|^[~#]|{_EXPANSION.pattern}")
+_SHELL_SIGN = re.compile(rf"[<>|&;*?]|\[(?=.+\])|\{{(?=[^{{}}]*(,|\.\.)[^{{}}]*\}})|^[~#]|{_EXPANSION.pattern}")
 _SIGN_IN_VALUE = re.compile(r"\$(?=[A-Za-z_{(])|(?<![^:])~(?=/|$)")
 
 
@@ -39,25 +43,52 @@ def _plain(value: object) -> object:
     """Python's own type for a path, or for one of NumPy's numbers or arrays."""
     if isinstance(value, os.PathLike):
         return os.fspath(value)
-    if isinstance(value, list | tuple | range):
+    if hasattr(value, "tolist"):
+        value = value.tolist()
+    if isinstance(value, Iterable) and not isinstance(value, str | bytes | Mapping):
         return list(map(_plain, value))
-    return value.tolist() if hasattr(value, "tolist") else value
+    return value
+
+
+def _words(command: Any) -> list[str]:
+    words = [command] if isinstance(command, os.PathLike) else command
+    return [str(word) if isinstance(word, numbers.Number) else os.fsdecode(word) for word in words]
+
+
+@functools.cache
+def _fields_of(kind: type[msgspec.Struct]) -> tuple[msgspec.structs.FieldInfo, ...]:
+    return msgspec.structs.fields(kind)
 
 
 def _make_plain(described: "Command | Job") -> None:
-    """Nothing checks the types of what comes from Python."""
-    for field, given in msgspec.structs.asdict(described).items():
-        value = _plain(given)
-        if field in _PARSERS and isinstance(value, int | float):
+    """Gives each field its declared type, which nothing else checks in what comes from Python."""
+    for info in _fields_of(type(described)):
+        field, value = info.name, getattr(described, info.name)
+        value = _words(value) if field == "command" and not isinstance(value, str | None) else _plain(value)
+        if value is None and not info.required:
+            value = info.default_factory() if callable(info.default_factory) else info.default
+        elif info.type in (str, str | None) and isinstance(value, int | float):
             value = str(value)
+        elif field in _PARSERS and isinstance(value, datetime.timedelta):
+            value = f"{value.total_seconds():f}s"
+        elif field == "env" and isinstance(value, Mapping):
+            value = {name: str(each) for name, each in value.items()}
         elif field == "array" and isinstance(value, list):
             value = ",".join(map(str, value))
         elif field in _LISTS and isinstance(value, str | int):
             value = [value]
-        elif field == "command" and not isinstance(given, str | None):
-            words = [given] if isinstance(given, os.PathLike) else given
-            value = [str(word) if isinstance(word, numbers.Number) else os.fsdecode(word) for word in words]
-        setattr(described, field, value)
+        elif field == "programs" and isinstance(value, list):
+            value = [_checked(each) if isinstance(each, Command) else each for each in value]
+        if field in _CHOICES and value not in (None, *_CHOICES[field]):
+            raise ValueError(f"`{field}` must be {' or '.join(map(repr, _CHOICES[field]))}")
+        try:
+            setattr(described, field, msgspec.convert(value, info.type, strict=False))
+        except msgspec.ValidationError as error:
+            raise ValueError(f"`{field}`: {error}") from None
+
+
+def _checked(described: D) -> D:
+    return type(described)(**msgspec.structs.asdict(described))
 
 
 def _check_values(described: "Command | Job") -> None:
@@ -74,8 +105,22 @@ def _check_values(described: "Command | Job") -> None:
         raise ValueError("`cores_per_rank` must be at least 1")
 
 
+def _on_one_line(command: str) -> str:
+    """Joins the lines that a backslash continues, as a shell does."""
+
+    def joined(quoted: re.Match[str]) -> str:
+        is_literal = quoted[0].startswith("'")
+        return quoted[0] if is_literal else re.sub(r"(?s)\\.", lambda pair: pair[0] * (pair[0] != "\\\n"), quoted[0])
+
+    return _QUOTED.sub(joined, command)
+
+
 def _shell_sign(command: str) -> str | None:
     """Describes the first thing in it that a shell would not pass on as it stands."""
+    if re.search(r"\n\s*[^\s-]", bare := _QUOTED.sub("_", command).strip()):  # no command begins with a dash
+        return "a line that may be another command, since no backslash continues the one before"
+    if re.search(r"\s:\s+--?np?\b", bare):
+        raise ValueError("`command` is one program, and has `: -n`. Give each of several as one of `programs`")
     for word, is_code in zip(_WORD.findall(command), which_are_code(shlex.split(command)), strict=False):
         if sign := _SHELL_SIGN.search(_QUOTED.sub("_", word)):
             return f"an unquoted {sign[0]}"
@@ -101,7 +146,7 @@ class Command(msgspec.Struct, forbid_unknown_fields=True):
             raise ValueError("`ranks` must be at least 1")
         if not self.argv or not self.argv[0]:
             raise ValueError("`command` is empty")
-        if isinstance(self.command, str) and (sign := _shell_sign(self.command)):
+        if isinstance(self.command, str) and (sign := _shell_sign(_on_one_line(self.command))):
             raise ValueError(
                 f"`command` has {sign}, and no shell runs it. Write it as"
                 f""" ["sh", "-c", "..."], or put single quotes around a word that is meant as it stands"""
@@ -109,7 +154,7 @@ class Command(msgspec.Struct, forbid_unknown_fields=True):
 
     @property
     def argv(self) -> list[str]:
-        return shlex.split(self.command) if isinstance(self.command, str) else self.command
+        return shlex.split(_on_one_line(self.command)) if isinstance(self.command, str) else self.command
 
 
 class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
@@ -156,9 +201,6 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         _make_plain(self)
-        for field, value in msgspec.structs.asdict(self).items():
-            if field in _CHOICES and value is not None and value not in _CHOICES[field]:
-                raise ValueError(f"`{field}` must be {' or '.join(map(repr, _CHOICES[field]))}")
         if self.programs and (self.command or self.ranks):
             raise ValueError("`programs` takes the place of `command` and `ranks`: give one or the other")
         if not self.commands:
@@ -207,6 +249,15 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         if self.command is not None and self.ranks is not None:
             return [Command(self.ranks, self.command)]
         return self.programs
+
+    @property
+    def changes_its_inputs(self) -> bool:
+        """Whether its ranks may start on other files than were submitted."""
+        return bool(self.before or self.input_from or self.templates)
+
+    def checked(self) -> "Job":
+        """A copy in which fields that were set later have been read and checked like the others."""
+        return _checked(self)
 
     @classmethod
     def load(cls, path: Path | str) -> "Job":
