@@ -1,6 +1,8 @@
 """A key gives the same jobs for the same submission, and for nothing else. A request is carried out once."""
 
+import asyncio
 import json
+import multiprocessing
 import os
 import signal
 import threading
@@ -68,6 +70,7 @@ def test_the_loaders_cache_is_no_part_of_a_submission(towline, client, tmp_path,
     assert submit("k", b"") == submit("k", b"more")
     with monkeypatch.context() as patches:  # as the release before made its ids
         patches.setattr(upload, "_LOADERS_CACHE", "")
+        patches.setattr(upload, "lasting_settings", lambda data: data)
         first = submit("old", b"")
     assert submit("old", b"") == first
 
@@ -118,7 +121,7 @@ def test_an_interrupted_submission_leaves_no_job_running(towline, client, monkey
         if arrives == "before":
             await call(connection, request, reply)
         signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
-        await client._loop.create_future()
+        await asyncio.get_running_loop().create_future()
 
     monkeypatch.setattr(LeaderConnection, "call", interrupt)
     earlier = signal.signal(signal.SIGUSR1, signal.default_int_handler)
@@ -221,3 +224,47 @@ def test_an_empty_list_means_no_job(client):
     client.remove([])
     assert list(client.watch([])) == [[]]
     assert [job.id for job in client.jobs()] == ["1"]
+
+
+def test_a_repeat_may_come_from_another_terminal_or_with_other_flags_of_make(towline, client, monkeypatch):
+    job, firsts = job_of(towline, ["sh", "-c", "echo $TERM"], key="k"), []
+    for flags, terminal in (("", "xterm"), ("k -j2 --jobserver-auth=3,4", "screen")):
+        for name, value in {"MAKEFLAGS": flags, "TERM": terminal, "GNOME_TERMINAL_SCREEN": f"/{terminal}"}.items():
+            monkeypatch.setenv(name, value)
+        firsts += client.submit(job)
+    client.wait(firsts)
+    assert firsts == ["2", "2"] and b"".join(client.logs("2")) == b"xterm\n"
+    monkeypatch.setenv("TERMS", "12")
+    with pytest.raises(Refusal, match="used for job 2, with a difference in the program, libraries or environment"):
+        client.submit(job)
+
+
+def test_a_key_whose_id_counted_the_terminal_is_still_repeated(towline, client, monkeypatch):
+    monkeypatch.setenv("TERM", "xterm")
+    with monkeypatch.context() as older:
+        older.setattr(upload, "lasting_settings", lambda data: data)
+        first = client.submit(job_of(towline, key="k"))
+    assert client.submit(job_of(towline, key="k")) == first
+
+
+def test_fields_that_are_set_later_are_read_like_the_others(towline, client):
+    job = job_of(towline)
+    job.key, job.needs = 20270107, "12"
+    with pytest.raises(Refusal, match="job 12"):
+        client.submit(job)
+    job.needs = "1"
+    assert client.submit(job) == client.submit(job_of(towline, key="20270107", needs=[1]))
+    job.success_file = "log"
+    with pytest.raises(ValueError, match="`success_file` needs `success_text`"):
+        client.submit(job)
+
+
+def test_a_client_serves_a_forked_process_and_its_parent(client):
+    def ask():
+        with client:
+            assert client.status("1").state == "completed"
+
+    (child := multiprocessing.get_context("fork").Process(target=ask, daemon=True)).start()
+    child.join(120)
+    child.kill()
+    assert child.exitcode == 0 and client.status("1").state == "completed"

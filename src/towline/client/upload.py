@@ -17,12 +17,14 @@ from towline.client.members import Member
 from towline.client.names import find_jobs, read_words
 from towline.client.releases import newer_options, require_level
 from towline.client.session import Session
+from towline.programs.environment import lasting_settings
 from towline.programs.neighbours import oldest_in
 from towline.programs.text_inputs import holds_private_key, text_inputs
 from towline.protocol.api import BeginUpload, Submit, UploadPlan, Withdraw, roots_of
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
 from towline.protocol.levels import FIRST_LEVEL
+from towline.protocol.settings import SETTINGS_FILE
 from towline.protocol.software import COPIES, KEYS_PATH
 from towline.protocol.store import Hold
 from towline.store.api import Data, StoreError, Writer, digest_of
@@ -136,18 +138,24 @@ class _Discarding:
 
 def _identify(members: Sequence[Member], *, is_repeat: bool) -> None:
     """Sets the ids by which a later submission under the key is known for a repeat."""
-    ids: dict[frozenset[tuple[str, Path | bytes]], tuple[str, str, list[str]]] = {}
+    ids: dict[frozenset[tuple[str, Path | bytes]], tuple[str, list[str], list[str]]] = {}
     room = _MOST_BESIDE_IDS
     for member in members:
         if is_first := (bundle := frozenset(member.bundle.items())) not in ids:
             files = {name: source for name, source in bundle if name not in member.notes}
-            former = hash_files(files) if is_repeat and _LOADERS_CACHE in files else ""
+            former = [hash_files(files)] if is_repeat and _LOADERS_CACHE in files else []
             files.pop(_LOADERS_CACHE, None)
+            if (
+                isinstance(settings := files[SETTINGS_FILE], bytes)
+                and (lasting := lasting_settings(settings)) != settings
+            ):
+                former += [hash_files(files)] if is_repeat else []
+                files[SETTINGS_FILE] = lasting
             went = [source for name, source in bundle if name in member.notes and isinstance(source, Path)]
             beside = oldest_in(member.listable, files.values()) if is_repeat else went
             ids[bundle] = hash_files(files), former, sorted(filter(None, (_id_of(each, is_repeat) for each in beside)))
         spec = member.spec
-        spec.content_id, spec.former_content_id, beside_ids = ids[bundle]
+        spec.content_id, spec.former_content_ids, beside_ids = ids[bundle]
         spec.needs_id, room = member.needs.id if member.needs else "", room - len(beside_ids)
         spec.beside_ids = beside_ids if is_first or room > 0 else []
 

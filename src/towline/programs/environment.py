@@ -20,7 +20,7 @@ from towline.host.elf import ELF_MAGIC
 from towline.programs.text_inputs import text_inputs
 from towline.programs.tools import preloaded
 from towline.protocol.base import Refusal
-from towline.protocol.settings import SETTINGS_VERSION, ProcessSettings, Submitter, withheld_remedy
+from towline.protocol.settings import SETTINGS_VERSION, ProcessSettings, Submitter, decode_settings, withheld_remedy
 from towline.protocol.software import SYSTEM_PATH
 
 # These can change a job's results or speed, so its record and --dry-run show them.
@@ -68,6 +68,15 @@ _SET_BY_LOGINS: dict[str, Callable[[str], object]] = {
     "DISPLAY": re.compile(r".*:\d+(\.\d+)?").fullmatch,
     "STY": re.compile(r"\d+\.\D").match,
 }
+# These go with a job, but say only how and where `submit` was called, so they may differ in a repeat under a key.
+_OF_THE_CALL = re.compile(
+    r"M(AKE)?FLAGS|MAKE(LEVEL|OVERRIDES|_TERM(OUT|ERR)|_RESTARTS)"
+    r"|TERM(CAP|_PROGRAM\w*|_SESSION_ID)?|COLOR(TERM|FGBG)|LINES|COLUMNS|WINDOW(PATH)?|LC_TERMINAL\w*|LS_COLORS"
+    r"|(GNOME_TERMINAL|KONSOLE|KITTY|ALACRITTY|WEZTERM|ITERM|TERMINATOR|TILIX|WT|ZELLIJ|VTE|XTERM)_\w+"
+    r"|SHELL_SESSION_ID|SESSION_MANAGER|DESKTOP_STARTUP_ID|WSL_INTEROP|JPY_\w+"
+    r"|INVOCATION_ID|JOURNAL_STREAM|SYSTEMD_EXEC_PID|MANAGERPID|TRIGGER_(UNIT|TIMER_\w+)|MEMORY_PRESSURE_\w+"
+    r"|CYLC_TASK_(JOB|LOG_\w+|(TRY|SUBMIT)_NUMBER)|ECF_(TRYNO|RID|JOB|JOBOUT)|AIRFLOW_CTX_TRY_NUMBER"
+)
 # These lead to this machine's commands and Python, so they stay behind if the job is to use a site's.
 _PATHS = re.compile(r"PATH|HOME|USER|LOGNAME|SHELL|PYTHON(HOME|USERBASE)|VIRTUAL_ENV|_*CONDA_\w+")
 _SEARCH_PATHS = ("LD_LIBRARY_PATH", "PYTHONPATH")  # of these, only the entries of the system and of Python stay behind
@@ -134,6 +143,15 @@ def _looks_random(value: str) -> bool:
     if not _ONE_WORD.fullmatch(value) or len(re.findall(r"[/_-]", value)) > len(value) / 10:
         return False
     return len(_CHANGE_OF_KIND.findall(value)) > len(value) / 4
+
+
+def lasting_settings(data: bytes) -> bytes:
+    """The content of a SETTINGS_FILE, less what may differ in a repeat."""
+    settings = decode_settings(data)
+    settings.env = {
+        name: value for name, value in settings.env.items() if not _OF_THE_CALL.fullmatch(os.fsdecode(name))
+    }
+    return msgspec.msgpack.encode(settings)
 
 
 def _is_of_this_machine(name: str, value: str) -> bool:

@@ -103,7 +103,7 @@ class JobSpec(Record):
     mpi_version: str = ""  # of the standard, as that MPI states it. Empty: as the job's own MPI does
     # The hash and name of each file that went beside a script or a library. A repeat has the hashes of those there now.
     beside_ids: list[str] = []
-    former_content_id: str = ""  # in a repeat: the `content_id` that counts the loader's cache, as older ones do
+    former_content_ids: list[str] = []  # in a repeat: the `content_id` as older clients made it, which counted more
 
     @property
     def waits(self) -> bool:

@@ -51,7 +51,7 @@ def fingerprint(spec: JobSpec) -> str:
 def _readings(spec: JobSpec) -> Iterator[JobSpec]:
     """The spec, and the spec as older clients would have made it."""
     yield spec
-    yield replace(spec, content_id=spec.former_content_id)
+    yield from (replace(spec, content_id=former) for former in spec.former_content_ids)
     yield replace(spec, content_id="", needs_id="")
 
 
@@ -67,7 +67,7 @@ def _in_outline(spec: JobSpec, old: JobSpec) -> list[str]:
 def _in_detail(spec: JobSpec, old: JobSpec) -> list[str]:
     if not (spec.content_id and old.content_id):
         spec, old = (replace(each, content_id="", needs_id="") for each in (spec, old))
-    elif old.content_id == spec.former_content_id:
+    elif old.content_id in spec.former_content_ids:
         spec = replace(spec, content_id=old.content_id)
     hashes = {each.partition(" ")[0] for each in spec.beside_ids}
     went = (each.partition(" ") for each in old.beside_ids if spec.content_id)
@@ -92,7 +92,7 @@ def _comparable(spec: JobSpec) -> JobSpec:
     """As it was submitted, less what an id stands for. A bundle lists the submitter's directories, which change."""
     spec = replace(spec, inputs=spec.submitted_inputs or spec.inputs, submitted_inputs=None, bundle=None)
     spec.built_with = spec.mpi_version = ""  # they follow from the software, and older clients do not send them
-    spec.beside_ids, spec.former_content_id = [], ""
+    spec.beside_ids, spec.former_content_ids = [], []
     if spec.content_id:
         spec.software_id = ""
     if spec.needs_id:
