@@ -60,3 +60,23 @@ def test_a_lone_id_or_pattern_is_a_list_of_one(towline, tmp_path):
         assert client.check(Job(command="true", ranks=1, input=str(towline.cwd), needs="12"))[0].needs == ["12"]
         client.remove("12")
         assert [job.id for job in client.jobs()] == [str(number) for number in range(1, 12)]
+
+
+def test_a_lone_member_goes_to_its_folder_though_a_job_was_fetched_to_the_top(towline, tmp_path):
+    towline("submit", "-n", 1, "--name", "gyre", "--array", "1-2", "--", "sh", "-c", "echo first > out")
+    towline("submit", "-n", 1, "--", "sh", "-c", "echo analysis > out")
+    towline("submit", "-n", 1, "--name", "gyre", "--array", "2", "--", "sh", "-c", "echo second > out")
+    towline("wait", "1-4")
+    for jobs in ("1-2", "3", "gyre:2"):
+        towline("fetch", jobs, tmp_path / "results")
+    found = [(tmp_path / "results" / folder / "out").read_text() for folder in (".", "1", "2")]
+    assert found == ["analysis\n", "first\n", "second\n"]
+
+
+def test_words_with_two_readings_are_refused(towline):
+    assert "M may mean months or minutes" in towline("remove", "--older-than", "1M", status=2).stderr
+    refusal = towline("submit", "--dry-run", "-n", 1, "echo", "--time", "10d", status=2).stderr
+    assert "The options after echo may be its own or Towline's" in refusal
+    assert "echo --time 10d" in towline("submit", "--dry-run", "-n", 1, "--", "echo", "--time", "10d").stdout
+    (towline.cwd / "job.toml").write_text('ranks = 1\ncommand = "echo 5"\n')
+    assert "echo 5" in towline("submit", "job.toml", "--dry-run").stdout

@@ -69,6 +69,27 @@ def job_options(command: F) -> F:
     return command
 
 
+class OptionsFirst(click.Command):
+    """Takes options after a job file, but none after a program, whose own they may be."""
+
+    def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
+        rest = super().parse_args(ctx, list(args))
+        if not ctx.resilient_parsing and not _is_job_file((words := ctx.params["words"])[0]):
+            parser = self.make_parser(ctx)
+            parser.allow_interspersed_args = False
+            if parser.parse_args(args)[0]["words"] != words:
+                raise click.UsageError(
+                    f"The options after {words[0]} may be its own or Towline's."
+                    f" Write Towline's first, and then: -- {words[0]} ARGS",
+                    ctx,
+                )
+        return rest
+
+
+def _is_job_file(word: str) -> bool:
+    return word.lower().endswith(".toml")
+
+
 def build_job(words: Sequence[str], ranks: int | None, env: Sequence[str], **options: Any) -> Job:
     """Options on the command line take the place of those in a job file."""
     given: dict[str, Any] = {
@@ -80,12 +101,10 @@ def build_job(words: Sequence[str], ranks: int | None, env: Sequence[str], **opt
         given["stdin_from"] = "."
     if "sites" in given:
         given["sites"] = [site for text in given["sites"] for site in text.split(",")]
+    fields: dict[str, Any]
     try:
-        if words[0].lower().endswith(".toml"):
-            fields = _job_file(words, ranks)
-        else:
-            fields = {"programs": _commands(words, ranks), "env": {}}
-        return Job(**{**fields, **given, "env": {**fields["env"], **dict(map(_variable, env))}})
+        fields = _job_file(words, ranks) if _is_job_file(words[0]) else {"programs": _commands(words, ranks)}
+        return Job(**{**fields, **given, "env": {**fields.get("env", {}), **dict(map(_variable, env))}})
     except ValueError as error:
         raise click.UsageError(re.sub(r"`(\w+)`", lambda name: "--" + name[1].replace("_", "-"), str(error))) from None
 

@@ -1,6 +1,7 @@
 """Commands that act on jobs that were submitted earlier."""
 
 import functools
+import re
 import sys
 import time
 
@@ -92,9 +93,15 @@ def rerun(
         show_submitted(again, as_json)
 
 
+def _age(context: click.Context, option: click.Parameter, text: str | None) -> float | None:
+    if re.search(r"M(?![A-Za-z])", text or ""):
+        raise click.BadParameter(f"in {text}, M may mean months or minutes. Write days, as in 30d, or min")
+    return duration(context, option, text)
+
+
 @click.command()
 @click.argument("ids", nargs=-1, callback=_ids_to_destroy, metavar="[ID...]")
-@click.option("--older-than", "age_s", metavar="D", callback=duration, help="Your jobs that ended this long ago.")
+@click.option("--older-than", "age_s", metavar="D", callback=_age, help="Your jobs that ended this long ago.")
 def remove(ids: list[JobId], age_s: float | None) -> None:
     """Forget ended jobs, and delete their data at every site."""
     if not ids and age_s is None:

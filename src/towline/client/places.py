@@ -49,11 +49,10 @@ def _is_anothers(folder: Path, job: JobStatus) -> bool:
 
 def _has_folders(directory: Path, job: JobStatus) -> bool:
     """Whether earlier fetches have given this job, or its fellow members, folders in the directory."""
-    if has_record(_real(directory)):
-        return False
     if job.member is None:
         return _owner_of(directory / f"job-{job.id}") is not None or _owner_of(directory / job.id) is Owner.JOB
-    return _owner_of(directory / str(job.member)) is Owner.UNKNOWN or Owner.MEMBER in _owners_in(directory)
+    may_be_its_own = _owner_of(directory / str(job.member)) is Owner.UNKNOWN and not has_record(_real(directory))
+    return may_be_its_own or Owner.MEMBER in _owners_in(directory)
 
 
 def _owners_in(directory: Path) -> Iterator[Owner | None]:
