@@ -198,3 +198,10 @@ def test_a_stop_file_that_cannot_reach_the_job_is_named_while_it_runs(towline):
         run.terminate()
         run.communicate()
     assert "the job does not see it" in said and "Ctrl-C" in said
+
+
+@pytest.mark.parametrize("maker", ["--array 7 --template in", "--before 'echo 7 > in'"])
+def test_a_redirected_input_is_read_as_the_job_has_made_it(towline, maker):
+    (towline.cwd / "in").write_text("{member}\n")
+    line = f"{towline.program} run -n 1 {maker} -- cat < in"
+    assert subprocess.check_output(line, shell=True, cwd=towline.cwd, env=towline.env, timeout=200).endswith(b"7\n")

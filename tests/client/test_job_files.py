@@ -1,3 +1,4 @@
+import datetime
 from pathlib import Path
 
 import click
@@ -302,7 +303,9 @@ def test_double_braces_are_an_escape_only_where_single_ones_would_be_taken():
     assert fill("{{date}} {{member}}", {"member": "1", "a": "2"}) == "{date} {member}"
 
 
-@pytest.mark.parametrize("word", ["*.nc", "run_?", "[ab].nc", "~/data", '"$INPUT"', '"a `date`"', "# a note"])
+@pytest.mark.parametrize(
+    "word", ["*.nc", "run_?", "[ab].nc", "~/data", '"$INPUT"', '"a `date`"', "# a note", "f.{a,b}", "{1..3}"]
+)
 def test_a_word_that_a_shell_would_change_is_refused(word):
     with pytest.raises(ValueError, match="no shell runs it"):
         Job(ranks=1, command=f"./model {word}")
@@ -404,3 +407,63 @@ def test_any_heading_is_a_placeholder_whatever_its_spacing(tmp_path):
 
 def test_an_array_may_be_a_range():
     assert Job(command="true", ranks=1, array=range(1, 4)).array == "1,2,3"
+
+
+def test_a_field_gets_its_type_or_is_named():
+    job = Job(command="true", ranks=2.0, key=7, name=2020, priority=numpy.float64(1), needs=None, sites={"a"})
+    assert msgspec.json.encode([job.ranks, job.key, job.name, job.priority, job.needs, job.sites]) == (
+        b'[2,"7","2020",1,[],["a"]]'
+    )
+    assert parse_duration(Job(command="true", ranks=1, time=datetime.timedelta(days=1, hours=6)).time) == 108000
+    assert Job(command=["ls", "\udce9"], ranks=1, name="\udce9").command[1] == "\udce9"
+    for field, value in {"priority": 1.5, "retries": "some", "key": datetime.date.today(), "env": ["A=1"]}.items():
+        with pytest.raises(ValueError, match=f"`{field}`: Expected"):
+            Job(command="true", ranks=1, **{field: value})
+
+
+def test_a_conversion_of_pythons_can_be_escaped():
+    assert fill('f"{{name!r}} {{other!s:>8}}"', {"name": "x"}) == 'f"{name!r} {other!s:>8}"'
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "# scenarios\ncase\nwarm\ncold\n",
+        "# case\nwarm\ncold\n",
+        "# Ada, January\ncase,depth\nwarm,1\ncold,2\n",
+        "# Ada, January\n# case,depth\nwarm,1\ncold,2\n",
+        "# runs\n# Ada, 2027\nmember,case\n1,warm\n2,cold\n# end\n",
+        "# one, two, three\ncase,sea\nwarm,calm\ncold,rough\n",
+    ],
+)
+def test_a_comment_above_a_table_is_told_from_its_header(tmp_path, table):
+    (tmp_path / "p.csv").write_text(table)
+    (tmp_path / "go.sh").write_text("echo ${TOWLINE_PARAMETER_CASE:-control}\n")
+    members = expand(Job(command="sh go.sh", ranks=1, input=tmp_path, parameters=tmp_path / "p.csv"))
+    assert [member.spec.env["TOWLINE_PARAMETER_CASE"] for member in members] == ["warm", "cold"]
+
+
+def test_a_line_that_may_be_a_comment_or_the_header_is_refused(tmp_path):
+    (tmp_path / "p.csv").write_text("# scenarios\ncase\nwarm\ncold\n")
+    with pytest.raises(Refusal, match="line 1: this may be a comment or the header"):
+        read_parameters(tmp_path / "p.csv")
+
+
+@pytest.mark.parametrize("stdin", ["link/model.in", "alias.in", "model.tmpl"])
+def test_standard_input_is_the_jobs_own_file_under_any_name(tmp_path, stdin):
+    (tmp_path / "real").mkdir()
+    (tmp_path / "real/model.in").write_text("old")
+    (tmp_path / "model.tmpl").write_text("{member}")
+    (tmp_path / "link").symlink_to("real")
+    (tmp_path / "alias.in").symlink_to("link/model.in")
+    fields = {"input": tmp_path / "link", "templates": "../model.tmpl:model.in", "stdin": tmp_path / stdin}
+    assert expand(Job(command="cat", ranks=1, array="1", **fields))[0].spec.stdin == "model.in"
+
+
+def test_the_lines_of_a_command_are_one_only_where_a_shell_or_a_dash_says_so():
+    command = "\n./model \\\nsteps=5 \\\n  'a\\\nb' \"c\\\nd\" e\\\\\n  --fast\n"
+    assert Command(1, command).argv == ["./model", "steps=5", "a\\\nb", "cd", "e\\", "--fast"]
+    with pytest.raises(ValueError, match="a line that may be another command"):
+        Command(1, "./prepare grid\n./model run\n")
+    with pytest.raises(ValueError, match="is one program, and has `: -n`"):
+        Command(1, "./ocean : -n 2 ./ice")

@@ -23,8 +23,8 @@ from towline.cli.common import (
 )
 from towline.cli.custody import Custody
 from towline.cli.files import note_fetched, note_set_aside
-from towline.cli.job_options import build_job, job_options
-from towline.cli.stdin import is_stdin, own_stdin, refuse_late_stdin, saved_stdin
+from towline.cli.job_options import OptionsFirst, build_job, job_options
+from towline.cli.stdin import is_stdin, name_of_stdin, own_stdin, refuse_late_stdin, saved_stdin
 from towline.client import Client, Job
 from towline.client.members import Member, expand
 from towline.client.placeholders import fill
@@ -48,7 +48,7 @@ def run(output: str | None, **options: Any) -> None:
     interrupt_on_signals()
     with contextlib.ExitStack() as stack:
         if takes_stdin := not (job.stdin or is_stdin(job.parameters)):
-            job.stdin = stack.enter_context(saved_stdin())
+            job.stdin = _stdin_for(job, saved_stdin())
         home, lifeline = Home(default_home()), None
         if not home.file.exists():
             home, lifeline = stack.enter_context(temporary_deployment(_slots(job)))
@@ -74,7 +74,7 @@ def run(output: str | None, **options: Any) -> None:
         exit_by_outcome(jobs, delivered=output_was_shown)
 
 
-@click.command()
+@click.command(cls=OptionsFirst)
 @job_options
 @click.option("--dry-run", is_flag=True, help="Check everything and show what would run, but submit nothing.")
 @json_option
@@ -82,7 +82,7 @@ def submit(dry_run: bool, as_json: bool, **options: Any) -> None:
     """Queue a job or an array, and return once it is safely stored."""
     job = build_job(**options)
     if not (job.stdin or is_stdin(job.parameters)):
-        job.stdin = click.get_current_context().with_resource(own_stdin())
+        job.stdin = _stdin_for(job, own_stdin())
     members = _expand(job)
     if not Home(default_home()).file.exists():
         if dry_run:
@@ -97,6 +97,13 @@ def submit(dry_run: bool, as_json: bool, **options: Any) -> None:
         if client.home.deployment.copies < 2:
             note("this deployment has one site, so it keeps one copy of a job's data")
     show_submitted(ids, as_json)
+
+
+def _stdin_for(job: Job, copy: contextlib.AbstractContextManager[str | None]) -> str | None:
+    """`< FILE` is `--stdin FILE` if the job may make its own version of that file before the ranks start."""
+    name = name_of_stdin() if job.changes_its_inputs else None
+    copied = click.get_current_context().with_resource(copy)
+    return name if name and "{" not in name else copied  # braces would be taken for a placeholder
 
 
 def show_submitted(ids: Sequence[JobId], as_json: bool) -> None:

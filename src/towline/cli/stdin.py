@@ -68,6 +68,13 @@ def is_stdin(path: str | None) -> bool:
     return False
 
 
+def name_of_stdin() -> str | None:
+    """The path of the file in `< FILE`, if nobody has begun to read it."""
+    if not _is(stat.S_IFREG) or os.lseek(0, 0, os.SEEK_CUR):
+        return None
+    return path if is_stdin(path := os.readlink("/proc/self/fd/0")) else None
+
+
 @contextlib.contextmanager
 def _borrowed_stdin() -> Iterator[str | None]:
     """A copy of what is in the pipe. That is put back, in case the caller reads it after all."""

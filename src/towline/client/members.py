@@ -13,7 +13,7 @@ from towline.client.job import Job
 from towline.client.needs import Needs
 from towline.client.placeholders import Values, columns_named_in, fill, fill_command
 from towline.client.table import read_parameters
-from towline.client.templates import Templates
+from towline.client.templates import MAX_TEMPLATE_BYTES, Templates
 from towline.client.units import parse_array, parse_duration, parse_size
 from towline.programs.bundle import Bundle, Contents, Scope, files_of, identify, notes_for
 from towline.programs.instructions import compiled_for
@@ -90,10 +90,19 @@ def _rows(job: Job) -> Mapping[int, Values] | Mapping[None, Values]:
     numbers = parse_array(job.array)[0] if job.array else None
     if not job.parameters:
         return {number: {} for number in numbers} if numbers else {None: {}}
-    table = read_parameters(Path(job.parameters), columns_named_in(repr(job)))
+    table = read_parameters(Path(job.parameters), columns_named_in(repr(job)), lambda: _columns_in_files(job))
     if absent := [number for number in numbers or () if number not in table]:
         raise Refusal(f"{job.parameters} has no row for member {absent[0]}")
     return {number: table[number] for number in numbers or table}
+
+
+def _columns_in_files(job: Job) -> set[str]:
+    """Those that the job's text inputs name, or the files of its commands."""
+    directory = Path(job.input)
+    words = [*(word for each in job.commands for word in each.argv), *(e.partition(":")[0] for e in job.templates)]
+    named = (directory / word for word in words if os.path.isfile(directory / word))
+    texts = [path.read_bytes() for path in named if path.stat().st_size <= MAX_TEMPLATE_BYTES]
+    return columns_named_in(os.fsdecode(b"\n".join([*texts, *(text for _, text in text_inputs(directory))])))
 
 
 def _values(number: int | None, parameters: Values) -> Values:
@@ -131,8 +140,10 @@ def _member(
     before, after = optional(job.before, shell=True), optional(job.after, shell=True)
     resolver.add_command_line([before or "", after or ""])
     if stdin := optional(job.stdin):
-        may_be_made = bool(before or job.input_from or job.templates)
+        may_be_made = job.changes_its_inputs
         source = _find_stdin(stdin, directory, Path(job.stdin_from), may_be_made)
+        if not source.is_relative_to(directory):
+            source = _name_within(directory, source) or templates.made_from(source, directory, values) or source
         stdin = str(source.relative_to(directory)) if source.is_relative_to(directory) else None
         if not source.is_file() and not (stdin and may_be_made):
             raise Refusal(f"the file {source}, for standard input, does not exist")
@@ -198,6 +209,12 @@ def _find_stdin(name: str, directory: Path, start: Path, may_be_made: bool) -> P
     if inside.exists() or may_be_made:
         raise Refusal(f"standard input {name} may mean {inside} or {beside}: give the whole path of one")
     return beside
+
+
+def _name_within(directory: Path, path: Path) -> Path | None:
+    """The path in the directory to which links lead, as from the name by which the user's shell knows it."""
+    reals = (Path(os.path.realpath(each)) / path.relative_to(each) for each in (*reversed(path.parents), path))
+    return next((real for real in reals if real.is_relative_to(directory)), None)
 
 
 def _refuse_empty_cells(parameters: Values, texts: list[str], code: set[Path], directory: Path, table: str) -> None:

@@ -34,7 +34,7 @@ def _placeholders(headings: tuple[str, ...]) -> re.Pattern[str]:
     """Finds the table's own headings with any spacing, and whatever else looks like a heading."""
     own = (" *".join(map(re.escape, each)) for each in headings)
     heading = "(?i:" + "|".join([*own, _HEADING]) + ")"
-    escaped = rf"\{{(\{{(\w+|{heading})(?::[^{{}}]*)?\}})\}}"
+    escaped = rf"\{{(\{{(\w+|{heading})(?:[:!][^{{}}]*)?\}})\}}"
     return re.compile(rf"{escaped}|(?<!\$)\{{({heading})(?:([:!])([^{{}}]*))?\}}")
 
 

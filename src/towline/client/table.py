@@ -1,10 +1,11 @@
 """A CSV table of parameters: a header of names, then one row for each member."""
 
+import contextlib
 import csv
 import io
 import itertools
 import re
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import NamedTuple
 
@@ -57,13 +58,15 @@ def column_name(heading: str) -> str:
     return "_".join(re.findall(r"\w+", heading.lower()))
 
 
-def read_parameters(path: Path, used: Collection[str] = ()) -> dict[int, dict[str, str | None]]:
+def read_parameters(
+    path: Path, used: Collection[str] = (), used_in_files: Callable[[], Collection[str]] = set
+) -> dict[int, dict[str, str | None]]:
     """By member: the `member` column's number, or else the row's, counting from 1. An empty cell gives None.
 
-    `used` are the columns that the job is known to name.
+    `used` are the columns that the job is known to name. Those that its files name are asked for only in doubt.
     """
     try:
-        rows = _without_title(_rows(read_text(path)))
+        rows = _without_title(_rows(read_text(path)), lambda: {"member", *used, *used_in_files()})
         if len(rows) < 2:
             raise Refusal(f"{path} has no rows below its header")
         if column_name(rows[0].cells[0]) not in used:
@@ -109,15 +112,40 @@ def _delimiter(text: str) -> str:
     return ","
 
 
-def _without_title(rows: list[_Row]) -> list[_Row]:
+def _without_title(rows: list[_Row], used: Callable[[], set[str]]) -> list[_Row]:
     """Drops title rows above the header: comments, and single cells in a table of several columns."""
-    width = rows[-1].width if rows else 0
+    width = next((row.width for row in reversed(rows) if not _has_hash(row)), 0)
     for index, row in enumerate(rows[:-1]):
-        is_comment = row.cells[0].startswith("#") and len(row.cells) < width
-        if not is_comment and not len(row.cells) == 1 < width:
-            is_header = index == 0 or not any(_NUMBER.fullmatch(cell) for cell in row.cells)
-            return rows[index:] if is_header else rows
+        if _is_comment(row, rows[index + 1], width, used) or len(row.cells) == 1 < width:
+            continue
+        is_header = index == 0 or not any(_NUMBER.fullmatch(cell) for cell in row.cells)
+        return rows[index:] if is_header else rows
     return rows
+
+
+def _has_hash(row: _Row) -> bool:
+    return row.cells[0].startswith("#") and not _COLOUR.fullmatch(row.cells[0])
+
+
+def _is_comment(row: _Row, below: _Row, width: int, used: Callable[[], set[str]]) -> bool:
+    """NumPy and gnuplot begin the header itself with #. If either row could be it, the job's own words decide."""
+    if not _has_hash(row):
+        return False
+    if not len(row.cells) <= width <= row.width or _has_hash(below):
+        return True
+    own, others = _names_in(row), _names_in(below)
+    if not (own and others):
+        return bool(others)
+    if bool(own & (named := used())) == bool(others & named):
+        raise _Mistake(row.line, "this may be a comment or the header. Delete the line, or if it is the header its #")
+    return bool(others & named)
+
+
+def _names_in(row: _Row) -> set[str]:
+    """Empty if it cannot be a header."""
+    with contextlib.suppress(_Mistake):
+        return set(_header(row)) - {""}
+    return set()
 
 
 def _refuse_spaces_as_delimiters(rows: list[_Row]) -> None:

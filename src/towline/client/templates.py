@@ -3,7 +3,7 @@
 import functools
 import os
 import re
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 
 from towline.client.placeholders import INTERPRETER, Values, fill
@@ -27,9 +27,7 @@ class Templates:
     def fill(self, directory: Path, values: Values, commands: Sequence[str], code: Collection[Path]) -> Filled:
         """`commands` are the job's command lines, and `code` the files that it is seen to run."""
         filled = {}
-        for entry in self._entries:
-            source, _, name = fill(entry, values).partition(":")
-            name = os.path.normpath(name or source)
+        for source, name in self._pairs(values):
             if name.startswith("/") or name.split("/")[0] in ("..", "."):
                 raise Refusal(f"say where in the working directory the template {source} goes, as in {source}:data")
             if (directory / name).is_dir() or not (directory / name).parent.is_dir():
@@ -45,6 +43,17 @@ class Templates:
                 raise Refusal(f"the template {source} has nothing to fill in. Write {{member}} or {{COLUMN}} in it")
             filled[os.fsencode(name)] = directory / source, result.encode(errors="surrogateescape")
         return filled
+
+    def made_from(self, path: Path, directory: Path, values: Values) -> Path | None:
+        """The job's file that is filled from this one, if it is a template."""
+        real = os.path.realpath(path)
+        names = (name for source, name in self._pairs(values) if os.path.realpath(directory / source) == real)
+        return next((directory / name for name in names), None)
+
+    def _pairs(self, values: Values) -> Iterator[tuple[str, str]]:
+        for entry in self._entries:
+            source, _, name = fill(entry, values).partition(":")
+            yield source, os.path.normpath(name or source)
 
 
 def _runs(caller: str, name: str) -> bool:
