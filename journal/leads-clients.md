@@ -12,6 +12,8 @@ Those that repeated have files in `bugs/`. These hold. A model ran each, unless 
 | `--input-from` splits hard links | By reading: it does, on purpose, as `cp` would. Each name has the right content, and a job that writes one must not change another that it took under a second pattern. |
 | A fetch of an array after one of a member's rerun puts the older job into that member's folder | By reading: it does. Any series of fetches must leave what the last alone would, and the rerun can be fetched again. |
 | A farm that picks its task by `SLURM_PROCID` | By reading: the variable is unset, as under `mpiexec`. Setting it would make libraries take the job for one of `srun`. |
+| `rerun --from-checkpoint` of a chain | By reading: refused, with the cause, since the later jobs have no checkpoint. Resume the first, and submit the others with `--needs`. Mixing both in one request would be a feature. |
+| An early signal to `run` with no deployment leaves something in `$TMPDIR` | Seen 4 times in 46, 1.5 s after the signal, with no process left. Not followed up. |
 | After a keyed repeat of an old cycle, a new job's `--input-from forecast` means the newest cycle's | By reading: it does, as a name is promised to. Changing that was rejected in `key-refuses-repeated-cycle`. Use the ids that the repeat prints. |
 
 The other places that were suspected of the same mistakes as known bugs have been mended with those. They were checked by reading, and not run again.

@@ -9,8 +9,10 @@ import threading
 from pathlib import Path
 
 import pytest
+from click.testing import CliRunner
 
 from tests.support.lab import wait_until
+from towline.cli import launch
 from towline.client import Client, Job, Refusal, upload
 from towline.client.members import expand
 from towline.client.upload import Submission
@@ -268,3 +270,15 @@ def test_a_client_serves_a_forked_process_and_its_parent(client):
     child.join(120)
     child.kill()
     assert child.exitcode == 0 and client.status("1").state == "completed"
+
+
+def test_the_ids_are_shown_though_submit_is_interrupted_as_it_hangs_up(towline, client, monkeypatch):
+    def interrupted(self, *_):
+        self.close()
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(Client, "__exit__", interrupted)
+    monkeypatch.setenv("TOWLINE_HOME", str(towline.home))
+    done = CliRunner().invoke(launch.submit, ["-n", "1", "--input", str(towline.cwd), "--stdin", __file__, "true"])
+    monkeypatch.undo()
+    assert (done.exit_code, done.stdout) == (1, "2\n")

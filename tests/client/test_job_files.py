@@ -1,5 +1,6 @@
 import datetime
 from pathlib import Path
+from types import SimpleNamespace
 
 import click
 import msgspec
@@ -11,6 +12,7 @@ from hypothesis import strategies as st
 from towline.cli.job_options import build_job
 from towline.client import Command, Job, Refusal
 from towline.client.members import expand
+from towline.client.needs import Needs
 from towline.client.placeholders import fill, fill_command
 from towline.client.table import read_parameters
 from towline.client.units import parse_duration, parse_members, parse_size
@@ -467,3 +469,16 @@ def test_the_lines_of_a_command_are_one_only_where_a_shell_or_a_dash_says_so():
         Command(1, "./prepare grid\n./model run\n")
     with pytest.raises(ValueError, match="is one program, and has `: -n`"):
         Command(1, "./ocean : -n 2 ./ice")
+
+
+def test_a_missing_number_is_an_empty_cell(tmp_path):
+    (tmp_path / "p.csv").write_text("member,depth,region\n1,5,EU\n2,NA,NA\n3,7,AS\n")
+    assert read_parameters(tmp_path / "p.csv")[2] == {"depth": None, "region": "NA"}
+
+
+@pytest.mark.parametrize(("suffix", "directory"), [("", "."), (":m{from}", "m5")])
+@pytest.mark.parametrize("pattern", ["wrfrst_d01_2020-01-02_00:00:00", "wrfrst*:00:00", "*_??:??:??.nc"])
+def test_the_colons_of_a_time_are_part_of_a_pattern(pattern, suffix, directory):
+    spec = SimpleNamespace()
+    Needs([], [f"5:{pattern}{suffix}"], {}).put_into(spec, {"5": [SimpleNamespace(id="5", member=None)]})
+    assert [(each.pattern, each.directory) for each in spec.input_from] == [(pattern, directory)]

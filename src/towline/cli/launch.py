@@ -94,9 +94,9 @@ def submit(dry_run: bool, as_json: bool, **options: Any) -> None:
             return _show_plan(client.check(job), as_json)
         with progress_bar("Sending") as progress:
             ids = client.submit_members(members, job.key, progress)
+        show_submitted(ids, as_json)  # at once, since an interrupt no longer withdraws them
         if client.home.deployment.copies < 2:
             note("this deployment has one site, so it keeps one copy of a job's data")
-    show_submitted(ids, as_json)
 
 
 def _stdin_for(job: Job, copy: contextlib.AbstractContextManager[str | None]) -> str | None:

@@ -27,6 +27,7 @@ _MISREAD = {
 _COLOUR = re.compile(r"#[0-9a-fA-F]{6}")
 # Words that stand for a value among numbers, and are never a unit or the label of a total.
 _SETTING = re.compile(r"(?i)auto|default|none|null|off|on|control|ctrl|random|true|false|yes|no|\.(true|false)\.")
+_MISSING = re.compile(r"NA|<NA>|N/A|n/a|NULL|\\N")
 _ROW_LABELS = ("", "unnamed_0")  # how pandas and R head the column of row labels that they add
 _LINES_SAMPLED = 20
 
@@ -188,6 +189,7 @@ def _members(names: list[str], rows: list[_Row]) -> dict[int, dict[str, str | No
             raise _Mistake(row.line, f"an array may have {MAX_MEMBERS:,} members at most")
     if not members:
         raise _Mistake(rows[-1].line, "every row is a comment")
+    _empty_missing_numbers(list(members.values()))
     if names[0] != "member":
         _refuse_comments(rows)
     if "member" not in names:
@@ -207,6 +209,15 @@ def _values(names: list[str], row: _Row) -> dict[str, str | None]:
             if re.fullmatch(pattern, value):
                 raise _Mistake(row.line, f"{value!r} {problem}")
     return values
+
+
+def _empty_missing_numbers(rows: list[dict[str, str | None]]) -> None:
+    """Among numbers, R's NA is an empty cell. Among words it may be North America."""
+    for name in rows[0]:
+        others = [cell for row in rows if (cell := row[name]) and not _MISSING.fullmatch(cell)]
+        if others and all(map(_is_numbers, others)):
+            for row in rows:
+                row[name] = None if _MISSING.fullmatch(row[name] or "") else row[name]
 
 
 def _refuse_comments(rows: list[_Row]) -> None:
