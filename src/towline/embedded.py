@@ -15,6 +15,7 @@ from towline.host.services import services
 from towline.net.credentials import issue_all
 from towline.protocol.deployment import (
     DEPLOYMENT_VERSION,
+    EMBEDDED,
     AgentConfig,
     CoordinatorConfig,
     Deployment,
@@ -25,8 +26,6 @@ from towline.protocol.deployment import (
 )
 from towline.protocol.providers import LocalConfig
 from towline.site.providers.base import Site
-
-EMBEDDED = "embedded"  # the name of a deployment that was made because there was none
 
 
 @contextlib.contextmanager

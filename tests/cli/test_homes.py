@@ -124,3 +124,8 @@ def test_down_stops_the_daemons_whatever_has_become_of_the_file(towline, by_earl
     said = towline("down").stderr
     assert "the daemons have stopped" in said and ("cannot be checkpointed first" in said) == by_earlier_release
     assert "no daemons of this deployment run" in towline("down").stderr
+
+
+def test_a_job_gets_no_variable_of_the_shell_that_started_the_daemons(towline):
+    towline("submit", "-n", 1, "true", PYTHONPATH="/first", LD_LIBRARY_PATH="/first", PATH=f"{os.defpath}:/first")
+    assert "/first" not in towline("run", "-n", 1, "env").stdout

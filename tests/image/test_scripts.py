@@ -186,6 +186,26 @@ async def test_pages_that_processes_share_count_once_towards_the_limit(tmp_path)
     assert failures[0] is None and "ran out of memory" in failures[1]
 
 
+SHARED_FIELD = """
+import mmap, os, sys, time
+field = mmap.mmap(-1, int(sys.argv[1]) << 20)
+children = [os.fork() for _ in range(2)]
+field[::4096] = bytes(len(field) // 4096)
+time.sleep(int(sys.argv[2]))
+"""
+
+
+async def test_shared_memory_counts_towards_the_limit_once(tmp_path):
+    async with Rig(tmp_path) as rig:
+        nodes, failures = await rig.add_nodes("a"), []
+        for size_mb, life_s in (("100", "3"), ("300", "60")):
+            spec = await rig.spec(1, sys.executable, "-c", SHARED_FIELD, size_mb, life_s)
+            spec.memory_per_rank_bytes = 250 << 20
+            failures.append((await (run := rig.launch(spec, nodes)).report(Exited)).failure)
+            await run.stop()
+    assert failures[0] is None and "ran out of memory" in failures[1]
+
+
 async def test_opening_the_jobs_input_by_name_goes_on_where_it_was(tmp_path):
     (inputs := tmp_path / "inputs").mkdir()
     (inputs / "in").write_text("1\n2\n3\n4\n")

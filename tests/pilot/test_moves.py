@@ -1,6 +1,7 @@
 """Cuts and restores as the lead runs them, with what must roll back: output, steps and restart files."""
 
 import asyncio
+import shutil
 import sys
 
 import pytest
@@ -9,9 +10,10 @@ from tests.support.rig import Rig
 from towline.net.channel import Channel
 from towline.net.credentials import issue
 from towline.net.network import Network
+from towline.pilot.node.incarnation import MARKER_GAP_S
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.orders import Broken, CutStored, Exited, Stalled, Started, Unpark
+from towline.protocol.orders import Broken, CutFailed, CutStored, Exited, Stalled, Started, TakeCut, Unpark
 from towline.protocol.snapshot import Follow, Printed
 
 COUNT = "for i in $(seq 60); do echo $PMI_RANK $i; echo $i >> log.$PMI_RANK; sleep 0.05; done"
@@ -212,3 +214,49 @@ async def test_a_move_with_a_head_start_writes_only_what_has_changed_since(two_s
     await run.stop()
     (tmp_path / "go").touch()
     assert await two_sites.printed(await two_sites.launch(spec, [b], checkpoint).report(Exited)) == "True\n"
+
+
+async def wipe_store(rig):
+    rig.kill_daemons("store-a-0")
+    shutil.rmtree(rig.home.path / "sites/a/store-0")
+    rig.start_daemons("store-a-0")
+    await rig.spec(1, "true")  # waits for the server, and gives it the empty inputs again
+
+
+async def started_with_data(rig, gates, step, **options):
+    script = "head -c 9000000 /dev/urandom > data; seq 400000; touch $0/ready; "
+    script += f"until [ -e $0/go ]; do {step}; sleep 0.1; done"
+    spec = await rig.spec(1, "sh", "-c", script, str(gates), env={"TOWLINE_WRITABLE": str(gates)}, **options)
+    run = rig.launch(spec, await rig.add_nodes("a"))
+    while not (gates / "ready").exists():
+        await asyncio.sleep(0.05)
+    return run
+
+
+async def test_the_output_does_not_build_on_a_cut_that_the_store_has_lost(rig, tmp_path):
+    (gates := tmp_path / "gates").mkdir()
+    run = await started_with_data(rig, gates, ":")
+    await run.cut()
+    await wipe_store(rig)
+    (gates / "go").touch()
+    exited = await run.report(Exited)
+    assert (await rig.fetch(exited) / "data").stat().st_size == 9_000_000
+    assert (await rig.printed(exited)).split() == list(map(str, range(1, 400_001)))
+
+
+async def test_a_restart_set_that_builds_on_a_lost_cut_does_not_pass_for_a_whole_one(rig, tmp_path):
+    (gates := tmp_path / "gates").mkdir()
+    step = f"echo > marker; echo >> $0/sets; sleep {MARKER_GAP_S}"
+    run = await started_with_data(rig, gates, step, checkpoint="files", restart_marker="marker")
+    await run.cut()
+    await wipe_store(rig)
+    wanted = (gates / "sets").stat().st_size + 2  # so that the lead holds a later set
+    while (gates / "sets").stat().st_size < wanted:
+        await asyncio.sleep(0.05)
+    for cut in (2, 3):
+        run.nodes[0].order(TakeCut(incarnation=run.incarnation, cut=cut, whole=True))
+        answer = await run.report(CutStored | CutFailed, lambda report, cut=cut: report.cut == cut)
+        if isinstance(answer, CutStored):
+            break
+        assert "lost a part of an earlier cut" in answer.reason
+    assert (await rig.fetch(answer) / "data").stat().st_size == 9_000_000

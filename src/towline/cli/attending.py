@@ -22,11 +22,11 @@ from towline.cli.common import as_ranges, note, show_live
 from towline.cli.late_inputs import LateInputs
 from towline.client import Client
 from towline.client.session import default_home
-from towline.embedded import EMBEDDED
 from towline.host import supervisor
 from towline.host.clock import now_s
 from towline.host.home import Home
 from towline.protocol.base import JobId, Refusal
+from towline.protocol.deployment import EMBEDDED
 from towline.protocol.jobs import ENDED, JobStatus
 
 _STOPPING = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGALRM, signal.SIGXCPU)

@@ -14,6 +14,7 @@ from towline.protocol.base import Endpoint
 from towline.protocol.providers import ProviderConfig
 
 DEPLOYMENT_VERSION = 1
+EMBEDDED = "embedded"  # the name of a deployment that was made because there was none
 _LONGEST_S = 1e9
 
 Address = Annotated[str, msgspec.Meta(pattern=r"^(unix:.+|\S+:[0-9]{1,5})$")]

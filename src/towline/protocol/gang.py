@@ -140,6 +140,7 @@ class Store(Message):
     copy_to: list[str]
     next_nodes: list[Endpoint] = field(default=[], name="heirs")
     urgency: Urgency = Urgency.PERIODIC
+    confirm_at: list[str] = []  # if given, it is refused unless these sites still hold what it names of earlier cuts
 
 
 class Coming(Message):

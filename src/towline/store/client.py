@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 
+from towline.host.tasks import batches
 from towline.net.network import Network
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.store import Addresses, Get, GetThrough, Hold, WarmUp
@@ -18,6 +19,7 @@ from towline.store.wire import Chunks
 from towline.store.writer import SiteWriter
 
 _READS_AT_ONCE = 24
+_LOCATED_AT_ONCE = 256  # a server may hash them before it answers
 
 
 class NearestReader:
@@ -134,6 +136,14 @@ class StoreClient:
         if (site := self._fleet.network.identity.site) not in self._fleet.search_order():
             return list(chunks)
         return list((await self._fleet.locate(chunks, self._fleet.responsive(site)))[0])
+
+    async def all_held(self, chunks: Iterable[Digest], sites: Iterable[str]) -> bool:
+        """Whether each chunk is on a server of these sites that is within reach."""
+        servers = [server for site in sites for server in self._fleet.responsive(site)]
+        for batch in batches(list(chunks), _LOCATED_AT_ONCE):
+            if len((await self._fleet.locate(batch, servers, patient=True))[0]) < len(batch):
+                return False
+        return True
 
     async def answering_first(self, sites: Sequence[str]) -> list[str]:
         """The same sites, beginning with the first at which a server answers promptly."""

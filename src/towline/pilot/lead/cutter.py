@@ -159,6 +159,9 @@ class Cutter:
                     next_nodes=list(next_nodes),
                     urgency=urgency,
                 )
+                # Nothing can make up for a lost output. And a restart set may be older than the order to start afresh.
+                if capture.final or self._whole_owed:
+                    request.confirm_at = sorted(self._written_at)
                 return await self._write(capture, request)
         except BaseException:
             self.start_afresh()  # some nodes may have stored their share, which nobody will copy

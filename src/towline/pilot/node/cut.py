@@ -40,6 +40,7 @@ class CountingWriter:
         self._writer, self._earlier, self._announcer = writer, earlier, announcer
         self.sizes: dict[Digest, int] = {}
         self.written_bytes = 0
+        self.only_named: set[Digest] = set()  # of `earlier`
 
     async def put(self, data: Data) -> Digest:
         self._count(digest := await self._writer.put(data), memoryview(data).nbytes)
@@ -54,6 +55,7 @@ class CountingWriter:
         if digest not in self.sizes and digest not in self._earlier:
             self.written_bytes += size_bytes
         self.sizes[digest] = size_bytes
+        self.only_named.discard(digest)
         if self._announcer:
             self._announcer.note(digest, size_bytes)
 
@@ -61,6 +63,7 @@ class CountingWriter:
         self, payload: bytes, chunks: Iterable[Digest] = (), manifests: Iterable[Digest] = ()
     ) -> Digest:
         chunks = list(chunks)
+        self.only_named.update(chunk for chunk in chunks if chunk in self._earlier and chunk not in self.sizes)
         self.sizes.update((chunk, self._earlier[chunk]) for chunk in chunks if chunk in self._earlier)
         return await self._writer.put_manifest(payload, chunks, manifests)
 
@@ -217,6 +220,8 @@ class NodeCuts:
         with contextlib.closing(Announcer(site, lambda: self._dial_next_node(step.next_nodes))) as announcer:
             counting = CountingWriter(writer, self._sizes, announcer if step.next_nodes else None)
             stored = await cut.store(site, counting)
+        if step.confirm_at and not await self._store.all_held(counting.only_named, step.confirm_at):
+            raise CannotCut("the store has lost a part of an earlier cut, so everything is to be written again")
         self._sizes = counting.sizes
         return stored
 

@@ -8,6 +8,7 @@ from pathlib import Path
 from towline.pilot.contracts import RankSetup
 from towline.pilot.fabric.other_mpis import adapted, open_mpis_ranks
 from towline.pilot.software.bundles import read_settings, read_software, read_submitter
+from towline.protocol.deployment import EMBEDDED, Deployment
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.settings import NO_MODULES
 from towline.protocol.software import RUN_PATH, FirstSoftware
@@ -20,6 +21,12 @@ _FOR_SITE_SOFTWARE = ("LANG", "PYTHONPATH")
 
 def _search_path(*entries: Path | str | None) -> str:
     return ":".join(str(entry) for entry in entries if entry)
+
+
+def of_the_site(deployment: Deployment, bundle: Path | None) -> Mapping[str, str]:
+    """An embedded deployment has only the variables of whichever shell started it. A job that has its own gets none."""
+    settings = read_settings(bundle) if deployment.name == EMBEDDED else None
+    return {} if settings and b"PATH" in settings.env else os.environ
 
 
 def build_environment(

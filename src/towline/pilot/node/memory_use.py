@@ -2,33 +2,49 @@
 
 import asyncio
 import contextlib
+import os
+import re
 from collections.abc import Sequence
 
 from towline.host.clock import now_s
+from towline.pilot.contracts import NodeContext
 from towline.pilot.image import procfs
 from towline.pilot.memory import own_bytes
 
 _EXACT_COUNTS, _REST_PER_COUNTING_S = 3, 10
 _KCMP_VM = 1
+_SHARED_MEMORY_LEVEL = 4  # a job of an earlier release was never charged for it
+# In smaps: the name of a writable mapping of shared memory, and the process's share of it.
+_SHARED_MEMORY = re.compile(rb" rw.s \w+ \S+ \d+ +(/(?:dev/zero|dev/shm/|memfd:|SYSV).*)(?:\n.*)*?\nPss: +(\d+)")
 
 
-async def use_above(limit_bytes: int, pids: Sequence[int]) -> int:
+async def use_above(limit_bytes: int, pids: Sequence[int], context: NodeContext) -> int:
     """What the processes use if that is over the limit, or else 0. The exact count is slow, so it comes last.
 
     Shares shift while they are being added up if a process forks or ends, so the count is made more than once.
     """
     used_bytes = sum(map(own_bytes, pids))
-    for _ in range(_EXACT_COUNTS if len(pids) > 1 else 0):
+    if len(pids) == 1 and used_bytes > limit_bytes:
+        return used_bytes
+    used_bytes += sum(map(_shared_bytes, pids))
+    for _ in range(_EXACT_COUNTS):
         if used_bytes > limit_bytes:
             started_s = now_s()
-            used_bytes = await asyncio.to_thread(_bytes_counted_once, pids)
+            used_bytes = await asyncio.to_thread(_bytes_counted_once, pids, context)
             await asyncio.sleep((now_s() - started_s) * _REST_PER_COUNTING_S)
     return used_bytes if used_bytes > limit_bytes else 0
 
 
-def _bytes_counted_once(pids: Sequence[int]) -> int:
+def _shared_bytes(pid: int) -> int:
+    """Towline's own mappings are among them."""
+    with contextlib.suppress(OSError):
+        return int(procfs.table(pid, "status").get(b"RssShmem", b"0").split()[0]) << 10
+    return 0
+
+
+def _bytes_counted_once(pids: Sequence[int], context: NodeContext) -> int:
     """After fork, processes share pages. After vfork they share all their memory, and each shows it as its own."""
-    total_bytes = 0
+    total_bytes, towlines = 0, os.fsencode(os.path.realpath(context.run_dir))
     for pid in pids:
         with contextlib.suppress(OSError):  # it may exit at any moment
             if (parent := procfs.stat(pid).parent) in pids and procfs.shares(pid, parent, _KCMP_VM):
@@ -36,4 +52,7 @@ def _bytes_counted_once(pids: Sequence[int]) -> int:
             shares = procfs.table(pid, "smaps_rollup")
             share_kb = shares.get(b"Pss_Anon", shares.get(b"Pss", b"0"))  # older kernels have only the latter
             total_bytes += min(int(share_kb.split()[0]) << 10, own_bytes(pid))
+            if context.launch.level >= _SHARED_MEMORY_LEVEL:
+                mappings = _SHARED_MEMORY.findall(procfs.read_smaps(pid))
+                total_bytes += sum(int(share_kb) << 10 for name, share_kb in mappings if not name.startswith(towlines))
     return total_bytes

@@ -13,7 +13,7 @@ from pathlib import Path
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks, Wakeup, together
 from towline.pilot import memory
-from towline.pilot.contracts import CannotCut, Frozen, NodeContext, Ranks, Stdio
+from towline.pilot.contracts import CannotCut, Frozen, NodeContext, Ranks, RankSetup, Stdio
 from towline.pilot.fabric import Fabric, spawn_server
 from towline.pilot.fabric.environment import setup_for
 from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
@@ -22,7 +22,7 @@ from towline.pilot.image import Processes, job_input, layout
 from towline.pilot.image.limits import lowered
 from towline.pilot.image.records import CannotRestore, NodeIsBusy
 from towline.pilot.node.cores import CoreClaim
-from towline.pilot.node.environment import build_environment, find_executable
+from towline.pilot.node.environment import build_environment, find_executable, of_the_site
 from towline.pilot.node.memory_use import use_above
 from towline.pilot.node.output import Output
 from towline.pilot.node.verdict import Ending, with_stderr
@@ -145,7 +145,7 @@ class RankProcesses:
             argv = self._spec.program_of(rank).argv
         if rank == 0 and self._spec.stdin:
             await self._fetch(self._spec.stdin)
-        env = build_environment(self._spec, cwd, self._bundle, setups, os.environ, None if is_step else rank)
+        env = self._environment(cwd, setups, None if is_step else rank)
         try:
             executable = SHELL if is_step else find_executable(self._spec.program_of(rank), cwd, self._bundle, env)
             with self._stdio(rank) as stdio:
@@ -172,7 +172,7 @@ class RankProcesses:
         for index, spawned_id in enumerate(self._fabric.add_spawned(root_rank, request.count)):
             setups = [self.processes.rank_setup(spawned_id), self._files.rank_setup(spawned_id)]
             setups.append(setup_for(counts, index, request.parent_port))
-            env = build_environment(self._spec, cwd, self._bundle, setups, os.environ, root_rank)
+            env = self._environment(cwd, setups, root_rank)
             argv = commands[index].shell_argv
             try:
                 with self._stdio(spawned_id) as stdio:
@@ -279,6 +279,10 @@ class RankProcesses:
         live = self.processes.pids()
         return any([await asyncio.shield(status) for rank, status in list(self._statuses.items()) if rank not in live])
 
+    def _environment(self, cwd: Path, setups: Sequence[RankSetup], rank: int | None) -> dict[str, str]:
+        inherited = of_the_site(self._context.home.deployment, self._bundle)
+        return build_environment(self._spec, cwd, self._bundle, setups, inherited, rank)
+
     def resident_bytes(self) -> int:
         return sum(map(memory.resident_bytes, self.processes.pids().values()))
 
@@ -295,7 +299,7 @@ class RankProcesses:
             await asyncio.sleep(MEMORY_CHECK_S)
             self.oom_killed()
             for rank, pids in self._processes_by_rank().items() if limits else ():
-                if (limit_bytes := limits.get(rank)) and (used := await use_above(limit_bytes, pids)):
+                if (limit_bytes := limits.get(rank)) and (used := await use_above(limit_bytes, pids, self._context)):
                     text = f"rank {rank} ran out of memory: it uses {used >> 20} MiB of {limit_bytes >> 20} asked for"
                     return Failure(text=with_stderr(text, self._output.stderr_tail(rank)))
 
