@@ -10,4 +10,7 @@ only for what fits. No data or result is at stake.
 **Not chosen.** `overlap_nodes = 0` as the default keeps the limit exactly, but `test_a_site_is_kept_to_the_overlap_that_its_user_allows` allows it 40 hours
 for what takes under 23 with an overlap, and every centre that does enforce the limit would pay that for nothing.
 
+Making a successor depend on its predecessor (`--dependency=afterany`) keeps the limit too, but Slurm by default gives a job no age while it waits for
+another, so it is no better than asking late. Reading the centre's limits would have to cover accounts, QOSs and partitions, and only Slurm could tell.
+
 **Test.** `tests/known_issues/test_scheduling.py`.

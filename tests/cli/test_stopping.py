@@ -92,18 +92,20 @@ def test_run_says_so_and_ends_when_its_embedded_deployment_is_stopped(towline):
     assert "has been stopped" in said and "towline cancel 2" in said
 
 
-def test_down_has_the_jobs_on_local_pilots_checkpointed_first(towline, tmp_path):
+@pytest.mark.parametrize("name", ["home", "link"])
+def test_down_has_the_jobs_on_local_pilots_checkpointed_first(towline, tmp_path, name):
+    (tmp_path / "link").symlink_to(towline.home)
     script = f"echo once >> {tmp_path}/starts; echo started; until [ -e {tmp_path}/go ]; do sleep 0.1; done"
     towline("submit", "-n", 1, "--env", f"TOWLINE_WRITABLE={tmp_path}", "--", "sh", "-c", script)
     wait_until((tmp_path / "starts").exists)
-    towline("down")
+    towline("down", TOWLINE_HOME=str(tmp_path / name))
     towline("up")
     (tmp_path / "go").touch()
     towline("wait", 1)
     assert (tmp_path / "starts").read_text() == "once\n"
 
 
-def test_down_waits_until_the_cut_counts_and_says_if_it_cannot(towline, tmp_path):
+def start_a_job_whose_copy_is_slow(towline, tmp_path):
     home = describe_local(towline.home, ["a", "b"], timing=Timing(lease_s=8, patience_s=100))
     home.deployment.sites["b"].provider, home.deployment.sites["b"].agents = None, []
     home.deployment.links = [LinkConfig(between=("a", "b"), rtt_ms=1, bytes_s=1e7)]
@@ -112,6 +114,28 @@ def test_down_waits_until_the_cut_counts_and_says_if_it_cannot(towline, tmp_path
     script = f"head -c 40M /dev/urandom > state; touch {tmp_path}/began; sleep 1000"
     towline("submit", "-n", 1, "--env", f"TOWLINE_WRITABLE={tmp_path}", "--", "sh", "-c", script)
     wait_until((tmp_path / "began").exists)
+    return home
+
+
+def test_down_waits_for_the_copy_of_a_job_that_has_left_a_drained_site(towline, tmp_path):
+    home = start_a_job_whose_copy_is_slow(towline, tmp_path)
+    daemons = psutil.Process(running_pid(home)).children()
+    gateways = [each for each in daemons if "towline.site.gateway" in each.cmdline() and "b" in each.cmdline()]
+    try:
+        for gateway in gateways:
+            gateway.suspend()
+        towline("drain", "a")
+        wait_until(lambda: not json.loads(towline("pilots", "--json").stdout))
+        assert "the newest work of 1 job has no second copy yet" in towline("sites", "--json").stdout
+    finally:
+        for gateway in gateways:
+            gateway.resume()
+    assert "not every job" not in towline("down").stderr
+    assert "checkpoint 1 is durable at a and b" in (towline.home / "logs" / "coordinator-a-0.log").read_text()
+
+
+def test_down_waits_until_the_cut_counts_and_says_if_it_cannot(towline, tmp_path):
+    home = start_a_job_whose_copy_is_slow(towline, tmp_path)
     text = home.file.read_text()
     home.file.write_text(text.replace("[sites.a]", "[sites.a] an edit that is half done"))
     assert "not every job" not in towline("down").stderr

@@ -215,6 +215,19 @@ def test_workers_end_within_the_budget_even_if_no_cut_comes():
     assert only(ReleasePilot, orders) and 0.95 < bench.scheduler.used_slot_hours("pool") <= 1.0
 
 
+def test_a_job_is_cut_before_it_is_stopped_if_a_new_leader_finds_the_budget_overdrawn():
+    bench = Bench(pool=site(kind="on_demand", budget_slot_hours=1.0))
+    orders = bench.tell(
+        events.SiteChanged(site="pool", reachable=True, used_slot_hours=2.0),
+        bench.running("pool", "x"),
+        events.JobSubmitted(job="1", user="ada", ranks=1),
+        events.JobFound(job="1", shares=[events.Share("x", 0, [0])], started=True),
+    )
+    orders += bench.wait(100)
+    assert only(CutJob, orders) and not only(StopJob, orders)
+    assert only(StopJob, bench.wait(200)), "a cut that never comes is not paid for without end"
+
+
 def test_small_cuts_go_on_in_the_last_of_a_large_quota():
     bench = Bench(a=site(slots_per_node=4), b=site())
     bench.tell(*(events.StorageChanged(site=s, writable=True, used_bytes=98 * GB, quota_bytes=100 * GB) for s in "ab"))

@@ -41,6 +41,14 @@ def test_proxies_with_no_agent_end_with_the_budget():
     assert 0.9 * BUDGET_SLOT_S < spent + scene.slot_s_granted("b", 250) <= BUDGET_SLOT_S
 
 
+def test_a_pilot_that_starts_while_no_agent_runs_does_not_wait_long_at_the_budgets_cost():
+    scene = Scene("ab", compute="b", budget_slot_hours=300 / 3600, queue_wait_s=20.0)
+    scene.submit(ranks=4)
+    scene.until(lambda: scene.queues["b"].allocations)
+    scene.faults.strike("agent_crash", "b", 300)
+    assert 0 < scene.slot_s_granted("b", 250) <= 300
+
+
 def test_an_outage_that_the_budget_outlasts_costs_no_restart():
     scene = Scene("ab", compute="b", budget_slot_hours=BUDGET_SLOT_S / 3600)
     job = scene.submit(ranks=2, steps=40)

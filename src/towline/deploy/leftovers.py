@@ -29,43 +29,50 @@ _UNCONFIRMED = (
 )
 
 
-def _agents_here(home: Home) -> list[Service]:
-    agents = [each for each in services(home.deployment) if each.kind == "agent"] if home.file.exists() else []
-    return [each for each in agents if home.credential(each.identity).exists() and sockets.is_local(each.address)]
+def _daemons_here(home: Home, kind: str) -> list[Service]:
+    found = [each for each in services(home.deployment) if each.kind == kind] if home.file.exists() else []
+    return [each for each in found if home.credential(each.identity).exists() and sockets.is_local(each.address)]
 
 
 def vacate_local_pilots(home: Home, on_delay: Callable[[], object]) -> set[str]:
-    """Before the daemons stop: has the jobs saved that run as processes of this host. Returns what to warn of."""
-    agents = {each.site: each for each in _agents_here(home)}
-    local = [each for site, each in agents.items() if isinstance(home.deployment.sites[site].provider, LocalConfig)]
+    """Before the daemons stop: saves the jobs that are processes of this host, or have left their work at its site.
+
+    Returns what to warn of.
+    """
+    agents = {each.site: each for each in _daemons_here(home, "agent")}
 
     async def vacate_all() -> set[str]:
         asyncio.get_running_loop().call_later(_USUAL_S, on_delay)
-        return set(filter(None, await asyncio.gather(*(_vacate(home, agent) for agent in local))))
+        return set(filter(None, await asyncio.gather(*(_vacate(home, agent) for agent in agents.values()))))
 
     return asyncio.run(vacate_all())
 
 
 async def _vacate(home: Home, agent: Service) -> str | None:
     """A stopped job is not yet safe: its cut has one copy, in a store that may be about to stop too."""
-    provider = LocalProvider(Site(home, agent.site))
-    if not provider.pilots:
+    site = Site(home, agent.site)
+    provider = LocalProvider(site) if isinstance(site.config.provider, LocalConfig) else None
+    pilots = provider.pilots if provider else []
+    has_store = any(each.site == site.name for each in _daemons_here(home, "store"))
+    if not (pilots or (has_store and home.deployment.copies > 1)):
         return None
     leader = LeaderConnection(Network(home, agent.identity), _FAILOVER_S)
 
     async def ask(asked_for: list[JobId] | None) -> dict[JobId, Saving] | None:
         with contextlib.suppress(OSError, Refusal):
-            async with asyncio.timeout(max(_FAILOVER_S, home.deployment.timing.lease_s)):
-                return await leader.call(SaveWork(pilots=provider.pilots, asked_for=asked_for), dict[JobId, Saving])
+            async with asyncio.timeout(max(_FAILOVER_S, home.deployment.timing.lease_s * bool(pilots))):
+                return await leader.call(SaveWork(pilots=pilots, asked_for=asked_for), dict[JobId, Saving])
         return None
 
     with contextlib.closing(leader):
         first = await ask(None)
-        is_early = first is None and provider.is_of_early_release  # and so is the coordinator, if one runs
-        until_s = now_s() + (_USUAL_S if first is None and not is_early else home.deployment.timing.patience_s)
+        is_early = first is None and provider and provider.is_of_early_release  # and so is any coordinator
+        awaits_cuts = pilots and (first is not None or is_early)
+        until_s = now_s() + (home.deployment.timing.patience_s if awaits_cuts else _USUAL_S)
         while True:
-            provider.give_notice()
-            is_vacated = provider.is_vacated
+            if provider:
+                provider.give_notice()
+            is_vacated = provider is None or provider.is_vacated
             if (jobs := await ask(list(first)) if first else {}) is None:
                 return _UNSAVED
             if is_vacated and not any(job.is_unsaved for job in jobs.values()):
@@ -84,7 +91,7 @@ def settle_pilots(home: Home) -> dict[str, list[str]]:
     their jobs run on through a restart of the daemons.
     """
     left: dict[str, list[str]] = {}
-    for service in _agents_here(home):
+    for service in _daemons_here(home, "agent"):
         site = home.deployment.sites[service.site]
         if isinstance(site.provider, LocalConfig):
             asyncio.run(_cancel_all(home, service.site))

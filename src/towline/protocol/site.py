@@ -134,7 +134,8 @@ class SiteOrders(Message):
 class SaveWork(Message):
     """From `towline down`, with the agent's credential, on a connection of its own. -> dict[JobId, Saving]
 
-    Asks for a checkpoint of each job on these pilots of the agent's site, as `towline checkpoint` does.
+    Asks for a checkpoint of each job on these pilots of the agent's site, as `towline checkpoint` does, and of each
+    stopped job whose newest cut is in that site's stores.
     """
 
     pilots: list[PilotId]

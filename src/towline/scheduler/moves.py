@@ -26,9 +26,11 @@ def leave_closed_sites(state: State) -> None:
             slots = site.running_slots + sum(pilot.charged_slots for pilot in site.queued.values())
             # A site with no pilot is closed if it would have to close as soon as it had one node.
             left_s = site.budget_left_slot_s(state.now_s) / (slots or site.config.slots_per_node)
+            if left_s <= 0 and not site.over_budget:  # as after an edit. It is too late to keep it, so jobs come first
+                site.overdrawn_until_s = state.now_s + wind_up_s + site.storage.round_s
             site.over_budget |= left_s <= wind_up_s + site.storage.round_s
             # The pilots must be gone when the budget ends, whether or not their jobs' cuts have come.
-            stop_at_s = state.now_s + left_s - min(state.timing.lease_s, wind_up_s / 4)
+            stop_at_s = max(state.now_s + left_s - min(state.timing.lease_s, wind_up_s / 4), site.overdrawn_until_s)
         elif budget is not None:
             site.over_budget = True
         if site.open:

@@ -121,6 +121,7 @@ class Site:
         self.silent_since_s = 0.0
         self.drained = False
         self.over_budget = False
+        self.overdrawn_until_s = -math.inf  # the time that jobs get to be saved, if the budget was found already spent
         self.problem: str | None = None
         self.spent_slot_s = 0.0  # by pilots that have ended
 

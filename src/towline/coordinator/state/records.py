@@ -203,6 +203,12 @@ class Job(Record, omit_defaults=True):
     def epoch(self) -> int:
         return self.run.incarnation.epoch if self.run else self.epochs_before
 
+    def has_left_work_at(self, site: str) -> bool:
+        """Whether its ranks have stopped, and it needs that site's stores for a cut or an output to count."""
+        if self.outcome or self.run is None or self.run.is_live:
+            return False
+        return any(site in each.sources for each in [*self.candidates[-1:], self.ending] if each)
+
     @property
     def holds_slots(self) -> bool:
         return self.run is not None and self.run.phase != "gone"

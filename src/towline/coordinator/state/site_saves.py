@@ -1,4 +1,4 @@
-"""Tells `towline down` when the work that was done on its host's pilots counts."""
+"""Tells `towline down` when the work that was done on its host's pilots, or left in its site's stores, counts."""
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.lifecycle import Lifecycle
@@ -12,7 +12,7 @@ def save_work(context: Context, lifecycle: Lifecycle, site: str, request: SaveWo
 
     def last_ran_there(job: Job) -> bool:
         nodes = job.run.nodes if job.run and job.outcome is None else []
-        return any(node.pilot in pilots and node.endpoint.site == site for node in nodes)
+        return any(node.pilot in pilots and node.endpoint.site == site for node in nodes) or job.has_left_work_at(site)
 
     def describe(job: Job) -> Saving:
         is_there = last_ran_there(job)

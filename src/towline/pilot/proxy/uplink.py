@@ -40,13 +40,20 @@ class Uplink:
         self._network, self._node = network, node
         self._channels: list[Channel] = []  # the joined one, and any whose Join is under way
         self._renew_now = asyncio.Event()
-        self._heard_s = now_s()
+        self._heard_s, self._has_heard = now_s(), False
         self._paid_time = asyncio.Timeout(None)
 
     @property
     def _timing(self) -> Timing:
         """The agent may have sent a new deployment."""
         return self._network.deployment.timing
+
+    @property
+    def _longest_wait_s(self) -> float:
+        """A proxy that has never had an agent has no job, and cannot know whether its site's budget is spent."""
+        site = self._network.deployment.sites[self._network.identity.site]
+        is_unwatched = site.budget_slot_hours is not None and not self._has_heard
+        return min(self._timing.orphan_s, self._timing.patience_s if is_unwatched else math.inf)
 
     def send(self, message: Message) -> None:
         """Lost while there is no agent; the next Join makes up for it."""
@@ -66,7 +73,7 @@ class Uplink:
 
     async def _follow_agents(self) -> str:
         retries, level = self._retries(), logging.INFO
-        while now_s() - self._heard_s < self._timing.orphan_s:
+        while now_s() - self._heard_s < self._longest_wait_s:
             try:
                 site = self._network.identity.site
                 agents = self._network.deployment.sites[site].agents
@@ -80,7 +87,7 @@ class Uplink:
                 log.log(level, "no agent: %r", error)
                 level = logging.DEBUG
             await asyncio.sleep(next(retries))
-        return f"it has had no agent for {self._timing.orphan_s:g} s"
+        return f"it has had no agent for {self._longest_wait_s:g} s"
 
     def _retries(self) -> Iterator[float]:
         return growing_waits(min(_LONGEST_RETRY_S, self._timing.lease_s / 10), growth=2)
@@ -124,7 +131,7 @@ class Uplink:
                 self._renew_now.clear()
                 asked, sent_s = self._node.incarnations(), now_s()
                 lease = await channel.call(RenewNodeLease(incarnations=asked), NodeLease, self._network.silence_s)
-                self._heard_s = now_s()
+                self._heard_s, self._has_heard = now_s(), True
                 if lease.paid_for_s is not None and not self._paid_time.expired():
                     ends_at_s = asyncio.get_running_loop().time() + lease.paid_for_s
                     self._paid_time.reschedule(ends_at_s if ends_at_s < math.inf else None)

@@ -72,6 +72,10 @@ def _lift_soft_limit(pid: int) -> None:
         resource.prlimit(pid, resource.RLIMIT_AS, (hard, hard))
 
 
+def _is_same(home: Path, named: str) -> bool:
+    return named == str(home) or home.samefile(named)  # the first holds even if the home has been deleted
+
+
 class LocalProvider:
     def __init__(self, site: Site) -> None:
         self._site = site
@@ -79,16 +83,20 @@ class LocalProvider:
         self._pilots = self._find_running()
 
     def _find_running(self) -> dict[PilotId, _Pilot]:
-        ours = [os.fsencode(word) for word in self._site.proxy_arguments("")[:-2]]
+        """The home may have been reached by another path when they were started."""
+        home = self._site.home.path
+        ours = self._site.proxy_arguments("")[:-2]
+        at = ours.index("--home") + 1
         pilots: dict[PilotId, _Pilot] = {}
         for entry in Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(OSError):
-                words = (entry / "cmdline").read_bytes().split(b"\0")
+                words = os.fsdecode((entry / "cmdline").read_bytes()).split("\0")[1:]
+                if words[:at] != ours[:at] or words[at + 1 : len(ours)] != ours[at + 1 :]:
+                    continue
                 pid = int(entry.name)
                 # A proxy leads its own session, which tells it from a child that it has forked.
-                if words[1 : 1 + len(ours)] == ours and os.getsid(pid) == pid and entry.stat().st_uid == os.getuid():
-                    proxy = _Proxy(pid, pidfd_open(pid))
-                    pilots.setdefault(os.fsdecode(words[1 + len(ours)]), _Pilot()).proxies.append(proxy)
+                if os.getsid(pid) == pid and entry.stat().st_uid == os.getuid() and _is_same(home, words[at]):
+                    pilots.setdefault(words[len(ours)], _Pilot()).proxies.append(_Proxy(pid, pidfd_open(pid)))
         return pilots
 
     async def submit(self, request: PilotRequest) -> None:
