@@ -41,7 +41,6 @@ Suspected bugs that had no case, and what became of each.
 | Lead | Judgement |
 |---|---|
 | A backfilled job whose cuts fail holds reserved slots | It does, until a cut works or it ends. Stopping it would lose its work. One that can never be cut gets no loan. |
-| A job that the scheduler takes for `starting` is stopped with no cut | It takes a report of the start that is late or lost. Without a lease such ranks change nothing, so about a lease of work is at stake. |
 | Stops with no cut for a spent budget, a full quota or a cut that would queue | The work since the last checkpoint is done again. `end` names it if the job ends there. |
 | `over_budget` is kept for a term, and forgotten at a failover | It is judged afresh from the stored hours. See [cut-off-pool-overruns-budget](bugs/cut-off-pool-overruns-budget.md). |
 | A batch site that has granted nothing is never taken for full | Its requests are bounded by `max_pilots`, and hold no nodes. |

@@ -180,6 +180,21 @@ def test_down_ends_a_pilot_that_an_earlier_supervisor_left(towline):
     assert not pilot.is_running() or pilot.status() == psutil.STATUS_ZOMBIE
 
 
+def test_down_leaves_a_job_that_it_cannot_save_since_the_supervisor_has_died(towline, tmp_path):
+    script = f"echo once >> {tmp_path}/starts; until [ -e {tmp_path}/go ]; do sleep 0.1; done"
+    towline("submit", "-n", 1, "--env", f"TOWLINE_WRITABLE={tmp_path}", "--", "sh", "-c", script)
+    wait_until((tmp_path / "starts").exists)
+    supervisor = psutil.Process(running_pid(Home(towline.home)))
+    daemons = [each for each in supervisor.children() if "towline.pilot" not in each.cmdline()]
+    supervisor.kill()
+    wait_until(lambda: not any(each.is_running() and each.status() != psutil.STATUS_ZOMBIE for each in daemons))
+    assert "could not be checkpointed, and their pilots are left" in towline("down").stderr
+    towline("up")
+    (tmp_path / "go").touch()
+    towline("wait", 1)
+    assert (tmp_path / "starts").read_text() == "once\n"
+
+
 def test_run_fails_with_the_remedy_when_its_temporary_disk_stays_full(towline, tmp_path):
     """One job fills the disk itself. The other leaves no room for the store's copy of its output."""
     script = 'mount -t tmpfs -o size=100m none "$TMPDIR" && exec "$0" run -n 1 -- sh -c "$1"'

@@ -163,14 +163,10 @@ def down(stay: bool) -> None:
         for warning in vacate_local_pilots(home, lambda: note(waiting)) if supervisor.running_pid(home) else ():
             note(warning)
         was_running = supervisor.stop(home)
-    left = settle_pilots(home)
+    left = settle_pilots(home, were_vacated=was_running)
     note("the daemons have stopped" if was_running else _NONE_RUN)
-    for site, pilots in left.items():
-        note(
-            f"{len(pilots)} pilot{'s' * (len(pilots) > 1)} may still be in the queue at {site}, and hold nodes there."
-            f" Each ends once it has run for {home.deployment.timing.orphan_s:g} s with no agent. To free them now,"
-            f" run `towline up` and `towline drain {site}`, or cancel the queue's jobs that are named towline-*"
-        )
+    for text in left:
+        note(text)
 
 
 @click.command()

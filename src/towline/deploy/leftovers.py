@@ -10,10 +10,9 @@ from towline.host.services import Service, services
 from towline.net import sockets
 from towline.net.leader import LeaderConnection
 from towline.net.network import Network
-from towline.protocol.base import JobId, Refusal
+from towline.protocol.base import JobId, PilotId, Refusal
 from towline.protocol.providers import LocalConfig
 from towline.protocol.site import SaveWork, Saving
-from towline.site.providers import open_provider
 from towline.site.providers.base import Site
 from towline.site.providers.local import LocalProvider
 from towline.site.saved_state import load_saved_state
@@ -84,26 +83,38 @@ async def _vacate(home: Home, agent: Service) -> str | None:
             await asyncio.sleep(_LOOK_EVERY_S)
 
 
-def settle_pilots(home: Home) -> dict[str, list[str]]:
-    """Once the daemons have stopped: ends the pilots that are processes of this host.
+def settle_pilots(home: Home, *, were_vacated: bool) -> list[str]:
+    """Once the daemons have stopped: ends the pilots that are processes of this host. Returns what to say of the rest.
 
-    Returns, by site, the pilots that this host's agents last knew to be in a queue. Those are left there, so that
-    their jobs run on through a restart of the daemons.
+    Those in a queue are left there, so that their jobs run on through a restart of the daemons. So are this host's
+    pilots with jobs, if no daemon was running that could have saved those.
     """
-    left: dict[str, list[str]] = {}
+    notes = []
     for service in _daemons_here(home, "agent"):
+        ends = f"Each ends once it has run for {home.deployment.timing.orphan_s:g} s with no agent"
         site = home.deployment.sites[service.site]
         if isinstance(site.provider, LocalConfig):
-            asyncio.run(_cancel_all(home, service.site))
+            provider = LocalProvider(Site(home, service.site))
+            busy = [] if were_vacated else provider.busy_pilots
+            asyncio.run(_cancel(provider, [pilot for pilot in provider.pilots if pilot not in busy]))
+            if busy:
+                notes.append(
+                    f"the daemons had died, so the jobs at {service.site} could not be checkpointed, and their"
+                    f" pilots are left on this host. {ends}."
+                    " `towline up` lets the jobs go on, and `towline down` then saves them"
+                )
             continue
         with contextlib.suppress(OSError, Refusal):
             memory = load_saved_state(home.resolve(site.agents[int(service.identity.name)].path) / "agent.json")
-            if memory.pilots:
-                left[service.site] = [pilot.request.id for pilot in memory.pilots]
-    return left
+            if count := len(memory.pilots):
+                notes.append(
+                    f"{count} pilot{'s' * (count > 1)} may still be in the queue at {service.site}, and hold nodes"
+                    f" there. {ends}. To free them now, run `towline up` and `towline drain {service.site}`,"
+                    " or cancel the queue's jobs that are named towline-*"
+                )
+    return notes
 
 
-async def _cancel_all(home: Home, site: str) -> None:
+async def _cancel(provider: LocalProvider, pilots: list[PilotId]) -> None:
     """Cancels local pilots that a killed supervisor left behind. One that stops normally ends its own."""
-    provider = open_provider(home, site)
-    await asyncio.gather(*(provider.cancel(pilot.id) for pilot in await provider.poll()))
+    await asyncio.gather(*map(provider.cancel, pilots))

@@ -184,9 +184,11 @@ class State:
             self.refile(job)
 
     def depart(self, job: Job, why: str, optional: bool = False) -> None:
-        if job.phase == "starting":
+        """A job that is starting has no work to save, unless an outage since its launch may have hidden its start."""
+        sites = job.gang.sites if job.gang else ()
+        if job.phase == "starting" and all(site.silent_since_s <= job.stay.placed_s for site in sites):
             self.stop(job, why)
-        elif job.phase == "running" and (job.departure is None or (job.departure.optional and not optional)):
+        elif job.phase in ("starting", "running") and (not job.departure or (job.departure.optional and not optional)):
             if job.departure is None:
                 job.wait.since_s = self.now_s
             job.departure = Departure(why, optional)

@@ -187,9 +187,7 @@ class Views:
         if presence and not presence.reachable and not self._agents.is_awaited(name):
             problems.insert(0, "its agent is out of reach")
         if stored.drained and (count := sum(job.has_left_work_at(name) for job in self._tables.jobs.values())):
-            problems.append(
-                f"not yet empty: the newest work of {count} job{'s' * (count > 1)} has no second copy yet"
-            )
+            problems.append(f"not yet empty: the newest work of {count} job{'s' * (count > 1)} has no second copy yet")
         return SiteStatus(
             name=name,
             reachable=presence.reachable if presence else storage is None or storage.reachable,

@@ -49,6 +49,12 @@ class _Proxy:
             return None
         return next((each for each in (VACATE_SIGNAL, signal.SIGTERM) if caught >> each & 1), None)
 
+    @property
+    def has_job(self) -> bool:
+        with contextlib.suppress(OSError):
+            return any((task / "children").read_text() for task in Path(f"/proc/{self.pid}/task").iterdir())
+        return False
+
     def signal(self, signum: int) -> None:
         with contextlib.suppress(ProcessLookupError):
             pidfd_send_signal(self.pidfd, signum)
@@ -141,6 +147,10 @@ class LocalProvider:
     @property
     def pilots(self) -> list[PilotId]:
         return list(self._pilots)
+
+    @property
+    def busy_pilots(self) -> list[PilotId]:
+        return [id for id, pilot in self._pilots.items() if any(proxy.has_job for proxy in pilot.proxies)]
 
     def give_notice(self) -> None:
         """Has the jobs on all pilots checkpointed and stopped, as before a preemption.
