@@ -22,6 +22,8 @@ Suspected bugs that had no case, and what became of each.
 | From one coordinator to three and back | [old-mirror-revives-given-up-jobs](bugs/old-mirror-revives-given-up-jobs.md) |
 | The log's advice before `adopt-records` | [log-advises-emptying-the-last-copy](bugs/log-advises-emptying-the-last-copy.md) |
 | A refused output drops other jobs' older checkpoints | [refused-output-drops-checkpoints-in-vain](bugs/refused-output-drops-checkpoints-in-vain.md) |
+| SIGILL at a site that lacks an instruction | [older-site-fails-job-with-sigill](bugs/older-site-fails-job-with-sigill.md) |
+| A job that the scheduler takes for `starting` is stopped with no cut | [unreported-start-is-stopped-unsaved](bugs/unreported-start-is-stopped-unsaved.md) |
 
 ## Tried, and holding
 
@@ -35,6 +37,8 @@ Suspected bugs that had no case, and what became of each.
 | A saturated link cuts a cancel short | Three jobs of 50 MB behind 4 MB/s, with a lease of 4 s, kept all their files. The cancel took 170 s, and said meanwhile that the sound store had fallen silent. Four more runs, at 1 and 4 MB/s with one or two servers and gateways, never said so. A connection that brings nothing for half a lease is given up with those words, and tried again. |
 | S3 chunks count on their ETag | They do for a checkpoint, as `docs/storage.md` has always said. Bytes that were changed under an unchanged ETag passed that check, and were found and dropped by the first read and by an output's check. |
 | Disks that seem empty and then come back, and stores that are filled at random | 400 seeds in the simulation and 9 on real daemons lost nothing, and got all room back. Both are now tests. |
+| `down` misses a pilot that is starting | Fourteen times `down` came up to 1.5 s after `up`, with a job waiting. No pilot was left, nothing was warned of, and the job's output was right. |
+| The back-off after a long `down` | Its refusals count as a queue's. After 30 s, 90 s, 10 minutes and an hour of them, the scheduler asked again within 29, 59, 149 and 899 s: never later than the refusals had lasted. A new leader asks at once. |
 
 ## Read, but not tried
 
