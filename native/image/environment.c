@@ -21,6 +21,11 @@ static int is_search_path(const char *entry) {
     return !strncmp(entry, "LD_PRELOAD=", 11) || !strncmp(entry, "LD_LIBRARY_PATH=", 16);
 }
 
+/* A script may have read these from a file that another rank or a step saved. */
+static int names_the_rank(const char *entry) {
+    return !strncmp(entry, "TOWLINE_RANK=", 13) || !strncmp(entry, "TOWLINE_PINNED=", 15);
+}
+
 size_t room_for_pins(char *const *env) {
     size_t size = (MAX_PINS + 1) * sizeof *env + sizeof whole;
     for (; env && *env; env++) size += sizeof *env + (is_search_path(*env) ? strlen(*env) : 0);
@@ -38,7 +43,7 @@ char *const *with_pins(char *const *env, void *room) {
     for (char **pin = pins; *pin; pin++) {
         size_t name = strcspn(*pin, "=") + 1, at = 0;
         while (at < count && strncmp(result[at], *pin, name)) at++;
-        if (at == count || (is_search_path(*pin) && !result[at][name])) {
+        if (at == count || names_the_rank(*pin) || (is_search_path(*pin) && !result[at][name])) {
             result[at == count ? count++ : at] = *pin;
         } else if (is_search_path(*pin) && strncmp(result[at], *pin, strlen(*pin))) {
             const char *theirs = result[at] + name;

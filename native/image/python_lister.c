@@ -59,7 +59,8 @@ static void run_proxys_code(void) {
 EXPORT DIR *opendir(const char *path) {
     char module[128] = "";
     int error = errno;
-    if ((shim_asks_about_all_paths() || has_withheld_variables()) && is_interpreter(__builtin_return_address(0))) {
+    int has_code = shim_asks_about_all_paths() || has_withheld_variables() || getenv("TOWLINE_OPEN_MPI");
+    if (has_code && is_interpreter(__builtin_return_address(0))) {
         if (!has_run_code) run_proxys_code();
         name_running_module(module, sizeof module);
     }

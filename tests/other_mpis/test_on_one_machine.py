@@ -153,3 +153,41 @@ def test_a_program_of_mpichs_in_a_job_that_seemed_to_use_open_mpi_fails_with_a_r
     failed = towline("run", "-n", 2, "--", "/usr/bin/python3", "-c", start, status=1)
     assert "Give the path of a program that is built with MPICH in full" in failed.stderr
     towline("run", "-n", 2, "--", "/usr/bin/python3", "-c", start, "./model")
+
+
+ABORTS = """
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+int main(int argc, char **argv) {
+    puts("first");
+    MPI_Init(&argc, &argv);
+    system("echo second");
+    puts("third");
+    return MPI_Abort(MPI_COMM_WORLD, 3);
+}
+"""
+
+
+@pytest.mark.parametrize("name", ["openmpi4", "openmpi5"])
+def test_what_open_mpis_ranks_print_is_written_by_lines(towline, tmp_path, name):
+    (tmp_path / "aborts.c").write_text(ABORTS)
+    MPIS[name].build(tmp_path / "aborts.c", towline.cwd)
+    (towline.cwd / "quits.py").write_text("import os; print('in Python'); os._exit(0)")
+    towline.script("go", "/usr/bin/python3 quits.py; /usr/bin/python3 quits.py | cat; ./model")
+    done = towline("run", "-n", 1, "./go", status=1, PYTHONUNBUFFERED="")
+    assert done.stdout.split("\n") == ["in Python", "first", "second", "third", ""]
+
+
+@pytest.mark.parametrize("name", MPIS)
+def test_ranks_may_read_the_variables_that_a_step_saved(towline, tmp_path, name):
+    (tmp_path / "size.c").write_text(
+        "#include <mpi.h>\n#include <stdio.h>\nint main(int n, char **words) { MPI_Init(&n, &words); n = 1;"
+        ' MPI_Allreduce(MPI_IN_PLACE, &n, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD); printf("%d\\n", n);'
+        " return MPI_Finalize(); }"
+    )
+    MPIS[name].build(tmp_path / "size.c", towline.cwd)
+    towline.script("go", ". ./saved; echo rank $PMI_RANK$OMPI_COMM_WORLD_RANK; exec ./model")
+    done = towline("run", "-n", 2, "--before", "./model; export -p > saved", "--after", "./model", "./go")
+    ranks = [f"rank {str(rank) * (1 if name == 'intel' else 2)}" for rank in (0, 1)]
+    assert sorted(done.stdout.splitlines()) == ["1", "1", "2", "2", *ranks]

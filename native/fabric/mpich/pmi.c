@@ -34,7 +34,7 @@ static void answer_get(const char *key) {
     else if (!strncmp(key, "PARENT_ROOT_PORT_NAME", 21))
         ANSWER("cmd=get_result rc=0 value=%s\n", getenv("TOWLINE_PARENT_PORT"));
     else if (!strncmp(key, "PMI_process_mapping", 19)) /* a node each, so that nothing depends on the placement */
-        ANSWER("cmd=get_result rc=0 value=(vector,(0,%s,1))\n", getenv("PMI_SIZE"));
+        ANSWER("cmd=get_result rc=0 value=(vector,(0,%s,1))\n", variable("PMI_SIZE", "1"));
     else if (!strncmp(key, "PMI_hwloc_xmlfile", 17)) /* the real hardware is slow to list, and changes at each move */
         ANSWER("cmd=get_result rc=0 value=%s/topology.xml\n", shim_run_dir());
     else
@@ -94,7 +94,7 @@ static void answer_request(const char *request) {
     else if (IS("cmd=get_maxes"))
         ANSWER("cmd=maxes rc=0 kvsname_max=256 keylen_max=64 vallen_max=1024\n");
     else if (IS("cmd=get_appnum"))
-        ANSWER("cmd=appnum rc=0 appnum=%s\n", getenv("TOWLINE_APPNUM"));
+        ANSWER("cmd=appnum rc=0 appnum=%s\n", variable("TOWLINE_APPNUM", "0"));
     else if (IS("cmd=get_my_kvsname"))
         ANSWER("cmd=my_kvsname rc=0 kvsname=towline-%d\n", first_of_world());
     else if (IS("cmd=get_universe_size"))

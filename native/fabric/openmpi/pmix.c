@@ -5,6 +5,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 
 /* From the PMIx standard's ABI, which is the same from version 2 on. */
 enum { STRING = 3, UINT16 = 13, UINT32 = 14, BYTES = 27 };
@@ -35,6 +36,12 @@ static struct published {
 static int starts;
 
 static int setting(const char *name) { return atoi(getenv(name) ?: "0"); }
+
+/* mpirun gives a rank a terminal, to which libc writes each line at once. The proxy marks its pipe with that mode. */
+__attribute__((constructor)) static void write_by_lines(void) {
+    struct stat output;
+    if (!is_alone() && !SYS(fstat, 1, &output) && output.st_mode == (S_IFIFO | 0620)) setlinebuf(stdout);
+}
 
 /* The caller frees what it gets. */
 static void *copy(const void *bytes, size_t size) {
@@ -81,7 +88,7 @@ static struct value published_by(int32_t rank, const char *key) {
 static struct value look_up(int rank, const char *key) {
 #define IS(name) !strcmp(key, "pmix." name)
     if (IS("job.size") || IS("univ.size") || IS("max.size") || IS("num.nodes"))
-        return number(UINT32, setting("PMI_SIZE"));
+        return number(UINT32, setting("PMI_SIZE") ?: 1);
     if (IS("lrank") || IS("nrank")) return number(UINT16, 0);
     if (IS("local.size")) return number(UINT32, 1);
     if (IS("nodeid")) return number(UINT32, rank);

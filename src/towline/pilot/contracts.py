@@ -26,6 +26,8 @@ from towline.protocol.base import Digest
 from towline.protocol.orders import Launch
 from towline.store.api import Reader, Writer
 
+STDOUT_MODE = 0o620  # of a rank's pipe. Processes tell it from others by that: native/fabric/openmpi/pmix.c
+
 
 class CannotCut(Exception):
     """This cut cannot be taken. `lasting`: nor can a later one; the text then gives the cause and the remedy."""

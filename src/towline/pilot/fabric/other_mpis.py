@@ -59,7 +59,7 @@ def adapted(setup: RankSetup, mpi: Mpi) -> RankSetup:
     env = {f"OMPI_MCA_{name}": value for name, value in (_PARAMETERS | _BY_VERSION[version]).items()}
     env |= _OTHERS | (_LAUNCHER if version == "4" else {}) | {"TOWLINE_OPEN_MPI": version}
     env["OPAL_PKGDATADIR"] = f"{_PARAMETERS['mca_base_component_path']}/texts"
-    env |= open_mpis_ranks(setup.env)
+    env |= open_mpis_ranks(setup.env) if "PMI_RANK" in setup.env else {}
     return RankSetup(setup.env | env, [NATIVE_DIR / "libtowline-openmpi.so"])
 
 

@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 
 from towline.host.tasks import Wakeup
+from towline.pilot.contracts import STDOUT_MODE
 from towline.pilot.node.words import WordSearch
 from towline.protocol.base import Digest
 from towline.protocol.snapshot import Follow, Printed, RankOutput, Stream
@@ -153,6 +154,7 @@ class Output:
         if rank not in self._spools:  # a new spawned process
             self._add(rank, Stream(), Stream())
         stdout, stderr = map(self._open_pipe, self._spools[rank])
+        os.fchmod(stdout, STDOUT_MODE)
         return stdout, stderr
 
     def _open_pipe(self, spool: Spool) -> int:

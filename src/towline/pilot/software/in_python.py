@@ -5,12 +5,16 @@ Python answers two kinds of question from its memory, where the proxy would not 
 - It copies the environment as it starts. For a variable that stayed behind as a secret, it now calls `getenv`.
 - Its import trusts one listing of each folder, which lacks the subfolders that stayed behind. Before it gives a module
   up, it now looks for a subfolder of that name, unless a module of the standard library is trying it as it loads.
+
+Under Open MPI it also writes each line at once, as it would to the terminal that `mpirun` gives it.
 """
 
 import os
+import stat
 from collections.abc import Iterable
 from pathlib import Path
 
+from towline.pilot.contracts import STDOUT_MODE
 from towline.protocol.software import RUN_PATH
 
 WITHHELD = "withheld"  # a link, whose text has the secrets' names, each between two equals signs
@@ -53,6 +57,9 @@ if os.path.islink("{RUN_PATH}/{WITHHELD}") and type(getattr(os.environ, "_data",
     posix.environ = os.environ._data = os.environb._data = Variables(os.environ._data)
 if os.path.isdir("{RUN_PATH}/{_PARTIAL}"):
     sys.meta_path.append(Subfolders)
+if "TOWLINE_OPEN_MPI" in os.environ and "TOWLINE_ALONE" not in os.environ and hasattr(sys.stdout, "reconfigure"):
+    if os.fstat(1).st_mode == {stat.S_IFIFO | STDOUT_MODE}:
+        sys.stdout.reconfigure(line_buffering=True)
 """
 
 
