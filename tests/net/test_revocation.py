@@ -18,7 +18,7 @@ from towline.net import credentials
 from towline.net.channel import Channel
 from towline.net.handshake import Revoked
 from towline.net.network import Network
-from towline.net.revocation import MAX_REVOKED, decode_list, list_file, revocations_of
+from towline.net.revocation import MAX_REVOKED, Revocations, decode_list, list_file, revocations_of, serials_of
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
 
@@ -61,6 +61,22 @@ async def test_a_revoked_daemon_is_not_talked_to(sites):
     with pytest.raises(ConnectionError, match="store-b-0 shows has been revoked"):
         await sites.round_trip(Network(authority, PROXY))
     assert sites.callers == []
+
+
+@pytest.mark.parametrize("came_by", ["handshake", "export"])
+def test_an_export_with_an_older_list_undoes_no_revocation(sites, came_by):
+    def start():
+        return Revocations(list_file(host), host.authority.read_bytes())
+
+    home, host, lists = sites.home, copy_of(sites.home, "host"), []
+    for name in ("bob", "ann"):
+        credentials.revoke(home, [credentials.issue(home, Identity("user", name))])
+        lists.append(list_file(home).read_bytes())
+    if came_by == "export":
+        list_file(host).write_bytes(lists[1])
+    start().learn(lists[came_by == "handshake"])
+    list_file(host).write_bytes(lists[0])
+    assert start().is_revoked(ANN, next(serials_of(ANN))) and start().data == lists[1]
 
 
 def test_only_the_authoritys_own_newest_list_is_taken(sites):

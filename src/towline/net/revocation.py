@@ -7,6 +7,8 @@ to the holders that it names.
 An authority's home that is put back from a backup signs lists that lack some entries. Such a list never replaces one
 that has them. The process refuses the holders in both, until `towline revoke` has signed their union.
 
+An export from such a home also overwrites a site's list, so each home keeps a second copy, which no export has.
+
 Earlier releases drew serial numbers at random, so no list may be able to name theirs. Such a certificate is revoked
 together with the first of its holder's `serials_of`.
 """
@@ -69,18 +71,32 @@ def decode_list(data: bytes, authority: bytes) -> tuple[int, frozenset[int]]:
 class Revocations:
     def __init__(self, file: Path, authority: bytes) -> None:
         self._file, self._authority = file, authority
+        self._second_file = file.with_suffix(".kept")
         self.number, self.data, self.serials = 0, b"", frozenset[int]()
         self.highest_number = 0  # of any list that it has seen
         self.lacks_some = False  # `data` does not list all of `serials`, or has not the highest number
         self._listed = frozenset[int]()
         self.on_change: list[Callable[[], object]] = []
         self.on_meeting: list[Callable[[Identity, int], object]] = []  # with each certificate that a peer shows
+        with contextlib.suppress(OSError, ValueError):
+            self._take(self._second_file.read_bytes())
         try:
             self._take(file.read_bytes())
         except FileNotFoundError:
             pass
         except (OSError, ValueError) as error:
             raise Refusal(f"cannot use {file}: {error}. Copy it again from where `towline init` ran") from None
+        with contextlib.suppress(OSError):  # a user's home may be read-only
+            self._keep_in(self._second_file)
+
+    def _keep_in(self, file: Path) -> None:
+        """Many processes share a home, so the file may have a list that this one lacks."""
+        try:
+            number, serials = decode_list(file.read_bytes(), self._authority)
+        except (FileNotFoundError, ValueError):
+            number, serials = 0, frozenset()
+        if number < self.number and serials <= self._listed:
+            replace_file(file, self.data)
 
     def learn(self, data: bytes) -> None:
         """Raises ValueError if it is no list of this deployment."""
@@ -91,10 +107,9 @@ class Revocations:
                 with contextlib.suppress(OSError):
                     sock.shutdown(socket.SHUT_RDWR)
         try:
-            kept = Revocations(self._file, self._authority)  # many processes share a home
-            if kept.number < self.number and kept.serials <= self._listed:
-                replace_file(self._file, self.data)
-        except (OSError, Refusal) as error:
+            self._keep_in(self._file)
+            self._keep_in(self._second_file)
+        except OSError as error:
             log.warning("cannot keep the list of revoked credentials, so a restart must learn it again: %s", error)
         for tell in self.on_change:
             tell()
