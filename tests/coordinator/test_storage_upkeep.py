@@ -141,6 +141,28 @@ def test_a_checkpoint_whose_disks_come_back_is_found_again():
     assert all(scene.stores.is_whole(newest.root, site) for site in "ab")
 
 
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_last_files_with_one_copy_are_found_again_when_their_disks_come_back(fails_over):
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=500, checkpoint_every_s=1000)
+    scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 10)
+    scene.faults.strike("storage_full", "a", 1000)
+    scene.users[0].cancel(job)
+    scene.until(lambda: scene.record(job).ending)
+    root, mount = scene.record(job).ending.root, unmount(scene, "b")
+    scene.faults.strike("storage_full", "a", 0)
+    scene.until(lambda: "destroyed" in scene.story(job), step_s=1)
+    scene.wait(3 * TIMING.lease_s)
+    if fails_over:
+        restart_coordinator(scene)
+        scene.wait(3 * TIMING.lease_s)
+    assert scene.record(job).work_lost and scene.story(job).count("lost: its output was destroyed") == 1
+    assert f"towline remove {job}" in problem(scene, "a")
+    mount()
+    scene.until(lambda: scene.record(job).output == root)
+    assert not scene.record(job).work_lost and "destroyed" not in scene.record(job).reason
+
+
 @pytest.mark.parametrize("seed", range(int(os.environ.get("TOWLINE_DISK_SEEDS", 6))))
 def test_whatever_disks_seem_empty_for_a_while_all_that_had_counted_is_whole_once_they_are_back(seed):
     draw = random.Random(seed)

@@ -18,7 +18,7 @@ def follow_verdicts(context: Context, replication: Replication, job: Job) -> Non
         job.missing = []
         context.garbage_marks += 1
         context.save(job)
-    if job.holds_slots or job.candidates or job.ending:
+    if job.holds_slots or job.candidates or (job.ending and job.outcome is None):
         return
     for checkpoint in [each for each in job.missing if replication.holders(each.root)]:
         kept = sorted([*job.kept, checkpoint], key=lambda each: each.number)

@@ -7,6 +7,7 @@
 - Every job ends in `end`, which says in the reason if work is left unsaved. Files that have only one copy by then are
   not shown, but they are kept, and become the job's output if they ever get their second. So do files whose report
   comes after the end, from a site that was out of reach: the run stays open for those, as for a job that goes on.
+  So do files that no store could find, if their disk comes back.
 """
 
 import re
@@ -158,16 +159,26 @@ class Outcomes:
             job.output = ending.root
             self._conclude(job, ending)
         elif copying.lost:
-            self.drop_ending(job)
-            context.narrate(job, "lost", why := f"its output was destroyed before it could count: {copying.lost}")
-            if job.outcome:
-                job.reason = (job.reason or "").removesuffix(_KEPT)
-            elif ending.failure is not None:
-                self._conclude(job, ending, unsaved=why)
-            elif job.halting:
-                self.end(job, job.halting.outcome, job.halting.reason, unsaved=why)
+            self._note_loss(job, ending, copying)
         elif job.outcome is None and ending.failure is not None and (unsaved := self.overdue(job)):
             self._conclude(job, ending, unsaved=unsaved)
+
+    def _note_loss(self, job: Job, ending: Ending, copying: Copying) -> None:
+        """A job that will not run again goes on looking for its files, since a disk may only be unmounted."""
+        copying.may_return = True
+        if ending.is_missing:
+            return
+        ending.is_missing = True
+        self._context.garbage_marks += 1  # so that `sites` says what is kept for them
+        self._context.narrate(job, "lost", why := f"its output was destroyed before it could count: {copying.lost}")
+        if ending.failure is not None and job.outcome is None:
+            self._conclude(job, ending, unsaved=why)
+        elif job.halting:
+            self.end(job, job.halting.outcome, job.halting.reason, unsaved=why)
+        if job.outcome:
+            job.reason = (job.reason or "").removesuffix(_KEPT)
+        else:
+            self.drop_ending(job)
 
     def overdue(self, job: Job) -> str | None:
         """Why the job's end should wait no longer for its files. An exit waits for as long as they are in reach."""

@@ -135,6 +135,7 @@ class Ending(Record):
     exited_at: float
     halted: bool = False  # the program was stopped short, and these are its files as they stood
     remark: str = ""  # as in `Exited`
+    is_missing: bool = False  # the stores have once said that they have no whole copy
 
 
 class Halting(Record):

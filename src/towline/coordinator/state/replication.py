@@ -74,6 +74,7 @@ class Copying:
     afresh: bool = False  # for an output, which no later checkpoint will check again
     durable: bool = False
     lost: str | None = None  # why it can never become durable
+    may_return: bool = False  # once it is lost, it is looked for again every lease
     inexplicable_since_s: float | None = None  # stuck and whole nowhere, although the stores are well
     trouble: str | None = None
 
@@ -290,6 +291,11 @@ class Replication:
 
     def tick(self) -> None:
         for copying in list(self.active):
+            if (
+                copying.may_return
+                and self._context.now_s > max(copying.tried_s.values()) + self._context.timing.lease_s
+            ):
+                copying.lost, copying.may_return = None, False
             self._step(copying)
 
     def _step(self, copying: Copying) -> None:

@@ -191,7 +191,12 @@ class StoreMaintenance:
     def _explain_kept_garbage(self, storage: Storage, result: Collected) -> None:
         tables, missed = self._context.tables, set(result.missed)
         jobs = tables.jobs.values() if missed else ()
-        owners = [job for job in jobs if missed.intersection(counted_roots(job, tables.specs[job.id]))]
+        owners = [
+            job
+            for job in jobs
+            if missed.intersection(counted_roots(job, tables.specs[job.id]))
+            or (job.ending and job.ending.is_missing and job.ending.root in missed)
+        ]
         ruined = [job.id for job in owners if job.output is None or job.output in missed]
         storage.notices.pop("garbage", None)
         if result.obstacle:
