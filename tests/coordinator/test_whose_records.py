@@ -392,3 +392,35 @@ async def test_no_term_begins_on_a_disk_from_before_the_deployment_had_replicas(
     await serve_with_replicas(stores, "abc")
     with pytest.raises(Deposed, match=r"before the deployment had several coordinators.*undo the edit"):
         await use_disk(stores, "first")
+
+
+@pytest.mark.parametrize("put_back", ["its own disk", "a mirror", "a mirror, while it leads"])
+async def test_records_that_have_halted_give_way_to_the_newest_disk_however_many_terms_they_have_had(stores, put_back):
+    def open_disk(name):
+        return MirroredStore(SqliteStore(stores.home.path / name), stores.network("coordinator", "a"))
+
+    async def write(store, terms, **meta):
+        await (term := await store.campaign(terms)).replicated()
+        await term.commit({META_KEY: encode(Meta(id="real", is_id_lasting=True, **meta))})
+        while any(mirror.revision < term._lineage.revision for mirror in term._mirrors):
+            await asyncio.sleep(0.01)
+        return term
+
+    await write(store := open_disk("newest"), 0, next_job=3)
+    await store.close()
+    await swap_disks(stores, "abc", lambda path: path.rename(path.with_suffix(".newest")))
+    term = await write(store := open_disk("backup"), 9, next_job=2, behind="users were told of more")
+    if put_back != "a mirror, while it leads":
+        await store.close()
+        store = open_disk("newest" if put_back == "its own disk" else "backup")
+    stores.closing(store)
+    if put_back != "its own disk":
+        await swap_disks(stores, "c", lambda path: (shutil.rmtree(path), path.with_suffix(".newest").rename(path)))
+    if put_back != "a mirror, while it leads":
+        term = await store.campaign()
+    while read_meta(await term.load()).behind:  # a term may begin before that store has answered
+        await asyncio.wait_for(term.ended(), 60)
+        await term.resign()
+        term = await store.campaign()
+    assert read_meta(await term.load()).next_job == 3
+    await term.replicated()

@@ -11,6 +11,8 @@ import uvloop
 from towline.coordinator.control.api import Deposed
 from towline.coordinator.control.etcd import open_etcd
 from towline.coordinator.control.etcd.client import EtcdError
+from towline.coordinator.state.records import Meta
+from towline.coordinator.state.tables import META_KEY, encode
 from towline.host.home import Home
 from towline.host.log import log_to_stderr
 
@@ -36,6 +38,8 @@ async def main():
             raise Deposed("never led")
         if verb == "commit":
             await term.commit({key: value and value.encode() for key, value in changes.items()})
+        elif verb == "meta":
+            await term.commit({META_KEY: encode(Meta(**changes))})
         elif verb == "fill":
             await term.commit({f"bulk/{number}": b"x" * size for number in range(count)})
         elif verb == "work":
@@ -45,7 +49,8 @@ async def main():
             await term.confirm()
         elif verb == "load":
             return {
-                key: value.decode() if len(value) < 100 else len(value) for key, value in (await term.load()).items()
+                key: value.decode(errors="replace") if len(value) < 100 else len(value)
+                for key, value in (await term.load()).items()
             }
         else:
             await term.confirm()

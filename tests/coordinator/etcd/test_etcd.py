@@ -21,6 +21,7 @@ from towline.coordinator.control.etcd.client import EtcdError, Position
 from towline.coordinator.control.etcd.member import choose_founder
 from towline.coordinator.control.etcd.peers import MemberStatus
 from towline.coordinator.control.etcd.process import running_etcd
+from towline.coordinator.control.standing import Standing
 from towline.net import credentials
 from towline.net.handshake import Request
 from towline.net.network import Network
@@ -225,6 +226,32 @@ async def test_an_older_disk_that_says_they_were_a_pair_is_not_believed(cluster,
     assert await cluster.insist("load") == {"first": "yes", "second": "yes"}
 
 
+async def test_true_disks_that_come_back_one_by_one_replace_records_that_have_halted(cluster, tmp_path):
+    await cluster.insist("meta", changes={"next_job": 2, "id": "real"})
+    await cluster.insist("commit", changes={"job": "1"})
+    await cluster.kill(0, 1, 2)
+    for index in range(3):
+        cluster.disk(index).rename(tmp_path / f"true-{index}")
+    await cluster.start(0, 1, 2)
+    await cluster.insist("meta", changes={"behind": "a store belongs to other records", "lost_id": "real"})
+    for _ in range(2):  # which gains them terms
+        await cluster.kill(leader := await cluster.settled())
+        await cluster.start(leader)
+    await cluster.settled()
+    halted_term = await cluster.insist("confirm")
+    for index in (2, 1):
+        await cluster.kill(index)
+        shutil.rmtree(cluster.disk(index))
+        (tmp_path / f"true-{index}").rename(cluster.disk(index))
+        await cluster.start(index)
+        async with asyncio.timeout(90):
+            while index == 2 and "it does not join" not in (cluster.home.path / "replica-2.log").read_text():
+                assert not await cluster.ask(2, "votes")
+                await asyncio.sleep(0.1)
+    await cluster.settled()
+    assert (await cluster.insist("load"))["job"] == "1" and await cluster.insist("confirm") > halted_term
+
+
 async def etcds_answer(cluster, identity):
     context = ssl.create_default_context(cafile=cluster.home.authority)
     context.load_cert_chain(cluster.home.credential(identity))
@@ -284,6 +311,20 @@ def test_a_cold_start_needs_everyone_and_enough_readable_disks():
     assert founder(waiting(0, False), waiting(0, False), waiting(3)) is None
     assert founder(None, waiting(3), waiting(3)) is None
     assert founder(MemberStatus(state="voting"), waiting(3), waiting(3)) is None
+
+
+def test_halted_records_give_way_only_to_the_deployments_own_that_have_got_further():
+    def founder(standing, halted=True):
+        ours = Standing(progress=(2, 10), id="real", is_halted=halted, related_ids=["real"])
+        disks = [(Position(9), ours), (Position(3), standing), (Position(), None)]
+        return choose_founder(
+            {i: MemberStatus(state="waiting", position=p, standing=s) for i, (p, s) in enumerate(disks)}
+        )
+
+    assert founder(Standing(progress=(2, 11), id="real")) == 1
+    assert founder(Standing(progress=(2, 11), id="real"), halted=False) == 0
+    assert founder(Standing(progress=(2, 10), id="real")) == 0
+    assert founder(Standing(progress=(9, 99), id="other")) == 0
 
 
 def test_two_start_cold_only_if_one_bad_disk_cannot_have_made_them_a_pair():

@@ -10,6 +10,7 @@ with one site, all are.
   number. It then holds all that was ever replicated, and no other proven term has its number. If the records were
   last proven at another site, or never, other mirrors may have been their witnesses, so all must answer.
 - Records are ranked by their newest proven commit. So what an unproven term adds never hides a replicated commit.
+- But records that have halted never replace a copy that has got further: see `standing.py`.
 - A copy is checked against its checksum before it is used or passed on. A damaged one counts as empty, and with a
   damaged disk no term begins until a mirror has intact records. Mirrors are written afresh every few hours, so that
   damage does not wait in one unseen.
@@ -36,6 +37,7 @@ from towline.coordinator.control.api import Changes, ControlStore, Deposed, Term
 from towline.coordinator.control.checksum import Damaged
 from towline.coordinator.control.lineage import LINEAGE_KEY, CheckedRecords, Lineage, check_records
 from towline.coordinator.control.mirror import Claim, Mirror, ask_claim, read_all
+from towline.coordinator.control.standing import Standing
 from towline.coordinator.state.tables import META_KEY, read_meta
 from towline.host.backoff import growing_waits
 from towline.host.tasks import cancel_all
@@ -56,6 +58,23 @@ def _lasting_id(records: Changes) -> str:
     return meta.id if meta.is_id_lasting else ""
 
 
+async def _holds_more(server: Server, lineage: Lineage, standing: Standing) -> bool:
+    """Whether records of that standing give way to the mirror's. Only halted ones ever do, so it is seldom read."""
+    if standing.is_halted and lineage.revision:
+        with contextlib.suppress(Damaged):
+            return standing.gives_way_to(Standing.of((await read_all(server, lineage)).records))
+    return False
+
+
+async def _outdone(best: CheckedRecords, mirrors: dict[Server, Lineage], own: CheckedRecords | None) -> set[Lineage]:
+    """If the best copy by rank gives way to some others, returns it and all the rest."""
+    standing = Standing.of(best.records)
+    further = {lineage for server, lineage in mirrors.items() if await _holds_more(server, lineage, standing)}
+    if own and standing.gives_way_to(Standing.of(own.records)):
+        further.add(own.lineage)
+    return {*mirrors.values(), own.lineage if own else Lineage()} - further if further else set()
+
+
 @dataclass
 class _Distrust:
     """The mirrors whose claims are worthless."""
@@ -64,6 +83,7 @@ class _Distrust:
     consent: Path | None  # if this file exists, records from under another authority are this deployment's
     damaged: set[Server] = field(default_factory=set)
     strangers: set[Lineage] = field(default_factory=set)  # of foreign records on servers that remember no id
+    outdone: set[Lineage] = field(default_factory=set)  # halted records that give way, and copies that are no better
     replicas_terms: dict[str, int] = field(default_factory=dict)  # by the records' id
 
     async def ask(self, server: Server) -> Claim:
@@ -85,7 +105,10 @@ class _Distrust:
             return Lineage()
         if claim.lineage.term < (replicas_term := self.replicas_terms.get(claim.records_id, 0)):
             return Lineage(term=replicas_term)
-        return Lineage(term=claim.lineage.term) if server in self.damaged else claim.lineage
+        return Lineage(term=claim.lineage.term) if server in self.damaged else self.unless_outdone(claim.lineage)
+
+    def unless_outdone(self, lineage: Lineage) -> Lineage:
+        return Lineage(term=lineage.term) if lineage in self.outdone else lineage
 
     def require_one_owner(self, claims: dict[Server, Claim]) -> None:
         if all(map(self.is_foreign, claims.values())):
@@ -151,8 +174,8 @@ class MirroredStore:
 
     async def _find_better(self, own: CheckedRecords | None, distrust: _Distrust) -> tuple[CheckedRecords | None, int]:
         """Returns intact records that are better than the disk's, and the highest term seen."""
-        own_lineage = own.lineage if own else Lineage()
         while True:
+            own_lineage = distrust.unless_outdone(own.lineage) if own else Lineage()
             found = await self._survey(own is not None and not own.records, distrust)
             if own_lineage.term < distrust.replicas_terms.get(distrust.own_id, 0):
                 raise Deposed(
@@ -163,6 +186,9 @@ class MirroredStore:
             highest_term = max(lineage.term for lineage in found.values())
             best, lineage = max(found.items(), key=lambda item: item[1].rank)
             if lineage.rank <= own_lineage.rank:
+                if own and (outdone := await _outdone(own, found, own)):
+                    distrust.outdone |= outdone
+                    continue
                 return None, highest_term
             try:
                 better = await read_all(best, lineage)
@@ -172,6 +198,9 @@ class MirroredStore:
                 continue
             if distrust.own_id not in ("", read_meta(better.records).id):
                 distrust.strangers.add(lineage)
+                continue
+            if outdone := await _outdone(better, found, own):
+                distrust.outdone |= outdone
                 continue
             log.warning(
                 "this disk was at revision %d; catching up to %d from %s", own_lineage.revision, lineage.revision, best
@@ -243,6 +272,7 @@ class MirroredTerm:
         self._local, self._wait_s = local, wait_s
         self._first = self._lineage = first = current.lineage
         self._checksum, self._distrust = current.checksum, distrust
+        self._standing = Standing.of(current.records)
         self._is_proven = False
         self._first_proven = math.inf  # the revision of the term's first commit after it was proven
         self._overtaken = asyncio.Event()
@@ -287,6 +317,8 @@ class MirroredTerm:
 
     async def commit(self, changes: Changes) -> None:
         await self._write(changes)
+        if META_KEY in changes:
+            self._standing = Standing.of(changes)
         if META_KEY in changes and not self._distrust.own_id:
             self._distrust.own_id = _lasting_id(changes)
         await self._mirrored()
@@ -382,6 +414,8 @@ class MirroredTerm:
                         await news.wait()
 
     async def _bring_up(self, mirror: Mirror) -> None:
+        if self._standing.is_halted and (await ask_claim(mirror.server)).lineage.term != self.number:
+            mirror.restart(None)  # its newest disk may be back, and an update checks only the revision
         if not mirror.heard or mirror.base is None:  # it is a waste to load everything for one that is away
             claim = await self._distrust.ask(mirror.server)
             if self._distrust.awaits_consent(claim):
@@ -393,6 +427,8 @@ class MirroredTerm:
             held = self._distrust.lineage(mirror.server, claim)
             if held.proven > self._lineage.proven or (held.term >= self.number and not mirror.heard):
                 raise StoreError(f"it holds term {held.term}, revision {held.revision}", "fenced")
+            if await _holds_more(mirror.server, held, self._standing):
+                raise StoreError("it holds records that have got further than these halted ones", "fenced")
             # Two unproven terms may share a number, so equal marks do not always mean equal records.
             if held != self._first or not 0 < held.proven[0] == held.term:
                 mirror.restart(None)

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from towline.coordinator.control.etcd.client import Etcd, EtcdError
+from towline.coordinator.control.standing import Standing
 from towline.net.channel import Channel
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
@@ -66,7 +67,7 @@ class Admission:
             if are_the_pair(await self._etcd.members()) == [True, True]:
                 await self._etcd.set_pair(pair, revision)
 
-    async def admit(self, channel: Channel) -> dict[str, str]:
+    async def admit(self, channel: Channel, standing: Standing | None) -> dict[str, str]:
         if self._is_busy:
             raise Refusal("another replica is joining", "busy")
         applicant = self._applicant = _Applicant(channel)
@@ -74,7 +75,9 @@ class Admission:
         name, url = member_name(index), peer_url(self._deployment, index)
         async with self._changing:
             await self._etcd.barrier()  # every earlier change of members has then been applied here
-            await self._etcd.contents()  # the applicant may be sent this member's own data, so check it first
+            contents = await self._etcd.contents()  # the applicant may be sent this member's data, so check it first
+            if Standing.of(contents.records).gives_way_to(standing):
+                raise Refusal("the others' records have halted, and this disk's have got further", "behind")
             members = await self._etcd.members()
             staying = [m for m in members if not (m.isLearner or m.name == name or url in m.peerURLs)]
             voters = [member for member in members if not member.isLearner]

@@ -10,6 +10,9 @@ votes again, and the replica starts a new one in one of three ways:
 - Two of three replicas do the same if they were the only members when they stopped, provided that the evidence for this
   holds even if one of their disks is lost or older.
 
+A replica does not join a quorum whose records have halted and give way to its own (`standing.py`). It waits, so once a
+majority has its true disks back, the cluster starts cold from those.
+
 A member whose records do not match their checksum stops, and its disk counts as unreadable. Each checks its records
 when it has joined, before it lets another copy them, and every hour.
 """
@@ -32,6 +35,7 @@ from towline.coordinator.control.etcd.revoked import RevokedList
 from towline.coordinator.control.etcd.room import keep_room
 from towline.coordinator.control.etcd.salvage import MEMBER, ReplicaDisk, Salvage
 from towline.coordinator.control.etcd.writes import split
+from towline.coordinator.control.standing import Standing
 from towline.host.clock import now_s
 from towline.net.network import Network
 from towline.protocol.base import Refusal
@@ -56,7 +60,9 @@ def choose_founder(statuses: Mapping[int, MemberStatus | None]) -> int | None:
             return None  # what cannot be read may hold the only copy of a write
     elif len(present) != 2 or sum(map(bool, statuses.values())) != 2 or not any(_vouches(i, present) for i in present):
         return None
-    return max(present, key=lambda index: (present[index].position.place, -index))
+    standings = [status.standing for status in present.values()]
+    fit = [index for index, s in present.items() if not (s.standing and any(map(s.standing.gives_way_to, standings)))]
+    return max(fit, key=lambda index: (present[index].position.place, -index))
 
 
 def _vouches(index: int, present: Mapping[int, MemberStatus]) -> bool:
@@ -83,7 +89,9 @@ class Member:
         self.status = MemberStatus()
         self.etcd: Etcd | None = None  # set while the member votes
         self.admission: Admission | None = None
+        self.highest_term = 0  # on any waiting replica's disk. Stores may have seen it, even if its records gave way
         self._is_firsthand = False
+        self._holds_out_until_s = 0.0
         self._revoked = RevokedList(directory, network.credential.revocations)
 
     async def run(self) -> None:
@@ -113,14 +121,19 @@ class Member:
             if self.status.state != "waiting":
                 wait_id = secrets.token_hex(8)
                 self.status = MemberStatus(
-                    state="waiting", wait_id=wait_id, position=salvage.position, readable=readable
+                    state="waiting",
+                    wait_id=wait_id,
+                    position=salvage.position,
+                    standing=salvage.standing,
+                    readable=readable,
                 )
                 if self._index in (pair := self._disk.pair()):
                     self.status.partner, self.status.is_firsthand = sum(pair) - self._index, self._is_firsthand
             await asyncio.sleep(POLL_EVERY_S)
             seen = {peer.index: peer.status for peer in self.peers}
+            self.highest_term = max([self.highest_term, *(s.position.term for s in (self.status, *seen.values()) if s)])
             if leader := next((peer for peer in self.peers if peer.status and peer.status.leads_etcd), None):
-                if etcd := await self._join(stack, leader):
+                if now_s() > self._holds_out_until_s and (etcd := await self._join(stack, leader, salvage.standing)):
                     return etcd
             elif choose_founder(seen | {self._index: self.status}) == self._index:
                 self.status = MemberStatus(state="founding")
@@ -147,13 +160,16 @@ class Member:
         await etcd.retry(etcd.health, CATCH_UP_LIMIT_S)
         return etcd
 
-    async def _join(self, stack: contextlib.AsyncExitStack, leader: Peer) -> Etcd | None:
+    async def _join(self, stack: contextlib.AsyncExitStack, leader: Peer, standing: Standing) -> Etcd | None:
         self.status = MemberStatus()
         with contextlib.closing(await leader.connect()) as channel:
             try:
-                members = await channel.call(Admit(), dict[str, str])
+                members = await channel.call(Admit(standing=standing), dict[str, str])
             except Refusal as refusal:
                 log.debug("not admitted: %s", refusal)
+                if refusal.code == "behind":
+                    log.warning("it does not join: %s. Put back the other replicas' disks too", refusal)
+                    self._holds_out_until_s = now_s() + _COMPLAIN_EVERY_S
                 return None
             starting = asyncio.ensure_future(self._start(stack, members, None))
             leaderless = asyncio.ensure_future(self._until_leaderless())

@@ -5,6 +5,7 @@ import contextlib
 from typing import Literal
 
 from towline.coordinator.control.etcd.client import Position
+from towline.coordinator.control.standing import Standing
 from towline.host.clock import now_s
 from towline.net.channel import Channel
 from towline.net.handshake import Request
@@ -27,6 +28,7 @@ class MemberStatus(Record):
     state: Literal["joining", "waiting", "founding", "voting"] = "joining"
     wait_id: str = ""  # new for each time that it waits
     position: Position = Position()  # while waiting: of the newest records on its disk
+    standing: Standing | None = None  # while waiting: of those records. Earlier releases give none
     readable: bool = True  # while waiting: whether that is all that its disk holds
     partner: int | None = None  # while waiting: its disk says that it and this replica were the only members
     is_firsthand: bool = False  # while waiting: that member ran in this very process, so the disk is no older copy
@@ -51,8 +53,11 @@ class Consent(Message):
 class Admit(Message):
     """To etcd's leader. -> dict[str, str]: the members' peer URLs by name, with the caller as a fresh learner.
 
-    No other replica is admitted until the connection ends.
+    No other replica is admitted until the connection ends. The refusal `behind` means that the cluster's records give
+    way to the caller's.
     """
+
+    standing: Standing | None = None  # of the records on its disk
 
 
 class Promote(Message):

@@ -20,6 +20,7 @@ from blake3 import blake3
 
 from towline.coordinator.control.etcd.client import EtcdError, Position
 from towline.coordinator.control.etcd.process import running_etcd, was_only_a_learner
+from towline.coordinator.control.standing import Standing
 from towline.host.disk import replace_file, sync_directory
 from towline.protocol.versions import check_version
 
@@ -34,6 +35,15 @@ log = logging.getLogger(__name__)
 class Salvage(msgspec.Struct):
     position: Position = Position()
     records: dict[str, bytes] = {}
+
+    @property
+    def standing(self) -> Standing:
+        return Standing.of(self.records)
+
+    def is_newer_than(self, other: "Salvage") -> bool:
+        if other.standing.gives_way_to(self.standing):
+            return True
+        return self.position.place > other.position.place and not self.standing.gives_way_to(other.standing)
 
 
 class ReplicaDisk:
@@ -124,7 +134,7 @@ class ReplicaDisk:
             whole = False
         if self._unread.exists():
             try:
-                if (found := await self._read_unread()).position.place > newest.position.place:
+                if (found := await self._read_unread()).is_newer_than(newest):
                     await asyncio.to_thread(self._save, newest := found)
                 await asyncio.to_thread(self._discard, self._unread)
             except (OSError, EtcdError) as error:

@@ -132,7 +132,10 @@ class EtcdStore:
         if not (admission := self._member.admission):
             raise Refusal("its member does not vote")
         try:
-            return await (admission.admit(channel) if isinstance(request, Admit) else admission.promote(channel))
+            if isinstance(request, Admit):
+                return await admission.admit(channel, request.standing)
+            await admission.promote(channel)
+            return None
         except EtcdError as error:
             raise Refusal(str(error)) from None
 
@@ -171,7 +174,7 @@ class EtcdStore:
         if any(s and s.leads for s in await asyncio.gather(*(p.ask() for p in self._member.peers if p.status))):
             return None
         last = old or Position()
-        new = last.in_term(max(last.term, above) + 1, secrets.token_hex(8))
+        new = last.in_term(max(last.term, above, self._member.highest_term) + 1, secrets.token_hex(8))
         self._claiming = True
         try:
             return new if await write(etcd, old, new, {}) else None
