@@ -221,6 +221,24 @@ async def test_a_root_that_no_site_has_keeps_all_that_it_may_have_named_and_noth
     assert stores.blobs("b") == []
 
 
+async def test_files_that_come_back_while_a_root_is_missed_are_kept_for_it(stores, tmp_path):
+    """As when a server had a wrong `s3_url`, and the one with the manifest still has."""
+    client, admin, keep = stores.client("b"), stores.admin(), keeping([Stored(root="0" * 64, sites=[])])
+    await write(client, "b")
+    files = stores.blobs("b")
+    for number, file in enumerate(files):
+        file.rename(tmp_path / f"away-{number}")
+    await admin.collect("b", keep)
+    for number, file in enumerate(files):
+        file.parent.mkdir(exist_ok=True)
+        (tmp_path / f"away-{number}").rename(file)
+    for _ in range(3):  # the first takes them in
+        await admin.collect("b", keep)
+    assert stores.blobs("b") == files != []
+    await admin.collect("b", keeping())
+    assert stores.blobs("b") == []
+
+
 @pytest.mark.parametrize("change", [{"version": 2}, {"packs": b"x" * 32}], ids=["version", "field"])
 async def test_a_newer_releases_manifest_stops_collection_and_is_neither_lost_nor_durable(stores, change):
     admin, (_, chunks) = stores.admin(), await write(stores.client("a"), "a")

@@ -4,13 +4,15 @@ A chunk is deleted only if no root was marked as reaching it, no listed hold has
 the collection began.
 
 A root with a manifest that no site can find may have named anything. So all the chunks that were here when it was
-first missed stay for as long as it must be kept. Row numbers only grow, so one number for each such root says which.
+first missed stay for as long as it must be kept. A row keeps its number, so one for each such root says which.
+Files that come back get new rows, although they may be far older, so the numbers are then taken afresh.
 
 Most roots last: inputs, and the outputs of ended jobs. What they reach is marked once, and a sweep of the recent
 chunks then leaves it alone. The recent chunks are known only in memory, so after a restart a whole sweep comes first.
 """
 
 import asyncio
+import contextlib
 import logging
 import secrets
 import sqlite3
@@ -67,6 +69,19 @@ class Collector:
     def note_lost(self) -> None:
         """A lasting chunk that is lost and written again needs a new mark."""
         self._has_lost_chunks = True
+
+    @contextlib.asynccontextmanager
+    async def adopting(self) -> AsyncIterator[None]:
+        """For indexing files that were found on the disk. The first step is for a crash, the last for a sweep."""
+        await self._forget_missed()
+        try:
+            yield
+        finally:
+            await self._forget_missed()
+
+    async def _forget_missed(self, but: Sequence[str] = ()) -> None:
+        if keys := [key for key in self._index.facts if key.startswith(_MISSED) and key not in but]:
+            await self._index.forget(keys)
 
     def touch(self, digests: Sequence[Digest], hold: Hold | None) -> None:
         if self._current:
@@ -132,9 +147,8 @@ class Collector:
     async def _spare_for(self, missed_roots: Iterable[Digest]) -> int:
         """Returns the highest row number that one of these roots may have named."""
         index, keys = self._index, [_MISSED + root for root in sorted(missed_roots)]
-        if found_again := [key for key in index.facts if key.startswith(_MISSED) and key not in keys]:
-            await index.forget(found_again)
-        if new := [key for key in keys if key not in index.facts]:
+        await self._forget_missed(but=keys)
+        while new := [key for key in keys if key not in index.facts]:
             [(highest,)] = await asyncio.to_thread(index.query, "SELECT coalesce(max(rowid), 0) FROM chunks")
             await asyncio.gather(*(index.put_fact(key, highest, frees_room=True) for key in new))
         return max((index.facts[key] for key in keys), default=0)

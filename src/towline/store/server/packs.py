@@ -160,7 +160,8 @@ class Packs:
                 return False
             raise
         await self._off_loop(self._files.adopt, [pack])
-        await self.index(pack, places, size_bytes, stamp, None)
+        async with self._store.collector.adopting():
+            await self.index(pack, places, size_bytes, stamp, None)
         return True
 
     async def _known(self, directory: str = "") -> dict[str, int]:

@@ -25,7 +25,8 @@ async def reconcile(store: ChunkStore, *, verify: bool = True) -> None:
     with table.changing_files([row.digest for row in strays]):
         for batch in batches(strays, _ADOPTED_AT_ONCE):
             await table.off_loop(store.blobs.adopt, [row.blob for row in batch])
-            await store.insert(list(batch), None, proven=False)
+            async with store.collector.adopting():
+                await store.insert(list(batch), None, proven=False)
     if unlisted and COVERS_DISK not in store.index.facts:  # a new index knows nothing of what lies there
         raise StoreError(f"the folder chunks/{unlisted[0]} cannot be listed")
     await store.packs.note_listing(pack_names)
