@@ -20,6 +20,7 @@ Suspected bugs that had no case, and what became of each.
 | A failed attempt with retries left waits to store its files | [retry-waits-for-discarded-files](bugs/retry-waits-for-discarded-files.md) |
 | A member that waits for room keeps its turn | [member-without-room-keeps-its-turn](bugs/member-without-room-keeps-its-turn.md) |
 | From one coordinator to three and back | [old-mirror-revives-given-up-jobs](bugs/old-mirror-revives-given-up-jobs.md) |
+| With a coordinator of `7f5d46f`, `why` does not name the older side | [why-promises-a-refused-start](bugs/why-promises-a-refused-start.md) |
 | The log's advice before `adopt-records` | [log-advises-emptying-the-last-copy](bugs/log-advises-emptying-the-last-copy.md) |
 | A refused output drops other jobs' older checkpoints | [refused-output-drops-checkpoints-in-vain](bugs/refused-output-drops-checkpoints-in-vain.md) |
 | SIGILL at a site that lacks an instruction | [older-site-fails-job-with-sigill](bugs/older-site-fails-job-with-sigill.md) |
@@ -52,7 +53,6 @@ Suspected bugs that had no case, and what became of each.
 | A new leader's scheduler is not told of released pilots, so it may exceed `max_pilots` | The agent counts every pilot until the queue has let go of it, and holds the submission back. |
 | A site whose provider was removed keeps using its pilots | No job is placed at a site without a provider, and its agent does not start. Its pilots end after `orphan_s`. |
 | A site is taken for full only after four times `patience_s`, however short its waits | Meant: a pool that grants within a second would count as full after any hiccup. The manual now says so. |
-| With a coordinator of `7f5d46f` and new pilots, `why` does not name the older side | That text is the old coordinator's. The pilot gives the cause when it refuses the launch. |
 
 ## Not tried
 

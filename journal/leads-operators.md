@@ -27,6 +27,5 @@ those moves, but would keep a job on a bad link for its whole run when another p
 
 ## Not tried
 
-Under a coordinator of `7f5d46f` with newer pilots, `why` was seen to promise a start and not to name the older side. That text is the old release's.
 A `before` step whose helper keeps its stdout open holds the ranks back while `status`
-says `running`. A third site's cached inputs were not freed for an output that waited for room, on `7f5d46f` too.
+says `running`.

@@ -15,7 +15,7 @@ from towline.client.job import Job
 from towline.client.members import Member, expand
 from towline.client.names import find_ids, find_jobs, listed, read_words
 from towline.client.output import Line, Restart
-from towline.client.releases import require_level
+from towline.client.releases import require_level, with_refused_launch
 from towline.client.session import Session, default_home, find_person
 from towline.host.home import Home
 from towline.host.tasks import batches
@@ -312,7 +312,7 @@ class Client:
         return self._call(api.GetStory(id=str(job)), list[StoryLine])
 
     def why(self, job: JobId) -> str:
-        return self._call(api.Explain(id=str(job)), str)
+        return with_refused_launch(self._call(api.Explain(id=str(job)), str), self.story(job))
 
     def usage(self, since: datetime.date | None = None) -> list[api.SlotHours]:
         """Slot-hours by user, project and site, counted from the UTC day `since`."""

@@ -8,8 +8,8 @@ from collections.abc import Sequence
 
 from towline.protocol.api import UploadPlan
 from towline.protocol.base import Refusal
-from towline.protocol.jobs import JobSpec
-from towline.protocol.levels import FIRST_LEVEL
+from towline.protocol.jobs import JobSpec, StoryLine
+from towline.protocol.levels import FIRST_LEVEL, PILOT_IS_NEWER
 
 
 def newer_options(spec: JobSpec) -> list[str]:
@@ -25,6 +25,13 @@ def newer_options(spec: JobSpec) -> list[str]:
         "a program's own cores or memory": any(p.cores_per_rank or p.memory_per_rank_bytes for p in spec.programs),
     }
     return [what for what, value in asked.items() if value]
+
+
+def with_refused_launch(explanation: str, story: Sequence[StoryLine]) -> str:
+    """A coordinator of `7f5d46f` promises a start on pilots that refuse it for its age, and tells only the story."""
+    if story and PILOT_IS_NEWER in (last := story[-1].text) and PILOT_IS_NEWER not in explanation:
+        return f"{explanation}\nBut its last launch was refused: {last}"
+    return explanation
 
 
 def require_level(plan: UploadPlan, options: Sequence[str]) -> None:
