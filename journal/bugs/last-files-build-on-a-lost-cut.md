@@ -9,6 +9,6 @@ Found by a model testing the core. After one wiped disk, a later failure or canc
 
 Passing the coordinator's knowledge on would miss that case. Writing every output whole would store most long jobs' files twice. Both were only reasoned through.
 
-**Cost.** One request for 256 such chunks at a job's end.
+**Cost.** One request for 4,096 such chunks at a job's end.
 
 **Test.** `tests/pilot/test_moves.py`, `test_the_output_does_not_build_on_a_cut_that_the_store_has_lost`.

@@ -11,6 +11,8 @@ enum { SHIELDED_COUNT = sizeof SHIELDED / sizeof *SHIELDED, FIRST_STAND_IN = _NS
  * layout.py. */
 enum { SENDER_IS_FIXED = 0x546f776c };
 
+enum { TWIN_WITHIN_NS = 1000000 };
+
 static TLS volatile unsigned lasting_interruptions;
 static struct sigaction program_actions[_NSIG];
 
@@ -88,6 +90,34 @@ static void put_off(int signal, siginfo_t *info, ucontext_t *frame, struct sigac
     frame->uc_sigmask.__val[0] = -1, errno = error;
 }
 
+/* Linux merges a signal with one that is pending, but queues the stand-ins. It never merges a timer's. */
+static void drop_pending_copies(int signal) {
+    unsigned long set = BIT(signal);
+    siginfo_t info;
+    while (signal >= FIRST_STAND_IN && SYS(rt_sigtimedwait, &set, &info, &(struct timespec){0}, sizeof set) > 0) {
+        if (info.si_code == SI_USER || info.si_code == SI_TKILL) continue;
+        SYS(rt_tgsigqueueinfo, SYS(getpid), SYS(gettid), signal, &info);
+        return;
+    }
+}
+
+/* `timeout` signals its child and then its group, and may share the child's core. So another process's signal waits a
+ * moment for its twin, which may reach another thread. Returns whether this one is that twin. */
+static int merge_copies(int signal, const siginfo_t *info) {
+    static _Atomic int waits_in[SHIELDED_COUNT]; /* a pid, so that it does not hold for a child of fork */
+    if (signal < FIRST_STAND_IN || !shim_active()) return 0;
+    int pid = SYS(getpid), waits = info->si_code == SI_USER && info->si_pid != pid;
+    unsigned long mask = block_signals();
+    int is_twin = waits && atomic_exchange(&waits_in[signal - FIRST_STAND_IN], pid) == pid;
+    if (waits && !is_twin) {
+        SYS(nanosleep, &((struct timespec){0, TWIN_WITHIN_NS}));
+        waits_in[signal - FIRST_STAND_IN] = 0;
+    }
+    if (!is_twin) drop_pending_copies(signal);
+    restore_signals(mask);
+    return is_twin;
+}
+
 /* Mends the signal's frame if a restore came while the handler ran. */
 static void run_handler(int signal, siginfo_t *info, ucontext_t *frame) {
     int seen = restores;
@@ -122,6 +152,7 @@ static void deliver(int signal, siginfo_t *info, void *frame) {
         }
     }
     interrupt_call(frame, action->sa_flags);
+    if (merge_copies(signal, info)) return;
     run_on_program_stack(run_handler, signal, info, frame, action->sa_flags);
 }
 
@@ -183,6 +214,7 @@ EXPORT int sigsuspend(const sigset_t *set) { return NEXT(sigsuspend)(HOST_SIGNAL
 
 EXPORT int sigtimedwait(const sigset_t *set, siginfo_t *info, const struct timespec *limit) {
     int signal = TIMED(limit, NEXT(sigtimedwait)(HOST_SIGNALS(set), info, limit));
+    if (shim_active()) drop_pending_copies(signal);
     if (signal > 0 && info) to_program_info(info);
     return program_signal(signal);
 }
@@ -191,6 +223,7 @@ EXPORT int sigwaitinfo(const sigset_t *set, siginfo_t *info) { return sigtimedwa
 
 EXPORT int sigwait(const sigset_t *set, int *signal) {
     int error = NEXT(sigwait)(HOST_SIGNALS(set), signal);
+    if (!error && shim_active()) drop_pending_copies(*signal);
     if (!error) *signal = program_signal(*signal);
     return error;
 }

@@ -155,12 +155,12 @@ def thaw_as_the_store_begins(seed):
     (hosted,) = node._proxy._hosted.values()
     cutter, store = hosted.lead._cutter, hosted.lead._cutter.store
 
-    async def freeze_and_store(*args):
+    async def freeze_and_store(*args, **options):
         """Before the first write, so that every write of this cut is late."""
         del cutter.store
         node.freeze(60)
         await asyncio.sleep(0.001)
-        return await store(*args)
+        return await store(*args, **options)
 
     cutter.store = freeze_and_store
     scene.until(lambda: node.host.frozen)

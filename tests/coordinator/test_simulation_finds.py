@@ -95,8 +95,9 @@ def test_a_cut_names_the_site_at_which_an_earlier_one_left_a_chunk_that_it_needs
     monkeypatch.setattr(parts, "STEPS_PER_BLOCK", 1000)
     monkeypatch.setattr(Forwarder, "add", lambda *_: None)
 
-    def store(cutter, capture, cut, copy_to=(), *others, real=Cutter.store):
-        return real(cutter, capture, cut, ["c"] if cut == 1 else copy_to, *others)  # as when its own site is full
+    def store(cutter, capture, cut, copy_to=(), *others, real=Cutter.store, **options):
+        copy_to = ["c"] if cut == 1 else copy_to  # as when its own site is full
+        return real(cutter, capture, cut, copy_to, *others, **options)
 
     monkeypatch.setattr(Cutter, "store", store)
     scene = Scene(compute="b")

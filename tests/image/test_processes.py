@@ -9,6 +9,7 @@ import sys
 import psutil
 import pytest
 
+from tests.image.node import build
 from towline.pilot.image import pids
 
 QUEUE_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2)
@@ -181,3 +182,8 @@ async def test_a_cut_of_the_files_passes_over_a_static_helper_and_holds_what_it_
         job.processes.release()
         while ticks.stat().st_size == size_bytes:
             await asyncio.sleep(0.005)
+
+
+async def test_a_signal_that_is_pending_twice_comes_once(job):
+    await job.start(build("counts_signals.c", job.inputs).name)
+    assert await job.output() == "1 1 3\n"

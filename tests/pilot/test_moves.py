@@ -260,3 +260,20 @@ async def test_a_restart_set_that_builds_on_a_lost_cut_does_not_pass_for_a_whole
             break
         assert "lost a part of an earlier cut" in answer.reason
     assert (await rig.fetch(answer) / "data").stat().st_size == 9_000_000
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+async def test_a_move_does_not_build_on_a_cut_that_is_out_of_reach(tmp_path, is_wiped):
+    (gates := tmp_path / "gates").mkdir()
+    async with Rig(tmp_path, stores=2) as rig:
+        run = await started_with_data(rig, gates, ":")
+        await run.cut()
+        stores = (rig.home.path / "sites/a").glob("store-?")
+        fuller = max(stores, key=lambda path: sum(file.stat().st_size for file in path.rglob("chunks/**/*")))
+        rig.kill_daemons(name := f"store-a-{fuller.name[-1]}")
+        if is_wiped:
+            shutil.rmtree(fuller)
+            rig.start_daemons(name)
+        with pytest.raises(AssertionError, match="lost a part of an earlier cut"):
+            await run.cut(stay_parked=True)
+        assert (await rig.fetch(await run.cut(stay_parked=True)) / "data").stat().st_size == 9_000_000

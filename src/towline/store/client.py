@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from towline.host.tasks import batches
 from towline.net.network import Network
 from towline.protocol.base import Digest, Refusal
-from towline.protocol.store import Addresses, Get, GetThrough, Hold, WarmUp
+from towline.protocol.store import MAX_DIGESTS, Addresses, Get, GetThrough, Hold, WarmUp
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, Reader, StoreError, Writer
 from towline.store.direct_reads import DirectReads
@@ -19,7 +20,6 @@ from towline.store.wire import Chunks
 from towline.store.writer import SiteWriter
 
 _READS_AT_ONCE = 24
-_LOCATED_AT_ONCE = 256  # a server may hash them before it answers
 
 
 class NearestReader:
@@ -138,12 +138,13 @@ class StoreClient:
         return list((await self._fleet.locate(chunks, self._fleet.responsive(site)))[0])
 
     async def all_held(self, chunks: Iterable[Digest], sites: Iterable[str]) -> bool:
-        """Whether each chunk is on a server of these sites that is within reach."""
-        servers = [server for site in sites for server in self._fleet.responsive(site)]
-        for batch in batches(list(chunks), _LOCATED_AT_ONCE):
-            if len((await self._fleet.locate(batch, servers, patient=True))[0]) < len(batch):
-                return False
-        return True
+        """Whether each chunk is on a server of these sites that is within reach. They are asked in turn."""
+        missing = set(chunks)
+        for site in sites:
+            for batch in batches(sorted(missing), MAX_DIGESTS):
+                servers = self._fleet.responsive(site)
+                missing -= (await self._fleet.locate(batch, servers, patient=True, hashed_within_s=math.inf))[0].keys()
+        return not missing
 
     async def answering_first(self, sites: Sequence[str]) -> list[str]:
         """The same sites, beginning with the first at which a server answers promptly."""

@@ -150,7 +150,9 @@ class Checkpoints:
         self._is_writing = True
         self._changes.notify()
         try:
-            written = await self._cutter.store(capture, order.cut, order.copy_to, order.next_nodes, order.urgency)
+            written = await self._cutter.store(
+                capture, order.cut, order.copy_to, order.next_nodes, order.urgency, may_be_last=order.stay_parked
+            )
         finally:
             self._is_writing = False
         self._reply(

@@ -148,8 +148,10 @@ class Cutter:
         copy_to: Sequence[str] = (),
         next_nodes: Sequence[Endpoint] = (),
         urgency: Urgency = Urgency.RESTART,
+        *,
+        may_be_last: bool = False,
     ) -> Written:
-        """Raises CannotCut with the ranks running."""
+        """Raises CannotCut with the ranks running. `may_be_last`: they may be stopped as soon as it is stored."""
         try:
             async with self._ended_on_refusal():
                 request = gang.Store(
@@ -159,13 +161,21 @@ class Cutter:
                     next_nodes=list(next_nodes),
                     urgency=urgency,
                 )
-                # Nothing can make up for a lost output. And a restart set may be older than the order to start afresh.
-                if capture.final or self._whole_owed:
-                    request.confirm_at = sorted(self._written_at)
+                request.confirm_at = self._where_to_confirm(capture, may_be_last)
                 return await self._write(capture, request)
         except BaseException:
             self.start_afresh()  # some nodes may have stored their share, which nobody will copy
             raise
+
+    def _where_to_confirm(self, capture: Capture, may_be_last: bool) -> list[str]:
+        """What a cut names of earlier ones may be gone. That can wait for its copy only if a later cut can follow."""
+        sites = sorted(self._written_at)
+        if capture.final or self._whole_owed:  # the latter: a restart set that is older than the order to start afresh
+            return sites
+        if may_be_last and sites:  # it may be racing a pilot's end, so an earlier copy will do
+            others = self._gang.own.context.home.deployment.storage_sites
+            return list(dict.fromkeys((*sites, *others)))
+        return []
 
     async def _write(self, capture: Capture, request: gang.Store) -> Written:
         cut, copy_to = request.cut, request.copy_to

@@ -1,0 +1,29 @@
+/* Prints how often it gets signals that were sent twice while they were blocked: in a handler, and from sigwait. */
+#define _GNU_SOURCE
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+static volatile sig_atomic_t caught;
+
+static void count(int number) { caught++; }
+
+int main(void) {
+    sigset_t term, other;
+    int taken = 0;
+    sigemptyset(&term);
+    sigaddset(&term, SIGTERM);
+    sigemptyset(&other);
+    sigaddset(&other, SIGUSR1);
+    signal(SIGTERM, count);
+    sigprocmask(SIG_BLOCK, &term, 0);
+    sigprocmask(SIG_BLOCK, &other, 0);
+    if (system("for name in TERM USR1 TERM USR1; do kill -$name $PPID; done")) return 1;
+    sigprocmask(SIG_UNBLOCK, &term, 0);
+    while (sigtimedwait(&other, 0, &(struct timespec){0}) > 0) taken++;
+    printf("%d %d", caught, taken);
+    raise(SIGTERM);
+    raise(SIGTERM);
+    return printf(" %d\n", caught) < 0;
+}
