@@ -9,6 +9,7 @@ import hashlib
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Baseline, Job
 from towline.coordinator.state.tables import Tables, encode
+from towline.protocol.levels import LEVEL
 
 MAX_BASELINES = 10_000
 CHANGED = (
@@ -27,7 +28,7 @@ def command_of(tables: Tables, job: Job) -> str:
 def recall_older_jobs(tables: Tables) -> None:
     """An earlier release kept a baseline only in its job. Such a row is stored once a repeat has used it."""
     for job in reversed(tables.jobs.values()):
-        if job.cpu_flags and job.id in tables.specs:
+        if job.cpu_flags and job.level < LEVEL and job.id in tables.specs and len(tables.baselines) < MAX_BASELINES:
             tables.baselines.setdefault(command_of(tables, job), Baseline(job.cpu_flags, job.submitted_at))
 
 
