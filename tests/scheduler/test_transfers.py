@@ -284,7 +284,7 @@ def test_why_and_sites_name_a_slow_link_and_a_full_quota():
     bench.wait(90)
     bench.tell(events.StorageChanged(site="a", used_bytes=95 * GB, quota_bytes=100 * GB))
     said = bench.scheduler.bottleneck(bench.now_s, "a")
-    assert "100 MB/s; a faster link" in said and "quota is 95% taken" in said
+    assert "100 MB/s; a faster link" in said and "storage is 95% full" in said and "quota_bytes" not in said
     assert "At a, its jobs stand still" in " ".join(bench.scheduler.why(bench.now_s, "1"))
 
 

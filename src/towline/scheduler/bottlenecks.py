@@ -42,5 +42,11 @@ def at(state: State, site: Site) -> list[str]:
         )
     if storage.is_tight(NEARLY_FULL):
         full = min(1 - storage.spare_bytes / storage.quota_bytes, 1.0)
-        found.append(f"its quota is {full:.0%} taken, so cuts wait for room; a higher quota_bytes would help")
+        found.append(f"its storage is {full:.0%} full, so cuts wait for room; {_more_room(site)} would help")
     return found
+
+
+def _more_room(site: Site) -> str:
+    """The stores report their room, and not what limits it."""
+    has_quota = any(store.quota_bytes for store in site.config.stores)
+    return "a higher quota_bytes, or more disk space if that is the limit," if has_quota else "more disk space"
