@@ -195,3 +195,60 @@ def test_a_library_is_not_taken_for_one_that_had_its_inode_before_a_move(lab, to
     job = LabJob(lab, top / "in", 1, ["./model"], shared / "hurry", *options)
     job.suffer(swap_inodes)
     assert job.finish(top / "out")[1] == "1\n2\n"
+
+
+# Says whose C library and zlib it runs on.
+WHOSE = r"""
+#include <stdio.h>
+#include <string.h>
+const char *zlibVersion(void);
+int main(void) {
+    char line[4096] = "";
+    for (FILE *maps = fopen("/proc/self/maps", "r"); !strstr(line, "/libc.so");) fgets(line, sizeof line, maps);
+    printf("%s %s\n", strstr(line, "/bundle-") ? "brought" : "site", zlibVersion());
+}
+"""
+
+
+def build_with_own_zlib(top, *flags):
+    zlib = 'const char *zlibVersion(void) { return "mine"; }'
+    build(top, "stack/lib/libz.so.1", zlib, "-shared", "-fPIC", "-Wl,-soname,libz.so.1", *flags)
+    build(top, "in/model", WHOSE, str(top / "stack/lib/libz.so.1"), f"-Wl,-rpath,{top}/stack/lib")
+
+
+@pytest.mark.parametrize("place", ["$TMPDIR", "/dev/shm"])
+def test_a_copy_of_a_program_keeps_the_jobs_libraries(run, top, place):
+    build_with_own_zlib(top)
+    script(top / "in/go", f"#!/bin/sh -e\ncp ./model {place}/copy\ncd {place}\n./copy\nrm copy\n".encode())
+    assert run("--", "./go") == "brought mine\n"
+
+
+def test_a_program_that_needs_a_newer_glibc_than_the_jobs_runs_on_the_sites(run, top):
+    write(top, {"versions": "GLIBC_2.999 { zlibVersion; };"})
+    build_with_own_zlib(top, f"-Wl,--version-script,{top}/versions")
+    script(top / "in/go", b"#!/bin/sh -e\ncp ./model $TMPDIR\n$TMPDIR/model\n")
+    assert run("--", "./go") == "site mine\n"
+
+
+def test_a_program_in_tmpdir_keeps_its_folder_over_a_move(lab, top):
+    write(top, {"in/kit/share/datum": "found"})
+    flags = ["-DNAME=plugin", '-DBUILD="sea"', "-DNEEDS=", "-shared", "-fPIC"]
+    for name in ("early.so.1", "late.so"):
+        build(top, f"in/kit/lib/{name}", LIBRARY, *flags)
+    (top / "in/kit/lib/early.so").symlink_to("early.so.1")
+    build(top, "in/kit/loader", LOADER, "-Wl,-rpath,$ORIGIN/lib")
+    script(top / "in/go", b"#!/bin/sh -e\ncp -a kit $TMPDIR\ncd $TMPDIR/kit\n./loader early.so - late.so\n")
+    job = LabJob(lab, top / "in", 1, ["./go"], lab.shared / "hurry-tmpdir")
+    job.suffer(lab.kill)
+    assert job.finish(top / "out")[1] == "/early.so 1 sea:found /late.so 1 sea:found sea:found sea:found \n"
+
+
+@pytest.mark.parametrize("place", ["$TMPDIR", "$PWD"])
+def test_a_link_that_the_job_makes_leads_the_loader_to_the_jobs_library(run, top, place):
+    build_with_own_zlib(top)
+    build(top, "in/bare", WHOSE, str(top / "stack/lib/libz.so.1"))
+    build(top, "stack/lib/libplug.so", "int factor(void) { return 2; }", "-shared", "-fPIC")
+    build(top, "in/host", HOST)
+    lines = f"ln -s {top}/stack/lib/lib* {place}\nLD_LIBRARY_PATH={place} ./bare\n./host {place}/lib%s.so\n"
+    script(top / "in/go", f"#!/bin/sh -e\n{lines}".encode())
+    assert run("--bring", top / "stack", "--", "./go") == "brought mine\n42\n"

@@ -32,6 +32,7 @@ _PT_LOAD, _PT_DYNAMIC, _PT_INTERP = 1, 2, 3
 _DT_NEEDED, _DT_STRTAB, _DT_RPATH, _DT_RUNPATH, _DT_FLAGS_1, _DF_1_PIE = 1, 5, 15, 29, 0x6FFFFFFB, 0x8000000
 _DT_STRSZ, _DT_SONAME = 10, 14
 _ORIGIN = re.compile(r"\$(ORIGIN\b|\{ORIGIN\})")
+_GLIBC_VERSION = re.compile(rb"\0GLIBC_2\.(\d{1,3})")
 _CACHE_LINE = re.compile(r"^\s+(\S+) \(libc6,x86-64(?:, OS ABI[^)]*)?\) => (/.*)$", re.MULTILINE)
 
 
@@ -45,6 +46,7 @@ class Linkage:
     runpath: tuple[str, ...] = ()  # DT_RUNPATH, which is searched after it
     opens_libraries: bool = False  # it calls dlopen
     soname: str = ""
+    glibc_release: int = 0  # N of the newest GLIBC_2.N among its symbols' versions
 
     @property
     def has_fixed_rpath(self) -> bool:
@@ -156,4 +158,5 @@ def parse_linkage(data: mmap.mmap | bytes) -> Linkage:
     end = places[0] + tags.get(_DT_STRSZ, [0])[0]
     opens = any(data.find(name, places[0], end) >= 0 for name in (b"dlopen\0", b"dlmopen\0"))
     needed, soname = tuple(texts(_DT_NEEDED)), "".join(texts(_DT_SONAME))
-    return Linkage(machine, loader, is_library, needed, () if runpath else rpath, runpath, opens, soname)
+    release = max(map(int, _GLIBC_VERSION.findall(data, places[0], end)), default=0)
+    return Linkage(machine, loader, is_library, needed, () if runpath else rpath, runpath, opens, soname, release)

@@ -110,22 +110,30 @@ class Mounts:
 
     def real_path(self, shown: bytes) -> Path | None:
         """Where an absolute path of the submitter's leads on this node, if that is in a mount. Follows a last link."""
-        place = follow_links(shown, self._link_at)
-        return Path(os.fsdecode(self._copy + place)) if self.is_mounted(place) else None
+        real = self._on_disk(follow_links(shown, self._link_at))
+        return Path(os.fsdecode(real)) if real else None
+
+    def _on_disk(self, shown: bytes) -> bytes | None:
+        """For a path in a mount, of which scratch is one. Links and `..` are not resolved."""
+        for scratch in (SHOWN_SCRATCH, SHOWN_ROOT + b"/scratch"):
+            if self.paths and is_within(shown, scratch):
+                return self._root + b"/scratch" + shown.removeprefix(scratch)
+        return self._copy + shown if self.is_mounted(shown) else None
 
     def past_own_links(self, shown: bytes) -> bytes:
         """Where an absolute path leads if it meets one of the job's links. Otherwise the path as it is."""
         place = follow_links(shown, self._link_at)
         return shown if place == follow_links(shown, lambda _: None) else place
 
+    def own_link(self, shown: bytes) -> bytes | None:
+        """The text of the link there, if it lies in a mount."""
+        return self._link_at(shown) if self._on_disk(shown) else None
+
     def _link_at(self, shown: bytes) -> bytes | None:
+        real = self._on_disk(shown)
         if (row := self._rows.get(shown)) and row.kind is Kind.LINK_ON_THE_WAY:
             real = self._root + row.real.removeprefix(SHOWN_ROOT)
-        elif self.is_mounted(shown):
-            real = self._copy + shown
-        else:
-            return None
-        return self.shown_path(os.readlink(real)) if os.path.islink(real) else None
+        return self.shown_path(os.readlink(real)) if real and os.path.islink(real) else None
 
     def leads_to_own(self, shown: bytes) -> bool:
         """Whether one of Towline's own directories lies below the path."""

@@ -141,6 +141,9 @@ class Outside:
         name = os.path.basename(real_path)
         return is_shared_memory(real_path) and not name.startswith(_SHARED_BY_RANKS) and not self.is_named(real_path)
 
+    def has_made(self, real_path: bytes) -> bool:
+        return self.is_one_ranks(real_path) and self._objects.has_made(None, real_path)
+
     def check_reader(self, real_path: bytes, rank: int | None) -> None:
         if rank is None or not self.is_one_ranks(real_path) or self._objects.has_made(rank, real_path):
             return

@@ -198,6 +198,13 @@ class Workspace:
     def shown_path(self, real: bytes) -> bytes:
         return self._replica.mounts.shown_path(real)
 
+    def own_link(self, shown: bytes) -> bytes | None:
+        return self._replica.mounts.own_link(shown)
+
+    def has_made(self, path: bytes) -> bool:
+        """Whether it is a file in /dev/shm that one of the job's ranks has made."""
+        return self._outside.has_made(path)
+
     async def materialize(self, path: Path) -> None:
         """Brings a file's present content to this node, for a reader that does not ask, such as the loader.
 

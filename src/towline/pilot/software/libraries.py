@@ -109,8 +109,8 @@ class Search:
         system = list(self._with_tuned_builds(self.view.left_behind.system_places(name, elsewhere)))
         at_site, missed = [], []
         for path in itertools.chain(self._with_tuned_builds(searched), system):
-            found, _ = self.view.peek(path, own=self.own)
-            self.looked_in_job |= found.where == "job"
+            found, links = self.view.peek(path, own=self.own)
+            self.looked_in_job |= self.view.may_change(found, links)
             if found.where != "site":
                 if library := await self._try(name, path, user):
                     return library
@@ -147,15 +147,18 @@ class Search:
     async def _try(self, name: str, path: str, user: Loaded) -> Library | None:
         view = self.view
         found, links = view.peek(path, own=self.own)
-        self.looked_in_job |= found.where == "job"
+        self.looked_in_job |= view.may_change(found, links)
         if not view.exists(found):
             return None
         await view.bring_for_loader(found, links)
         await self.sites_files.check_library(found, own=self.own)
         directory, _ = view.peek(os.path.dirname(path), own=self.own)
         shown = os.path.join(directory.shown, os.path.basename(path))
-        file = view.stable(found.real.removesuffix(found.shown) + shown)
-        if found.where == "site" or not os.path.exists(found.real.removesuffix(found.shown) + shown):
+        real = found.real.removesuffix(found.shown) + shown
+        if found.where == directory.where == "job":  # a path in $TMPDIR is not the end of the real one
+            real = os.path.join(directory.real, os.path.basename(path))
+        file = view.stable(real)
+        if found.where == "site" or not os.path.exists(real):
             shown, file = (path, path) if found.real == path else (found.shown, view.stable(found.real))
         try:
             linkage = read_linkage(found.real)

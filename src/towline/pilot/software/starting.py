@@ -1,11 +1,12 @@
 """What the loader is to be given when a process executes a program or opens a library.
 
-A program is the job's own if it lies in the bundle or the job's directory. It runs on the loader and C library that
-the job brought, if any. A site's program runs on the site's.
+A program is the job's own if it lies in the bundle, the job's directory or $TMPDIR, or if the job put it in /dev/shm.
+It runs on the loader and C library that the job brought, if any. A site's program runs on the site's.
 """
 
 import asyncio
 import contextlib
+import functools
 import os
 import re
 from collections.abc import Sequence
@@ -13,7 +14,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from towline.host.cpu import cpu_flags
-from towline.host.elf import ELF_MAGIC, SYSTEM_LIBRARY_DIRS, Loaded, read_linkage, tuned_levels
+from towline.host.elf import ELF_MAGIC, SYSTEM_LIBRARY_DIRS, Loaded, is_elf, read_linkage, tuned_levels
 from towline.host.mpich import LIBMPI, MPICH_NAMES, own_libraries
 from towline.pilot.software.left_behind import Misled
 from towline.pilot.software.libraries import NO_FILE, Library, Search, sites_library
@@ -71,6 +72,12 @@ def _is_an_mpich(library: Library | None, name: str) -> bool:
     return False
 
 
+@functools.lru_cache(maxsize=16)
+def _glibc_release(directory: Path) -> int:
+    """Some releases add a version only to libm, so all of the libraries count."""
+    return max(read_linkage(path).glibc_release for path in directory.iterdir() if is_elf(path))
+
+
 def _those_that_mislead(users: dict[Loaded, str], search: Search) -> list[str]:
     """The files whose run paths would lead to a wrong library on this node. An answer has no room for all `users`."""
     hidden = [library for library in search.libraries.values() if search.is_hidden_by_rpath(library)]
@@ -91,7 +98,7 @@ class Starter:
         # Below level 2, a process would take the folder of a link for that of its library.
         self._reads_links = launch.level >= 2
         self._software, self._view, self._run_dir = software, view, run_dir
-        self._bundle = view.stable(str(bundle))
+        self._bundle, self._real_bundle = view.stable(str(bundle)), bundle
         self._links, self._sites_files = Links(run_dir), sites_files
 
     def _search(self, caller: Caller, *, own: bool) -> Search:
@@ -119,7 +126,7 @@ class Starter:
         if chosen := self._software.wrappers.get(found.shown):
             found, argv0 = await view.find(chosen), chosen
             file = view.stable(found.real)
-        start = Start(file, [argv0], is_lasting=found.where != "job")
+        start = Start(file, [argv0], is_lasting=found.where == "bundle" or not view.is_own(found))
         await view.bring_for_loader(found, [])
         if not os.path.isfile(found.real) or not os.access(found.real, os.R_OK | os.X_OK):
             return Start(file, [argv0])  # the kernel's exec fails with its usual error
@@ -133,7 +140,7 @@ class Starter:
                 return start
             if program.linkage.loader:
                 start = await self._start_binary(program, found, start, caller)
-        elif found.where != "site" and depth < _MOST_INTERPRETERS and (line := FIRST_LINE.match(os.fsdecode(head))):
+        elif view.is_own(found) and depth < _MOST_INTERPRETERS and (line := FIRST_LINE.match(os.fsdecode(head))):
             interpreter = await view.find(os.path.join(view.shown(caller.cwd), line[1]))
             inner = await self._start(interpreter, view.stable(interpreter.real), line[1], line[1], caller, depth + 1)
             inner.words += [*filter(None, [line[2]]), name]
@@ -146,7 +153,7 @@ class Starter:
 
     async def _start_binary(self, program: Loaded, found: Found, start: Start, caller: Caller) -> Start:
         """`start` says how the kernel would start the program if Towline changed nothing."""
-        view, is_own = self._view, found.where != "site"
+        view, is_own = self._view, self._view.is_own(found)
         preloads = _entries(caller.preload, "[: ]")
         added = [each for each in preloads if not each.startswith(_TOWLINES)]
         if not added and is_plain_command(program):
@@ -169,7 +176,7 @@ class Starter:
             start.env["LD_PRELOAD"] = ":".join(first[each].file if each in first else each for each in preloads)
         if is_own:
             start.env[PROGRAM_VARIABLE] = found.shown
-        own_loader = self._software.loaders.get(program.linkage.loader or "") if is_own else None
+        own_loader = self._own_loader(program, found) if is_own else None
         moved = [library for library in search.libraries.values() if library.found.where != "site"]
         users = [program, *(library.loaded for library in search.libraries.values())]
         is_as_built = all(each.is_beside_its_user for each in moved) and search.replaced.isdisjoint(search.libraries)
@@ -181,6 +188,14 @@ class Starter:
         env = {PROGRAM_VARIABLE: found.shown, COMMAND_VARIABLE: ""}
         env |= start.env | (self._software.env if own_loader else {})
         return Start(loader, [*start.words, *options, view.stable(found.real)], env, start.is_lasting)
+
+    def _own_loader(self, program: Loaded, found: Found) -> str | None:
+        """Its path in the bundle. What a site's compiler has built for a newer glibc runs only on the site's."""
+        loader = self._software.loaders.get(program.linkage.loader or "")
+        if not loader or found.where == "bundle":
+            return loader
+        is_new_enough = program.linkage.glibc_release <= _glibc_release((self._real_bundle / loader).parent)
+        return loader if is_new_enough else None
 
     def _loader_options(self, program: Loaded, search: Search, caller: Caller, glibc: list[str]) -> list[str]:
         """The search path comes last: native/image/identity.c may write argv[0] over it."""

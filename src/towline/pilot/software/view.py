@@ -35,11 +35,15 @@ _KERNELS = ("/proc/", "/sys/", "/dev/")
 
 
 class JobFiles(Protocol):
-    """The job's own directory."""
+    """The job's own directory, and its $TMPDIR."""
 
     def real_path(self, shown: bytes, /) -> Path | None: ...
 
     def shown_path(self, real: bytes, /) -> bytes: ...
+
+    def own_link(self, shown: bytes, /) -> bytes | None: ...
+
+    def has_made(self, path: bytes, /) -> bool: ...
 
     async def materialize(self, path: Path, /) -> None: ...
 
@@ -114,6 +118,14 @@ class View:
     def is_jobs(self, path: str) -> bool:
         return self._job.real_path(os.fsencode(self.shown(path))) is not None
 
+    def may_change(self, found: Found, links: list[str]) -> bool:
+        """Whether the job can make the path lead elsewhere."""
+        return found.where == "job" or any(self._job.own_link(os.fsencode(link)) for link in links)
+
+    def is_own(self, found: Found) -> bool:
+        """Whether the job has brought or made the file."""
+        return found.where != "site" or self._job.has_made(os.fsencode(found.real))
+
     def peek(self, path: str, use: Use = Use.FOLLOW, *, own: bool = True) -> tuple[Found, list[str]]:
         """Resolves a path without fetching or judging it, and returns the links on the way.
 
@@ -131,6 +143,8 @@ class View:
                 raise OSError(errno.ELOOP, os.strerror(errno.ELOOP))
             links.append(place)
             place, names = "" if text.startswith("/") else place.rpartition("/")[0], [*text.split("/"), *names]
+            if self._job.own_link(os.fsencode(links[-1])):  # on this node's own disk, the path leads another way
+                path = "/".join((place, *names))
         place = place or "/"
         if self._is_brought(place, own):
             return Found("bundle", place, self._copies + place), links
@@ -144,7 +158,9 @@ class View:
                 place = place.rpartition("/")[0]
             elif name not in ("", "."):
                 place = f"{place}/{name}"
-                if (names or not use & Use.KEEP_LINK) and (text := self._link_at(place, own)):
+                if not names and use & Use.KEEP_LINK:
+                    break
+                if text := os.fsdecode(self._job.own_link(os.fsencode(place)) or b"") or self._link_at(place, own):
                     return place, text
         return place, None
 
