@@ -90,6 +90,7 @@ struct call {
     int cancels; /* the call is a cancellation point of POSIX threads */
     int is_short; /* a write to one of the job's files has ended early */
     int is_disk_full; /* the proxy can free no room */
+    int needs_no_flush; /* of stdio, should the file that is closed be a restart marker */
     int ring, raced, thread, waits, appended;
 };
 
@@ -144,6 +145,7 @@ long run_protect(struct call *), run_remap(struct call *);
 /* write_runs.c */
 void forget_descriptors(void), note_own_pid(void);
 uint64_t descriptor_generation(void); /* grows with each forget_descriptors, and so at a restore */
+void note_forked(void), flush_streams(void);
 int has_own_memory(void); /* false in a child of vfork */
 /* Under a lock, with signals blocked: the next write to `fd` may go on from `call->end`. `descriptors` is what
  * descriptor_changes gave before `fd` was seen to be that file. */

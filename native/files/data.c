@@ -55,12 +55,14 @@ static long on_read(struct call *call) {
 
 IN_ONE_FRAME long run_read(struct call *call) { return run(call, on_read); }
 
+/* lseek, and the ioctl that tells how far the end is. */
 long on_seek(struct call *call) {
     struct stat status;
     struct entry *entry = entry_of_fd(call->arg[0], &status);
     if (!entry) return PASS;
     hold(call, &entry->lock); /* what is not here yet must not be taken for a hole */
-    return make_present(call, entry, (int)call->arg[2] == SEEK_END ? -1 : 0, INT64_MAX) ?: perform(call);
+    int needs_content = call->number == SYS_lseek && (int)call->arg[2] != SEEK_END;
+    return make_present(call, entry, needs_content ? 0 : -1, INT64_MAX) ?: perform(call);
 }
 
 /* Sets the file's time on the disk to the one that the job was shown during a run of fast writes (write_runs.c). */
@@ -274,8 +276,13 @@ long on_sync(struct call *call) {
 }
 
 long report_closed(struct call *call) {
-    struct request request = {CLOSED, call->closed_id, .detail = shim_rank()};
-    return consent(call, request, file_table->epoch) == ASK ? ASK : call->result;
+    int may_flush = !call->needs_no_flush && shim_level() >= 4;
+    struct request request = {CLOSED, call->closed_id, may_flush, .detail = shim_rank()};
+    long verdict = consent(call, request, file_table->epoch);
+    if (verdict != -EAGAIN) return verdict == ASK ? ASK : call->result;
+    flush_streams();
+    call->needs_no_flush = 1;
+    return AGAIN;
 }
 
 /* Reports that a written file is closed. Used only while the proxy waits for restart markers. */
@@ -293,5 +300,5 @@ long on_close(struct call *call) {
 void close_before_exit(void) {
     struct stat status;
     for (int fd = 0; fd < ROOT_FD; fd++)
-        if (entry_of_fd(fd, &status)) run(&(struct call){SYS_close, {fd}}, on_close);
+        if (entry_of_fd(fd, &status)) run(&(struct call){SYS_close, {fd}, .needs_no_flush = 1}, on_close);
 }

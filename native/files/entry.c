@@ -8,6 +8,7 @@
 #include <linux/fs.h>
 #include <pthread.h>
 #include <stdlib.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -229,6 +230,7 @@ static long dispatch(struct call *call) {
         if (second >= F_GETLK && second <= F_SETLKW) return run(call, on_lock);
         return second >= F_OFD_GETLK && second <= F_OFD_SETLKW ? run(call, on_lock) : PASS;
     case SYS_ioctl:
+        if (second == FIONREAD) return run(call, on_seek);
         if (second != (int)FICLONE && second != (int)FICLONERANGE && second != (int)FS_IOC_FIEMAP) return PASS;
         return run(call, on_bypass);
     case SYS_sendfile:
@@ -481,6 +483,7 @@ __attribute__((constructor)) EXPORT void files_start(int count, char **arguments
     shim_exclude(file_table, sizeof *file_table);
     shim_on_restore(join_node);
     pthread_atfork(0, 0, note_own_pid);
+    pthread_atfork(0, 0, note_forked);
     patch_libc();
     SYS(setrlimit, RLIMIT_CORE, &(struct rlimit){0}); /* the kernel would write a core file unseen */
 }

@@ -141,6 +141,15 @@ def test_a_linked_file_that_the_other_job_only_read_is_the_jobs_own(user, tmp_pa
     assert output_of(user, "cat forcing", "--input-from", f"{first}:*") == "newer\n"
 
 
+def test_one_that_it_replaced_by_another_of_that_size_and_time_is_taken(user, tmp_path):
+    for path, text in ((tmp_path / "forcing", "jan\n"), (user.cwd / "february", "feb\n")):
+        path.write_text(text)
+        os.utime(path, (10**9, 10**9))
+    (user.cwd / "forcing").symlink_to("../forcing")
+    [first] = submit(user, "cp -p february forcing")
+    assert output_of(user, "cat forcing", "--input-from", f"{first}:forcing") == "feb\n"
+
+
 def test_a_link_that_has_no_room_is_followed(user):
     (user.cwd / "IN").mkdir()
     script = "mkdir OUT; echo 1 | tee OUT/state > grid.{member}; rmdir IN; ln -s OUT IN; ln -s grid.{member} grid"

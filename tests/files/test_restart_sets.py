@@ -2,6 +2,8 @@
 
 import asyncio
 import random
+import subprocess
+import sys
 
 import pytest
 
@@ -83,6 +85,49 @@ async def test_the_writer_of_the_last_marker_is_held_until_the_cut(job, finish):
     assert [(job.spaces[1].cwd / name).read_text() for name in ("restart", "set.done")] == ["whole\n", "1\n"]
     await job.spaces[1].settle()
     await writing
+
+
+STDIO = """
+libc = ctypes.CDLL(None)
+libc.fopen.restype = ctypes.c_void_p
+libc.fputs(b'record\\n', stream := ctypes.c_void_p(libc.fopen(b'series', b'a')))
+"""
+FORTRAN = """
+open(10, file='series'); write(10, '(a)') 'record'
+open(11, file='done'); write(11, *) 1; close(11)
+end
+"""
+
+
+async def series_at_marker(job, write):
+    (rank,) = await job.start(1, checkpoint="files", restart_marker="done")
+    whole = asyncio.create_task(job.spaces[0].whole_set())
+    await asyncio.sleep(0)
+    writing = asyncio.create_task(rank(write))
+    await whole
+    series = (job.spaces[0].cwd / "series").read_text()
+    job.spaces[0].pass_over()
+    await writing
+    return series
+
+
+@pytest.mark.parametrize("mark", ["Path('done').write_text('1')", "Path('t').write_text('1'); os.rename('t', 'done')"])
+async def test_what_stdio_holds_is_written_before_a_marker_counts(job, mark):
+    assert await series_at_marker(job, STDIO + mark) == "record\n"
+
+
+async def test_but_not_by_a_forked_child_since_its_parent_will(job):
+    mark = "if not os.fork(): Path('done').write_text('1'); os._exit(0)\nos.wait(); libc.fclose(stream)"
+    await series_at_marker(job, STDIO + mark)
+    assert (job.spaces[0].cwd / "series").read_text() == "record\n"
+
+
+async def test_fortran_and_python_hold_no_lines_back_at_a_marker(job, tmp_path):
+    (source := tmp_path / "model.f90").write_text(FORTRAN)
+    subprocess.run(["gfortran", source, "-o", tmp_path / "model"], check=True)
+    python = [sys.executable, "-c", "print('record'); open('done', 'w').write('1')"]
+    for write in (f"subprocess.run('{tmp_path}/model')", f"subprocess.run({python}, stdout=open('series', 'w'))"):
+        assert await series_at_marker(job, f"{write}; None") == "record\n"
 
 
 async def test_a_marker_that_is_only_touched_counts_each_time(watched):

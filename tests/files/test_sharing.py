@@ -24,6 +24,15 @@ async def test_a_file_written_on_one_node_is_read_on_the_others(job):
     assert (await job.fetch() / "note").read_text() == "from b"
 
 
+async def test_the_count_of_bytes_left_to_read_includes_another_nodes_last_writes(job):
+    a, b = await job.start(2)
+    await a("import termios; fd = os.open('log', os.O_RDWR | os.O_CREAT)")
+    await b("fd = os.open('log', os.O_WRONLY)")
+    for _ in range(9):
+        await b("os.write(fd, b'line')")
+    assert await a("int.from_bytes(fcntl.ioctl(fd, termios.FIONREAD, bytes(4)), 'little')") == 36
+
+
 async def test_paths_and_inode_numbers_are_the_same_everywhere_and_after_a_move(job):
     look = "os.getcwd(), os.path.realpath('d/f'), os.stat('d/f')[1:3], os.environ['TMPDIR']"
     a, b = await job.start(2)

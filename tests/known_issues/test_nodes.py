@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from tests.files.nodes import running_job
-from tests.files.test_restart_sets import Watched, copies_after
+from tests.files.test_restart_sets import Watched, copies_after, series_at_marker
 from tests.files.test_unobserved import build_with_path
 from tests.image.node import Job
 from tests.image.test_clocks import TIMER
@@ -20,7 +20,7 @@ from tests.support.rig import Rig
 from towline.pilot.files import filters, tracer
 from towline.pilot.image import capture, owner
 from towline.pilot.image.pids import PidTable, first_generation, next_generation
-from towline.protocol.orders import Exited
+from towline.protocol.orders import CutStored, Exited, Started, TakeCut
 
 
 def in_a_loop(test):
@@ -41,6 +41,27 @@ async def test_a_series_of_one_size_that_a_restart_reads_and_begins_anew_keeps_i
     async with watched_job(tmp_path) as watched:
         runs = ("a--", "ab-", "abc"), ("d--", "de-", "def")
         return await copies_after(watched, runs, "echo {} > series", "cat series") == ["abc"]
+
+
+@known_issue("restart-loses-buffered-bytes")
+@in_a_loop
+async def test_what_a_python_file_holds_back_is_in_the_capture_at_a_marker(tmp_path):
+    async with running_job(tmp_path) as job:
+        write = "(log := open('series', 'a')).write('record'); Path('done').write_text('1')"
+        return await series_at_marker(job, write) == "record"
+
+
+@known_issue("late-failure-leaves-torn-set")
+@in_a_loop
+async def test_a_marker_that_a_step_closes_as_it_fails_does_not_count_if_its_rank_fails_later(tmp_path):
+    script = "sleep 1; (exec > marker; echo half; exit 1) || { sleep 5; exit 1; }"
+    async with Rig(tmp_path) as rig:
+        nodes = await rig.add_nodes("a")
+        run = rig.launch(await rig.spec(1, "sh", "-c", script, checkpoint="files", restart_marker="marker"), nodes)
+        await run.report(Started)
+        nodes[0].order(TakeCut(incarnation=run.incarnation, cut=1))
+        await run.report(Exited)
+        return not run.reports(CutStored)
 
 
 @known_issue("unread-state-gets-needless-copy")

@@ -26,17 +26,23 @@ class Output:
         return {each.path: (each, at in supplied) for at, each in enumerate(self.inputs.entries) if at not in given}
 
     def is_as_submitted(self, entry: Named) -> bool:
-        sent, _ = self._own.get(entry.path, (None, False))
-        if not (isinstance(entry, File) and isinstance(sent, File)):
-            return False
-        return (entry.mtime_ns, entry.size_bytes) == (sent.mtime_ns, sent.size_bytes)
+        sent = self._sent(entry)
+        return sent is not None and sent.mtime_ns == entry.mtime_ns and not self.is_rewritten(entry)
 
     def is_filled_template(self, entry: Named) -> bool:
         """One whose content the job has left alone."""
-        sent, is_filled = self._own.get(entry.path, (None, False))
-        if not (is_filled and isinstance(entry, File) and isinstance(sent, File)):
+        return self._sent(entry) is not None and self._own[entry.path][1] and not self.is_rewritten(entry)
+
+    def is_rewritten(self, entry: Named) -> bool:
+        """Whether the job has changed an input's content, though perhaps not its size and time, as `cp -p` may."""
+        sent = self._sent(entry)
+        if sent is None or not isinstance(entry, File):
             return False
-        return (entry.size_bytes, entry.extents) == (sent.size_bytes, sent.extents)
+        return (entry.size_bytes, entry.extents) != (sent.size_bytes, sent.extents)
+
+    def _sent(self, entry: Named) -> File | None:
+        sent, _ = self._own.get(entry.path, (None, False))
+        return sent if isinstance(entry, File) and isinstance(sent, File) else None
 
 
 class Join:
@@ -64,7 +70,7 @@ class Join:
                 has_matched = True
                 place = self._behind_shared_link(top + path, output.files, path)
                 if not (os.path.isabs(place) and output.is_as_submitted(entry)):  # the job's own may be newer
-                    self._put(giver, place, entry, is_filled=output.is_filled_template(entry))
+                    self._put(giver, place, entry, output)
         if not has_matched:
             raise Refusal(f"no file in the output of {giver} matches {pattern}")
 
@@ -98,7 +104,7 @@ class Join:
         is_shared = end == output.resolve(real_there) and isinstance(joined.entries.get(end), File)
         return end if is_shared and joined.travels(end) and not is_within(end, joined.directory) else path
 
-    def _put(self, giver: str, path: bytes, entry: Named, *, is_filled: bool) -> None:
+    def _put(self, giver: str, path: bytes, entry: Named, output: Output) -> None:
         joined, (parent, _, name) = self._joined, path.rpartition(b"/")
         if isinstance(entry, Directory):
             self._make_directory(giver, path, entry)
@@ -121,11 +127,12 @@ class Join:
             elif not _looks_the_same(there, entry):
                 raise refusal
             return
-        if there and _looks_the_same(there, entry) and (real in self._alike or real not in self._givers):
+        is_alike = there and _looks_the_same(there, entry) and not output.is_rewritten(entry)
+        if is_alike and (real in self._alike or real not in self._givers):
             self._alike.add(real)
         else:
             self._alike.discard(real)
-        if there and is_filled:
+        if there and output.is_filled_template(entry):
             self._filled_by_giver.add(real)
         self._givers[real] = giver
         joined.put(real, msgspec.structs.replace(entry))  # a copy, or two of one file would become hard links

@@ -102,6 +102,10 @@ class Markers:
                     " is closed. Set the site's node_path to a local disk, or use --checkpoint process."
                 )
 
+    def is_written_marker(self, file_id: int) -> bool:
+        is_written = file_id in self._shares.changed or file_id in self._touched
+        return is_written and self.rule.is_marker(self._replica.model.path(file_id))
+
     async def on_closed(self, file_id: int, rank: int, thread: int) -> None:
         """A process has closed a descriptor through which it could write the file, or has renamed the file."""
         if file_id in self._touched:  # as `touch` does to a marker that exists

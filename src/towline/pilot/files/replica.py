@@ -40,7 +40,7 @@ from towline.pilot.files.file_table import (
     Entry,
     FileTable,
 )
-from towline.pilot.files.model import ROOT, AtNode, Fresh, Inode, Model, unlinked_name
+from towline.pilot.files.model import ROOT, WORK, AtNode, Fresh, Inode, Model, unlinked_name
 from towline.pilot.files.modes import Modes
 from towline.pilot.files.mounts import Mounts
 from towline.pilot.files.own_changes import changes_from
@@ -528,7 +528,8 @@ class Replica:
                     return os.dup(found)
 
     def try_open(self, file_id: int, flags: int) -> int | None:
-        return open_if_same(self.root_fd, self.model.path(file_id), flags, self.entry(file_id).inode)
+        path = self.model.path(file_id) + (b"/" if file_id == WORK else b"")  # which may be reached through a link
+        return open_if_same(self.root_fd, path, flags, self.entry(file_id).inode)
 
 
 def _range_of(change: Wrote | Resized) -> tuple[int, int]:

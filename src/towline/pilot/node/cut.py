@@ -22,6 +22,7 @@ from towline.store.client import StoreClient
 
 IMAGES, HELPERS, _OUTPUT = "images", "helpers", "output"
 _LEAST_WARMED_BYTES = 128 << 20  # a smaller cut fits the connections that are kept open, and handshakes would slow it
+_LAST_ACT_S = 1.0  # a rank that fails so soon after a marker may have closed it half written, on its way out
 
 
 def site_to_write(store: StoreClient, copy_to: Sequence[str]) -> str:
@@ -91,6 +92,7 @@ class NodeCut:
         self._at_marker, self._with_helpers = at_marker, with_helpers
         self._frozen: dict[str, Frozen] = {}
         self._left_behind: list[str] = []
+        self._fails_soon: asyncio.Future[bool] | None = None
         self.parked = True
 
     async def park(self) -> gang.CutStatus:
@@ -121,10 +123,14 @@ class NodeCut:
                 part.thaw()
             if self._rank_processes:
                 self._rank_processes.release()
+            if self._rank_processes and self._frozen and not self._imaged:
+                self._fails_soon = asyncio.ensure_future(self._rank_processes.any_fails_within(_LAST_ACT_S))
 
     async def store(self, site: str, writer: CountingWriter) -> gang.NodeStored:
         digests = await together(frozen.store(writer) for frozen in self._frozen.values())
         await writer.sync()
+        if self._fails_soon and await self._fails_soon:
+            raise CannotCut("a rank failed just after the restart marker, which may be half written")
         parts = dict(zip(self._frozen, digests, strict=True))
         output, size_bytes = parts.pop(_OUTPUT), sum(writer.sizes.values())
         return gang.NodeStored(
@@ -137,6 +143,8 @@ class NodeCut:
         )
 
     def discard(self) -> None:
+        if self._fails_soon:
+            self._fails_soon.cancel()
         while self._frozen:
             self._frozen.popitem()[1].discard()
 

@@ -283,6 +283,14 @@ class RankProcesses:
         inherited = of_the_site(self._context.home.deployment, self._bundle)
         return build_environment(self._spec, cwd, self._bundle, setups, inherited, rank)
 
+    async def any_fails_within(self, limit_s: float) -> bool:
+        def has_failed() -> bool:
+            ended = (status for status in self._statuses.values() if status.done() and not status.cancelled())
+            return self._fabric.aborted.done() or any(status.result() for status in ended)
+
+        await self._changes.until(has_failed, limit_s)
+        return has_failed()
+
     def resident_bytes(self) -> int:
         return sum(map(memory.resident_bytes, self.processes.pids().values()))
 
