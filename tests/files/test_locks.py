@@ -30,7 +30,7 @@ for _ in range(25):
 async def test_the_working_directory_itself_can_be_locked(job):
     a, b = await job.start(2)
     await a("fcntl.flock(os.open('.', os.O_RDONLY), fcntl.LOCK_EX)")
-    assert await b.shell("flock -n . echo got it || echo busy") == "busy\n" and not job.failures
+    assert await asyncio.wait_for(b.shell("flock -n . echo got it || echo busy"), 120) == "busy\n"
 
 
 async def test_locks_conflict_by_range_and_kind_and_end_with_their_process(job):

@@ -105,7 +105,7 @@ async def test_a_restart_set_is_saved_only_when_whole(rig):
 
 async def test_a_marker_that_a_rank_closes_as_it_fails_does_not_count(rig):
     nodes = await rig.add_nodes("a")
-    script = "sleep 1; (exec > marker; echo half; exit 1) || { sleep 0.1; exit 1; }"
+    script = "sleep 1; exec > marker; echo half; exit 1"
     run = rig.launch(await rig.spec(1, "sh", "-c", script, checkpoint="files", restart_marker="marker"), nodes)
     await run.report(Started)
     nodes[0].order(TakeCut(incarnation=run.incarnation, cut=1))
