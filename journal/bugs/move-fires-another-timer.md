@@ -5,6 +5,6 @@ Found by a model that tried to break the fix of [alarm-comes-twice-after-move](a
 **Cause.** That fix fired every timer whose signal waited for a parked thread, and all `SIGEV_THREAD` timers have one signal and one thread.
 
 **Fix.** Only a timer whose setting shows that it can have run out since parking began is fired, and only if it is the only such one.
-[thread-timer-is-lost-beside-another](thread-timer-is-lost-beside-another.md) remains.
+[thread-timer-is-lost-beside-another](thread-timer-is-lost-beside-another.md) has the rest.
 
 **Test.** `tests/image/test_clocks.py`, `test_it_does_not_fire_the_threads_other_timers`.

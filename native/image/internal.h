@@ -45,7 +45,8 @@ static inline int fail_with(int error) {
 
 /* What a parked process tells the proxy that /proc cannot. Mirrored in layout.py. */
 extern struct report {
-    long scratch[4]; /* the first release's proxy put results here */
+    long scratch[3]; /* the first release's proxy put results here, and in the next */
+    long collect_signals; /* a function that the proxy may have a parked process call */
     long rank, resume, brk, vdso, registers_used, pending_signals, channel, excluded_count;
     unsigned char hidden_fds[MAX_HIDDEN_FD / 8];
     struct range {

@@ -110,11 +110,19 @@ static void collect_pending_signals(struct thread *self) {
     }
 }
 
+/* A timer goes on signalling a parked thread. */
+static void collect_signals_again(void) {
+    struct thread *first = parked_threads;
+    while (first->next) first = first->next;
+    collect_pending_signals(first);
+}
+
 static void lead(struct thread *self) {
     if (gather()) {
         collect_pending_signals(self);
         long channel = report.channel = SYS(socket, AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC);
         report.brk = SYS(brk);
+        report.collect_signals = (long)collect_signals_again;
         note_process_settings();
         note_process_clocks();
         if (SYS(connect, channel, &proxy, sizeof proxy) == 0) {

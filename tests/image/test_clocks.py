@@ -77,6 +77,17 @@ async def test_it_does_not_fire_the_threads_other_timers(job, monkeypatch):
     assert await job.output() == "ready\nTrue\n"
 
 
+@pytest.mark.parametrize("moves", [False, True])
+async def test_several_timers_of_one_thread_that_run_out_during_a_capture_fire_once_each(job, monkeypatch, moves):
+    step = capture.read_timers
+    monkeypatch.setattr(capture, "read_timers", lambda *args, **kwargs: time.sleep(1.1) or step(*args, **kwargs))
+    await job.start(build("thread_timers.c", job.inputs).name)
+    await job.until_printed("ready")
+    await (job.move() if moves else job.cut())
+    job.go_on()
+    assert await job.output() == "ready\n0 1 1\n"
+
+
 def test_a_heartbeat_that_runs_out_while_timers_are_read_does_not_fire_a_disarmed_one(monkeypatch):
     pid, disarmed, heartbeat = os.getpid(), bytes(32), [struct.pack("4q", 3600, 0, 0, 5)]
     listing = b"ID: %d\nsignal: 32/0\nnotify: signal/tid.%d\nClockID: 1\n"

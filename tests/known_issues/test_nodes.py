@@ -5,20 +5,16 @@ import contextlib
 import functools
 import sys
 import tempfile
-import time
 from pathlib import Path
 
 from tests.files.nodes import running_job
 from tests.files.test_restart_sets import Watched, copies_after, series_at_marker
 from tests.files.test_unobserved import build_with_path
-from tests.image.node import Job
-from tests.image.test_clocks import TIMER
-from tests.image.test_resources import start_python
 from tests.image.test_scripts import runs_itself_after
 from tests.known_issues.runner import known_issue
 from tests.support.rig import Rig
 from towline.pilot.files import filters, tracer
-from towline.pilot.image import capture, owner
+from towline.pilot.image import owner
 from towline.pilot.image.pids import PidTable, first_generation, next_generation
 from towline.protocol.orders import CutStored, Exited, Started, TakeCut
 
@@ -120,21 +116,6 @@ async def test_a_long_flag_that_is_written_again_shows_only_after_its_data(tmp_p
         write = "[os.pwrite(fd, bytes([turn]) * 4096, at) for at in (turn << 20, 65536)], time.sleep(0.1)"
         await asyncio.gather(a(f"for turn in (1, 2, 3): {write}"), watching)
         return await b("is_there")
-
-
-@known_issue("thread-timer-is-lost-beside-another")
-@in_a_loop
-async def test_two_timers_of_one_thread_that_run_out_during_a_capture_are_not_lost(tmp_path, monkeypatch):
-    step, job = capture.read_timers, Job(tmp_path)
-    monkeypatch.setattr(capture, "read_timers", lambda *args, **kwargs: time.sleep(1.1) or step(*args, **kwargs))
-    try:
-        start = f"{TIMER}create(4, os.getpid()); create(4, os.getpid())"
-        await start_python(job, start, "time.sleep(1.5); print(bool(select.select([read_end], [], [], 0)[0]))")
-        await job.move()
-        job.go_on()
-        return await job.output() == "ready\nTrue\n"
-    finally:
-        await job.close()
 
 
 @known_issue("old-kernel-lets-raw-call-see-site")

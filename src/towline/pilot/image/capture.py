@@ -21,7 +21,7 @@ from towline.pilot.image.pending import read_pending
 from towline.pilot.image.pids import MAX_PROCESSES, PidTable
 from towline.pilot.image.records import OpenFile, Place, ProcessImage, ProcessState, RankImage
 from towline.pilot.image.refusals import LikelyToStay, UnknownState, Unsupported
-from towline.pilot.image.remote_process import RemoteProcess
+from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.timers import read_timers
 from towline.protocol.levels import FIRST_LEVEL
 
@@ -36,12 +36,24 @@ class Report:
     def __init__(self, remote: RemoteProcess) -> None:
         with remote.session():
             address = struct.unpack("q", remote.receive(8))[0]
-            *numbers, self._hidden = layout.REPORT.unpack(remote.read(address, layout.REPORT.size))
+            report = remote.read(address, layout.REPORT.size)
+            self._collect, *numbers, self._hidden = layout.REPORT.unpack(report)
             self.rank, self.resume, self.brk, self.vdso, self.registers, self.pending, self._channel, count = numbers
             if not 0 <= count <= layout.MAX_EXCLUDED:
                 raise CannotCut("a process has overwritten the memory of Towline's library. Check it for stray writes")
             ranges = remote.read(address + layout.REPORT.size, count * layout.RANGE.size)
         self.excluded: list[Run] = sorted(run for run in layout.RANGE.iter_unpack(ranges) if run[0])
+
+        self._remote, self.has_collected_again = remote, False
+
+    def collect_signals_again(self) -> None:
+        """Has each thread take the signals that have come for it since it parked. That may change the memory's map."""
+        with self._remote.session():
+            self._remote.call(Call.CALL, self._collect)
+        self.has_collected_again = True
+
+    def can_collect_again(self, level: int) -> bool:
+        return level > FIRST_LEVEL and bool(self._collect)
 
     def __contains__(self, fd: object) -> bool:
         """Whether a descriptor is the shim's own."""
@@ -119,16 +131,18 @@ def capture_rank(
             report = node.reports[pid]
             status = procfs.table(pid, "status")
             node.isolation.check(pid, status, parked.remotes)
-            space = AddressSpace(remote, node.memory_maps.pop(pid), report.vdso, report.excluded, node.mapped)
-            process.state = _capture_process(remote, report, found, status, space, captured.files)
+            collect = report.collect_signals_again if report.can_collect_again(node.level) else None
             while True:  # until no timer has run out between the look at the signals and that at the timers
-                process.state.timers = read_timers(
-                    remote, pids, parked.since_s, keeps_thread_ids=node.level > FIRST_LEVEL
-                )
-                before, status = status, procfs.table(pid, "status") if process.state.timers else status
+                timers = read_timers(remote, pids, parked.since_s, collect, keeps_thread_ids=node.level > FIRST_LEVEL)
+                before, status = status, procfs.table(pid, "status") if timers else status
                 if not (int(before[b"ShdPnd"], 16) ^ int(status[b"ShdPnd"], 16)) & ~_IGNORED_SIGNALS:
                     break
-            process.state.pending_infos = read_pending(remote, _pending_signals(pid, report, found, status), pids)
+            pending_infos = read_pending(remote, _pending_signals(pid, report, found, status), pids)
+            memory_map = node.memory_maps.pop(pid)
+            memory_map = MemoryMap(remote) if report.has_collected_again else memory_map
+            space = AddressSpace(remote, memory_map, report.vdso, report.excluded, node.mapped)
+            process.state = _capture_process(remote, report, found, status, space, captured.files)
+            process.state.timers, process.state.pending_infos = timers, pending_infos
         except Unsupported as error:
             kind = LikelyToStay if isinstance(error, UnknownState) and _is_the_program(pid, tree) else CannotCut
             raise kind(f"rank {captured.rank} ({procfs.name(pid)}) {error}", lasting=error.lasting) from None

@@ -25,7 +25,7 @@ RESTORER_START, SCRATCH_START, VDSO_START, RESTORER_END = (0x2000_0000_0000 + (n
 USER_SPACE_END = 0x7FFF_FFFF_F000
 VDSO_CALLS = ("clock_gettime", "gettimeofday", "time", "getcpu", "clock_getres", "getrandom")
 
-REPORT = struct.Struct("32x8q8192s")  # struct report, up to its table of excluded ranges
+REPORT = struct.Struct("24x9q8192s")  # struct report, up to its table of excluded ranges
 RANGE = struct.Struct("2q")
 MAX_EXCLUDED = 2048
 HANDOVER = struct.Struct(f"{len(VDSO_CALLS) + 2}q")

@@ -5,7 +5,7 @@ import re
 import struct
 import time
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 
 from towline.host.clock import now_s
 from towline.pilot.image import layout, procfs
@@ -20,14 +20,46 @@ _EVENT = struct.Struct("Qiii44x")
 _SETTING_BYTES = 32
 _AT_ONCE = struct.pack("2q", 0, 1)  # as the time that is left
 _SKIPPED_AT_ONCE = 10_000
+_MOST_ROUNDS = 8
 # A clock of processor time is negative. Above these bits it has the complement of its owner's id, or of 0 for oneself.
 _OWNER_SHIFT, _KIND_BITS, _IS_OF_THREAD = 3, 7, 4
 
 
-def read_timers(remote: RemoteProcess, pids: PidTable, parked_since_s: float, *, keeps_thread_ids: bool) -> list[Timer]:
-    """The C of the first release gives threads new ids, so its timers cannot be tied to them."""
+def read_timers(
+    remote: RemoteProcess,
+    pids: PidTable,
+    parked_since_s: float,
+    collect_signals: Callable[[], None] | None = None,
+    *,
+    keeps_thread_ids: bool,
+) -> list[Timer]:
+    """A signal that waits for a parked thread does not say whose it is. If several timers may have sent it, the thread
+    takes it into its memory, and they are read again. Any that are still in doubt then tick so fast that they overrun.
+    """
+    spent: set[int] = set()
+    in_doubt: set[int] = set()
+    for rounds_left in reversed(range(_MOST_ROUNDS)):
+        timers, senders = _read_once(remote, pids, parked_since_s, spent, keeps_thread_ids)
+        before, in_doubt = in_doubt, {timer.id for each in senders if len(each) > 1 for timer in each}
+        if not (collect_signals and rounds_left and in_doubt - before):
+            break
+        spent, parked_since_s = {timer.id for timer in timers if not any(timer.setting)}, now_s()
+        collect_signals()
+    for timer, *others in senders:
+        if not others:
+            timer.setting = timer.setting[: -len(_AT_ONCE)] + _AT_ONCE
+    return sorted(timers, key=lambda timer: timer.id)
+
+
+def _read_once(
+    remote: RemoteProcess, pids: PidTable, collected_s: float, spent: Container[int], keeps_thread_ids: bool
+) -> tuple[list[Timer], list[list[Timer]]]:
+    """The timers, and for each signal that waits for a thread, those that may have sent it.
+
+    The C of the first release gives threads new ids, so its timers cannot be tied to them.
+    """
     timers: list[Timer] = []
-    suspects: dict[tuple[int, int], list[Timer]] = defaultdict(list)  # by signal and thread
+    senders: dict[tuple[int, int], list[Timer]] = defaultdict(list)  # by signal and thread
     listed = _TIMER.findall(procfs.read(remote.pid, "timers"))
     threads = {int(target) for *_, whom, target, _ in listed if whom == b"tid"}
     waiting = _waiting_signals(remote.pid, threads)
@@ -48,13 +80,11 @@ def read_timers(remote: RemoteProcess, pids: PidTable, parked_since_s: float, *,
         _name_threads(timer, remote.pid, int(target), pids)
         if (timer.thread or timer.clock_thread) and not keeps_thread_ids:
             raise UnknownState("has a timer that is tied to a thread, and is from an older Towline. Submit it again")
-        if timer.thread and _may_have_run_out(timer, now_s() - parked_since_s):
-            suspects[timer.signal, int(target)].append(timer)
+        is_waiting = timer.thread and waiting.get(int(target), 0) & layout.signal_bit(timer.signal)
+        if is_waiting and timer.id not in spent and _may_have_run_out(timer, now_s() - collected_s):
+            senders[timer.signal, int(target)].append(timer)
         timers.append(timer)
-    for (number, thread), (timer, *others) in suspects.items():
-        if not others and waiting.get(thread, 0) & layout.signal_bit(number):  # the signal does not say whose it is
-            timer.setting = timer.setting[: -len(_AT_ONCE)] + _AT_ONCE
-    return sorted(timers, key=lambda timer: timer.id)
+    return timers, list(senders.values())
 
 
 def _read_setting(remote: RemoteProcess, number: int) -> bytes:
