@@ -9,6 +9,7 @@ try is whole. A chunk that has been copied to another site will do, since a whol
 
 Telling the lead of each server that goes down was only reasoned through. It would miss a fault that the coordinator has not seen yet.
 
-**Cost.** In a move's pause, one request to each of the site's servers for 4,096 chunks that are reused. Nothing is hashed.
+**Cost.** In a move's pause, one request to each of the site's servers for 4,096 chunks that are reused. Nothing is hashed, since a move may be racing its pilot's end. So
+silent damage is found only by the copy, like damage to the move's own cut, and the job then restarts from its newest checkpoint.
 
 **Test.** `tests/pilot/test_moves.py`, `test_a_move_does_not_build_on_a_cut_that_is_out_of_reach`.

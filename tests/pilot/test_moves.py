@@ -1,6 +1,7 @@
 """Cuts and restores as the lead runs them, with what must roll back: output, steps and restart files."""
 
 import asyncio
+import os
 import shutil
 import sys
 
@@ -242,11 +243,21 @@ async def started_with_data(rig, gates, step, **options):
     return run
 
 
-async def test_the_output_does_not_build_on_a_cut_that_the_store_has_lost(rig, tmp_path):
+async def damage_store(rig):
+    for file in (rig.home.path / "sites/a/store-0/chunks").rglob("*"):
+        if file.is_file() and (before := file.stat()).st_size > 1 << 20:
+            with file.open("r+b") as opened:
+                for offset in range(1 << 19, before.st_size - (1 << 19), 1 << 19):
+                    os.pwrite(opened.fileno(), b"rot", offset)
+            os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+@pytest.mark.parametrize("fault", [wipe_store, damage_store])
+async def test_the_output_does_not_build_on_a_cut_that_the_store_has_lost(rig, tmp_path, fault):
     (gates := tmp_path / "gates").mkdir()
     run = await started_with_data(rig, gates, ":")
     await run.cut()
-    await wipe_store(rig)
+    await fault(rig)
     (gates / "go").touch()
     exited = await run.report(Exited)
     assert (await rig.fetch(exited) / "data").stat().st_size == 9_000_000

@@ -137,13 +137,13 @@ class StoreClient:
             return list(chunks)
         return list((await self._fleet.locate(chunks, self._fleet.responsive(site)))[0])
 
-    async def all_held(self, chunks: Iterable[Digest], sites: Iterable[str]) -> bool:
+    async def all_held(self, chunks: Iterable[Digest], sites: Iterable[str], *, hashes: bool) -> bool:
         """Whether each chunk is on a server of these sites that is within reach. They are asked in turn."""
-        missing = set(chunks)
+        missing, within_s = set(chunks), 0.0 if hashes else math.inf
         for site in sites:
             for batch in batches(sorted(missing), MAX_DIGESTS):
                 servers = self._fleet.responsive(site)
-                missing -= (await self._fleet.locate(batch, servers, patient=True, hashed_within_s=math.inf))[0].keys()
+                missing -= (await self._fleet.locate(batch, servers, patient=True, hashed_within_s=within_s))[0].keys()
         return not missing
 
     async def answering_first(self, sites: Sequence[str]) -> list[str]:

@@ -15,7 +15,7 @@ from towline.pilot.node.prefetch import Announcer
 from towline.pilot.node.rank_processes import RankProcesses
 from towline.protocol import gang
 from towline.protocol.base import Digest, Endpoint, Incarnation, Refusal
-from towline.protocol.store import Hold
+from towline.protocol.store import FINAL_CUT, Hold
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError, Writer
 from towline.store.client import StoreClient
@@ -228,7 +228,8 @@ class NodeCuts:
         with contextlib.closing(Announcer(site, lambda: self._dial_next_node(step.next_nodes))) as announcer:
             counting = CountingWriter(writer, self._sizes, announcer if step.next_nodes else None)
             stored = await cut.store(site, counting)
-        if step.confirm_at and not await self._store.all_held(counting.only_named, step.confirm_at):
+        hashes = step.cut >= FINAL_CUT  # a move may be racing its pilot's end
+        if step.confirm_at and not await self._store.all_held(counting.only_named, step.confirm_at, hashes=hashes):
             raise CannotCut("the store has lost a part of an earlier cut, so everything is to be written again")
         self._sizes = counting.sizes
         return stored
