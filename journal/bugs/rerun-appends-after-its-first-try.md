@@ -4,9 +4,10 @@ Found by a model testing the clients.
 
 **Cause.** Only whole files knew of `rerun_of`. The ledger took the first try's rows for another run's.
 
-**Fix.** All tries of a job share the first one's entry in the ledger. The inputs' root must match too, since every temporary deployment has a job 1.
+**Fix.** If the file is just as the fetch of the first try left it, the rerun's version replaces it. Otherwise the rows are added, with a note: nothing shows which
+of the first try's rows are still there.
 
-**Not chosen.** Copying the entry: a second rerun of the first try would then add again what the first rerun had added. And setting a shared table aside when a
-rerun's row differs, as is done for a resumed job: one member's rerun would take all other members' rows out of the table. Such a row is added, with a note.
+**First try.** All tries of a job shared one entry in the ledger, so that a shared table got only the rows that were new. That
+[lost rows](rerun-skips-rows-that-were-cleared.md) and [took others' out](old-try-takes-others-rows-out.md), and was undone.
 
 **Test.** `tests/client/test_appending.py`, `test_a_reruns_lines_take_the_place_of_its_first_trys`.

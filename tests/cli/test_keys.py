@@ -249,9 +249,11 @@ def test_a_repeat_may_come_from_another_terminal_or_with_other_flags_of_make(tow
         firsts += client.submit(job)
     client.wait(firsts)
     assert firsts == ["2", "2"] and b"".join(client.logs("2")) == b"xterm\n"
-    monkeypatch.setenv("TERMS", "12")
-    with pytest.raises(Refusal, match="used for job 2, with a difference in the program, libraries or environment"):
-        client.submit(job)
+    monkeypatch.delenv("STY", raising=False)
+    for name in ("TERM", "WINDOW", "COLUMNS", "WT_OCEAN"):
+        with monkeypatch.context() as patches, pytest.raises(Refusal, match="libraries or environment"):
+            patches.setenv(name, "12345")
+            client.submit(job)
 
 
 def test_a_key_whose_id_counted_the_terminal_is_still_repeated(towline, client, monkeypatch):

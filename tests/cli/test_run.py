@@ -205,3 +205,16 @@ def test_a_redirected_input_is_read_as_the_job_has_made_it(towline, maker):
     (towline.cwd / "in").write_text("{member}\n")
     line = f"{towline.program} run -n 1 {maker} -- cat < in"
     assert subprocess.check_output(line, shell=True, cwd=towline.cwd, env=towline.env, timeout=200).endswith(b"7\n")
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [("--input-from '1:*'", "mine"), ("--input-from 1:in", "theirs"), ("--before 'sed -i s/mine/new/ in'", "new")],
+)
+def test_a_redirected_input_is_replaced_only_by_what_is_meant_for_it(towline, tmp_path, options, expected):
+    towline("submit", "-n", 1, "--", "sh", "-c", "echo theirs > in")
+    (towline.cwd / "deck").write_text("mine\n")
+    (towline.cwd / "in").symlink_to("deck")
+    line = f"{towline.program} run -n 1 --output {tmp_path}/out {options} -- cat < in"
+    shown = subprocess.check_output(line, shell=True, cwd=towline.cwd, env=towline.env, timeout=200, text=True)
+    assert shown == f"{expected}\n"

@@ -151,23 +151,17 @@ async def test_runs_that_overlap_keep_each_others_results_whatever_was_fetched_b
         ("1 2 3", "", "head 1 2 3"),
         ("1 two 3", "", "head 1 two 3"),
         ("1", "", "head 1"),
-        ("1 2 3", "other", "head 1 2 other 3"),
-        ("one", "other", "head 1 2 other one"),
+        ("1 2 3", "echo head > run/log", "head 1 2 3"),
+        ("1 2 3", "echo other >> run/log", "head 1 2 other 1 2 3"),
     ],
 )
 async def test_a_reruns_lines_take_the_place_of_its_first_trys(top, again, user, expected):
     first = await appending(top, "$'1\\n2'", name="1 0.5 inputs")
     second = await appending(top, *again.split(), name="2 0.7 inputs")
     await first.fetch()
-    shell(top, f"echo {user} >> run/log" * bool(user))
+    shell(top, user)
     for _ in range(2):
         await second.fetch(rerun_of={second.name: ["1"]})
-    assert files_in(top / "run") == {"log": expected}
-    assert ["keeps the lines of an earlier try" in note for note in second.notes] == [True] * (again == "one")
-
-
-async def test_a_rerun_takes_no_lines_of_another_deployments_job_for_its_own(top):
-    first, second = await appending(top, "1", name="1 0.5 other"), await appending(top, "1", name="2 0.7 inputs")
-    await first.fetch()
-    await second.fetch(rerun_of={second.name: ["1"]})
-    assert files_in(top / "run") == {"log": "head 1 1"}
+        await first.fetch()
+        assert files_in(top / "run") == {"log": expected}
+    assert ["lines of the job's earlier try stay" in note for note in second.notes] == [True] * bool(user)

@@ -482,3 +482,11 @@ def test_the_colons_of_a_time_are_part_of_a_pattern(pattern, suffix, directory):
     spec = SimpleNamespace()
     Needs([], [f"5:{pattern}{suffix}"], {}).put_into(spec, {"5": [SimpleNamespace(id="5", member=None)]})
     assert [(each.pattern, each.directory) for each in spec.input_from] == [(pattern, directory)]
+
+
+def test_a_header_that_begins_with_a_hash_may_have_comments_below_it(tmp_path):
+    (tmp_path / "p.csv").write_text("# member,case\n# in order\n#1,off\n2,warm\n")
+    assert read_parameters(tmp_path / "p.csv") == {2: {"case": "warm"}}
+    (tmp_path / "p.csv").write_text("# case,scheme\n# in order\nwarm,old\ncold,new\n")
+    with pytest.raises(Refusal, match="line 2: 1 values, but the header names 2"):
+        read_parameters(tmp_path / "p.csv", {"case"})

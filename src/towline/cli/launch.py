@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shlex
 from collections.abc import Sequence
 from pathlib import Path
@@ -24,7 +25,7 @@ from towline.cli.common import (
 from towline.cli.custody import Custody
 from towline.cli.files import note_fetched, note_set_aside
 from towline.cli.job_options import OptionsFirst, build_job, job_options
-from towline.cli.stdin import is_stdin, name_of_stdin, own_stdin, refuse_late_stdin, saved_stdin
+from towline.cli.stdin import is_stdin, names_of_stdin, own_stdin, refuse_late_stdin, saved_stdin
 from towline.client import Client, Job
 from towline.client.members import Member, expand
 from towline.client.placeholders import fill
@@ -100,10 +101,16 @@ def submit(dry_run: bool, as_json: bool, **options: Any) -> None:
 
 
 def _stdin_for(job: Job, copy: contextlib.AbstractContextManager[str | None]) -> str | None:
-    """`< FILE` is `--stdin FILE` if the job may make its own version of that file before the ranks start."""
-    name = name_of_stdin() if job.changes_its_inputs else None
+    """`< FILE` is `--stdin FILE` if the job may make its own version of that file before the ranks start.
+
+    A pattern of `input_from` that merely matches it is no sign of that: the user may have edited it for this run.
+    """
+    names = [name for name in names_of_stdin() if "{" not in name]  # braces would be taken for a placeholder
+    words = set(re.split(r"[\s:;&|<>()'\"/=]+", " ".join([job.before or "", *job.templates, *job.input_from])))
+    meant = [name for name in names if os.path.basename(name) in words]
+    meant += names if job.changes_its_inputs and not job.input_from else []
     copied = click.get_current_context().with_resource(copy)
-    return name if name and "{" not in name else copied  # braces would be taken for a placeholder
+    return meant[0] if meant else copied
 
 
 def show_submitted(ids: Sequence[JobId], as_json: bool) -> None:

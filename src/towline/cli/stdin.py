@@ -68,11 +68,14 @@ def is_stdin(path: str | None) -> bool:
     return False
 
 
-def name_of_stdin() -> str | None:
-    """The path of the file in `< FILE`, if nobody has begun to read it."""
-    if not _is(stat.S_IFREG) or os.lseek(0, 0, os.SEEK_CUR):
-        return None
-    return path if is_stdin(path := os.readlink("/proc/self/fd/0")) else None
+def names_of_stdin() -> list[str]:
+    """What may have stood in `< FILE`, the likeliest first, if nobody has begun to read that file."""
+    if not _is(stat.S_IFREG) or os.lseek(0, 0, os.SEEK_CUR) or not is_stdin(real := os.readlink("/proc/self/fd/0")):
+        return []
+    links = []
+    with contextlib.suppress(OSError), os.scandir(os.getcwd()) as entries:
+        links = sorted(entry.path for entry in entries if entry.is_symlink() and is_stdin(entry.path))
+    return [*links, real]
 
 
 @contextlib.contextmanager

@@ -116,30 +116,21 @@ def _delimiter(text: str) -> str:
 def _without_title(rows: list[_Row], used: Callable[[], set[str]]) -> list[_Row]:
     """Drops title rows above the header: comments, and single cells in a table of several columns."""
     width = next((row.width for row in reversed(rows) if not _has_hash(row)), 0)
-    for index, row in enumerate(rows[:-1]):
-        if _is_comment(row, rows[index + 1], width, used) or len(row.cells) == 1 < width:
-            continue
-        is_header = index == 0 or not any(_NUMBER.fullmatch(cell) for cell in row.cells)
-        return rows[index:] if is_header else rows
-    return rows
+    first = next((at for at, row in enumerate(rows) if not (_has_hash(row) or len(row.cells) == 1 < width)), len(rows))
+    # NumPy and gnuplot begin the header itself with #. If several rows could be it, the job's own words decide.
+    fitting = [at for at, row in enumerate(rows[:first]) if len(row.cells) <= width <= row.width and _has_hash(row)]
+    headers = [at for at in (*fitting, first) if at < len(rows) and _names_in(rows[at])]
+    if len(headers) > 1:
+        named, line = used(), rows[headers[0]].line
+        if len(headers := [at for at in headers if _names_in(rows[at]) & named]) != 1:
+            raise _Mistake(line, "this may be a comment or the header. Delete the line, or if it is the header its #")
+    start = headers[0] if headers else first
+    is_header = start < len(rows) - 1 and not any(_NUMBER.fullmatch(cell) for cell in rows[start].cells)
+    return rows[start:] if is_header else rows
 
 
 def _has_hash(row: _Row) -> bool:
     return row.cells[0].startswith("#") and not _COLOUR.fullmatch(row.cells[0])
-
-
-def _is_comment(row: _Row, below: _Row, width: int, used: Callable[[], set[str]]) -> bool:
-    """NumPy and gnuplot begin the header itself with #. If either row could be it, the job's own words decide."""
-    if not _has_hash(row):
-        return False
-    if not len(row.cells) <= width <= row.width or _has_hash(below):
-        return True
-    own, others = _names_in(row), _names_in(below)
-    if not (own and others):
-        return bool(others)
-    if bool(own & (named := used())) == bool(others & named):
-        raise _Mistake(row.line, "this may be a comment or the header. Delete the line, or if it is the header its #")
-    return bool(others & named)
 
 
 def _names_in(row: _Row) -> set[str]:

@@ -70,12 +70,14 @@ _SET_BY_LOGINS: dict[str, Callable[[str], object]] = {
 }
 # These go with a job, but say only how and where `submit` was called, so they may differ in a repeat under a key.
 _OF_THE_CALL = re.compile(
-    r"M(AKE)?FLAGS|MAKE(LEVEL|OVERRIDES|_TERM(OUT|ERR)|_RESTARTS)"
-    r"|TERM(CAP|_PROGRAM\w*|_SESSION_ID)?|COLOR(TERM|FGBG)|LINES|COLUMNS|WINDOW(PATH)?|LC_TERMINAL\w*|LS_COLORS"
-    r"|(GNOME_TERMINAL|KONSOLE|KITTY|ALACRITTY|WEZTERM|ITERM|TERMINATOR|TILIX|WT|ZELLIJ|VTE|XTERM)_\w+"
-    r"|SHELL_SESSION_ID|SESSION_MANAGER|DESKTOP_STARTUP_ID|WSL_INTEROP|JPY_\w+"
-    r"|INVOCATION_ID|JOURNAL_STREAM|SYSTEMD_EXEC_PID|MANAGERPID|TRIGGER_(UNIT|TIMER_\w+)|MEMORY_PRESSURE_\w+"
-    r"|CYLC_TASK_(JOB|LOG_\w+|(TRY|SUBMIT)_NUMBER)|ECF_(TRYNO|RID|JOB|JOBOUT)|AIRFLOW_CTX_TRY_NUMBER"
+    r"(MAKE(FLAGS|LEVEL|OVERRIDES|_TERM(OUT|ERR)|_RESTARTS)|TERMCAP|TERM_(PROGRAM(_VERSION)?|SESSION_ID)|WINDOWPATH"
+    r"|COLOR(TERM|FGBG)|LS_COLORS|(LC_TERMINAL|GNOME_TERMINAL_|KONSOLE_|KITTY_|ALACRITTY_|WEZTERM_|XTERM_|ZELLIJ)\w*"
+    r"|ITERM_(SESSION_ID|PROFILE)|TERMINATOR_(UUID|DBUS_\w+)|TILIX_ID|WT_(SESSION|PROFILE_ID)|VTE_VERSION"
+    r"|SHELL_SESSION_ID|SESSION_MANAGER|DESKTOP_STARTUP_ID|WSL_INTEROP|JPY_(PARENT_PID|SESSION_NAME)"
+    r"|INVOCATION_ID|JOURNAL_STREAM|SYSTEMD_EXEC_PID|MANAGERPID|TRIGGER_(UNIT|TIMER_\w+)|MEMORY_PRESSURE_(WATCH|WRITE)"
+    r"|CYLC_TASK_(JOB|LOG_\w+|(TRY|SUBMIT)_NUMBER)|ECF_(TRYNO|RID|JOB|JOBOUT)|AIRFLOW_CTX_TRY_NUMBER)=.*"
+    r"|TERM=(xterm|screen|tmux|rxvt|linux|vt\d{3}|dumb|alacritty|foot|konsole|wezterm|putty|eterm)\b.*",
+    re.DOTALL,
 )
 # These lead to this machine's commands and Python, so they stay behind if the job is to use a site's.
 _PATHS = re.compile(r"PATH|HOME|USER|LOGNAME|SHELL|PYTHON(HOME|USERBASE)|VIRTUAL_ENV|_*CONDA_\w+")
@@ -148,9 +150,12 @@ def _looks_random(value: str) -> bool:
 def lasting_settings(data: bytes) -> bytes:
     """The content of a SETTINGS_FILE, less what may differ in a repeat."""
     settings = decode_settings(data)
-    settings.env = {
-        name: value for name, value in settings.env.items() if not _OF_THE_CALL.fullmatch(os.fsdecode(name))
+    # A model may have a variable of these names too, so each counts as the call's only beside its setter's other one.
+    passing = {name for name, other in ((b"MFLAGS", "MAKELEVEL"), (b"WINDOW", "STY")) if other in os.environ}
+    passing |= {
+        name for name, value in settings.env.items() if _OF_THE_CALL.fullmatch(os.fsdecode(name + b"=" + value))
     }
+    settings.env = {name: value for name, value in settings.env.items() if name not in passing}
     return msgspec.msgpack.encode(settings)
 
 

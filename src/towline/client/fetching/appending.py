@@ -21,8 +21,8 @@ _TIME_STEPS_NS = (1, 100, 10**3, 10**9)  # to which file systems cut a time
 class Appends:
     """One job's appends to the files of one directory. The caller holds that directory's lock."""
 
-    def __init__(self, directory: bytes, notes: list[str]) -> None:
-        self._ledger, self._notes = load_ledger(directory), notes
+    def __init__(self, directory: bytes, job: str, notes: list[str]) -> None:
+        self._ledger, self._job, self._notes = load_ledger(directory), job, notes
         self._at_risk: list[bytes] = []  # files in which only the ledger would show that the lines are there
         self._has_news = False
 
@@ -35,18 +35,20 @@ class Appends:
         if step.way is Way.APPEND and size is None and not adding.has_whole:
             raise changed_meanwhile(real)
         known = self._ledger.tables.get(adding.name)
-        if end == adding.sent_bytes and not (known and adding.job in known.jobs):
+        if end == adding.sent_bytes and not (known and self._job in known.jobs):
             return
         table = self._ledger.tables[adding.name] = known or Table(size or 0)
         self._has_news = True
         if step.way is not Way.APPEND:
-            table.jobs[adding.job] = Lines(VOID)
+            table.jobs[self._job] = Lines(VOID)
             return self._at_risk.append(real)
-        if adding.follows_other_try:
-            self._notes.append(f"{os.fsdecode(real)} keeps the lines of an earlier try, since it has others' too")
+        if adding.follows_a_try:
+            self._notes.append(
+                f"{os.fsdecode(real)} has others' changes, so any lines of the job's earlier try stay in it"
+            )
         if not (adding.has_whole or adding.is_put_back):  # another append may have closed a pending one meanwhile
-            adding.lines = table.jobs.get(adding.job, adding.lines)
-        lines = table.jobs[adding.job] = adding.lines
+            adding.lines = table.jobs.get(self._job, adding.lines)
+        lines = table.jobs[self._job] = adding.lines
         table.unknown_bytes = min(table.unknown_bytes, size or 0)
         if size is not None and lines.end < end:
             self._skip_what_is_there(step, table, lines, size)
@@ -90,10 +92,8 @@ class Appends:
     def note_done(self, step: FileStep, pieces: list[Piece] | None = None) -> None:
         """`pieces` describe the lines, if the file was replaced."""
         assert step.adding
-        if (table := self._ledger.tables.get(step.adding.name)) and step.adding.job in table.jobs:
-            table.jobs[step.adding.job] = Lines(
-                step.file.size_bytes, step.adding.lines.pieces if pieces is None else pieces
-            )
+        if (table := self._ledger.tables.get(step.adding.name)) and self._job in table.jobs:
+            table.jobs[self._job] = Lines(step.file.size_bytes, step.adding.lines.pieces if pieces is None else pieces)
 
     def save(self) -> None:
         with contextlib.suppress(OSError):  # the intentions and the files say the same

@@ -109,7 +109,7 @@ class Commit:
                         self._put_file(step)
         for holder, steps in _grouped(all_steps, lambda step: step.adding.name if step.adding else None):
             with changing_files_in(holder):
-                self._add_lines(Appends(holder, self._notes), steps)
+                self._add_lines(Appends(holder, self._planner.job, self._notes), steps)
 
     def _add_lines(self, appends: Appends, steps: list[FileStep]) -> None:
         for step in steps:

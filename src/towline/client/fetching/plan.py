@@ -34,7 +34,6 @@ class Adding:
     """Of a file that the job only appended to."""
 
     name: bytes  # under which the ledger has it
-    job: str  # under which the ledger has the lines: a rerun's are those of the job that it repeats
     sent_bytes: int  # where the job's lines begin
     lines: Lines  # those that are here
     start: int  # from where the draft has them
@@ -43,7 +42,7 @@ class Adding:
     unproven: list[Piece] = field(default_factory=list)  # lines that are here, which this version may lack
     may_be_there: bool = False  # the file has bytes that no ledger accounts for
     is_put_back: bool = False  # the file is as it was submitted, so it has no lines, whatever the ledger says
-    follows_other_try: bool = False  # whose lines differ, and lie among others' from which they cannot be taken out
+    follows_a_try: bool = False  # of which this job is a rerun. The file has changed since that one's lines were added
 
 
 @dataclass
@@ -160,7 +159,10 @@ class Planner:
         """
         if written.is_from_run or self.mirrors:
             return False
-        return not self.updates or written.is_filled or written.job.partition(" ")[0] in self.rerun_of
+        return not self.updates or written.is_filled or self._repeats(written.job)
+
+    def _repeats(self, job: str) -> bool:
+        return job != self.job and job.partition(" ")[0] in self.rerun_of
 
     def known_within(self, directory: bytes) -> list[File | Symlink] | None:
         """What the directory holds, or None if any of that is the user's, so that nothing may take its place."""
@@ -375,19 +377,13 @@ class Planner:
 
     def _lines_in(self, real: bytes) -> Lines | None:
         """The job's lines that the file holds. An older release kept them in the record."""
-        if (table := self._ledgers.table(real)) and (job := self._in_ledger(real)) in table.jobs:
-            return table.jobs[job]
+        if (table := self._ledgers.table(real)) and self.job in table.jobs:
+            return table.jobs[self.job]
         for each in self.record.being_appended:
             if (each.real, each.job) == (real, self.job):
                 return Lines(each.start, pending=Pending(each.end, each.size_before))
         end = self.record.appended.get(real, {}).get(self.job)
         return None if end is None else Lines(end)
-
-    def _in_ledger(self, real: bytes) -> str:
-        """This job, or an earlier try of it whose lines the file has. Ids recur in other deployments, inputs do not."""
-        jobs, inputs = table.jobs if (table := self._ledgers.table(real)) else {}, self.job.split()[-1]
-        tries = (each for each in jobs if each.split()[0] in self.rerun_of and each.split()[-1] == inputs)
-        return self.job if self.job in jobs else next(tries, self.job)
 
     def _plan_append(self, items: list[Item], *, may_replace: bool = True) -> None:
         file, real = items[0].entry, items[0].entry.path
@@ -396,20 +392,19 @@ class Planner:
         before = sent.entry if sent and isinstance(sent.entry, File) else File(real, file.mode)
         names = [real, *self.names_of(real)] if (inode := _inode_of(status)) else [real]
         name, lines = next(((each, lines) for each in names if (lines := self._lines_in(each))), (real, None))
-        adding = Adding(name, self._in_ledger(name), before.size_bytes, Lines(before.size_bytes), before.size_bytes)
+        adding = Adding(name, before.size_bytes, Lines(before.size_bytes), before.size_bytes)
         if not (status and inode):
             adding.has_whole = True
             self._step(items, Way.APPEND, file.extents, None).adding = adding
             return
         if self._is_put_back(real, last):
             lines, adding.is_put_back = None, True
-        differs = real in self.diverged or (lines and not VOID < (lines.pending or lines).end <= file.size_bytes)
-        if adding.job != self.job and lines and not last:
-            if (written := self.record.written.get(real)) and self.known(real, status) is written.entry:
-                last = written
-            elif differs:
-                adding.job, adding.follows_other_try, lines, differs = self.job, True, None, False
-        if differs or (last and last.is_rewritten):
+        is_cut_back = lines and not VOID < (lines.pending or lines).end <= file.size_bytes
+        written, table = self.record.written.get(real), self._ledgers.table(name)
+        is_first_trys = written and self._repeats(written.job) and self.known(real, status) is written.entry
+        if not (lines or is_first_trys or adding.is_put_back):
+            adding.follows_a_try = bool(table and any(map(self._repeats, table.jobs)))
+        if is_first_trys or is_cut_back or real in self.diverged or (last and last.is_rewritten):
             if step := self._plan_file(items) if may_replace else None:
                 step.adding = adding
             return
@@ -422,7 +417,6 @@ class Planner:
                 if extents_within(file, piece.start, piece.end) != extents_within(earlier, piece.start, piece.end)
             ]
         elif not self.mirrors and real not in self.record.appended:
-            table = self._ledgers.table(name)
             adding.may_be_there = min(status.st_size, table.unknown_bytes if table else status.st_size) > adding.start
         adding.changes_mode = file.mode != earlier.mode
         known = self.known(real, status)
