@@ -58,6 +58,8 @@ enum { SHIM_KEEPS_LINK = 1, SHIM_READS = 2 };
 /* Where an absolute path outside the job's directory leads. Returns 0 for the path itself, 1 for the one in `out`, or
  * -errno. That may be a file that has just been fetched, so call this and use it in one no-cut section. */
 long shim_find(const char *path, int use, char *out, long room);
+/* Fails the job if `fd` stands in for a directory whose names cannot be shown. Returns 0 or -errno. */
+long shim_check_listing(int fd);
 /* False on the machine that submitted the job. There only paths that lead out of the bundle need shim_find. */
 int shim_asks_about_all_paths(void);
 /* If `path` lies among the bundle's copies, the length of what comes before the submitter's path; or else 0. */

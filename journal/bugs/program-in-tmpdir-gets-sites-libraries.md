@@ -15,4 +15,4 @@ that needs a newer glibc than the job brought runs on the site's. It cannot be a
 **Not changed.** A copy below `TOWLINE_WRITABLE` is a site's program, as that variable leaves the directory to the site.
 
 **Tests.** `test_a_copy_of_a_program_keeps_the_jobs_libraries` and `test_a_program_that_needs_a_newer_glibc_than_the_jobs_runs_on_the_sites` in
-`tests/end_to_end/test_libraries.py`. The second guards what worked before, and imitates the newer glibc with a made-up symbol version.
+`tests/end_to_end/test_libraries.py`. The second imitates the newer glibc with a made-up symbol version.

@@ -121,6 +121,7 @@ long on_list(struct call *call) {
     if (SYS(fstat, fd, &status) || !S_ISDIR(status.st_mode)) return PASS;
     struct entry *directory = entry_of(&status);
     long result = directory ? 0 : identify(call, fd, "", &status, &directory);
+    if (!result && (!directory || directory->flags & BROUGHT)) result = shim_check_listing(fd);
     if (result || !directory) return result ?: PASS;
     int64_t position = SYS(lseek, fd, 0, SEEK_CUR);
     if (position < 0 || position >= AT_END) return position < 0 ? position : 0;

@@ -5,6 +5,7 @@
 #include "mapping.h"
 #include "mounts.h"
 #include "shortcuts.h"
+#include <stdlib.h>
 #include <unistd.h>
 
 enum { MAX_LINKS = 40 };
@@ -111,6 +112,16 @@ static int is_kernels(struct walk *walk) {
                             (walk->length > 8 && !memcmp(walk->shown, "/dev/fd/", 8)));
 }
 
+/* A program that opens one name of $TMPDIR after another comes to the job's root by way of its thread's number. */
+static int is_root_by_thread(struct walk *walk) {
+    static const char root[] = "/fd/800";
+    char task[32] = "/proc/";
+    long bytes = sizeof root - 1;
+    if (!is_kernels(walk) || memcmp(walk->shown + walk->length - bytes, root, bytes)) return 0;
+    bytes = stpcpy(put_number(task + strlen(task), SYS(getpid), 10), "/task/") - task;
+    return walk->length > bytes && !memcmp(walk->shown, task, bytes);
+}
+
 /* Asks the proxy where the rest of the path leads, once the walk has left the mounts and the directories above them.
  * Returns 0 if this node's own path is right. Otherwise it puts a path in `out`, and returns bits of `enum mapped`. */
 static long ask_about_rest(struct walk *walk, enum use use) {
@@ -154,6 +165,7 @@ static long take_steps(struct walk *walk, enum use use) {
         walk->shown[walk->length] = '/';
         memcpy(walk->shown + walk->length + 1, name, end - name);
         move_to(walk, walk->length + 1 + (end - name));
+        if (is_root_by_thread(walk)) move_to(walk, stpcpy(walk->shown, ROOT_PATH) - walk->shown);
         walk->rest = end;
         long answer = walk->may_ask && !walk->mount && !walk->own_row ? ask_about_rest(walk, use) : 0;
         if (answer) return answer;
@@ -200,9 +212,22 @@ static int needs_no_walk(const struct stat *start, const char *path, enum use us
     return start && stays_in_mount(path, use, 0) && entry_of(start) && lies_in_mount(start->st_ino);
 }
 
+/* Turns /dev/fd/N/PATH into a descriptor and a relative path, unless N is Towline's. */
+static void start_at_descriptor(int *at, const char **path) {
+    long bytes = !strncmp(*path, "/dev/fd/", 8) ? 8 : !strncmp(*path, "/proc/self/fd/", 14) ? 14 : 0;
+    long digits = bytes ? strspn(*path + bytes, "0123456789") : 0;
+    const char *rest = *path + bytes + digits;
+    if (!digits || digits > 9 || *rest != '/') return;
+    int fd = atoi(*path + bytes);
+    if (fd == ROOT_FD || fd == 1023 || !*(rest += strspn(rest, "/"))) return;
+    *at = fd;
+    *path = rest;
+}
+
 /* Unless the program `is_using` the path, the proxy hears nothing of it, and nothing is remembered. */
 static int walk_path(int at, const char *path, enum use use, int reads, int is_using, char *out, long room) {
     if (!has_mounts() || !path || !*path) return 0;
+    start_at_descriptor(&at, &path);
     const char *given = path;
     if (use != LOOKS && use != NAMES && *shim_program() && !strcmp(path, "/proc/self/exe")) path = shim_program();
     path += shim_copies_prefix(path, strnlen(path, room));

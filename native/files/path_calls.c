@@ -124,10 +124,17 @@ static int names_socket_file(const struct call *call) {
            (socklen_t)call->arg[2] > sizeof address->sun_family && address->sun_family == AF_UNIX && *address->sun_path;
 }
 
+static int ends_in_dot(const char *path) {
+    size_t end = strlen(path);
+    while (end && path[end - 1] == '/') end--;
+    return end && path[end - 1] == '.' && (end == 1 || path[end - 2] == '/');
+}
+
 /* Returns AGAIN if `room` bytes are too few. */
 __attribute__((noinline)) static long map_arguments(struct call *call, long (*make)(struct call *),
                                                     const struct path_argument *arguments, int count, long room) {
     char real[count][room];
+    const char *given = (char *)call->arg[arguments[0].path];
     int mapped[count], is_fetched = 0;
     long error = 0;
     shim_enter();
@@ -151,6 +158,8 @@ __attribute__((noinline)) static long map_arguments(struct call *call, long (*ma
         return execute_with_real_paths(call, make);
     long result = error ?: make(call);
     if (is_fetched) shim_leave();
+    if (result == -EINVAL && call->number == SYS_unlinkat && call->arg[2] == AT_REMOVEDIR && !ends_in_dot(given))
+        return -EBUSY; /* the walk has added a dot, as the directory must stay */
     if (!error && result == -ENOENT && mapped[0] & RESOLVED && arguments[0].use != NAMES) note_not_found(real[0]);
     return result;
 }

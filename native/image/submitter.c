@@ -4,6 +4,7 @@
 #include <limits.h>
 
 #define COPIES "/root"
+#define UNLISTED "/towline-unlisted" /* see protocol/software.py */
 #define STABLE_COPIES RUN_DIR "/root-bundle" COPIES
 
 static char real_copies[PATH_MAX]; /* empty if the job has no bundle */
@@ -22,13 +23,28 @@ void set_up_submitters_paths(void) {
 
 int shim_asks_about_all_paths(void) { return asks_about_all; }
 
+static long prefix_bytes(const char *path, long length, const char *directory) {
+    long bytes = strlen(directory);
+    return length > bytes && path[bytes] == '/' && !memcmp(path, directory, bytes) ? bytes : 0;
+}
+
 long shim_copies_prefix(const char *path, long length) {
     const char *names[] = {real_copies, STABLE_COPIES, "/dev/fd/1023/root-bundle" COPIES};
     for (int i = 0; *real_copies && shim_level() >= 1 && i < 3; i++) {
-        long bytes = strlen(names[i]);
-        if (length > bytes && path[bytes] == '/' && !memcmp(path, names[i], bytes)) return bytes;
+        long bytes = prefix_bytes(path, length, names[i]);
+        if (bytes) return bytes + prefix_bytes(path + bytes, length - bytes, UNLISTED);
     }
     return 0;
+}
+
+long shim_check_listing(int fd) {
+    char link[32], path[PATH_MAX];
+    put_decimal(stpcpy(link, "/proc/self/fd/"), fd);
+    long length = SYS(readlink, link, path, sizeof path - 1), bytes = prefix_bytes(path, length, real_copies);
+    if (!bytes || !prefix_bytes(path + bytes, length - bytes, UNLISTED)) return 0;
+    path[length] = 0;
+    ask_about_software((const char *[]){"listed", path, 0}, NEVER_KEPT, link, sizeof link);
+    return -EIO;
 }
 
 long shim_find(const char *path, int use, char *out, long room) {

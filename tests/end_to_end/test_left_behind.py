@@ -249,3 +249,40 @@ def test_data_among_a_sites_software_must_not_change_over_a_move(lab, top):
 
 def test_the_folder_that_mamba_run_lists_is_there_and_empty(run):
     assert run("--", "sh", "-c", "ls ~/.cache/mamba/proc && echo listed") == "listed\n"
+
+
+def test_a_directory_that_is_only_opened_fails_nothing(run, top):
+    write(top, {"other/result": "other\n", "in/result": "own\n"})
+    script(top / "in/go", b"#!/bin/sh -e\ntar cf $TMPDIR/all.tar -C .. in/result\ntar xOf $TMPDIR/all.tar\n")
+    assert run("--", "./go") == "own\n"
+    script(top / "in/go", b"#!/bin/sh -e\nexec 5<..\ncat /dev/fd/5/in/result\nn=her; cat /proc/self/fd/5/ot$n/result\n")
+    assert f"--bring {top}/other/result," in run("--", "./go", fails=True)
+    assert run("--bring", top / "other", "--", "./go") == "own\nother\n"
+    script(top / "in/go", b"#!/bin/sh\ntar cf $TMPDIR/all.tar -C .. .\n")
+    assert f"--bring {top}," in run("--", "./go", fails=True)
+
+
+# Opens the parent directory, waits for the test, and then uses it as a base, or lists it.
+HOLDS_PARENT = r"""
+#include <dirent.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+int main(int count, char **words) {
+    int parent = open("..", O_RDONLY | O_DIRECTORY);
+    while (getenv("HURRY") && access(getenv("HURRY"), F_OK)) usleep(99999);
+    if (count > 1) return !readdir(fdopendir(parent));
+    int found = !faccessat(parent, "in/holder", X_OK, 0);
+    fchdir(parent);
+    printf("%d %s\n", found, getcwd(0, 0));
+}
+"""
+
+
+def test_an_opened_directory_serves_after_a_move_and_is_never_listed_as_empty(lab, run, top):
+    build(top, "in/holder", HOLDS_PARENT)
+    job = LabJob(lab, top / "in", 1, ["./holder"], lab.shared / "hurry-parent")
+    job.suffer(lab.kill)
+    assert job.finish(top / "out")[1] == f"1 {top}\n"
+    assert f"--bring {top}," in run("--", "./holder", "list", fails=True)

@@ -1,6 +1,9 @@
 """The submitter's paths are the same on every node and after a move, whatever lies at the real ones by then."""
 
+import errno
+import os
 import shutil
+import sys
 
 from towline.store.tree import File, read_tree
 
@@ -63,3 +66,32 @@ async def test_the_directory_itself_and_those_above_it_stay(job):
     assert await a.shell(f"{script}; mkdir -p $PWD/x/y; ls x") == "no\nno\nno\ny\n"
     assert "/moved, which is outside" in job.failures.pop()
     await job.cut()
+
+
+async def test_the_removal_of_a_tree_ends_quietly_at_the_directory_itself(job):
+    (a,) = await job.start(1)
+    script = "touch f; mkdir -p u/v; rmdir -p --ignore-fail-on-non-empty $PWD/u/v; rmdir $PWD . || ls"
+    printed = await a.shell(f"export LC_ALL=C; ({script}) 2>&1")
+    assert [line.split(": ")[-1] for line in printed.splitlines()] == [
+        os.strerror(errno.EBUSY),
+        "Invalid argument",
+        "f",
+    ]
+
+
+# As rsync does it, so that no link can be swapped in on the way.
+WALK = """
+import os, stat
+at = os.open("/", os.O_PATH)
+for name in os.environ["TMPDIR"].split("/")[1:]:
+    assert stat.S_ISDIR(os.lstat(name, dir_fd=at).st_mode), name
+    at = os.open(name, os.O_PATH | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=at)
+os.mkdir("reached", dir_fd=at)
+"""
+
+
+async def test_tmpdir_can_be_reached_a_name_at_a_time(job):
+    (job.inputs / "walk.py").write_text(WALK)
+    a, b = await job.start(2)
+    assert await a.shell(f"{sys.executable} walk.py 2>&1") == ""
+    assert await b.shell("ls $TMPDIR") == "reached\n"

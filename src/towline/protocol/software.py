@@ -25,6 +25,7 @@ SURVEY_FILE = "survey.msgpack"
 COPIES = "root"
 OPEN_MPI_COMPONENTS = "/towline-open-mpi"  # a made-up path, at which the job sees Open MPI's components
 LISTINGS = "/towline-listings"  # below it, a node shows the names of directories whose files it lacks
+UNLISTED = "/towline-unlisted"  # below it, a node has stand-ins for directories that may be opened but not listed
 ICONV_LINK = "gc"  # in the run directory. Its path must be no longer than that of any system's modules
 NAME_HASH_BYTES = 8
 UNKNOWN_IDENTITY = 1

@@ -20,7 +20,7 @@ from towline.pilot.files.file_table import BROUGHT, OUTSIDE, UNLOCKED, UNREAD, E
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.replica import Replica
 from towline.protocol.settings import MOUNTS_FILE, TIMES_FILE
-from towline.protocol.software import COPIES, LISTINGS
+from towline.protocol.software import COPIES, LISTINGS, UNLISTED
 from towline.store import tree
 from towline.store.times import mtime_of
 
@@ -149,8 +149,9 @@ class Identities:
         """`name` is the path in the bundle. The number is set last, since processes take no lock."""
         assert self._bundle
         real = self._bundle + b"/" + os.fsencode(name)
-        if tree.is_within(name, COPIES + LISTINGS):
-            name = COPIES + name.removeprefix(COPIES + LISTINGS)
+        for stand_ins in (COPIES + LISTINGS, COPIES + UNLISTED):
+            if tree.is_within(name, stand_ins):
+                name = COPIES + name.removeprefix(stand_ins)
         if isinstance(brought := self._brought.get(name), tree.HardLink):
             brought = self._brought[name := os.fsdecode(brought.target)]
         kind, shown = stat.S_IFMT(status.st_mode), self._table.attributes_of(entry)

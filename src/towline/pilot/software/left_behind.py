@@ -112,7 +112,7 @@ class LeftBehind:
         """`env` has the variables that the job got from its submitter."""
         self._home, self._has_own_system = env.get("HOME", "").rstrip("/") + "/", has_own_system
         self._searched_by_site = _searched(os.environ) - _searched(env)
-        self._file, self._site = bundle / SURVEY_FILE, site
+        self._file, self.site = bundle / SURVEY_FILE, site
         self.is_surveyed = self._file.exists()  # if not, the job runs where it was submitted
         self._hashes_of_links = functools.lru_cache(maxsize=256)(self._read_links)
         self._listing = functools.lru_cache(maxsize=4096)(self._read_listing)
@@ -222,15 +222,15 @@ class LeftBehind:
         status, is_shared = os.stat(sites), self.is_submitters(os.path.dirname(path))
         if not (named := self.named(path)):
             if not is_shared:
-                raise NotTheSame(path, self._site, is_sure=False)
+                raise NotTheSame(path, self.site, is_sure=False)
         elif not (is_shared and (status.st_mtime_ns >= named.mtime_ns or 0 < named.ctime_ns <= status.st_ctime_ns)):
             if status.st_size != named.size_bytes:
-                raise NotTheSame(path, self._site, is_sure=True)
+                raise NotTheSame(path, self.site, is_sure=True)
             if named.fingerprint:
                 if named.fingerprint != await asyncio.to_thread(fingerprint_of, os.fsencode(sites), version_of(status)):
-                    raise NotTheSame(path, self._site, is_sure=True)
+                    raise NotTheSame(path, self.site, is_sure=True)
             elif status.st_mtime_ns not in (named.mtime_ns, named.mtime_ns // 10**9 * 10**9):  # as a copy keeps it
-                raise NotTheSame(path, self._site, is_sure=False)
+                raise NotTheSame(path, self.site, is_sure=False)
 
     def is_in_home(self, path: str) -> bool:
         return self._home != "/" and path.startswith(self._home)
@@ -261,7 +261,7 @@ class LeftBehind:
         command = _COMMAND.fullmatch(path) if was is not Was.DIRECTORY else None
         if command and self._may_be_sites(path) and (sites := shutil.which(command[1])):
             return sites
-        raise NotBrought(path, was, self._site)
+        raise NotBrought(path, was, self.site)
 
     def _may_be_sites(self, command: str) -> bool:
         """Whether the site's command of that name will do. It will not for one of an environment or a private build."""

@@ -3,6 +3,7 @@
 A question is words that each end in a zero byte: a kind, a key, and then
 
     path      a `Use`; "1" from a program of the job's own; the path; the Python module that lists it, if any
+    listed    the real path of a stand-in that the answer to a path named, and whose names the process now reads
     dlopen    the name; the calling library; the program; "1" if it is the loader's argument; a `Caller`
     dlopened  the same again, from a process that has been restored since
     account   the program, which wants the name and home of its account
@@ -29,7 +30,7 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.software.bundles import BundleFiles, read_settings, read_software, read_submitter
 from towline.pilot.software.first_release import FirstStarter
 from towline.pilot.software.in_python import WITHHELD, prepare_pythons
-from towline.pilot.software.left_behind import CannotShow, LeftBehind, Misled
+from towline.pilot.software.left_behind import CannotShow, LeftBehind, Misled, NotBrought
 from towline.pilot.software.links import SHARED_LINKS
 from towline.pilot.software.sites_files import SitesFiles
 from towline.pilot.software.starting import Caller, Start, Starter
@@ -198,6 +199,8 @@ class JobSoftware:
                 wants_modules = self._context.launch.level < 2 or any(map(_IMPORTS.fullmatch, lister))
                 uses = Use(int(use)) | (Use.MODULES if wants_modules else Use.FOLLOW)
                 return await self._find(self._view, key, path, uses, own=bool(own))
+            case ["listed", _, path] if self._view:
+                raise self._view.refusal_to_list(path)
             case ["dlopened", *words]:  # most were answered long ago, so this is no reason to fail the job
                 with contextlib.suppress(CannotShow):
                     return await self._decide(["dlopen", *words])
@@ -245,7 +248,12 @@ class JobSoftware:
             return await asyncio.Future[bytes]()  # as in `_answer`, the process waits until it is killed
 
     async def _find(self, view: View, key: str, path: str, use: Use, *, own: bool) -> str:
-        found = await self._find_data(view, path, use, own=own)
+        try:
+            found = await self._find_data(view, path, use, own=own)
+        except NotBrought:  # from level 4 a process says when it lists what it has opened, which `tar -C` never does
+            if self._context.launch.level < 4 or not (stand_in := await view.unlisted(path, use, own=own)):
+                raise
+            found = stand_in
         answer = view.stable(found.real) + "/" * path.endswith(("/", "/."))
         if found.where == "site" and found.real == path:
             answer = _AS_IT_IS

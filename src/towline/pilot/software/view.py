@@ -23,6 +23,7 @@ from towline.protocol.software import (
     LISTINGS,
     NEVER_LISTED,
     SYSTEM_PATH,
+    UNLISTED,
     Software,
     kind_of,
 )
@@ -107,7 +108,7 @@ class View:
 
     def shown(self, path: str) -> str:
         """The submitter's name for a path that may be this node's."""
-        for name in (*self._copies_names, LISTINGS):
+        for name in (*self._copies_names, LISTINGS, UNLISTED):
             if is_within(path, name):
                 return self.shown(path[len(name) :] or "/")
         for name in self._job_names:
@@ -323,6 +324,17 @@ class View:
         here = {os.fsencode(entry.name): kind_of(entry) for entry in list(os.scandir(sites))} if sites else {}
         self._files.make_names(COPIES + LISTINGS + path, {**here, **kinds})
         return Found("bundle", LISTINGS + path, self._copies + LISTINGS + path)
+
+    async def unlisted(self, path: str, use: Use, *, own: bool) -> Found | None:
+        """For a directory whose names cannot be shown, a stand-in from which paths can start. None for a file."""
+        found = await self.find_data(path, use & ~Use.READ, own=own)
+        if found.shown == "/" or not os.path.isdir(found.real):
+            return None
+        return self._stand_in(UNLISTED + found.shown, UNLISTED + found.shown)
+
+    def refusal_to_list(self, stand_in: str) -> NotBrought:
+        path = self.shown(stand_in)
+        return NotBrought(path, self.was(path, own=True), self.left_behind.site)
 
     def _stand_in(self, path: str, directory: str) -> Found:
         """Makes an empty stand-in for a directory that the site lacks, so that a process can enter it."""
