@@ -332,7 +332,8 @@ void note_interrupted_call(ucontext_t *frame, struct interrupted_call *call) {
     } else if (has_just_returned(r) && (result == -EINTR || result > 0)) {
         call->number = call_number(r);
         if (call->number == UNKNOWN_CALL) call->number = wait_note.call_plus_one - 1;
-        if (call->number < 0 && call_seen >> CALL_BITS == r[REG_RIP]) call->number = (unsigned short)call_seen;
+        call->hides_number = call->number < 0 && call_seen >> CALL_BITS == r[REG_RIP];
+        if (call->hides_number) call->number = (unsigned short)call_seen;
     } else {
         if (was_rewound_by_kernel(r) && can_give_eintr(r)) r[REG_RCX] = HANDLER_MAY_RESTART_IT;
         return;
@@ -372,7 +373,9 @@ void continue_call(ucontext_t *frame, const struct interrupted_call *call) {
         wake_up_after(left_ns);
     }
     r[REG_RAX] = call->number;
-    if (kind == UNCHANGED) {
+    /* The next sender may look just before the thread is back in the call, so its number is kept for rest_of_call. */
+    int keeps_number = call->hides_number && own_area && shape_of(call->number, call->argument).kind < BUFFER;
+    if (kind == UNCHANGED && !keeps_number) {
         r[REG_RIP] -= SYSCALL_BYTES;
         r[REG_RCX] = ANY_HANDLER_ENDS_IT;
         return;
@@ -381,7 +384,7 @@ void continue_call(ucontext_t *frame, const struct interrupted_call *call) {
     long argument[6];
     room->call = *call;
     memcpy(argument, call->argument, sizeof argument);
-    ask_for_the_rest(call, room, argument);
+    if (kind != UNCHANGED) ask_for_the_rest(call, room, argument);
     for (int i = 0; i < 6; i++) r[ARGUMENTS[i]] = argument[i];
     r[REG_RBX] = (long)&room->call;
     r[REG_RIP] = (long)rest_of_call;

@@ -32,6 +32,7 @@ struct interrupted_call {
     long number;
     struct call_shape shape;
     long end_ns, offset_ns; /* the time limit on the program's clock, and that clock's offset then */
+    int hides_number; /* only the sender of the park signal saw it */
 };
 
 struct continuation {

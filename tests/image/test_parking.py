@@ -11,6 +11,7 @@ import pytest
 
 from tests.image.node import build
 from towline.pilot.contracts import CannotCut
+from towline.pilot.image import parking, procfs
 from towline.pilot.image.processes import Processes
 
 
@@ -156,3 +157,23 @@ async def test_a_cut_does_not_wait_for_a_process_whose_debugger_it_has_parked(jo
     await job.until_printed("1")
     with pytest.raises(CannotCut, match=r"debugger is being traced\. Run without"):
         await job.cut()
+
+
+async def hidden_pause_lasts(job, monkeypatch, cuts_that_see_it):
+    """The other cuts look just before the thread enters the call."""
+    await job.start(build("hidden_pause.c", job.inputs).name)
+    while not procfs.read(job.processes.pids()[0], "syscall").startswith(b"34 "):
+        await asyncio.sleep(0.01)
+    for _ in range(cuts_that_see_it):
+        await job.move()
+    monkeypatch.setattr(parking, "_call_of", lambda _: 0)
+    for step in (job.cut, job.move):
+        await asyncio.sleep(0.2)  # so that it is likely to be back in the call
+        await step()
+    for pid in filter(None, job.processes.pids().values()):
+        os.kill(pid, signal.SIGPWR)
+    return await job.output() == "1\n"
+
+
+async def test_a_call_whose_number_one_cut_has_seen_outlasts_the_next(job, monkeypatch):
+    assert await hidden_pause_lasts(job, monkeypatch, 1)

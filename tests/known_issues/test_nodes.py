@@ -10,6 +10,8 @@ from pathlib import Path
 from tests.files.nodes import running_job
 from tests.files.test_restart_sets import Watched, copies_after, series_at_marker
 from tests.files.test_unobserved import build_with_path
+from tests.image.node import Job
+from tests.image.test_parking import hidden_pause_lasts
 from tests.image.test_scripts import runs_itself_after
 from tests.known_issues.runner import known_issue
 from tests.support.rig import Rig
@@ -149,3 +151,13 @@ def test_300_like_nodes_give_out_different_ids_after_a_move():
 @in_a_loop
 async def test_a_program_whose_file_was_replaced_runs_itself(tmp_path):
     return await runs_itself_after(tmp_path, "mv new old") == "version 1\n"
+
+
+@known_issue("checkpoint-ends-undecoded-wait")
+@in_a_loop
+async def test_a_hand_written_wait_that_begins_as_a_cut_does_outlasts_it(tmp_path, monkeypatch):
+    job = Job(tmp_path)
+    try:
+        return await hidden_pause_lasts(job, monkeypatch, 0)
+    finally:
+        await job.close()
