@@ -1,11 +1,15 @@
-# On over 255 nodes, two ranks can have one process id
+# On very many nodes, two ranks can have one process id
 
 What is left of [ranks-share-pid-and-temp-file](ranks-share-pid-and-temp-file.md), found by the model that fixed it.
 
-**Open.** There are 511 generations, and a restore passes over those of the last incarnation. Two nodes that share one collide if their kernels give out the same id.
+**Cause.** There are 511 generations, and a restore passed over all of the last incarnation's. Two nodes that share one collide if their kernels give out the same id.
 
-Passing over only the generations of live processes was computed for 300 nodes, and not put in. It suffices for programs that start nothing. For scripts, every second move
-leaves 209 free. Ranges smaller than a generation wrap just the same, sooner or later, onto a process that lives. Refusing such jobs would turn away the many
-that name no file after an id.
+**Fix.** A node's manifest lists the generations of the processes, groups and threads that are alive. Once the unused ones are given out, those of ended processes follow
+(`pilot/image/pids.py`). What starts early in a job has a short id, and holds no node's generation. So up to 508 nodes now have one each, where 255 did. The test is in
+`tests/image/test_processes.py`.
+
+**Open** beyond that, and where the nodes and the generations that are alive add up to over 511, as with a script that always has a young child. An id has 31 bits,
+and the kernel's takes 22. Ranges smaller than a generation wrap, sooner or later, onto a process that lives. Refusing such jobs would turn away the many
+that name no file after an id. Both were only reasoned through.
 
 **Test.** `tests/known_issues/test_nodes.py`.

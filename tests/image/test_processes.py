@@ -11,6 +11,7 @@ import pytest
 
 from tests.image.node import build
 from towline.pilot.image import pids
+from towline.pilot.image.restore import read_nodes
 
 QUEUE_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2)
 WAIT = "until [ -e go ]; do sleep 0.02; done"
@@ -167,6 +168,32 @@ def test_no_node_is_given_ids_that_a_live_process_or_another_node_has():
         taken = held | set(given)
         given = [pids.next_generation(node, given[-1], taken) for node in range(100)]
         assert len(set(given) - taken - {0}) == 100 and max(given) << 22 < 1 << 31
+
+
+THREAD_AFTER_MOVE = """
+import os, threading, time
+print("ready", flush=True)
+while not os.path.exists("go"): time.sleep(0.01)
+(thread := threading.Thread(target=time.sleep, args=[600])).start()
+print(thread.native_id >> 22, "started", flush=True)
+"""
+
+
+async def test_ids_of_ended_processes_are_given_out_before_two_nodes_share_any(job):
+    async def saved():
+        return await read_nodes(job.store, [(await job.cut()).manifest])
+
+    await job.start(sys.executable, "-c", THREAD_AFTER_MOVE)
+    await job.until_printed("ready")
+    await job.move()
+    before = await saved()
+    job.go_on()
+    await job.until_printed("started")
+    generation = int(job.printed[0].split()[1])
+    assert before.generations_held - before.generations_alive == {generation}
+    assert generation in (await saved()).generations_alive
+    held, alive = set(range(502)), {0, 1, 2}
+    assert len({pids.next_generation(node, 501, held, held - alive) for node in range(500)} - alive) == 500
 
 
 async def test_a_cut_of_the_files_passes_over_a_static_helper_and_holds_what_it_starts(job):

@@ -142,7 +142,7 @@ async def test_a_static_program_that_cannot_be_traced_sees_the_ranks_first_accou
 
 
 @known_issue("many-nodes-share-process-ids")
-def test_300_like_nodes_give_out_different_ids_after_a_move():
+def test_300_like_nodes_with_young_processes_give_out_different_ids_after_a_move():
     held = [first_generation(node) for node in range(300)]
     return len({PidTable(next_generation(node, held[-1], held)).program_pid(1000) for node in range(300)}) == 300
 

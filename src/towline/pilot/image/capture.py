@@ -5,7 +5,7 @@ import re
 import signal
 import struct
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from towline.pilot.contracts import CannotCut
@@ -75,6 +75,14 @@ class CapturedRank:
     image: RankImage
     files: OpenFiles
     processes: list[CapturedProcess]
+
+    def ids(self, pids: PidTable) -> Iterator[int]:
+        """Of all that a restore brings back, as the program knows them. The processes must still be parked."""
+        yield self.image.rank_parent_pid
+        for process in self.image.processes:
+            yield from (process.pid, process.group, process.session)
+        for captured in self.processes:
+            yield from (pids.program_pid(int(thread)) for thread in os.listdir(f"/proc/{captured.remote.pid}/task"))
 
     @property
     def outside_files(self) -> dict[bytes, os.stat_result]:

@@ -49,10 +49,14 @@ class Window(NamedTuple):
             path.write_bytes(struct.pack("4i", *self))
 
 
-def next_generation(node: int, last: int, held: Collection[int]) -> int:
-    """They go round, so that the id of a process that has ended names nobody for as long as possible."""
+def next_generation(node: int, last: int, held: Collection[int], of_ended: Collection[int] = ()) -> int:
+    """They go round, so that the id of a process that has ended names nobody for as long as possible.
+
+    Those of `held` that are `of_ended` processes alone are given out again if there are too few others.
+    """
     in_turn = [(last + step) % _GENERATIONS + 1 for step in range(_GENERATIONS)]
-    free = [generation for generation in in_turn if generation not in held] or in_turn
+    free = [generation for generation in in_turn if generation not in held]
+    free = free + [generation for generation in in_turn if generation in of_ended] or in_turn
     return free[node % len(free)]
 
 

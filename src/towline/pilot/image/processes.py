@@ -33,7 +33,7 @@ from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.open_files import Identity, NodeFiles, OpenFiles, identity
 from towline.pilot.image.parking import Parked, park_all
 from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
-from towline.pilot.image.pids import PidTable, Window, first_generation, next_generation, rank_of
+from towline.pilot.image.pids import PidTable, Window, first_generation, generations_of, next_generation, rank_of
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage
 from towline.pilot.image.refusals import Patience
@@ -171,7 +171,8 @@ class Processes:
     async def _read_nodes(self, saved: Sequence[Digest]) -> SavedNodes:
         if self._saved is None:
             nodes = self._saved = await read_nodes(self._context.reader, saved)
-            self._generation = next_generation(self._context.node, nodes.last_generation, nodes.generations_held)
+            held, alive = nodes.generations_held, nodes.generations_alive
+            self._generation = next_generation(self._context.node, nodes.last_generation, held, held - alive)
         return self._saved
 
     async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio]) -> None:
@@ -299,9 +300,8 @@ class Processes:
         times = [entry.time for entry in entries.values()]
         spec = self._context.launch.spec
         cores = spec.slots_of([rank for rank in self._ranks if 0 <= rank < spec.ranks])
-        frozen = FrozenImages(
-            ranks, self._empty_node(), self._copies, self._stored_pages, self._threads, cores, self._on_stored
-        )
+        node = self._empty_node()
+        frozen = FrozenImages(ranks, node, self._copies, self._stored_pages, self._threads, cores, self._on_stored)
         try:
             if stay_parked:
                 await self._capture(ranks, files)
@@ -309,6 +309,8 @@ class Processes:
                 await self._capture_to_buffers(ranks, files, frozen.buffers)
             if only is not None and not frozen.buffers:  # all ranks would stay parked until it is stored
                 raise CannotCut("the node has no memory to spare for a copy")
+            alive = (each for rank in ranks for each in rank.ids(self._ranks[rank.rank].pids))
+            node.generations_alive = sorted(generations_of(alive))
         except BaseException as error:
             frozen.discard()
             if isinstance(error, CannotCut):

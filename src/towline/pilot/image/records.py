@@ -228,6 +228,7 @@ class NodeImages(Record):
     ranks: dict[int, Digest]
     generation: int = 0  # of the ids of the node's new processes
     generations_held: list[int] | None = None  # by any id that its ranks may have
+    generations_alive: list[int] | None = None  # by those of its processes, groups and threads; None: by any
 
 
 _Stored = TypeVar("_Stored", RankImage, NodeImages)

@@ -48,6 +48,7 @@ class SavedNodes:
     manifests: dict[int, Digest]  # by rank
     last_generation: int
     generations_held: set[int]
+    generations_alive: set[int] = field(default_factory=set)
 
 
 async def read_nodes(reader: Reader, saved: Sequence[Digest]) -> SavedNodes:
@@ -56,9 +57,9 @@ async def read_nodes(reader: Reader, saved: Sequence[Digest]) -> SavedNodes:
         node = decode(payload, NodeImages)
         nodes.manifests |= node.ranks
         nodes.last_generation = node.generation
-        nodes.generations_held.update(
-            GENERATIONS_OF_VERSION_5 if node.generations_held is None else node.generations_held
-        )
+        held = GENERATIONS_OF_VERSION_5 if node.generations_held is None else node.generations_held
+        nodes.generations_held.update(held)
+        nodes.generations_alive.update(held if node.generations_alive is None else node.generations_alive)
     return nodes
 
 
