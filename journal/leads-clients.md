@@ -14,6 +14,7 @@ Those that repeated have files in `bugs/`. These hold. A model ran each, unless 
 | A farm that picks its task by `SLURM_PROCID` | By reading: the variable is unset, as under `mpiexec`. Setting it would make libraries take the job for one of `srun`. |
 | `rerun --from-checkpoint` of a chain | By reading: refused, with the cause, since the later jobs have no checkpoint. Resume the first, and submit the others with `--needs`. Mixing both in one request would be a feature. |
 | An early signal to `run` with no deployment leaves something in `$TMPDIR` | Seen 4 times in 46, 1.5 s after the signal, with no process left. Not followed up. |
+| A failed try that is first fetched after its rerun adds its rows too | It does, as any other job's would. An old job does not know of its reruns. |
 | After a keyed repeat of an old cycle, a new job's `--input-from forecast` means the newest cycle's | By reading: it does, as a name is promised to. Changing that was rejected in `key-refuses-repeated-cycle`. Use the ids that the repeat prints. |
 
 The other places that were suspected of the same mistakes as known bugs have been mended with those. They were checked by reading, and not run again.

@@ -477,7 +477,7 @@ def test_a_missing_number_is_an_empty_cell(tmp_path):
 
 
 @pytest.mark.parametrize(("suffix", "directory"), [("", "."), (":m{from}", "m5")])
-@pytest.mark.parametrize("pattern", ["wrfrst_d01_2020-01-02_00:00:00", "wrfrst*:00:00", "*_??:??:??.nc"])
+@pytest.mark.parametrize("pattern", ["wrfrst_d01_2020-01-02_00:00:00", "wrfrst*:00:00", "wrfrst*:*:*", "*_??:??:??.nc"])
 def test_the_colons_of_a_time_are_part_of_a_pattern(pattern, suffix, directory):
     spec = SimpleNamespace()
     Needs([], [f"5:{pattern}{suffix}"], {}).put_into(spec, {"5": [SimpleNamespace(id="5", member=None)]})

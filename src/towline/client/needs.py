@@ -15,7 +15,7 @@ from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import InputFrom, JobSpec, JobStatus
 from towline.store.tree_patterns import Patterns
 
-_PATTERN = r"(?:[^:]|:[\d?*]{2}:[\d?*]{2})+"  # with the colons of a time of day, as in WRF's names
+_PATTERN = r"(?:[^:]|:[\d?*]{1,2}:[\d?*]{1,2})+"  # with the colons of a time of day, as in WRF's names
 _INPUT_FROM = re.compile(rf"(?P<jobs>{NUMBERS}|last|[^:]+(?::{NUMBERS}(?=:))?):(?P<pattern>{_PATTERN})(?::(?P<to>.+))?")
 _FROM = re.compile(r"\{from(:[^{}]*)?\}")
 
