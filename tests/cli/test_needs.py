@@ -245,3 +245,13 @@ def test_a_filled_template_that_is_only_passed_on_stays_older_than_what_was_made
     [second] = submit(user, script, "--input-from", f"{first}:*")
     user("wait", second)
     assert user("logs", second).stdout == "3\nstep\nstep\n"
+
+
+def test_the_names_of_one_file_stay_one_file(towline):
+    (towline.cwd / "deck").write_text("1\n")
+    (towline.cwd / "latest").write_text("older\n")
+    towline("submit", "-n", 1, "--", "sh", "-c", "ln -f deck latest; echo 1 > a; ln a b; ln -s a link")
+    taken = ["--input-from", "1:*", "--input-from", "1:a:other", "--input-from", "1:[bl]*:third"]
+    script = "echo 2 >> b; echo 2 >> latest; echo 3 >> third/b; cat a deck other/a third/link"
+    assert towline("run", "-n", 1, *taken, "--", "sh", "-c", script).stdout.split() == ["1", "2", "1", "2", "1", "1"]
+    assert [(towline.cwd / name).read_text() for name in ("a", "b", "deck", "latest")] == ["1\n2\n"] * 4

@@ -218,3 +218,12 @@ def test_a_redirected_input_is_replaced_only_by_what_is_meant_for_it(towline, tm
     line = f"{towline.program} run -n 1 --output {tmp_path}/out {options} -- cat < in"
     shown = subprocess.check_output(line, shell=True, cwd=towline.cwd, env=towline.env, timeout=200, text=True)
     assert shown == f"{expected}\n"
+
+
+@pytest.mark.parametrize("linked", ["build", "build/model"])
+def test_a_program_starts_by_its_own_path_though_a_link_leads_to_it(towline, linked):
+    (model := towline.cwd.parent / "build/model").parent.mkdir()
+    model.write_bytes(Path("/bin/echo").read_bytes())
+    model.chmod(0o755)
+    (towline.cwd / "link").symlink_to(f"../{linked}")
+    assert towline("run", "-n", 1, "--", "../build/model", "ok").stdout == "ok\n"

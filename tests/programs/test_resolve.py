@@ -150,3 +150,12 @@ def test_an_empty_cell_is_refused_if_the_program_builds_its_variables_name(tmp_p
     table.write_text("viscosity,depth,remark\n1,2,x\n,2,x\n")
     with pytest.raises(Refusal, match="no value for 'viscosity'"):
         member(tmp_path, "./model", parameters=str(table))
+
+
+def test_a_script_may_name_a_static_tool_but_no_static_mpi_program(inputs):
+    compile_c(inputs, "tool", "int main(void) { return 0; }", "-static")
+    compile_c(inputs, "parallel", 'char name[] = "MPI_Init"; int main(void) { return 0; }', "-static", "-s")
+    script(inputs / "start.sh", b"#!/bin/sh\n./tool\n./model\n")
+    assert brought(member(inputs, "./start.sh")) == {inputs.parent / "libhelper.so"}
+    with pytest.raises(Refusal, match=r"parallel is statically linked.*drop -static"):
+        member(inputs, "sh", "-c", "./tool; ./parallel")

@@ -118,6 +118,11 @@ def spelt_out_in(texts: Iterable[str]) -> Callable[[Path], bool]:
     return lambda path: any(fnmatch.fnmatchcase(path.name, each) for each in patterns)
 
 
+def has_mpi_inside(path: Path) -> bool:
+    """For a static program. Every MPI names this call in its messages, so stripping does not hide it."""
+    return _holds(str(path), rb"MPI_Init")
+
+
 def refuse_other_mpichs(binary: Binary) -> None:
     """Towline's MPICH stands in only for a shared library with MPICH's own ABI."""
     path = binary.own.path

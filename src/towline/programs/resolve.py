@@ -13,7 +13,7 @@ from towline.programs.commands import Commands, words_in
 from towline.programs.elf import Binary, follow_needs, is_static, linkage
 from towline.programs.machine import Machine
 from towline.programs.modules import ModuleCalls, sets_up_modules
-from towline.programs.mpi import Evidence, spelt_out_in
+from towline.programs.mpi import Evidence, has_mpi_inside, spelt_out_in
 from towline.programs.own_modules import own_imports
 from towline.programs.python import modules_in
 from towline.programs.shell_text import COMMAND_START, LONGEST_LINE, SHELL, code_lines, read_script
@@ -162,7 +162,7 @@ class Resolver:
             if os.access(path, os.X_OK) and is_elf(path):
                 if linkage(path).is_library:
                     self._bundle.add_file(path)
-                else:
+                elif not is_static(path) or has_mpi_inside(path):  # a static tool needs nothing
                     self._add_binary(path, travels=True)
             elif path.suffix in (".sh", ".py") or os.access(path, os.X_OK):
                 self._add_script(path, must_name_interpreter=False)

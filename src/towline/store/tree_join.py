@@ -54,6 +54,7 @@ class Join:
         self._alike: set[bytes] = set()  # where that is the job's own file, which the other job had left alone
         self._filled_by_giver: set[bytes] = set()  # where the job's own file is the template of the other job's
         self._rivals: list[tuple[File, File, Refusal]] = []  # two jobs' files for one path, which may be equal
+        self._copies: dict[tuple[str, bytes, bytes, bytes], Named] = {}  # see `_copy_of`
 
     def add(self, giver: str, output: Output, pattern: str, directory: str) -> None:
         """Raises Refusal, with a reason for the job to fail.
@@ -70,7 +71,7 @@ class Join:
                 has_matched = True
                 place = self._behind_shared_link(top + path, output.files, path)
                 if not (os.path.isabs(place) and output.is_as_submitted(entry)):  # the job's own may be newer
-                    self._put(giver, place, entry, output)
+                    self._put(giver, place, self._copy_of(giver, top, path, entry, output.files), output)
         if not has_matched:
             raise Refusal(f"no file in the output of {giver} matches {pattern}")
 
@@ -86,10 +87,19 @@ class Join:
         paths = [os.path.join(directory, entry.path) for entry in tree.entries]
         filled = self._filled | self._filled_by_giver
         given = self._givers.keys() - self._alike - filled
+        files = {id(self._joined.entries[path]) for path in given}
+        given |= {path for path in self._alike - filled if id(self._joined.entries[path]) in files}  # their other names
         tree.given = [at for at, path in enumerate(paths) if path in given]
         tree.supplied = [at for at, path in enumerate(paths) if path in given or path in filled]
         tree.passed_on = [at for at, path in enumerate(paths) if path in self._filled_by_giver]
         return tree
+
+    def _copy_of(self, giver: str, top: bytes, path: bytes, entry: Named, output: Namespace) -> Named:
+        """Paths that get one copy become hard links. A file's names do, but not what links or two folders repeat."""
+        if not isinstance(entry, File):
+            return entry
+        key = (giver, top, output.last_link_in(path), entry.path)
+        return self._copies.setdefault(key, msgspec.structs.replace(entry))
 
     def _has_room_for_link(self, giver: str, path: bytes) -> bool:
         """Not where a folder lies, or another job's file."""
@@ -135,7 +145,7 @@ class Join:
         if there and output.is_filled_template(entry):
             self._filled_by_giver.add(real)
         self._givers[real] = giver
-        joined.put(real, msgspec.structs.replace(entry))  # a copy, or two of one file would become hard links
+        joined.put(real, entry)
 
     def _make_directory(self, giver: str, path: bytes, like: Directory) -> bytes:
         """Goes through the job's own links, as `cp` would. Returns the absolute path."""

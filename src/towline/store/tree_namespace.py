@@ -36,6 +36,15 @@ class Namespace:
     def resolve(self, path: bytes) -> bytes:
         return follow_links(path, lambda at: link.target if isinstance(link := self.entries.get(at), Symlink) else None)
 
+    def last_link_in(self, path: bytes) -> bytes:
+        """The longest start of a relative path that names a link, or nothing."""
+        place, start, link = self.directory, b"", b""
+        for name in path.split(b"/"):
+            place, start = place + b"/" + name, os.path.join(start, name)
+            if isinstance(self.entries.get(place), Symlink):
+                place, link = self.resolve(place), start
+        return link
+
     def travels(self, path: bytes) -> bool:
         """Whether the path is among the job's files, and not merely on the way to them."""
         tops = (self.directory, *(self.paths.targets if self.paths else ()))

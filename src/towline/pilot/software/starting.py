@@ -114,7 +114,8 @@ class Starter:
         view = self._view
         is_plain = path.startswith("/") and view.shown(real) == real
         found = await view.find(path if is_plain else real or os.path.join(caller.cwd, path))
-        if is_plain and found.where != "site":
+        is_superseded = found.where == "job" and view.is_copy(real)  # a link has made it one of the job's files
+        if is_superseded or (is_plain and found.where != "site"):
             path = view.stable(found.real)
         start = await self._start(found, path, name, argv0, caller)
         start.env = dict.fromkeys((PROGRAM_VARIABLE, COMMAND_VARIABLE, *self._software.env), "") | start.env

@@ -116,6 +116,9 @@ class View:
                 return os.fsdecode(self._job.shown_path(os.fsencode(self._job_names[1] + path[len(name) :])))
         return path
 
+    def is_copy(self, real: str) -> bool:
+        return any(is_within(real, name) for name in self._copies_names)
+
     def is_jobs(self, path: str) -> bool:
         return self._job.real_path(os.fsencode(self.shown(path))) is not None
 
