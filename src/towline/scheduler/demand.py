@@ -79,7 +79,8 @@ class Demand:
         self._add(job, gang.sites)
         self._second_homes.append((job, gang.main_site))
         return not job.claim and (
-            job.stay.leave_at_s < self._soon_s or (self._any_silent and is_stranded(self._state, job))
+            job.stay.leave_at_s < self._soon_s
+            or (self._any_silent and not job.blocked and is_stranded(self._state, job))
         )
 
     def _add(self, job: Job, sites: dict[Site, int]) -> None:

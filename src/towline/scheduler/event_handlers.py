@@ -113,7 +113,7 @@ class EventHandlers:
                 if event.lacking_site:
                     self._keep_off(job, event.lacking_site)
             case events.JobBlocked() if event.reason != job.blocked:
-                job.blocked = event.reason
+                job.blocked, job.wait.obstacle_changed_s = event.reason, state.now_s
                 state.drop_claim(job)
                 state.changed = True
             case events.PriorityChanged():

@@ -116,6 +116,7 @@ class Wait:
 
     since_s: float
     ready_s: float = -math.inf  # since when it has needed nothing but slots
+    obstacle_changed_s: float = -math.inf
     reserved_s: float | None = None  # from then on, smaller jobs only borrow the slots that it needs
     overdue_at_s: float = math.inf  # when its wait will have outlasted all the work that was ahead of it
     safe_until_s: float = -math.inf  # when a backfilled job is due to end, if that is in time for the reservation

@@ -83,11 +83,16 @@ def _has_room_without(job: Job, gang: Gang, pilot: Pilot) -> bool:
 
 
 def is_stranded(state: State, job: Job) -> bool:
-    """Whether a site of the job has been silent for `patience_s`."""
+    """Whether a site of the job has been silent for `patience_s`, in which the job could have restarted.
+
+    So a site whose store is back a moment before its agent does not lose the job.
+    """
     if job.gang is None or job.phase == "stopping":
         return False
     silent_s = max((state.now_s - site.silent_since_s for site in job.gang.sites if not site.reachable), default=-1.0)
-    return silent_s >= state.timing.patience_s
+    if job.blocked:  # a stop would gain only the slots that it holds at other sites
+        return silent_s >= max(state.timing.patience_s, job.done_s(state.now_s) - job.cuts.saved_s)
+    return min(silent_s, state.now_s - job.wait.obstacle_changed_s) >= state.timing.patience_s
 
 
 def _leave_silent_site(state: State, job: Job, site: Site) -> None:

@@ -259,7 +259,12 @@ class Lifecycle:
         self._context.tell(events.JobVacated(job=job.id))
 
     def _announce_obstacle(self, job: Job) -> None:
-        obstacle = None if job.outcome or (job.run and job.run.is_live) else self._obstacle(job)
+        if job.outcome:
+            obstacle = None
+        elif job.run and job.run.is_live:  # a job at a silent site is not stopped for a restart that cannot begin
+            obstacle = self._unreadable(job) if self.runs.active[job.id].silent_site else None
+        else:
+            obstacle = self._obstacle(job)
         if obstacle == self.blocked.get(job.id):
             return
         if obstacle is None:
@@ -284,14 +289,19 @@ class Lifecycle:
             return reason
         if self.checkpoints.is_awaited(job):
             return "its newest cut is being copied to a second site"
+        if reason := self._unreadable(job):
+            return reason
+        if self._context.now_s < self._rest_until_s.get(job.id, 0.0) and job.run:
+            return f"resting after {_failures_in_a_row(job)} launches that failed: {job.run.end}"
+        return None
+
+    def _unreadable(self, job: Job) -> str | None:
         for what, root in self._needs(job):
             holders = self._replication.holders(root)
             if holders and not self._replication.any_reachable(holders):
                 return f"every copy of {what} is out of reach (at {' and '.join(holders)})"
             if not holders or self._maintenance.is_in_doubt(root):
                 return f"looking for a whole copy of {what}"
-        if self._context.now_s < self._rest_until_s.get(job.id, 0.0) and job.run:
-            return f"resting after {_failures_in_a_row(job)} launches that failed: {job.run.end}"
         return None
 
     def _needs(self, job: Job) -> list[tuple[str, Digest]]:
