@@ -286,3 +286,9 @@ def test_an_opened_directory_serves_after_a_move_and_is_never_listed_as_empty(la
     job.suffer(lab.kill)
     assert job.finish(top / "out")[1] == f"1 {top}\n"
     assert f"--bring {top}," in run("--", "./holder", "list", fails=True)
+
+
+def test_the_settings_of_an_environments_openssl_are_the_machines(run, top):
+    write(top, {"env/ssl/openssl.cnf": "# as installed\n"})
+    script(top / "in/go", b"#!/bin/sh\nn=nv; cat ../e$n/ssl/openssl.cnf || echo defaults\n")
+    assert run("--", "./go") == "defaults\n"

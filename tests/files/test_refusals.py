@@ -319,3 +319,9 @@ moved = libc.mremap(pointer(second), 4096, 1 << 24, 1)
         assert "data was changed, or was about to be, through a MAP_SHARED" in job.failures.pop()
     with pytest.raises(CannotCut, match="mprotect"):
         await job.cut()
+
+
+async def test_make_is_only_told_that_it_cannot_have_a_named_pipe(job):
+    (a,) = await job.start(1)
+    printed = await a.shell("(LC_ALL=C exec -a make mkfifo $TMPDIR/GMfifo1) 2>&1 || :")
+    assert "Operation not permitted" in printed and not job.failures

@@ -25,6 +25,7 @@ from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import MAX_FILES
 from towline.pilot.files.guard import Guard
+from towline.pilot.files.outside import program_names
 from towline.pilot.files.replica import Replica
 
 log = logging.getLogger(__name__)
@@ -51,6 +52,7 @@ _UNSUPPORTED = (
     (errno.ENOENT, "the program linked a nameless (O_TMPFILE) file into {}. Use a temporary name, and rename it."),
     (errno.ENOSPC, f"the program made a file in {{}}, but a job may have only {MAX_FILES:,}. Remove or pack some."),
 )
+_FALL_BACK_ON_PIPES = {b"make", b"gmake"}  # from 4.4 it tries a named pipe for -j, and then takes an ordinary one
 
 
 class Request(NamedTuple):
@@ -145,5 +147,6 @@ class Requests:
 
     async def _refuse(self, request: Request) -> int:
         code, text = _UNSUPPORTED[request.detail]
-        self._context.fail(text.format(readable(self._replica.model.path(request.file_id))))
+        if code != errno.EPERM or _FALL_BACK_ON_PIPES.isdisjoint(program_names(request.thread)):
+            self._context.fail(text.format(readable(self._replica.model.path(request.file_id))))
         return -code

@@ -42,6 +42,7 @@ from towline.protocol.software import (
 _OF_THE_MACHINE = re.compile(
     rf"{MACHINES_PATH.pattern}|/(usr/)?s?bin/(nvidia-smi|lsb_release)"
     r"|.*/etc/(libnl(-3)?|libibverbs\.d|rdma|ucx)(/.*)?|.*/lib(64)?/(ucx|libibverbs)(/.*)?"  # as in conda's packages
+    r"|.*/ssl/openssl\.cnf"  # conda's OpenSSL reads it as any program with NetCDF starts
     r"|.*/lib(cuda|nvidia-[\w-]+|amdhip64|hsa-runtime64|ze_loader|OpenCL|ibverbs|rdmacm|psm\w*|cxi|nss_\w+)\.so[\d.]*"
 )
 _GITS_SETTING = re.compile(r"\.(gitconfig|config/git(/.*)?)")
