@@ -57,7 +57,8 @@ enum {
     MAKE_WRITABLE,
     REMOVED_MUCH,
     NO_ROOM,
-    REMOVE_ELSEWHERE
+    REMOVE_ELSEWHERE,
+    FAILING
 };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
 enum { RANK_GIVEN = 1, RANK_GIVEN_NO_FILE }; /* `to` of a request about a path; `from` is then the rank */

@@ -171,12 +171,15 @@ static long change_directory(struct call *call) {
 extern char __libc_single_threaded __attribute__((weak)); /* since glibc 2.32 */
 static inline int may_have_threads(void) { return !&__libc_single_threaded || !__libc_single_threaded; }
 
+static long report_failing(struct call *call) { return consent(call, (struct request){FAILING}, file_table->epoch); }
+
 /* Other threads could still be using the descriptors. */
-static long before_exit(void) {
+static long before_exit(int status) {
     struct stat threads;
     shim_before_exit();
     if (!file_table->watching || shim_level() < 2 || !has_own_memory()) return PASS;
     if (!SYS(stat, "/proc/self/task", &threads) && threads.st_nlink == 3) close_before_exit();
+    if (status & 0xff && shim_level() >= 4) run(&(struct call){0}, report_failing);
     return PASS;
 }
 
@@ -245,7 +248,7 @@ static long dispatch(struct call *call) {
     case SYS_chdir:
     case SYS_fchdir: return change_directory(call);
     case SYS_close_range: return close_around_root(call);
-    case SYS_exit_group: return before_exit();
+    case SYS_exit_group: return before_exit(first);
     default: return PASS;
     }
 }

@@ -51,8 +51,8 @@ async def test_what_a_python_file_holds_back_is_in_the_capture_at_a_marker(tmp_p
 
 @known_issue("late-failure-leaves-torn-set")
 @in_a_loop
-async def test_a_marker_that_a_step_closes_as_it_fails_does_not_count_if_its_rank_fails_later(tmp_path):
-    script = "sleep 1; (exec > marker; echo half; exit 1) || { sleep 5; exit 1; }"
+async def test_a_marker_that_a_script_closes_for_a_failed_step_does_not_count_if_it_fails_later(tmp_path):
+    script = "sleep 1; { sh -c 'echo half; exit 1'; } > marker; sleep 5; exit 1"
     async with Rig(tmp_path) as rig:
         nodes = await rig.add_nodes("a")
         run = rig.launch(await rig.spec(1, "sh", "-c", script, checkpoint="files", restart_marker="marker"), nodes)

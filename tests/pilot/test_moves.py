@@ -104,9 +104,17 @@ async def test_a_restart_set_is_saved_only_when_whole(rig):
     assert (await rig.printed(exited)).split() == ["set-up", *map(str, range(1, 41))]
 
 
-async def test_a_marker_that_a_rank_closes_as_it_fails_does_not_count(rig):
+@pytest.mark.parametrize(
+    "fail",
+    [
+        "exec > marker; echo half; exit 1",
+        "sh -c 'exec > marker; echo half; exit 1'; sleep 3; exit 1",
+        "sh -c 'exec > marker; echo half; kill -SEGV $$'; sleep 3; exit 1",
+    ],
+)
+async def test_a_marker_that_a_rank_closes_as_it_fails_does_not_count(rig, fail):
     nodes = await rig.add_nodes("a")
-    script = "sleep 1; exec > marker; echo half; exit 1"
+    script = f"sleep 1; {fail}"
     run = rig.launch(await rig.spec(1, "sh", "-c", script, checkpoint="files", restart_marker="marker"), nodes)
     await run.report(Started)
     nodes[0].order(TakeCut(incarnation=run.incarnation, cut=1))

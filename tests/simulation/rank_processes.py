@@ -130,7 +130,7 @@ class RankProcesses:
     async def any_ended_badly(self) -> bool:
         return any(rank.status for rank in self._hosted.ranks.values())
 
-    async def any_fails_within(self, limit_s: float) -> bool:
+    async def any_fails_at_marker(self) -> bool:
         return False  # these ranks close no marker as they fail
 
     async def outgrown_memory(self) -> None:

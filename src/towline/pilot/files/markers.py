@@ -70,6 +70,7 @@ class Markers:
         self._ordered = exchange.nodes > 1 and self.rule.writers > 1
         self._unordered: deque[asyncio.Future[bool]] = deque()  # one for each held process
         self._lingering: set[int] = set()
+        self._closers: dict[int, int | None] = {}  # by rank: the thread that closed its last marker, unless it failed
         self._touched: set[int] = set()  # markers whose time has been set since they were last closed
         self._waiter: asyncio.Future[None] | None = None
         self._parked = asyncio.Event()
@@ -146,12 +147,24 @@ class Markers:
             looks = 0 if await self._has_writers(file_id) else looks + 1
         self._lingering.remove(file_id)
         if looks == 2:  # or it has been counted, and the next version may be under way
-            await self._count_marker(file_id, rank, thread)
+            await self._count_marker(file_id, rank, thread, is_closed=False)
 
-    async def _count_marker(self, file_id: int, rank: int, thread: int) -> None:
+    def on_failing(self, thread: int) -> None:
+        """The thread's process exits with an error."""
+        for rank, closer in self._closers.items():
+            if closer and os.path.exists(f"/proc/{thread}/task/{closer}"):
+                self._closers[rank] = None
+
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether a process has failed, or may have been killed, after it wrote a rank's last marker."""
+        return None in self._closers.values()
+
+    async def _count_marker(self, file_id: int, rank: int, thread: int, *, is_closed: bool = True) -> None:
         self._replica.drain()
         if file_id not in self._shares.changed or not self._shares.on_closed(file_id, rank):
             return
+        self._closers[rank] = thread if is_closed else None
         still_open = self._open_in(thread) if self._is_strict and self._shares.changed else ()
         self._shares.seal(rank, sizes := self._shares.take_share(rank, still_open))
         self._exchange.flush(marked := Marked(file_id, rank, sizes if self._is_strict else {}))

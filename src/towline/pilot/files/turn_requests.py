@@ -23,6 +23,7 @@ class TurnRequests:
             Kind.LOCK_OUTSIDE: self._lock_outside,
             Kind.STUCK: self._report_stuck,
             Kind.CLOSED: self._report_closed,
+            Kind.FAILING: self._report_failing,
         }
 
     async def _lock(self, request: Request) -> int:
@@ -41,6 +42,10 @@ class TurnRequests:
         wanted = request.file_id, request.start, request.end, bool(request.detail & _LOCK_EXCLUSIVE)
         is_deadlocked = self._deadlocks.report(request.thread, request.detail >> 1, wanted)
         return -errno.EDEADLK if is_deadlocked else int(self._header.epoch)
+
+    async def _report_failing(self, request: Request) -> int:
+        self._markers.on_failing(request.thread)
+        return int(self._header.epoch)
 
     async def _report_closed(self, request: Request) -> int:
         if request.start and self._markers.is_written_marker(request.file_id):

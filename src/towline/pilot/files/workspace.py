@@ -287,6 +287,10 @@ class Workspace:
         """Waits until a process on this node completes a restart set. That process is held until the next `settle`."""
         await self._markers.whole_set()
 
+    @property
+    def is_marker_in_doubt(self) -> bool:
+        return self._markers.is_in_doubt
+
     def pass_over(self) -> None:
         """Lets the process that completed a restart set go on without a cut."""
         self._markers.on_parked()

@@ -22,7 +22,6 @@ from towline.store.client import StoreClient
 
 IMAGES, HELPERS, _OUTPUT = "images", "helpers", "output"
 _LEAST_WARMED_BYTES = 128 << 20  # a smaller cut fits the connections that are kept open, and handshakes would slow it
-_LAST_ACT_S = 1.0  # a rank that fails so soon after a marker may have closed it half written, on its way out
 
 
 def site_to_write(store: StoreClient, copy_to: Sequence[str]) -> str:
@@ -124,7 +123,7 @@ class NodeCut:
             if self._rank_processes:
                 self._rank_processes.release()
             if self._rank_processes and self._frozen and not self._imaged:
-                self._fails_soon = asyncio.ensure_future(self._rank_processes.any_fails_within(_LAST_ACT_S))
+                self._fails_soon = asyncio.ensure_future(self._rank_processes.any_fails_at_marker())
 
     async def store(self, site: str, writer: CountingWriter) -> gang.NodeStored:
         digests = await together(frozen.store(writer) for frozen in self._frozen.values())

@@ -39,6 +39,7 @@ MEMORY_CHECK_S = 0.5
 MAX_RUNNING_SPAWNED = 256  # of one rank
 _FORGET_POLL_S = 0.05
 _REST_LIMIT_S = 2.0
+_PROGRAMS_END_S, _SCRIPTS_END_S = 1.0, 20.0
 _PROGRAM_ERRORS = (errno.ENOENT, errno.EACCES, errno.ENOEXEC, errno.ENOTDIR, errno.EISDIR, errno.E2BIG, errno.ELOOP)
 
 
@@ -283,12 +284,16 @@ class RankProcesses:
         inherited = of_the_site(self._context.home.deployment, self._bundle)
         return build_environment(self._spec, cwd, self._bundle, setups, inherited, rank)
 
-    async def any_fails_within(self, limit_s: float) -> bool:
+    async def any_fails_at_marker(self) -> bool:
+        """A program that fails closes its marker on the way out, half written. Its script may follow later."""
+
         def has_failed() -> bool:
             ended = (status for status in self._statuses.values() if status.done() and not status.cancelled())
             return self._fabric.aborted.done() or any(status.result() for status in ended)
 
-        await self._changes.until(has_failed, limit_s)
+        await self._changes.until(has_failed, _PROGRAMS_END_S)
+        if self._files.is_marker_in_doubt:
+            await self._changes.until(has_failed, _SCRIPTS_END_S)
         return has_failed()
 
     def resident_bytes(self) -> int:
