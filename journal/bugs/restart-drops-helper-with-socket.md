@@ -3,7 +3,7 @@
 What is left of [move-drops-helper-of-earlier-step](move-drops-helper-of-earlier-step.md), found by the model that fixed it.
 
 **Open.** The capture tries to save what `before` has left running. If that has a socket or a device, is static, or finds no spare memory, the set counts without
-it, and the pilot's log says so. The same goes for a node that refuses its image. Passing the set over would fail jobs with a monitor that they can do without, which may be why they chose this mode. Running
+it, and a job that restarts from it says so in its `reason` (`test_a_job_says_so_if_it_restarts_without_a_helper_that_could_not_be_saved`). The same goes for a node that refuses its image. Passing the set over would fail jobs with a monitor that they can do without, which may be why they chose this mode. Running
 `before` again could overwrite the restart files.
 
 **Test.** `tests/known_issues/test_nodes.py`.

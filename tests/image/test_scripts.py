@@ -325,7 +325,23 @@ async def test_a_helper_that_cannot_be_restored_does_not_keep_the_ranks_from_res
         await run.stop()
         with socket.socket(socket.AF_UNIX) as taken:
             taken.bind(address)
-            assert await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited)) == "restarted\n"
+            exited = await rig.launch(spec, nodes, checkpoint).report(Exited)
+            assert await rig.printed(exited) == "restarted\n" and "was gone after a restart" in exited.remark
+
+
+async def test_a_job_says_so_if_it_restarts_without_a_helper_that_could_not_be_saved(tmp_path):
+    helper = "import socket, time; s = socket.create_server(('127.0.0.1', 0)); open('up', 'w'); time.sleep(600)"
+    before = f'{sys.executable} -c "{helper}" & until [ -e up ]; do sleep 0.05; done'
+    script = f"until [ -e {tmp_path}/go ]; do echo > marker; sleep 0.2; done"
+    async with Rig(tmp_path / "rig") as rig:
+        nodes = await rig.add_nodes("a")
+        options = {"checkpoint": "files", "restart_marker": "marker", "env": {"TOWLINE_WRITABLE": str(tmp_path)}}
+        spec = await rig.spec(1, "sh", "-c", script, before=before, **options)
+        checkpoint = await (run := rig.launch(spec, nodes)).cut()
+        (tmp_path / "go").touch()
+        assert not (await run.report(Exited)).remark
+        await run.stop()
+        assert "was gone after a restart" in (await rig.launch(spec, nodes, checkpoint).report(Exited)).remark
 
 
 async def runs_itself_after(tmp_path, command):

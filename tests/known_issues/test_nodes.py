@@ -81,6 +81,18 @@ async def test_no_set_counts_while_a_rank_is_always_ahead_in_a_file_with_no_numb
         return watched.verdicts == [False, False]
 
 
+@known_issue("rank-ahead-passes-for-early-start")
+@in_a_loop
+async def test_nor_while_it_is_always_ahead_in_numbered_files_of_which_the_markers_writer_has_none(tmp_path):
+    async with watched_job(tmp_path) as watched:
+        ocean, ice = await watched.start(2, restart_marker="done")
+        await ice.shell("echo 1 > ice.1.nc")
+        for step in (1, 2):
+            await ice.shell(f"echo {step + 1} > ice.{step + 1}.nc; rm ice.{step}.nc")
+            await ocean.shell(f"echo {step} > done")
+        return watched.verdicts == [False, False]
+
+
 @known_issue("restart-drops-helper-with-socket")
 @in_a_loop
 async def test_a_helper_that_no_image_can_hold_is_there_after_a_restart(tmp_path):

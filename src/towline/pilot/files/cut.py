@@ -89,6 +89,7 @@ class FrozenFiles:
         self._view, self._number = self._replica.model.view(), self._replica.fresh.cuts
         self._written_whole = cuts.earlier.freeze() if cuts.earlier else []
         self._cleared = list(self._replica.cleared.paths)
+        self._stand_ins, self.remarks = list(self._replica.model.stand_ins), list(self._replica.model.remarks)
         self._frozen_ns = max(time.time_ns(), self._replica.file_table.header.latest_ns)
         self._in_place: dict[int, Spans[None]] = {}  # what is still needed from a file itself
         self._aside: dict[int, Spans[int]] = {}  # what to add to an offset in a file, to get that in the spool
@@ -254,6 +255,7 @@ class FrozenFiles:
         part.fingerprint, part.cleared = fingerprint.digest(), self._cleared
         part.outside = self._outside.fingerprints if self._cuts.leads else {}
         part.outside_ids, part.refused = self._outside.ids, self._outside.refused
+        part.stand_ins, part.remarks = (self._stand_ins, self.remarks) if self._cuts.leads else ([], [])
         part.paths = self._replica.mounts.paths if self._cuts.leads else None
         return part, fresh
 

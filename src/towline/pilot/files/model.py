@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 import msgspec
 
 from towline.pilot.files.changes import Created, Linked, NameChange, Removed, Renamed, Resized, Touched, Wrote
+from towline.pilot.files.errors import changed_a_copy
 from towline.pilot.files.spans import END, Spans
 from towline.protocol.base import Digest
 
@@ -18,6 +19,8 @@ UNLINKED_TOP = TOPS[UNLINKED] + b"/"
 MOST_NAMELESS_INPUT_BYTES = 32 << 20  # in all, of the inputs that are kept after the job has changed and removed them
 SCRATCH_TOP = TOPS[SCRATCH] + b"/"
 _PAGE_BYTES = 4096
+_MOST_REMARKS = 4
+_LINK_DRAFT = b".link-"  # in native/files/links_inward.c
 
 
 class AtNode(msgspec.Struct, frozen=True, gc=False):
@@ -124,11 +127,17 @@ class Model:
         self.inodes = {ROOT: Inode(ROOT, stat.S_IFDIR | 0o700, 0, 0, 0, 0)}
         self.restricted: set[int] = set()  # those whose mode keeps their owner from reading, writing or searching
         self.rerouted: set[int] = set()  # links and directories whose names have changed, until `LinkedNames` looks
+        self.stand_ins: set[int] = set()  # copies in the place of hard links to files outside, until they are changed
+        self.remarks: list[str] = []  # for the job's owner: where its result may differ from a plain run's
         self.latest_ns = 0  # of all changes
         self.views: list[View] = []
         self.watched: dict[int, list[Spans[None]]] = {}  # by file: each gets the ranges that are written or cut off
         self.on_discarding: list[Callable[[Inode], None]] = []  # before a file is emptied, or loses its last name
         self.on_writing: list[Callable[[Inode, Wrote | Resized], None]] = []  # after any `on_discarding`
+
+    def add_remark(self, text: str) -> None:
+        if text not in self.remarks and len(self.remarks) < _MOST_REMARKS:
+            self.remarks.append(text)
 
     def view(self) -> View:
         """Kept up until it is removed from `views`."""
@@ -160,6 +169,8 @@ class Model:
         elif isinstance(change, Removed):
             self._displace(change.parent, change.name, time_ns)
         elif isinstance(change, Linked):
+            if any(at == SCRATCH and name.startswith(_LINK_DRAFT) for at, name in self.inodes[change.id].links):
+                self.stand_ins.add(change.id)
             self._link(change.id, change.parent, change.name, time_ns)
         else:
             if change.new_name in self.inodes[change.new_parent].children:
@@ -193,6 +204,9 @@ class Model:
     ) -> None:
         """`parts`: those of the change's range that it sets, if not all."""
         inode = self.note_modified(change.id, change.time_ns)
+        if change.id in self.stand_ins:
+            self.stand_ins.remove(change.id)
+            self.add_remark(changed_a_copy(self.path(change.id)))
         for changed in self.watched.get(change.id, ()) if self.watched else ():
             changed.set(*((change.start, change.end) if isinstance(change, Wrote) else (change.size, END)), None)
         if (change.start if isinstance(change, Wrote) else change.size) > inode.size:
@@ -276,6 +290,7 @@ class Model:
         del self.inodes[inode.id]
         self.restricted.discard(inode.id)
         self.rerouted.discard(inode.id)
+        self.stand_ins.discard(inode.id)
 
 
 def _require(ids_are_distinct: bool) -> None:

@@ -82,6 +82,8 @@ class Part(Versioned):
     outside_ids: dict[bytes, int] = {}  # by path: the inode numbers that `identities.py` could not work out again
     refused: list[bytes] = []  # see `Outside.refused`
     reserved: list[int] = []  # ids, as in `Inode.is_reserved`
+    stand_ins: list[int] = []  # this and the next are as in `Model`
+    remarks: list[str] = []
 
 
 Listing = list[tuple[int, Entry, History]]
@@ -107,6 +109,8 @@ class SavedFiles:
     cleared: set[bytes] = field(default_factory=set)
     emptied: Sequence[int] = ()
     reserved: Sequence[int] = ()
+    stand_ins: Sequence[int] = ()
+    remarks: Sequence[str] = ()
 
 
 def is_input(file_id: int) -> bool:
@@ -154,9 +158,11 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     cleared = {path for part in parts for path in part.cleared}
     outside_ids = {path: file_id for part in parts for path, file_id in part.outside_ids.items()}
     outside = OutsideFacts(lead.outside, outside_ids, lead.refused)
-    return SavedFiles(
+    saved = SavedFiles(
         listing, lead.paths, lead.rewritten, outside, lead.earlier, chunk_bytes, cleared, lead.emptied, lead.reserved
     )
+    saved.stand_ins, saved.remarks = lead.stand_ins, lead.remarks
+    return saved
 
 
 def _history_of(entry: Entry) -> History:

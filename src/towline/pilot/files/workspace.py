@@ -281,7 +281,14 @@ class Workspace:
     @property
     def remark(self) -> str:
         """For the job's owner, once the output is stored."""
-        return self._outside.remark
+        return "\n".join(filter(None, (self._outside.remark, *self._replica.model.remarks)))
+
+    def add_remark(self, text: str, *, if_restarted: bool = False) -> None:
+        """On the first node. `if_restarted`: only should the job restart from the cut that has just been frozen."""
+        if not if_restarted:
+            self._replica.model.add_remark(text)
+        elif text not in (remarks := self._cuts.frozen[-1].remarks):
+            remarks.append(text)
 
     async def whole_set(self) -> None:
         """Waits until a process on this node completes a restart set. That process is held until the next `settle`."""

@@ -41,6 +41,10 @@ _FORGET_POLL_S = 0.05
 _REST_LIMIT_S = 2.0
 _PROGRAMS_END_S, _SCRIPTS_END_S = 1.0, 20.0
 _PROGRAM_ERRORS = (errno.ENOENT, errno.EACCES, errno.ENOEXEC, errno.ENOTDIR, errno.EISDIR, errno.E2BIG, errno.ELOOP)
+_HELPERS_LOST = (
+    "what `before` had left running was gone after a restart, since no image could bring it back. If the job needs it,"
+    " start it from a rank's script."
+)
 
 
 class CannotStart(Exception):
@@ -118,6 +122,7 @@ class RankProcesses:
             return await self.processes.freeze(stay_parked=False, only=-1)
         except CannotCut as error:  # the job may not need it, and may have chosen such cuts for this very reason
             log.warning("a restart will lack what `before` has left running: %s", error)
+            self._files.add_remark(_HELPERS_LOST, if_restarted=True)
             return None
 
     async def load_helpers(self, saved: Sequence[Digest]) -> None:
@@ -130,6 +135,7 @@ class RankProcesses:
             raise
         except CannotRestore as error:  # the ranks themselves can start on any node
             log.warning("this restart lacks what `before` has left running: %s", error)
+            self._files.add_remark(_HELPERS_LOST)
 
     async def _fetch(self, name: str) -> None:
         path = self._files.cwd / name
