@@ -507,6 +507,22 @@ async def test_a_rank_that_is_always_a_set_ahead_is_not_taken_to_have_begun_earl
     assert watched.verdicts == [False] * 5
 
 
+@pytest.mark.parametrize("write", ["echo {0} > ice", "rm -f ice.*; echo {0} > ice.{0}0"])
+@pytest.mark.parametrize(
+    ("lead", "restart", "is_told"), [(1, "cat ice*", True), (1, "ls", False), (0, "cat ice*", False)]
+)
+async def test_a_job_says_so_if_a_restart_reads_a_file_that_always_led(job, watched, write, lead, restart, is_told):
+    ocean, ice = await watched.start(2, restart_marker="done")
+    await ice.shell(write.format(1) if lead else "true")
+    for step in (2, 3, 4):
+        await ice.shell(write.format(step))
+        await ocean.shell("echo > done")
+    _, ice = await watched.start(2, await job.cut(), restart_marker="done")
+    await ice.shell(f"{restart}; {write.format(5)}")
+    await output_of(job)
+    assert ("it was a set ahead" in job.spaces[0].remark) == is_told
+
+
 async def test_a_snapshot_that_another_node_also_wrote_at_the_start_is_not_ahead(watched):
     a, b = await watched.start(2, restart_marker="done")
     await b.shell("echo 0 > snapshot")

@@ -10,11 +10,13 @@ import asyncio
 
 import msgspec
 
-from towline.pilot.files.changes import Resized, Wrote
+from towline.pilot.files.changes import ReadAtRestart, Resized, Wrote
+from towline.pilot.files.errors import may_be_ahead
 from towline.pilot.files.model import OUTPUT_TOPS, SCRATCH_TOP, InChunk, Inode, Model, View
 from towline.pilot.files.restart_sets import Rule
 from towline.pilot.files.set_files import SetFiles
 from towline.pilot.files.snapshot import Earlier, SavedFiles, is_input
+from towline.pilot.files.state_signs import Sign
 from towline.store.tree import File
 
 _FILES_PER_TURN = 256
@@ -25,7 +27,8 @@ class EarlierVersions:
 
     def __init__(self, saved: SavedFiles, model: Model, rule: Rule, *, needs_signs: bool) -> None:
         self._model, self._set_files = model, SetFiles(saved, model, rule, needs_signs=needs_signs)
-        self.on_sign = self._set_files.on_sign
+        self._found_excused = set(saved.earlier.excused)
+        self.excused: list[bytes] = []  # of the newest cut
         # Each version that is kept, with the name under which it may yet prove to be a restart file.
         roles = saved.earlier.roles or [b""] * len(saved.earlier.files)
         self._kept = list(zip(saved.earlier.files, roles, strict=True))
@@ -45,6 +48,12 @@ class EarlierVersions:
     def _on_writing(self, inode: Inode, change: Wrote | Resized) -> None:
         if self._set_files.on_writing(inode, change) and (path := self._model.path(inode.id)) in self._in_scratch:
             self._in_scratch[path] = inode.id
+
+    def on_sign(self, sign: Sign) -> None:
+        self._set_files.on_sign(sign)
+        if isinstance(sign, ReadAtRestart) and sign.path in self._found_excused:
+            self._found_excused.clear()
+            self._model.add_remark(may_be_ahead(sign.path))
 
     def on_whole_set(self) -> None:
         self._set_files.end_set()
@@ -75,6 +84,7 @@ class EarlierVersions:
             growths=dict(self._set_files.growths),
             read_roles=list(self._set_files.read_roles),
             renewals=dict(self._set_files.renewals),
+            excused=self.excused,
         )
 
     def _followed(self, file: File) -> File:

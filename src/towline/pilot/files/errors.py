@@ -24,6 +24,14 @@ def changed_a_copy(path: bytes) -> str:
     )
 
 
+def may_be_ahead(path: bytes) -> str:
+    return (
+        f"a restart read {readable(path)}, which a rank with no marker had written once more than there had been sets."
+        " Unless it writes that file at the start too, it was a set ahead, and the result is wrong. Let each rank end"
+        " its set on a marker of its own, and give --markers-per-rank."
+    )
+
+
 class CannotFollow(Exception):
     """Running the job again would end in the same way."""
 

@@ -243,6 +243,10 @@ class Markers:
             )
         return whole
 
+    @property
+    def excused(self) -> list[bytes]:
+        return sorted(self._ahead.excused)
+
     def on_parked(self) -> None:
         self._parked.set()
 
@@ -271,6 +275,7 @@ class Markers:
         obstacle = obstacle or next((node.obstacle for node in nodes if node.obstacle), None)
         if not obstacle and not self.rule.is_whole(shares):
             obstacle = "some ranks had written another set"
+        self._ahead.excused.clear()
         obstacle = obstacle or self._ahead.with_own_file((file for node in nodes for file in node.replaced), shares)
         obstacle = obstacle or self._ahead.in_shared_file((file for node in nodes for file in node.overwritten), shares)
         obstacle = obstacle or self._ahead.with_numbered_files(

@@ -60,6 +60,7 @@ class Earlier(msgspec.Struct):
     growths: dict[bytes, int] = {}  # this and the next two are as in `set_files.py`
     read_roles: list[bytes] = []
     renewals: dict[bytes, int] = {}
+    excused: list[bytes] = []  # as in `RanksAhead`
 
 
 class Part(Versioned):

@@ -196,6 +196,7 @@ class RanksAhead:
         self._rule, self._ranks = rule, ranks
         self._led_from_start: dict[bytes, bool] = {}  # whether the file has been one version ahead at every look
         self._always_odd: dict[tuple[bytes, int], bool] = {}  # whether it has led or lacked its file at every look
+        self.excused: set[bytes] = set()  # the files that have been let through at the last look, although they led
         self._extents: dict[bytes, tuple[int, int]] = {}  # at the last look, and at how many looks it had risen
         self._headers: dict[bytes, int] = {}  # the fewest small places that have led at any look
 
@@ -217,6 +218,8 @@ class RanksAhead:
         """One that always leads by one was written at the start too, unless its name marks it as a rank's state."""
         leads, had_led = file.versions == sets + 1, self._led_from_start.get(file.path)
         self._led_from_start[file.path] = leads and had_led is not False
+        if leads and had_led:
+            self.excused.add(file.path)
         return leads and (_is_state(file.path, file.rank, self._rule) or not had_led)
 
     def with_numbered_files(self, series: Iterable[Numbered], shares: Mapping[int, int]) -> str | None:
@@ -235,6 +238,8 @@ class RanksAhead:
             is_replaced = own and each.count > own.count and _differ_in_one_number(lost or b"", own.latest[0][0])
             if lost and (is_replaced or not was_always):
                 obstacle = f"rank {each.rank}, which writes no marker, had removed {readable(lost)} for a later set"
+            elif lost and not own and each.latest[0][1]:
+                self.excused.add(each.latest[0][0])
         return obstacle
 
     def in_shared_file(self, files: Iterable[Overwritten], shares: Mapping[int, int]) -> str | None:

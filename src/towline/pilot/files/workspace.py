@@ -331,6 +331,8 @@ class Workspace:
 
     async def freeze(self) -> Frozen:
         self._shared_memory.check(final=self._cuts.final)
+        if self._cuts.earlier:
+            self._cuts.earlier.excused = self._markers.excused
         outside = OutsideFacts(self._inputs.fingerprints, self._identities.exceptions(), self._outside.refused)
         return self._cuts.freeze(self._unlinked.unwanted(), outside)
 
