@@ -282,6 +282,28 @@ async def test_only_one_rm_of_another_nodes_file_in_shared_memory_succeeds(job, 
     assert held
 
 
+async def test_a_listing_of_shared_memory_shows_a_name_that_another_node_has_made_since_this_one_used_it(
+    job, monkeypatch
+):
+    a, b = await job.start(2)
+    name = await show_other_nodes_file(job, b, monkeypatch)
+    use = f"touch {name}; unlink {name}"
+    for first, second, listed in ((a, b, f"{name}*"), (b, a, name)):
+        await first.shell(use), await second.shell(use)
+        assert await b.shell(f"echo {name}*") == f"{listed}\n"
+
+
+async def test_a_name_that_a_listing_of_shared_memory_has_shown_can_be_removed_after_a_move(job, monkeypatch):
+    _, b = await job.start(2)
+    name, unlink, removed = await show_other_nodes_file(job, b, monkeypatch), os.unlink, []
+    _, b = await job.start(2, await job.cut())
+    monkeypatch.setattr(job.spaces[0]._shared_memory._objects, "made", lambda: [(b"", name.encode())])
+    monkeypatch.setattr(
+        os, "unlink", lambda path, **at: removed.append(path) if path == name.encode() else unlink(path, **at)
+    )
+    assert await b.shell(f"rm {name} || echo missed") == "" and removed
+
+
 async def show_other_nodes_file(job, rank, monkeypatch):
     name, getsize = f"/dev/shm/ticket-{job.path.name}-{os.getpid()}", os.path.getsize
     monkeypatch.setattr(job.spaces[0]._shared_memory._objects, "made", lambda: [(b"", name.encode())])

@@ -121,6 +121,7 @@ class SoughtInMemory(_Change):
     path: bytes
     is_answer: bool = False
     size_bytes: int = 0
+    made_ns: int = 0
 
 
 class RemovedInMemory(_Change):

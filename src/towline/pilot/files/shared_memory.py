@@ -10,7 +10,8 @@ it removes one, the maker's node removes the real file and says so, so that only
 import asyncio
 import contextlib
 import os
-from collections.abc import Iterator
+import time
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from towline.host.tasks import Tasks
@@ -31,17 +32,29 @@ class SharedMemory:
         self._objects = NodeObjects(context.run_dir)
         self._elsewhere = context.run_dir / _ELSEWHERE
         self._listing = asyncio.Lock()
-        self._listed: dict[bytes, int] | None = None  # the sizes of the other nodes' files, while they are asked for
+        self._listed: dict[bytes, SoughtInMemory] | None = None  # the other nodes' files, while they are asked for
         self._shown: set[str] = set()
         self._sought: set[bytes] = set()
         self._missed: set[bytes] = set()
-        self._own: dict[bytes, None] = {}  # the names that this node's ranks have made or removed
+        self._own: dict[bytes, int] = {}  # when this node's ranks last made or removed each name
         self._removing: list[tuple[bytes, int]] = []  # paths and threads, until the other nodes have answered
         self._removers: dict[bytes, int] = {}  # the thread for which each was removed, until that removes the stand-in
 
-    def note_changed(self, path: bytes) -> None:
+    @property
+    def shown(self) -> list[bytes]:
+        """The names that a process may have got from a listing, and may still use after a move."""
+        return [os.fsencode(name) for name in self._shown if (self._elsewhere / name).exists()]
+
+    def inherit(self, shown: Sequence[bytes]) -> None:
+        """Any use of a stand-in asks the other nodes, so one whose file is gone does no harm."""
+        for stand_in in map(self._stand_in, shown):
+            self._elsewhere.mkdir(exist_ok=True)
+            stand_in.touch()
+            self._shown.add(stand_in.name)
+
+    def note_changed(self, path: bytes, time_ns: int = 0) -> None:
         if self._outside.is_one_ranks(path):
-            self._own[path] = None
+            self._own[path] = time_ns or time.time_ns()
             self._missed.discard(path)
             if len(self._own) > _MOST_NAMES:
                 del self._own[next(iter(self._own))]
@@ -63,12 +76,13 @@ class SharedMemory:
             await self._exchange.settle()
             listed, self._listed = self._listed, None
             self._elsewhere.mkdir(exist_ok=True)
+            changed_ns = self._elsewhere.stat().st_mtime_ns
             for name in self._shown - set(os.listdir(self._elsewhere)):  # a process has removed it
-                self.note_changed(os.path.join(SHARED_MEMORY_DIR, os.fsencode(name)))
-            shown = (
-                path for path in listed.keys() - self._own.keys() - self._removers.keys() if not os.path.lexists(path)
-            )
-            sizes = {os.fsdecode(os.path.basename(path)): listed[path] for path in shown}
+                self.note_changed(os.path.join(SHARED_MEMORY_DIR, os.fsencode(name)), changed_ns)
+            # On one machine, a change here would have replaced or removed a file that was made before it.
+            newer = (path for path, answer in listed.items() if answer.made_ns >= self._own.get(path, 0))
+            shown = (path for path in newer if path not in self._removers and not os.path.lexists(path))
+            sizes = {os.fsdecode(os.path.basename(path)): listed[path].size_bytes for path in shown}
             gone, self._shown = self._shown - sizes.keys(), set(sizes)
             for name in gone:
                 (self._elsewhere / name).unlink(missing_ok=True)
@@ -99,6 +113,7 @@ class SharedMemory:
         elif not change.is_answer and any(path == made for _, made in self._objects.made()):
             with contextlib.suppress(OSError):  # a rank here was first
                 os.unlink(path)
+                self._own.pop(path, None)
                 self._exchange.flush(RemovedInMemory(0, path, change.asker, is_answer=True))
 
     def _stand_in(self, path: bytes) -> Path:
@@ -118,12 +133,12 @@ class SharedMemory:
         for _, path in self._objects.made():
             with contextlib.suppress(OSError):  # removed meanwhile
                 if self._outside.is_one_ranks(path):
-                    yield SoughtInMemory(0, path, is_answer=True, size_bytes=os.path.getsize(path))
+                    yield SoughtInMemory(0, path, True, os.path.getsize(path), made_ns=self._own.get(path, 0))
 
     def on_change(self, change: SoughtInMemory) -> None:
         path = change.path
         if change.is_answer and self._listed is not None:
-            self._listed[path] = change.size_bytes
+            self._listed[path] = change
         if path == SHARED_MEMORY_DIR:
             self._exchange.flush(*self._answers())
         elif not change.is_answer and os.path.lexists(path) and self._objects.has_made(None, path):

@@ -85,6 +85,7 @@ class Part(Versioned):
     reserved: list[int] = []  # ids, as in `Inode.is_reserved`
     stand_ins: list[int] = []  # this and the next are as in `Model`
     remarks: list[str] = []
+    shown_in_memory: list[tuple[list[int], list[bytes]]] = []  # a node's ranks, and its `SharedMemory.shown`
 
 
 Listing = list[tuple[int, Entry, History]]
@@ -97,6 +98,7 @@ class OutsideFacts:
     fingerprints: dict[bytes, bytes] = field(default_factory=dict)
     ids: dict[bytes, int] = field(default_factory=dict)
     refused: list[bytes] = field(default_factory=list)
+    shown_in_memory: list[tuple[list[int], list[bytes]]] = field(default_factory=list)
 
 
 @dataclass
@@ -158,7 +160,8 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     chunk_bytes = {chunk: size for part in parts for chunk, size in part.chunk_bytes.items()}
     cleared = {path for part in parts for path in part.cleared}
     outside_ids = {path: file_id for part in parts for path, file_id in part.outside_ids.items()}
-    outside = OutsideFacts(lead.outside, outside_ids, lead.refused)
+    shown_in_memory = [each for part in parts for each in part.shown_in_memory]
+    outside = OutsideFacts(lead.outside, outside_ids, lead.refused, shown_in_memory)
     saved = SavedFiles(
         listing, lead.paths, lead.rewritten, outside, lead.earlier, chunk_bytes, cleared, lead.emptied, lead.reserved
     )

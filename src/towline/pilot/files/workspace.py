@@ -81,7 +81,7 @@ class Workspace:
     """Implements `Part`. `roots` and `cwd` are real paths on this node, which processes are not shown."""
 
     def __init__(self, context: NodeContext) -> None:
-        self._context = context
+        self._context, self._ranks = context, list(context.launch.nodes[context.node].ranks)
         root = context.data_dir.resolve() / "files"
         root.mkdir(parents=True)
         self.roots: Mapping[str, Path] = {"job": root}
@@ -137,6 +137,8 @@ class Workspace:
         self._inputs.fingerprints |= files.outside.fingerprints
         self._identities.inherit(files.outside.ids)
         self._outside.refused += files.outside.refused
+        for ranks, shown in files.outside.shown_in_memory:
+            self._shared_memory.inherit(() if set(ranks).isdisjoint(self._ranks) else shown)
         own = (context.run_dir, context.data_dir, context.cache_dir, NATIVE_DIR)
         self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, files, own)
         try:
@@ -334,6 +336,7 @@ class Workspace:
         if self._cuts.earlier:
             self._cuts.earlier.excused = self._markers.excused
         outside = OutsideFacts(self._inputs.fingerprints, self._identities.exceptions(), self._outside.refused)
+        outside.shown_in_memory = [(self._ranks, shown)] if (shown := self._shared_memory.shown) else []
         return self._cuts.freeze(self._unlinked.unwanted(), outside)
 
     def thaw(self) -> None:
