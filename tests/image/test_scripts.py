@@ -12,6 +12,7 @@ from tests.image.node import PROGRAMS, build
 from tests.support.lab import wait_until
 from tests.support.rig import Rig
 from towline.pilot.files.filters import can_notify
+from towline.protocol.deployment import Timing
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import CutFailed, CutStored, Exited, Started, TakeCut
 
@@ -144,21 +145,15 @@ async def test_so_does_such_a_helper_if_the_ranks_restart_from_their_own_files(t
     assert printed == ["once", printed[1], printed[1]] * 2
 
 
-@pytest.mark.parametrize("options", [{}, {"checkpoint": "files", "restart_marker": "marker"}])
-async def test_the_ranks_do_not_wait_for_a_helper_that_holds_the_before_steps_output(tmp_path, options):
-    before = f"(until [ -e {tmp_path}/go ]; do sleep 0.05; done; echo helped; touch helped; sleep 9999) &"
-    script = f"until [ -e helped ]; do touch {tmp_path}/ready; echo > marker; sleep 0.2; done; echo done"
+async def test_the_ranks_wait_for_what_holds_the_before_steps_output_but_not_for_ever(tmp_path):
     async with Rig(tmp_path / "rig") as rig:
         nodes = await rig.add_nodes("a")
-        spec = await rig.spec(1, "sh", "-c", script, before=before, env={"TOWLINE_WRITABLE": str(tmp_path)}, **options)
-        run = rig.launch(spec, nodes)
-        async with asyncio.timeout(120):
-            while not (tmp_path / "ready").exists():
-                await asyncio.sleep(0.05)
-        checkpoint = await run.cut()
-        await run.stop()
-        (tmp_path / "go").touch()
-        assert await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited)) == "helped\ndone\n"
+        spec = await rig.spec(1, "cat", "grid", before="(sleep 1; echo made > grid) &")
+        assert await rig.printed(await rig.launch(spec, nodes).report(Exited)) == "made\n"
+    async with Rig(tmp_path / "other", timing=Timing(lease_s=4, patience_s=2)) as rig:
+        nodes = await rig.add_nodes("a")
+        exited = await rig.launch(await rig.spec(1, "true", before="sleep 9999 &"), nodes).report(Exited)
+        assert "If it is to run beside them, redirect both its outputs" in repr(exited)
 
 
 WORKERS = """

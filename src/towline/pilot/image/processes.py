@@ -43,11 +43,18 @@ from towline.pilot.image.tasks import to_the_end
 from towline.pilot.software import JobSoftware
 from towline.pilot.software.bundles import read_settings
 from towline.protocol.base import Digest
+from towline.protocol.deployment import Timing
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.spawned import is_spawned
 
 _THREADS = 64  # they mostly wait for a rank
 _LINGER_POLL_S = 0.05
+_BEFORE_LINGERS_PATIENCES = 4  # what `before` leaves behind may prepare the ranks' files, or may wait for the ranks
+_STILL_IN_BACKGROUND = (
+    "a process that `before` left in the background has held the step's output for {:.0f} s, and the ranks"
+    " wait for that. If they need its work, end the step with `wait`. If it is to run beside them, redirect both its"
+    " outputs, as in `monitor >log 2>&1 &`"
+)
 _MOST_FILES_NAMED = 3
 _MAY_BE_GLIBC = re.compile(rb"/(ld-|libc[.-]|mapped/)[^/]*$")  # the last is a copy from an earlier restore
 _Result = TypeVar("_Result")
@@ -209,32 +216,31 @@ class Processes:
             self._parked = Parked({p.pid: p for tree in restoration.trees for p in tree.everyone})
 
     def _adopt(self, rank: int, entry: _Rank, stdio: Stdio | None) -> None:
-        """Without `stdio`, it has no processes. As in a job script, the ranks do not wait for helpers of `before`."""
+        """Without `stdio`, it has no processes."""
         self._ranks[rank] = entry
-        ends_with_shell = rank == -1 and self._context.launch.level >= 4
-        pipes = [
-            fd
-            for fd in (_fds(stdio)[1:] if stdio and not ends_with_shell else ())
-            if stat.S_ISFIFO(os.fstat(fd).st_mode)
-        ]
+        pipes = [fd for fd in (_fds(stdio)[1:] if stdio else ()) if stat.S_ISFIFO(os.fstat(fd).st_mode)]
         read_ends = [os.open(f"/proc/self/fd/{fd}", os.O_RDONLY | os.O_NONBLOCK) for fd in pipes]
-        entry.finishing = asyncio.create_task(self._finish(entry.ending, read_ends))
+        entry.finishing = asyncio.create_task(self._finish(rank, entry.ending, read_ends))
 
     async def wait(self, rank: int) -> int:
         return await asyncio.shield(self._ranks[rank].finishing)
 
-    async def _finish(self, ending: asyncio.Future[int], read_ends: Sequence[int]) -> int:
+    async def _finish(self, rank: int, ending: asyncio.Future[int], read_ends: Sequence[int]) -> int:
         """As under mpiexec, a rank that succeeds has ended only once nothing that it left behind can still print.
 
         `read_ends` are of its output's pipes. They are never read, only asked whether any writer is left.
         """
-        hang_ups = select.poll()
+        hang_ups, home = select.poll(), self._context.home
+        most_s = _BEFORE_LINGERS_PATIENCES * (home.deployment.timing if home else Timing()).patience_s
         try:
             for fd in read_ends:
                 hang_ups.register(fd, select.POLLHUP)
-            status = await ending
+            status, polls = await ending, 0
             while status == 0 and not self._are_dead and len(hang_ups.poll(0)) < len(read_ends):
                 await asyncio.sleep(_LINGER_POLL_S)
+                polls += 1
+                if rank == -1 and self._context.launch.level >= 4 and polls == int(most_s / _LINGER_POLL_S):
+                    self._context.fail(_STILL_IN_BACKGROUND.format(most_s))
             return status
         finally:
             for fd in read_ends:
