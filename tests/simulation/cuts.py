@@ -59,7 +59,7 @@ class Contents(dict[Digest, Content]):
 def judge_cut(content: Content, spec: JobSpec, what: str) -> None:
     """Judges by the state alone first, and then by what only the simulation can know."""
     state, ranks = content.state, range(spec.ranks)
-    if spec.restart_marker:
+    if spec.restart_marker and content.phase == "ranks":
         steps = {steps for steps, _ in state.restarts.values()} | {state.files[rank][0] for rank in state.restarts}
         return require(len(steps) == 1 and len(state.restarts) == spec.ranks, f"{what} holds a torn restart set")
     running = {"before": [-1], "ranks": list(ranks), "after": [spec.ranks]}[content.phase]

@@ -146,7 +146,7 @@ class _FrozenFiles(Frozen):
 
 
 class Workspace(_Part):
-    remark = ""
+    remark, is_imaged = "", False
 
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context)
@@ -191,7 +191,7 @@ class Workspace(_Part):
         """How many steps its ranks have done, and at which they wrote their restart files."""
         hosted = self._hosted
         counts = (logs.get(rank, (0, 0))[0] for logs in (hosted.files, hosted.restarts) for rank in hosted.own_ranks)
-        return " ".join(map(str, counts)) if hosted.launch.spec.restart_marker else ""
+        return " ".join(map(str, counts)) if hosted.launch.spec.restart_marker and not self.is_imaged else ""
 
     def may_cut(self, statuses: Sequence[str]) -> bool:
         return len(set(" ".join(statuses).split())) <= 1

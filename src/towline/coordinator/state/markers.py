@@ -31,6 +31,11 @@ def missing_marker(context: Context, job: Job, run: Run) -> str | None:
     job.longest_unsaved_s = max(job.longest_unsaved_s, ran_s)
     if job.unsaved_s <= MOST_RUNS * job.longest_unsaved_s:
         return None
+    if run.step != "ranks":
+        return (
+            f"it has restarted {job.setbacks} times and saved nothing: its `{run.step}` step does not end within one "
+            "pilot's time, and could not be checkpointed. The pilot's log says why. Shorten the step, or run it apart"
+        )
     return (
         f"it has restarted {job.setbacks} times and saved nothing: no restart set became whole in up to "
         f"{job.longest_unsaved_s:.0f} s of running. A file that matches the restart marker {marker} must be "

@@ -57,9 +57,11 @@ class Cuts:
         self.earlier: EarlierVersions | None = None
         self.frozen: list[FrozenFiles] = []
 
-    def freeze(self, unwanted: set[int], outside: OutsideFacts) -> "FrozenFiles":
+    def freeze(self, unwanted: set[int], outside: OutsideFacts, *, ends_set: bool = True) -> "FrozenFiles":
         replica = self.replica
         replica.drain()
+        if self.earlier and ends_set:
+            self.earlier.on_whole_set()
         self.frozen.append(FrozenFiles(self, unwanted, outside))
         replica.fresh = Fresh(replica.fresh.cuts + 1)
         replica.file_table.header.cut = replica.file_table.stamp()

@@ -25,7 +25,10 @@ _FILES_PER_TURN = 256
 class EarlierVersions:
     """On the first node, which hears of every change."""
 
-    def __init__(self, saved: SavedFiles, model: Model, rule: Rule, *, needs_signs: bool) -> None:
+    def __init__(
+        self, saved: SavedFiles, model: Model, rule: Rule, *, needs_signs: bool, is_restart: bool = True
+    ) -> None:
+        """It is no restart if a step's processes go on where they were."""
         self._model, self._set_files = model, SetFiles(saved, model, rule, needs_signs=needs_signs)
         self._found_excused = set(saved.earlier.excused)
         self.excused: list[bytes] = []  # of the newest cut
@@ -36,7 +39,7 @@ class EarlierVersions:
             file_id: (entry, self._set_files.role_of(file_id, entry.path))
             for file_id, entry, history in saved.listing
             if isinstance(entry, File) and entry.extents and entry.path.startswith((*OUTPUT_TOPS, SCRATCH_TOP))
-            if (history.changed_ns or not is_input(file_id)) and not rule.names(entry.path)
+            if is_restart and (history.changed_ns or not is_input(file_id)) and not rule.names(entry.path)
         }
         # The file that was last written under each name in $TMPDIR. It may be moved into the output later.
         self._in_scratch = {
@@ -59,8 +62,7 @@ class EarlierVersions:
         self._set_files.end_set()
 
     def freeze(self) -> list[int]:
-        """A cut is taken at a marker. Returns the files that then hold only what was written for one set."""
-        self._set_files.end_set()
+        """For a cut. Returns the files that hold only what was written for one set."""
         return list(self._set_files.written_whole)
 
     @property

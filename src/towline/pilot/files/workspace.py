@@ -124,6 +124,7 @@ class Workspace:
         self._requests = Requests(context, replica, exchange, guard, handlers, tasks)
         self._laying_out: asyncio.Future[None] | None = None
         self._own_restarts = context.launch.spec.checkpoint == "files"
+        self.is_imaged = False  # whether the cut that is being restored or taken has the processes too
         self._closed = False
         self._reported: BaseException | None = None
 
@@ -169,10 +170,12 @@ class Workspace:
     def _watch_set_files(self, files: SavedFiles) -> None:
         markers, has_signs = self._markers, self._context.launch.level >= 4
         if self._context.node == 0:
-            self._cuts.earlier = EarlierVersions(files, self._replica.model, markers.rule, needs_signs=has_signs)
+            self._cuts.earlier = EarlierVersions(
+                files, self._replica.model, markers.rule, needs_signs=has_signs, is_restart=not self.is_imaged
+            )
             markers.on_whole_set.append(self._cuts.earlier.on_whole_set)
         if has_signs and not markers.rule.has_files:
-            signs = StateSigns(self._replica, files.earlier.written_whole, self._pass_on_sign)
+            signs = StateSigns(self._replica, [] if self.is_imaged else files.earlier.written_whole, self._pass_on_sign)
             markers.on_own_change = signs.on_own_change
             markers.on_whole_set.append(signs.on_whole_set)
 
@@ -320,10 +323,10 @@ class Workspace:
         self._cuts.final = True
 
     def cut_status(self) -> str:
-        return self._markers.cut_status() if self._own_restarts else ""
+        return self._markers.cut_status() if self._own_restarts and not self.is_imaged else ""
 
     def may_cut(self, statuses: Sequence[str]) -> bool:
-        return not self._own_restarts or self._markers.may_cut(statuses)
+        return not self._own_restarts or self.is_imaged or self._markers.may_cut(statuses)
 
     async def settle(self) -> None:
         self._markers.on_parked()
@@ -337,7 +340,7 @@ class Workspace:
             self._cuts.earlier.excused = self._markers.excused
         outside = OutsideFacts(self._inputs.fingerprints, self._identities.exceptions(), self._outside.refused)
         outside.shown_in_memory = [(self._ranks, shown)] if (shown := self._shared_memory.shown) else []
-        return self._cuts.freeze(self._unlinked.unwanted(), outside)
+        return self._cuts.freeze(self._unlinked.unwanted(), outside, ends_set=not self.is_imaged)
 
     def thaw(self) -> None:
         self._markers.on_parked()  # a set that is passed over is never settled

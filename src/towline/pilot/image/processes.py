@@ -300,7 +300,8 @@ class Processes:
     async def freeze(self, *, stay_parked: bool, only: int | None = None) -> Frozen:
         files = NodeFiles(self._roots, self._writable, self._context.data_dir)
         entries = self._ranks if only is None else {only: self._ranks[only]}
-        if only is not None and any(self._was_passed_over(pid) for pid in self.families().get(only, ())):
+        families = self.families() if self._context.launch.spec.checkpoint == "files" else {}
+        if any(self._was_passed_over(pid) for rank in entries for pid in families.get(rank, ())):
             raise CannotCut("one of its processes is linked statically")
         ranks = [self._empty_capture(rank, entry, files) for rank, entry in entries.items()]
         times = [entry.time for entry in entries.values()]

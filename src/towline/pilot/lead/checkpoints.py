@@ -15,6 +15,7 @@ log = logging.getLogger(__name__)
 
 TRIALS_AFTER_S = (10.0, 45.0, 90.0, 240.0)
 TRIAL_AGAIN_S = 60.0
+_FIRST_STEP_RETRY_S = 0.25
 
 
 class Checkpoints:
@@ -101,7 +102,7 @@ class Checkpoints:
             capture = await self._cutter.capture(
                 stay_parked=order.stay_parked, patience_s=self._patience_s, copy_to=order.copy_to, urgency=order.urgency
             )
-            await self._store(capture, order)
+            self._reply(await self._write(capture, order))
         except CannotCut as error:
             return self._refuse(order, error)
         if order.stay_parked:
@@ -123,16 +124,18 @@ class Checkpoints:
     async def serve_markers(self, marked: Callable[[], set[int]]) -> None:
         """Freezes the files at each marker, and keeps the newest such capture ready for the next order.
 
-        `marked` gives the nodes that a marker has parked.
+        `marked` gives the nodes that a marker has parked. An order during a step does not wait for a marker.
         """
         held: Capture | None = None
-        ordered_cut = 0
+        ordered_cut, cutter = 0, self._cutter
         while True:
-            await self._changes.until(lambda: marked() or (held and self._waiting()))  # noqa: B023
-            if held and (order := self._waiting()):
+            await self._changes.until(lambda: marked() or ((held or cutter.may_cut_step) and self._waiting()))  # noqa: B023
+            if (order := self._waiting()) and (held or not marked()):
                 try:
-                    await self._store(held, order, ordered_cut)
-                    await self._cutter.end()
+                    restart_set = await self._write(held, order, ordered_cut) if held else None
+                    if answer := await self._cut_step(order, tries_once=bool(held)) or restart_set:
+                        self._reply(answer)
+                        await cutter.end()
                 except CannotCut as error:
                     self._refuse(order, error)
                 held = None
@@ -145,7 +148,26 @@ class Checkpoints:
                 held = None
             await self._changes.until(lambda: not served & marked(), self._patience_s)  # noqa: B023
 
-    async def _store(self, capture: Capture, order: TakeCut, ordered_cut: int | None = None) -> None:
+    async def _cut_step(self, order: TakeCut, *, tries_once: bool) -> CutStored | None:
+        """None if no step runs any more, or another order has come. With `tries_once`, also if it cannot be saved.
+
+        The job may have chosen restart files because no image can hold its processes, so that is never its fault.
+        """
+        wait_s, cutter = _FIRST_STEP_RETRY_S, self._cutter
+        while cutter.may_cut_step and self._waiting() is order:
+            try:
+                capture = await cutter.capture(of_step=True, copy_to=order.copy_to, urgency=order.urgency)
+            except CannotCut as error:
+                log.warning("the step cannot be checkpointed: %s", error)
+                if tries_once:
+                    break
+                await self._changes.until(lambda: not cutter.may_cut_step or self._waiting() is not order, wait_s)
+                wait_s = min(2 * wait_s, TRIAL_AGAIN_S)
+            else:
+                return await self._write(capture, order, order.cut)
+        return None
+
+    async def _write(self, capture: Capture, order: TakeCut, ordered_cut: int | None = None) -> CutStored:
         started_s = now_s()
         self._is_writing = True
         self._changes.notify()
@@ -155,19 +177,17 @@ class Checkpoints:
             )
         finally:
             self._is_writing = False
-        self._reply(
-            CutStored(
-                incarnation=order.incarnation,
-                cut=order.cut,
-                root=written.stored.root,
-                sites=written.stored.sites,
-                size_bytes=written.size_bytes,
-                written_bytes=written.written_bytes,
-                pause_s=capture.pause_s,
-                store_s=now_s() - started_s,
-                ordered_cut=ordered_cut,
-                left_behind=written.left_behind,
-            )
+        return CutStored(
+            incarnation=order.incarnation,
+            cut=order.cut,
+            root=written.stored.root,
+            sites=written.stored.sites,
+            size_bytes=written.size_bytes,
+            written_bytes=written.written_bytes,
+            pause_s=capture.pause_s,
+            store_s=now_s() - started_s,
+            ordered_cut=ordered_cut,
+            left_behind=written.left_behind,
         )
 
     def _refuse(self, order: TakeCut, error: CannotCut) -> None:

@@ -65,6 +65,11 @@ class Cutter:
         self._whole_owed = False
         self._written_at: set[str] = set()  # by the cuts that the next may build on
 
+    @property
+    def may_cut_step(self) -> bool:
+        """With `--checkpoint files`, `before` and `after` have no restart files, so their processes are saved."""
+        return self._phase != "ranks" and self._gang.launch.level >= 4
+
     def start_afresh(self) -> None:
         """The next capture builds on no earlier cut."""
         self._whole_owed = True
@@ -87,6 +92,7 @@ class Cutter:
         *,
         stay_parked: bool = False,
         final: bool = False,
+        of_step: bool = False,
         patience_s: float = 0.0,
         copy_to: Sequence[str] = (),
         urgency: Urgency = Urgency.RESTART,
@@ -99,6 +105,8 @@ class Cutter:
             started_s = now_s()
             try:
                 async with self._turn, self._ended_on_refusal():
+                    if self._gang.launch.spec.checkpoint == "files" and not final:
+                        self._check_phase(of_step=of_step)
                     return await self._capture(stay_parked, final, copy_to, urgency)
             except CannotCut as error:
                 if error.lasting or now_s() >= give_up_s:
@@ -107,11 +115,14 @@ class Cutter:
             await asyncio.sleep(max(now_s() - started_s, backoff_s))
         raise AssertionError
 
+    def _check_phase(self, *, of_step: bool) -> None:
+        if of_step == (self._phase == "ranks"):
+            raise CannotCut("the `before` step has ended" if of_step else f"the `{self._phase}` step is running")
+
     async def _capture(self, stay_parked: bool, final: bool, copy_to: Sequence[str], urgency: Urgency) -> Capture:
-        if self._gang.launch.spec.checkpoint == "files" and self._phase != "ranks" and not final:
-            raise CannotCut(f"the `{self._phase}` step is running")
+        needs_marker = self._gang.launch.spec.checkpoint == "files" and self._phase == "ranks"
         steps = Stopwatch()
-        if self._gang.launch.spec.checkpoint != "files" and not final:  # a marker does not wait
+        if not (needs_marker or final):  # a marker does not wait
             allocate_s = 0.0 if stay_parked else min(_MOST_ALLOCATING_S, self._timing.patience_s / 4)
             async with asyncio.timeout(self._timing.patience_s):  # or the parked ranks would wait for the backlog
                 await self._gang.ask_all(gang.CatchUp(allocate_s=allocate_s, copy_to=list(copy_to), urgency=urgency))
@@ -125,7 +136,7 @@ class Cutter:
             steps.note("park")
             if park.whole:
                 self._whole_owed, self._written_at = False, set()
-            if self._gang.launch.spec.restart_marker and not (final or any(node.at_marker for node in statuses)):
+            if needs_marker and not (final or any(node.at_marker for node in statuses)):
                 raise CannotCut("the program has gone on since it wrote its restart marker")
             parts: dict[str, Part] = {FILES: self._gang.own.files, FABRIC: self._gang.own.fabric}
             for name in statuses[0].parts:

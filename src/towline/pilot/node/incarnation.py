@@ -259,6 +259,7 @@ class NodeIncarnation:
         self._phase = snapshot.phase if snapshot else "before" if self._spec.before else "ranks"
         self._steps.note("snapshot")
         saved = snapshot.parts if snapshot else {}
+        self.files.is_imaged = IMAGES in saved
         files = self.files.start([snapshot.files, *saved[FILES]] if snapshot else None)
         await together([files, self.fabric.start(saved.get(FABRIC))])
         self._steps.note("files and messages")
@@ -352,7 +353,8 @@ class NodeIncarnation:
         if park.whole:
             for part in (self.files, self._rank_processes.processes, self._output):
                 part.forget_stored()
-        imaged = self._spec.checkpoint == "process" and not park.final
+        imaged = (self._spec.checkpoint == "process" or self._phase != "ranks") and not park.final
+        self.files.is_imaged = imaged
         parts: dict[str, Part] = {FILES: self.files}
         if imaged and self._phase == "ranks":
             parts[FABRIC] = self.fabric
