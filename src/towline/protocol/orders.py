@@ -152,6 +152,7 @@ class CutStored(Message):
     store_s: float = 0.0
     ordered_cut: int | None = None  # of a restart set: the newest cut that had been ordered when it was captured
     left_behind: list[str] = []  # some of the open files that are too large to travel with it
+    of_step: bool = False  # it was taken during `before` or `after`
 
 
 class CutFailed(Message):

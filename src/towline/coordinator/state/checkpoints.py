@@ -122,6 +122,7 @@ class Checkpoints:
         if ordered_cut is None and context.tables.specs[job.id].restart_marker:
             ordered_cut = run.stored_cut  # an older lead does not say, but it keeps no capture past an answer
         run.stored_cut, run.stored_root, run.stored_sites = report.cut, report.root, report.sites
+        run.has_saved_step |= report.of_step
         for candidate in list(job.candidates):
             if not candidate.copy_to or self._progress_of(job, candidate).overdue:
                 self._drop(job, candidate, superseded=True)

@@ -1,5 +1,7 @@
 """Gives up a job with `--checkpoint files` whose restart marker does not come within any pilot's life.
 
+The same goes for one whose `before` or `after` step neither ends nor can be saved.
+
 A job that is merely unlucky must not fail. So lost time is measured against the job's longest run, which shows what
 its pilots can give, and a run that was cut short by chance counts for a tenth of one that met its wall limit.
 """
@@ -17,7 +19,8 @@ def missing_marker(context: Context, job: Job, run: Run) -> str | None:
     marker = context.tables.specs[job.id].restart_marker
     if not marker or run.started_at is None or job.ending or job.halting or job.held_by:
         return None
-    if run.answered_cut or run.stored_cut:  # the marker came, whatever then became of the cut
+    is_stuck_in_step = run.step != "ranks" and not run.has_saved_step  # the ranks may write their last set anew
+    if (run.answered_cut or run.stored_cut) and not is_stuck_in_step:  # whatever then became of the cut
         job.unsaved_s = job.longest_unsaved_s = 0.0
         return None
     if not run.asked_cut:
@@ -31,10 +34,10 @@ def missing_marker(context: Context, job: Job, run: Run) -> str | None:
     job.longest_unsaved_s = max(job.longest_unsaved_s, ran_s)
     if job.unsaved_s <= MOST_RUNS * job.longest_unsaved_s:
         return None
-    if run.step != "ranks":
+    if is_stuck_in_step:
         return (
-            f"it has restarted {job.setbacks} times and saved nothing: its `{run.step}` step does not end within one "
-            "pilot's time, and could not be checkpointed. The pilot's log says why. Shorten the step, or run it apart"
+            f"its `{run.step}` step has been begun again and again: it does not end within one pilot's time, and "
+            "could not be checkpointed. The pilot's log says why. Shorten the step, or run it apart from the job"
         )
     return (
         f"it has restarted {job.setbacks} times and saved nothing: no restart set became whole in up to "

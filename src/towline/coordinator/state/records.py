@@ -72,6 +72,7 @@ class Run(Record, omit_defaults=True):
     stored_sites: list[str] = []
     signalled: int = 0  # how many of the job's signals its ranks are known to have had
     step: Phase = "ranks"  # what its lead has last begun
+    has_saved_step: bool = False  # a cut was stored during `before` or `after`
     lacked_bytes: int | None = None  # a cut or its output has found no room: about how much it needs, or 0
     counted_at: list[float] = []
     slowdown: float = 1.0  # of its steps, if it spans sites

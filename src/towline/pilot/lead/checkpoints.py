@@ -188,6 +188,7 @@ class Checkpoints:
             store_s=now_s() - started_s,
             ordered_cut=ordered_cut,
             left_behind=written.left_behind,
+            of_step=capture.phase != "ranks",
         )
 
     def _refuse(self, order: TakeCut, error: CannotCut) -> None:
