@@ -9,8 +9,10 @@ import pytest
 
 from tests.coordinator.test_reasons import break_each_incarnation
 from tests.simulation import parts
+from tests.simulation.rank_processes import RankProcesses
 from tests.support.scene import Scene
 from towline.client import Job
+from towline.pilot.contracts import CannotCut
 from towline.pilot.files import awaited_writes, markers
 
 
@@ -710,6 +712,25 @@ def test_a_job_whose_marker_comes_in_no_pilots_life_fails_with_the_remedy(no_mar
     scene.until(lambda: scene.record(job).outcome, limit_s=600, step_s=0.5)
     assert scene.status(job).state == "failed" and "--checkpoint process" in scene.status(job).reason
     assert 4 <= len(scene.status(job).incarnations) <= 8
+
+
+def test_a_job_whose_step_neither_ends_nor_can_be_saved_fails_and_names_it(monkeypatch):
+    async def refuse(*_, **__):
+        raise CannotCut("it has a socket open")
+
+    async def ending(self, rank, real=RankProcesses.ending):
+        return await (asyncio.get_running_loop().create_future() if rank == 2 else real(self, rank))
+
+    async def spawn(self, phase, real=RankProcesses.spawn):
+        if phase != "after":
+            await real(self, phase)
+
+    for name, stub in {"freeze": refuse, "ending": ending, "spawn": spawn}.items():
+        monkeypatch.setattr(RankProcesses, name, stub)
+    scene = Scene(wall_limit_s=40.0)
+    job = scene.submit(ranks=2, steps=30, own_restarts=True, after=True)
+    scene.until(lambda: scene.record(job).outcome, limit_s=600, step_s=0.5)
+    assert scene.status(job).state == "failed" and "its `after` step has been begun again" in scene.status(job).reason
 
 
 def test_one_that_only_loses_its_pilots_by_chance_goes_on(no_marker_comes):
