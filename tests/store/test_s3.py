@@ -68,6 +68,29 @@ async def test_the_bucket_alone_holds_a_sites_data(endpoint, tmp_path):
         assert [item.key for item in bucket.objects.all()] == ["towline/unrelated"]
 
 
+@pytest.mark.parametrize("then", ["the server is replaced", "the edit is undone"])
+async def test_small_chunks_follow_a_used_path_into_its_new_bucket(endpoint, tmp_path, then):
+    boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="pool")
+
+    async def restart(url, *, empty=False):
+        for index, config in enumerate(stores.home.deployment.sites["b"].stores):
+            stores.kill("b", index)
+            config.s3_url, config.s3_endpoint = url, endpoint
+            if empty:
+                shutil.rmtree(stores.path("b", index))
+        stores.home.save(stores.home.deployment)
+        for index in (0, 1):
+            await stores.start("b", index)
+
+    async with Stores(tmp_path) as stores:
+        root, chunks = await write(stores.client("b"), "b", sizes=[0, 10, 100_000] + [50] * 40)
+        await restart("s3://pool/towline")
+        await stores.admin().collect("b", keeping([Stored(root=root, sites=["b"])]))
+        await (restart(None) if then == "the edit is undone" else restart("s3://pool/towline", empty=True))
+        assert await stores.admin().is_whole(root, "b")
+        await assert_readable(stores.client("b"), chunks)
+
+
 async def test_a_second_deployment_with_the_same_url_is_refused_and_collects_nothing(endpoint, tmp_path):
     boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="twice")
 

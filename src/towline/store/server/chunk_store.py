@@ -44,7 +44,7 @@ log = logging.getLogger(__name__)
 class ChunkStore:
     def __init__(self, path: Path, blobs: Blobs, quota_bytes: int | None, *, suspect: bool = False) -> None:
         """Blocks. Follow it with `index.load`, and with `reconcile` to make it sure."""
-        self.blobs = blobs
+        self.path, self.blobs = path, blobs
         self.table = ChunkTable(path, blobs, suspect=suspect)
         self.index = self.table.index
         self.room = Room(self.index, blobs, quota_bytes)
