@@ -16,7 +16,7 @@ from towline.embedded import describe_local
 from towline.host.home import Home
 from towline.host.supervisor import running_pid
 from towline.protocol.deployment import LinkConfig, Timing
-from towline.protocol.providers import PilotRequest
+from towline.protocol.providers import CommandConfig, PilotRequest
 from towline.site.saved_state import KnownPilot, SavedState, write_saved_state
 
 FIVE_FILES = "for i in 1 2 3 4 5; do echo $i > out.$PMI_RANK.$i; done; echo started"
@@ -232,6 +232,23 @@ def test_a_job_whose_input_does_not_fit_the_nodes_disk_fails_with_the_cause(towl
     )
     said = towline("run", "-n", 1, "--", "cksum", "input", status=1).stderr
     assert "3 times in a row" in said and "No space left on device" in said
+
+
+def test_down_saves_the_jobs_in_a_queue_whose_provider_has_been_taken_out(towline, tmp_path):
+    home, listed = describe_local(towline.home), tmp_path / "queue"
+    (site,) = home.deployment.sites.values()
+    submit = f'echo "$TOWLINE_NAME running 1" >> {listed}; setsid "$TOWLINE_SCRIPT" 0 > "$TOWLINE_OUTPUT" 2>&1 &'
+    site.provider = CommandConfig(submit=submit, list=f"cat {listed}", cancel="true", listen="127.0.0.1", poll_s=1)
+    home.save(home.deployment)
+    listed.touch()
+    towline("up", HOME=str(tmp_path))
+    towline("submit", "-n", 1, "--checkpoint-every", "1h", "--", "sleep", 600)
+    wait_until(lambda: json.loads(towline("status", 1, "--json").stdout)["state"] == "running")
+    site.provider, site.agents = None, []
+    home.save(home.deployment)
+    towline("down")
+    towline("up")
+    assert json.loads(towline("status", 1, "--json").stdout)["checkpoints"]
 
 
 def test_down_says_that_a_queues_pilots_may_still_hold_nodes(towline):

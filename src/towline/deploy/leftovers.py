@@ -47,11 +47,27 @@ def vacate_local_pilots(home: Home, on_delay: Callable[[], object]) -> set[str]:
     return asyncio.run(vacate_all())
 
 
+def _remembered_pilots(home: Home, agent: Service) -> list[PilotId]:
+    config = home.deployment.sites[agent.site].agents[agent.index]
+    with contextlib.suppress(OSError, Refusal):
+        return [each.request.id for each in load_saved_state(home.resolve(config.path) / "agent.json").pilots]
+    return []
+
+
+def _pilots_to_be_abandoned(home: Home, agent: Service) -> list[PilotId]:
+    """A queue's pilots outlive `down`, unless the edit that waits for it leaves their site with no provider."""
+    with contextlib.suppress(OSError, Refusal):
+        edited = Home(home.path).deployment.sites.get(agent.site)
+        if edited is None or edited.provider is None:
+            return _remembered_pilots(home, agent)
+    return []
+
+
 async def _vacate(home: Home, agent: Service) -> str | None:
     """A stopped job is not yet safe: its cut has one copy, in a store that may be about to stop too."""
     site = Site(home, agent.site)
     provider = LocalProvider(site) if isinstance(site.config.provider, LocalConfig) else None
-    pilots = provider.pilots if provider else []
+    pilots = provider.pilots if provider else _pilots_to_be_abandoned(home, agent)
     has_store = any(each.site == site.name for each in _daemons_here(home, "store"))
     if not (pilots or (has_store and home.deployment.copies > 1)):
         return None
@@ -103,15 +119,12 @@ def settle_pilots(home: Home, *, were_vacated: bool) -> list[str]:
                     f" pilots are left on this host. {ends}."
                     " `towline up` lets the jobs go on, and `towline down` then saves them"
                 )
-            continue
-        with contextlib.suppress(OSError, Refusal):
-            memory = load_saved_state(home.resolve(site.agents[int(service.identity.name)].path) / "agent.json")
-            if count := len(memory.pilots):
-                notes.append(
-                    f"{count} pilot{'s' * (count > 1)} may still be in the queue at {service.site}, and hold nodes"
-                    f" there. {ends}. To free them now, run `towline up` and `towline drain {service.site}`,"
-                    " or cancel the queue's jobs that are named towline-*"
-                )
+        elif count := len(_remembered_pilots(home, service)):
+            notes.append(
+                f"{count} pilot{'s' * (count > 1)} may still be in the queue at {service.site}, and hold nodes"
+                f" there. {ends}. To free them now, run `towline up` and `towline drain {service.site}`,"
+                " or cancel the queue's jobs that are named towline-*"
+            )
     return notes
 
 
