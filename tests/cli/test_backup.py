@@ -11,6 +11,7 @@ from tests.support.command import TOWLINE
 from tests.support.lab import wait_until
 from towline.host.home import Home
 from towline.host.supervisor import running_pid
+from towline.site.saved_state import load_saved_state
 
 
 def test_after_down_stay_nothing_but_resume_starts_the_daemons(towline):
@@ -114,3 +115,44 @@ def test_the_jobs_outlive_the_home_that_had_the_authoritys_key(towline, tmp_path
     assert towline("logs", 1).stdout == "result\n"
     towline("submit", "-n", 1, "--", "true")
     towline("wait", 2)
+
+
+def test_a_restore_does_not_hand_out_again_what_was_spent_since_the_backup(towline, tmp_path):
+    towline("init")
+    home = Home(towline.home)
+    (site,) = home.deployment.sites.values()
+    site.budget_slot_hours, site.slots_per_node = 1000.0, 1000
+    home.save(home.deployment)
+    paths = [home.resolve(each.path) for each in (*home.deployment.coordinators, *site.stores)]
+
+    def spent_slot_s():
+        return load_saved_state(home.resolve(site.agents[0].path) / "agent.json").spent_slot_s
+
+    towline("up")
+    towline("status")
+    towline("down")
+    copies = [shutil.copytree(path, tmp_path / f"copy-{index}") for index, path in enumerate(paths)]
+    towline("up")
+    towline("submit", "-n", 1, "true")
+    towline("wait", 1)
+    wait_until(lambda: spent_slot_s() > 3600)
+    towline("down")
+    site.budget_slot_hours = 1.0
+    home.save(home.deployment)
+    for path, copy in zip(paths, copies, strict=True):
+        shutil.rmtree(path)
+        shutil.copytree(copy, path)
+    towline("up")
+    wait_until(
+        lambda: (
+            "out of date" in subprocess.run([TOWLINE, "status"], env=towline.env, capture_output=True, text=True).stderr
+        )
+    )
+    towline("accept-loss")
+    job = towline("submit", "-n", 1, "true").stdout.strip()
+
+    def status():
+        return json.loads(towline("status", job, "--json").stdout)
+
+    wait_until(lambda: "has spent its budget" in ((now := status())["reason"] or "") or now["incarnations"])
+    assert not status()["incarnations"]

@@ -159,6 +159,18 @@ def test_copies_at_a_site_that_stays_away_are_made_again_elsewhere():
     assert all(scene.stores.is_whole(snapshot.root, site) for site in "abc")
 
 
+def test_failovers_do_not_put_off_the_copies_that_stand_in_for_a_site_that_stays_away():
+    scene = Scene()
+    job = scene.submit(steps=5)
+    scene.settle()
+    snapshot = scene.status(job).snapshot
+    scene.faults.strike("storage_down", snapshot.sites[0], 1e6)
+    for _ in range(3):
+        scene.wait(5 * scene.deployment.timing.patience_s)
+        scene.faults.strike("election")
+    assert all(scene.stores.is_whole(snapshot.root, site) for site in "abc")
+
+
 def test_a_pinned_checkpoint_outlives_newer_ones_and_a_failover_until_the_pin_ends():
     scene = Scene()
     scene.marking_rates = [3.0]  # after slow collections a store rests for longer than this test allows

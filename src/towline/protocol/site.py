@@ -72,6 +72,7 @@ class SiteHello(Message):
     records_id: str = ""  # of any SiteLease that it has had
     was_leased: bool = False  # this process has a lease that has not run out, so `highest_promise` is recent
     address: str = ""  # at which it listens
+    spent_slot_s: float = 0.0  # of the last SiteLease that it has had
 
 
 class Welcome(Record):
@@ -94,6 +95,7 @@ class SiteLease(Record):
     revision: int | None = None
     promise: int = 0  # the newest revision that users were told of and that must never be lost
     budget_left_slot_s: float = math.inf  # see `site/budget.py`
+    spent_slot_s: float = 0.0  # of that budget
     records_id: str = ""  # see `coordinator/state/identity.py`
 
 

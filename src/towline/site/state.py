@@ -4,6 +4,7 @@ Make one when an agent starts to act, from what it last saved. Give it a Tick at
 `wake_at_s`. Carry out the instructions in order.
 """
 
+import math
 from typing import assert_never
 
 from towline.protocol.base import PilotId, Refusal
@@ -22,6 +23,7 @@ from towline.site.saved_state import SavedState
 
 _BATCH_S = 0.005  # news goes out at once after a lull, and at most this often in a rush
 _MAX_RENEWAL_GAP_S = 1.0  # renewals are also how a dead leader is noticed
+_SPENDING_STEP = 0.001  # what is spent of a budget is saved whenever it has changed by this share
 
 
 class AgentState:
@@ -31,7 +33,7 @@ class AgentState:
         self.ready = False  # to greet a coordinator: it has found out what runs here, or has waited long enough
         self.highest_term, self._takeovers = memory.highest_term, memory.takeovers
         self._highest_promise, self._obeyed = memory.highest_promise, (0, 0)
-        self._records_id = memory.records_id
+        self._records_id, self._spent_slot_s = memory.records_id, memory.spent_slot_s
         self._timing, self._has_standby = timing, has_standby
         self._out: list[ev.Instruction] = []
         self._orders: dict[int, list[Order]] = {}
@@ -74,6 +76,7 @@ class AgentState:
             highest_term=self.highest_term,
             highest_promise=self._highest_promise,
             records_id=self._records_id,
+            spent_slot_s=self._spent_slot_s,
             highest_epochs=dict(self.leases.highest_epochs),
             pilots=pilots,
             cpus=[list(flags) for flags in cpus],
@@ -120,6 +123,8 @@ class AgentState:
                     self.leases.renew(event.lease, asked_at_s, now_s)
                     self.budget.renew(event.lease.budget_left_slot_s, now_s)
                     self._note_promise(event.lease.promise, now_s)
+                    if not math.isclose(event.lease.spent_slot_s, self._spent_slot_s, rel_tol=_SPENDING_STEP):
+                        self._spent_slot_s, self._unsaved = event.lease.spent_slot_s, True
                     if event.lease.records_id and not self._records_id:
                         self._records_id, self._unsaved = event.lease.records_id, True
             case SiteOrders():
@@ -173,6 +178,7 @@ class AgentState:
             obeyed=self._obeyed,
             heard_all=self._has_heard_all(),
             records_id=self._records_id,
+            spent_slot_s=self._spent_slot_s,
             was_leased=now_s < self.leases.leased_until_s,
         )
         self._out.append(ev.Greet(hello))

@@ -60,6 +60,13 @@ class Agents:
         self.set_problem(site, None)  # the agent's first news names any that remains
         self.heard(site)
 
+    def recall_spending(self, site: str, spent_slot_s: float) -> None:
+        """After a restore, only the site's agent knows what has been spent since the backup."""
+        stored = self._context.tables.sites.get(site)
+        if (used_slot_hours := spent_slot_s / 3600) > (stored.used_slot_hours if stored else 0.0):
+            self._context.edit_site(site).used_slot_hours = used_slot_hours
+            self.announce(site, used_slot_hours)
+
     def disconnected(self, site: str) -> None:
         self.sites[site].connected = False
         self._judge(site)

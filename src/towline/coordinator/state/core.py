@@ -129,6 +129,8 @@ class Coordinator:
         self._rollback.check_agent(site, hello)
         self._rollback.require_current()
         self._agents.admit(site, hello.address)
+        if hello.highest_term <= self.tables.meta.restored_term:
+            self._agents.recall_spending(site, hello.spent_slot_s)
         self._agents.connected(site)
         self._pilots.greet(site, hello.pilots)
         self._lifecycle.runs.greet(site, hello.incarnations)
@@ -142,6 +144,8 @@ class Coordinator:
         self._rollback.require_current()
         self._agents.grant(agent.site, agent.name)
         leased = self._lifecycle.runs.leased_at(agent.site)
+        left_slot_s = self.context.scheduler.budget_left_slot_s(self.context.now_s, agent.site)
+        budget_slot_hours = self.context.deployment.sites[agent.site].budget_slot_hours
         return SiteLease(
             term=self.context.term,
             lease_s=self.context.timing.lease_s,
@@ -151,7 +155,8 @@ class Coordinator:
             unbroken_only=self._rollback.is_in_doubt,
             promise=(self.context.replicated or 0) if self.context.is_mirrored else self.tables.meta.promised,
             records_id=self._rollback.identity.lasting,
-            budget_left_slot_s=self.context.scheduler.budget_left_slot_s(self.context.now_s, agent.site),
+            budget_left_slot_s=left_slot_s,
+            spent_slot_s=3600 * (budget_slot_hours or 0.0) - left_slot_s if math.isfinite(left_slot_s) else 0.0,
         )
 
     def replicated(self, promised: int, revision: int) -> list[JobId]:

@@ -27,6 +27,7 @@ class Meta(Record):
     promised: int = 0  # the newest revision that holds a promise
     skipped_terms: int = 0  # after an accepted loss, terms and epochs up to these numbers are never used
     skipped_epochs: int = 0
+    restored_term: int = 0  # `skipped_terms`, as of the last loss that an admin accepted
     epoch_floor: int = 0  # new epochs lie above it
     outlast_leases: bool = False  # epochs that were lost may hold leases, at any site
     id: str = ""  # see `identity.py`
@@ -283,6 +284,7 @@ class Site(Record):
     useful_slot_s: float = 0.0
     used_slot_hours: float = 0.0  # the count against the budget, of pilots that have ended
     outages: list[tuple[float, float | None]] = []  # the newest times in which its agent was silent: from, until
+    storage_away_since_at: float | None = None
     disks: dict[int, DiskAge] = {}  # of its store servers, as they were before its last whole audit
 
 

@@ -176,6 +176,7 @@ class RollbackRecovery:
             meta.next_job += skips * SKIPPED_JOBS
             meta.revision += skips * SKIPPED_REVISIONS
             meta.outlast_leases = True
+            meta.restored_term = meta.restored_term if meta.is_harmless else meta.skipped_terms
             meta.promised = meta.promised if meta.is_harmless else meta.revision
             meta.behind, meta.is_harmless = None, False
             if meta.lost_id:

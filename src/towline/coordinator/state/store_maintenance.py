@@ -80,6 +80,7 @@ class StoreMaintenance:
         else:
             storage.fault = f"the storage at {site} is out of reach"
             storage.down_since_s = context.now_s if storage.reachable else storage.down_since_s
+        self._record_absence(site)
         if storage.fault != old_fault:
             context.instruct(Log("storage", storage.fault or f"the storage at {site} is well again"))
         if storage.reachable != was_reachable:
@@ -95,6 +96,24 @@ class StoreMaintenance:
         if news != chores.told:
             chores.told = news
             context.tell(news)
+
+    def _record_absence(self, site: str) -> None:
+        """Or every new term would begin the wait for that site afresh."""
+        context, down_since_s = self._context, self._replication.storage[site].down_since_s
+        if down_since_s is None:
+            if self._away_since_at(site) is not None:
+                context.edit_site(site).storage_away_since_at = None
+        elif self._away_since_at(site) is None and context.now_s > down_since_s + context.timing.lease_s:
+            context.edit_site(site).storage_away_since_at = context.unix_s - (context.now_s - down_since_s)
+
+    def _away_since_at(self, site: str) -> float | None:
+        return record.storage_away_since_at if (record := self._context.tables.sites.get(site)) else None
+
+    def _away_for_s(self, site: str) -> float:
+        """Earlier terms count only after a lease, since the site may be starting along with this leader."""
+        context, down_since_s = self._context, self._replication.storage[site].down_since_s
+        own_s, since_at = 0.0 if down_since_s is None else context.now_s - down_since_s, self._away_since_at(site)
+        return max(own_s, context.unix_s - since_at) if since_at and own_s > context.timing.lease_s else own_s
 
     def _note_disks(self, site: str, disks: dict[int, DiskAge]) -> bool:
         """Returns whether one has been replaced by an empty or an older one."""
@@ -270,8 +289,8 @@ class StoreMaintenance:
     def _survey(self) -> None:
         """Starts repairs of the roots that have too few copies, and ends those of roots that nobody needs."""
         context, replication, tables = self._context, self._replication, self._context.tables
-        limit_s = context.now_s - GIVEN_UP_PATIENCES * context.timing.patience_s
-        present = {site for site, storage in replication.storage.items() if (storage.down_since_s or 1e18) > limit_s}
+        limit_s = GIVEN_UP_PATIENCES * context.timing.patience_s
+        present = {site for site in replication.storage if self._away_for_s(site) < limit_s}
         short = {
             root
             for root, copies in tables.copies.items()
