@@ -1,5 +1,6 @@
 """Deployments that live wholly on this machine, on Unix sockets in their home directory."""
 
+import asyncio
 import contextlib
 import fcntl
 import getpass
@@ -11,7 +12,9 @@ from pathlib import Path
 
 from towline.host import supervisor
 from towline.host.home import Home
+from towline.host.removal import remove_tree
 from towline.host.services import services
+from towline.net import sockets
 from towline.net.credentials import issue_all
 from towline.protocol.deployment import (
     DEPLOYMENT_VERSION,
@@ -34,8 +37,14 @@ def temporary_deployment(slots: int) -> Iterator[tuple[Home, int]]:
 
     It ends with the block or with this process, and leaves nothing unless it has a `keep_marker`.
     """
-    home = describe_local(Path(tempfile.mkdtemp(prefix="towline-")), slots_per_node=_slots(slots), name=EMBEDDED)
-    with supervisor.start(home, services(home.deployment), temporary=True, pilot=_first_pilot(home)) as process:
+    path = Path(tempfile.mkdtemp(prefix="towline-"))
+    try:
+        home = describe_local(path, slots_per_node=_slots(slots), name=EMBEDDED)
+        process = supervisor.start(home, services(home.deployment), temporary=True, pilot=_first_pilot(home))
+    except BaseException:  # such as an interrupt, with no supervisor yet to delete it
+        remove_tree(path)
+        raise
+    with process:
         assert process.stdin
         yield home, process.stdin.fileno()
 
@@ -53,8 +62,14 @@ def create_embedded(path: Path, slots: int) -> None:
 
 
 def wake_embedded(home: Home) -> None:
-    """Starts an embedded deployment's daemons if they do not run, as after a reboot."""
-    if home.file.exists() and home.deployment.name == EMBEDDED and not supervisor.running_pid(home):
+    """Starts an embedded deployment's daemons if they do not run, as after a reboot.
+
+    They may run here under another host name, as seen from a container.
+    """
+    if not home.file.exists() or home.deployment.name != EMBEDDED or supervisor.running_pid(home):
+        return
+    if not asyncio.run(sockets.listens(home.deployment.coordinators[0].address, home.path)):
+        supervisor.refuse_second_host(home)
         supervisor.start(home, services(home.deployment))
 
 

@@ -1,16 +1,20 @@
 """Starting a deployment on one machine: in a race, in an open folder, slowly, and on a Python that lacks some calls."""
 
 import concurrent.futures
+import fcntl
 import math
 import os
 import stat
 import subprocess
+import tempfile
+from unittest import mock
 
 import msgspec
 import pytest
 
 from tests.support.command import TOWLINE
-from towline.deploy import daemons
+from towline import embedded
+from towline.deploy import daemons, initialise
 from towline.embedded import describe_local
 from towline.host import supervisor
 from towline.host.home import Home
@@ -129,3 +133,38 @@ def test_down_stops_the_daemons_whatever_has_become_of_the_file(towline, by_earl
 def test_a_job_gets_no_variable_of_the_shell_that_started_the_daemons(towline):
     towline("submit", "-n", 1, "true", PYTHONPATH="/first", LD_LIBRARY_PATH="/first", PATH=f"{os.defpath}:/first")
     assert "/first" not in towline("run", "-n", 1, "env").stdout
+
+
+def test_a_second_host_that_shares_the_home_starts_nothing_and_names_the_first(towline):
+    describe_local(towline.home, name="embedded")
+    with (Home(towline.home).make_private("run") / "supervisor-login1.pid").open("w") as pid_file:
+        fcntl.flock(pid_file, fcntl.LOCK_EX)
+        print(4711, file=pid_file, flush=True)
+        for command in ("status", "up"):
+            assert "runs on login1" in towline(command, status=1).stderr
+        assert not supervisor.running_pid(Home(towline.home))
+    towline("status")
+
+
+def test_an_interrupt_before_the_temporary_daemons_start_leaves_nothing(tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    monkeypatch.setattr(embedded, "issue_all", mock.Mock(side_effect=KeyboardInterrupt))
+    with pytest.raises(KeyboardInterrupt), embedded.temporary_deployment(1):
+        pass
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("message", ["list one, or at least three", "share the `path`", "take out its `agents`"])
+def test_init_refuses_a_file_whose_daemons_could_not_start(tmp_path, message):
+    home = describe_local(tmp_path, stores=2)
+    (first,), (site,) = home.deployment.coordinators, home.deployment.sites.values()
+    if "three" in message:
+        first.etcd_peer, first.etcd_client = "host:1", "host:2"
+        home.deployment.coordinators.append(msgspec.structs.replace(first, path="second"))
+    elif "path" in message:
+        site.stores[1].path = site.stores[0].path + "/"
+    else:
+        site.provider = None
+    home.save(home.deployment)
+    with pytest.raises(Refusal, match=message):
+        initialise(Home(tmp_path), [])

@@ -139,6 +139,7 @@ def up(sites: tuple[str, ...], foreground: bool, resume: bool) -> None:
             time.sleep(_LOOK_EVERY_S)
     if supervisor.running_pid(home):
         return note("the daemons already run. After an edit, restart them: towline down, then towline up")
+    supervisor.refuse_second_host(home)
     if foreground:
         os.execv(sys.executable, supervisor.command(home, chosen))
     deploy.start_services(home, chosen, lambda late: note(f"waiting for {late.name}, which is slow to start"))

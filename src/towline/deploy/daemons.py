@@ -42,7 +42,7 @@ def start_services(home: Home, chosen: Sequence[Service], on_delay: Callable[[Se
         starter, began_s = supervisor.start(home, chosen), now_s()
         for service in [service for service in chosen if service.kind != "agent"]:
             is_late = False
-            while not asyncio.run(_listens(home, service)):
+            while not asyncio.run(sockets.listens(service.address, home.path)):
                 news = supervisor_log.read()
                 ended = next((each for each in chosen if supervisor.end_notice(each) in news), None)
                 if ended or starter.poll() is not None:
@@ -54,14 +54,6 @@ def start_services(home: Home, chosen: Sequence[Service], on_delay: Callable[[Se
                     is_late = True
                     on_delay(service)
                 time.sleep(0.05)
-
-
-async def _listens(home: Home, service: Service) -> bool:
-    try:
-        (await sockets.connect(service.address, home.path)).close()
-    except OSError:
-        return False
-    return True
 
 
 def _last_words(home: Home, service: Service) -> str:

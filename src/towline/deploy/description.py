@@ -3,14 +3,15 @@
 import asyncio
 import getpass
 import os
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from towline.embedded import describe_local
 from towline.host.disk import replace_file
 from towline.host.home import Home
 from towline.net.credentials import issue_all
-from towline.net.sockets import is_local
+from towline.net.sockets import UNIX, is_local
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import DEPLOYMENT_VERSION
 from towline.protocol.providers import SlurmConfig
@@ -124,4 +125,27 @@ def initialise(home: Home, plans: Sequence[SitePlan]) -> None:
         replace_file(home.file, "\n".join([head, *tables, *(plan.site_text() for plan in plans)]).encode())
     else:
         describe_local(home.path, slots_per_node=len(os.sched_getaffinity(0)))
+    if problem := next(_start_problems(home), None):
+        raise Refusal(f"{home.file}: {problem}")
     issue_all(home, getpass.getuser())
+
+
+def _start_problems(home: Home) -> Iterator[str]:
+    """What would keep a daemon from starting. `down` and the clients must still be able to read such a file."""
+    deployment = home.deployment
+    if len(deployment.coordinators) == 2:
+        yield "`coordinators`: list one, or at least three"
+    for name, site in deployment.sites.items():
+        if site.agents and not site.provider:
+            yield f"the site {name} has no provider, so take out its `agents` too"
+        coordinators = [(each.address, each.path) for each in deployment.coordinators if each.site == name]
+        stores = [(each.address, each.path) for each in site.stores]
+        for kind, daemons in (("stores", stores), ("coordinators", coordinators)):
+            places = Counter((_host_of(address), home.resolve(path)) for address, path in daemons)
+            for (_, path), count in places.items():
+                if count > 1:
+                    yield f"two {kind} of {name} are on one host and share the `path` {path.name}: give each its own"
+
+
+def _host_of(address: str) -> str:
+    return "" if address.startswith(UNIX) else address.rpartition(":")[0]

@@ -67,7 +67,22 @@ def stay_down_marker(home: Home) -> Path:
 
 
 def running_pid(home: Home) -> int | None:
-    with contextlib.suppress(FileNotFoundError), _pid_file(home).open() as file:
+    return _holder_of(_pid_file(home))
+
+
+def refuse_second_host(home: Home) -> None:
+    """A Unix socket in a shared home looks dead from any other host, whose daemons would then replace it."""
+    if all(service.address.startswith("unix:") for service in services(home.deployment)):
+        for file in home.path.glob("run/supervisor-*.pid"):
+            if file != _pid_file(home) and _holder_of(file):
+                raise Refusal(
+                    f"the deployment in {home.path} runs on {file.stem.removeprefix('supervisor-')}, and serves only "
+                    "that host. Log in there. To move it, run `towline down` there first"
+                )
+
+
+def _holder_of(pid_file: Path) -> int | None:
+    with contextlib.suppress(FileNotFoundError), pid_file.open() as file:
         try:
             fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BlockingIOError:

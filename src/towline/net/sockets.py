@@ -40,6 +40,14 @@ async def connect(address: str, base: Path, *, bursts: bool = False) -> socket.s
         return sock
 
 
+async def listens(address: str, base: Path) -> bool:
+    try:
+        (await connect(address, base)).close()
+    except OSError:
+        return False
+    return True
+
+
 def bind(address: str, base: Path) -> socket.socket:
     if address.startswith(UNIX):
         file = base / address.removeprefix(UNIX)
