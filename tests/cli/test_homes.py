@@ -140,7 +140,7 @@ def test_a_second_host_that_shares_the_home_starts_nothing_and_names_the_first(t
     with (Home(towline.home).make_private("run") / "supervisor-login1.pid").open("w") as pid_file:
         fcntl.flock(pid_file, fcntl.LOCK_EX)
         print(4711, file=pid_file, flush=True)
-        for command in ("status", "up"):
+        for command in ("status", "up", "down"):
             assert "runs on login1" in towline(command, status=1).stderr
         assert not supervisor.running_pid(Home(towline.home))
     towline("status")

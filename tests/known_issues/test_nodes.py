@@ -105,7 +105,8 @@ async def test_a_step_that_no_image_can_hold_is_not_repeated(tmp_path):
         run = rig.launch(spec, await rig.add_nodes("a"))
         while not (tmp_path / "gates/runs").exists():
             await asyncio.sleep(0.05)
-        return (await run.cut()).of_step
+        await run.cut()
+        return run.reports(CutStored)[-1].of_step
 
 
 @known_issue("restart-drops-helper-with-socket")

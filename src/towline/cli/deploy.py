@@ -159,6 +159,8 @@ def down(stay: bool) -> None:
     except Refusal as refusal:  # a half-made edit must not keep the daemons running
         note(f"{refusal}\nWithout that file, jobs on this host's `local` pilots cannot be checkpointed first")
         return note("the daemons have stopped" if supervisor.stop(home) else _NONE_RUN)
+    if home.file.exists() and not supervisor.running_pid(home):
+        supervisor.refuse_second_host(home)
     waiting = "waiting until the work that jobs have on this host is saved. Ctrl-C leaves the daemons running"
     with starts_forbidden(home):  # or a job that has been saved would start again, only to be killed
         for warning in vacate_local_pilots(home, lambda: note(waiting)) if supervisor.running_pid(home) else ():
