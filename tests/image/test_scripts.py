@@ -137,8 +137,7 @@ async def test_so_does_such_a_helper_if_the_ranks_restart_from_their_own_files(t
         options = {"checkpoint": "files", "restart_marker": "marker", "env": {"TOWLINE_WRITABLE": str(tmp_path)}}
         spec = await rig.spec(2, "sh", "-c", script, before=before, **options)
         for order in (nodes, nodes[::-1]):
-            await (run := rig.launch(spec, order, checkpoint)).report(Started)
-            checkpoint = await run.cut()
+            checkpoint = await (run := rig.launch(spec, order, checkpoint)).cut_ranks()
             await run.stop()
         (tmp_path / "go").touch()
         printed = (await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited))).split()
@@ -316,7 +315,7 @@ async def test_a_helper_that_cannot_be_restored_does_not_keep_the_ranks_from_res
     async with Rig(tmp_path / "rig") as rig:
         nodes = await rig.add_nodes("a")
         spec = await rig.spec(1, "sh", "-c", script, before=before, checkpoint="files", restart_marker="marker")
-        checkpoint = await (run := rig.launch(spec, nodes)).cut()
+        checkpoint = await (run := rig.launch(spec, nodes)).cut_ranks()
         await run.stop()
         with socket.socket(socket.AF_UNIX) as taken:
             taken.bind(address)
@@ -332,7 +331,7 @@ async def test_a_job_says_so_if_it_restarts_without_a_helper_that_could_not_be_s
         nodes = await rig.add_nodes("a")
         options = {"checkpoint": "files", "restart_marker": "marker", "env": {"TOWLINE_WRITABLE": str(tmp_path)}}
         spec = await rig.spec(1, "sh", "-c", script, before=before, **options)
-        checkpoint = await (run := rig.launch(spec, nodes)).cut()
+        checkpoint = await (run := rig.launch(spec, nodes)).cut_ranks()
         (tmp_path / "go").touch()
         assert not (await run.report(Exited)).remark
         await run.stop()

@@ -119,7 +119,7 @@ async def test_a_helper_that_no_image_can_hold_is_there_after_a_restart(tmp_path
     async with Rig(tmp_path) as rig:
         nodes = await rig.add_nodes("a")
         spec = await rig.spec(1, "sh", "-c", script, before=before, checkpoint="files", restart_marker="marker")
-        checkpoint = await (run := rig.launch(spec, nodes)).cut()
+        checkpoint = await (run := rig.launch(spec, nodes)).cut_ranks()
         await run.stop()
         return "alive" in await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited))
 

@@ -97,7 +97,7 @@ async def test_a_restart_set_is_saved_only_when_whole(rig):
     checkpoint = None
     for _ in range(3):
         run = rig.launch(spec, nodes, checkpoint)
-        checkpoint = await run.cut()
+        checkpoint = await run.cut_ranks()
         await run.stop()
     exited = await rig.launch(spec, nodes, checkpoint).report(Exited)
     assert exited.failure is None

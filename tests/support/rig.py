@@ -18,7 +18,18 @@ from towline.protocol.deployment import Timing
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobSpec, Program, Stored
 from towline.protocol.levels import LEVEL
-from towline.protocol.orders import Assignment, Broken, CutFailed, CutStored, Exited, Gone, Launch, Stop, TakeCut
+from towline.protocol.orders import (
+    Assignment,
+    Broken,
+    CutFailed,
+    CutStored,
+    Exited,
+    Gone,
+    Launch,
+    Signalled,
+    Stop,
+    TakeCut,
+)
 from towline.protocol.pilot import Join, NodeLease, NodeOrders, NodeReports, RenewNodeLease, Warned
 from towline.protocol.snapshot import RankOutput, Snapshot
 from towline.protocol.store import Hold
@@ -68,6 +79,11 @@ class Run:
         answer = await self.report(CutStored | CutFailed, lambda report: report.cut == number)
         assert isinstance(answer, CutStored), answer
         return Stored(root=answer.root, sites=answer.sites)
+
+    async def cut_ranks(self):
+        """Not the `before` step."""
+        await self.report(Signalled, lambda report: report.phase == "ranks")
+        return await self.cut()
 
     async def stop(self):
         for node in self.nodes:
