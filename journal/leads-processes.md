@@ -9,3 +9,5 @@
 | `CPUID` cannot fault and the site states `cpu_flags` | **Not tried:** every processor at hand can fault. Nothing can hide features there, so a job keeps off such a node unless the operator states the flags, which the manual explains. |
 | Guard pages on Linux 6.13 | **Not tried:** it needs that kernel. |
 | The memory limit misses orphans and the children of other threads | **Fixed** with `memory-limit-counts-children-again`. |
+| `strace true` hangs after a move | **Fixed,** with four other faults of debuggers: [debugger-stalls-the-job](bugs/debugger-stalls-the-job.md). |
+| `/proc/self/exe` after the program's file was replaced | **It ran the new program,** and now fails with the cause: [replaced-program-cannot-run-itself](bugs/replaced-program-cannot-run-itself.md). |

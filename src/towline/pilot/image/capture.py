@@ -26,6 +26,7 @@ from towline.pilot.image.timers import read_timers
 from towline.protocol.levels import FIRST_LEVEL
 
 _PORTABLE_REGISTERS = 0x2FF  # x87 to AVX-512, and the protection keys, which are left as the new host sets them
+_COLLECTING_LEVEL = 4  # in older C, that word of the report may hold anything
 _QUEUE_SIGNALS = sum(layout.signal_bit(number) for number in layout.SHIELDED if number != layout.PARK_SIGNAL)
 _IGNORED_SIGNALS = sum(map(layout.signal_bit, (*layout.SHIELDED, signal.SIGCONT, signal.SIGTSTP)))
 
@@ -53,7 +54,7 @@ class Report:
         self.has_collected_again = True
 
     def can_collect_again(self, level: int) -> bool:
-        return level > FIRST_LEVEL and bool(self._collect)
+        return level >= _COLLECTING_LEVEL and bool(self._collect)
 
     def __contains__(self, fd: object) -> bool:
         """Whether a descriptor is the shim's own."""
