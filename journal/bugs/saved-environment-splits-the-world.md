@@ -4,8 +4,8 @@ Found by a model testing ocean groups' programs, with `export -p > env.sh`. The 
 
 **Cause.** A step was made a world of one by `PMI_RANK=0`, `PMI_SIZE=1` and `TOWLINE_ALONE`. A shell before `mpiexec` has none of these.
 
-**Fix.** A step has no rank or size, and the library takes their absence for a world of one. `TOWLINE_ALONE` names the step, and counts only in it. Each `exec` puts back
-`TOWLINE_RANK` and the list of pinned variables, where it used to add only those that were missing.
+**Fix.** A step has no rank or size, and the library takes their absence for a world of one. Ranks have `TOWLINE_ALONE=0`. Each `exec` puts back
+that, `TOWLINE_RANK` and the list of pinned variables, where it used to add only those that were missing.
 
 **Not chosen.** Putting `PMI_RANK` back at each `exec` too. The script itself would still read 0, and a farm picks its task by that.
 

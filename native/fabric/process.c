@@ -8,11 +8,7 @@ enum { SPINS_PER_YIELD = 64 };
 static bool has_threads, is_locked;
 static _Atomic unsigned next_turn, current_turn;
 
-/* The variable names the step, so that a rank which has read a step's variables is not taken for one. */
-bool is_alone(void) {
-    const char *step = getenv("TOWLINE_ALONE");
-    return step && atoi(step) == shim_rank();
-}
+bool is_alone(void) { return atoi(getenv("TOWLINE_ALONE") ?: "0"); }
 
 int own_id(void) { return is_alone() ? 0 : shim_rank(); }
 

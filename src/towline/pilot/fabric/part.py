@@ -204,7 +204,7 @@ class Fabric:
             counts = [program.ranks for program in spec.programs]
             return environment.setup_for(counts, rank, memory_bytes=spec.size_at(rank).memory_bytes)
         setup = environment.setup_for([1], 0)
-        setup.env["TOWLINE_ALONE"] = str(rank)
+        setup.env["TOWLINE_ALONE"] = "1"
         if self._context.launch.level >= 4:  # a step may save its variables for the ranks to read
             for name in ("PMI_RANK", "PMI_SIZE", "TOWLINE_APPNUM"):
                 del setup.env[name]

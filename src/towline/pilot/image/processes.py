@@ -141,6 +141,8 @@ class Processes:
     def rank_setup(self, rank: int) -> RankSetup:
         launch = self._context.launch
         env = {"TOWLINE_RUN_DIR": layout.RUN_DIR, "TOWLINE_RANK": str(rank)}
+        if launch.level >= 4:  # pinned for ranks too, which may read the variables that a step has saved
+            env["TOWLINE_ALONE"] = "1" if rank in (-1, launch.spec.ranks) else "0"
         return RankSetup(
             env=env | baseline.pin_to(launch.cpu_flags, launch.spec.env),
             preload=[layout.LIBRARY],

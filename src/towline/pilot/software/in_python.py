@@ -57,7 +57,7 @@ if os.path.islink("{RUN_PATH}/{WITHHELD}") and type(getattr(os.environ, "_data",
     posix.environ = os.environ._data = os.environb._data = Variables(os.environ._data)
 if os.path.isdir("{RUN_PATH}/{_PARTIAL}"):
     sys.meta_path.append(Subfolders)
-if "TOWLINE_OPEN_MPI" in os.environ and "TOWLINE_ALONE" not in os.environ and hasattr(sys.stdout, "reconfigure"):
+if "TOWLINE_OPEN_MPI" in os.environ and os.environ.get("TOWLINE_ALONE") != "1" and hasattr(sys.stdout, "reconfigure"):
     if os.fstat(1).st_mode == {stat.S_IFIFO | STDOUT_MODE}:
         sys.stdout.reconfigure(line_buffering=True)
 """
