@@ -36,6 +36,7 @@ Suspected bugs that had no case, and what became of each.
 | A replica is removed just after "member votes" | Not in nine restarts of three real replicas, each stopped as soon as the last had voted. A host that had been silent rather than down was not tried. |
 | Stores of mixed releases | With servers of `7f5d46f` or `e28670a` beside this release's, in one site and across two, a job was cut, moved twice and fetched whole, and `remove` freed all. A fetch keeps its data for two minutes longer, under any release. |
 | A saturated link cuts a cancel short | Three jobs of 50 MB behind 4 MB/s, with a lease of 4 s, kept all their files. The cancel took 170 s, and said meanwhile that the sound store had fallen silent. Four more runs, at 1 and 4 MB/s with one or two servers and gateways, never said so. A connection that brings nothing for half a lease is given up with those words, and tried again. |
+| A third site's cached inputs are not freed for an output | They are, within seconds, whether the node or the second copy waits for the room. A third copy that has been confirmed is [not](bugs/third-copy-is-never-freed.md). |
 | S3 chunks count on their ETag | They do for a checkpoint, as `docs/storage.md` has always said. Bytes that were changed under an unchanged ETag passed that check, and were found and dropped by the first read and by an output's check. |
 | Disks that seem empty and then come back, and stores that are filled at random | 400 seeds in the simulation and 9 on real daemons lost nothing, and got all room back. Both are now tests. |
 | `down` misses a pilot that is starting | Fourteen times `down` came up to 1.5 s after `up`, with a job waiting. No pilot was left, nothing was warned of, and the job's output was right. |

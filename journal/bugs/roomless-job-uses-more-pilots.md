@@ -1,10 +1,18 @@
 # A job with no room used up six pilots in a row, not three
 
-Found by the case of [uncounted-job-restarts-for-ever](uncounted-job-restarts-for-ever.md), twice on a loaded machine. In both runs an early cut had caught the
-job while it wrote its state, and had counted.
+Found by the case of [uncounted-job-restarts-for-ever](uncounted-job-restarts-for-ever.md), twice on a loaded machine. An output of 80 MB with quotas of 50 MB shows it too: the job had
+run five times when it waited for 9 MB.
 
-**Open, and no fix has been tried.** The cause is inferred. The job waits for a little more room than there was when its write failed, which its own cut had just taken. Once that is
-collected it runs again. Each such try asks for half as much again, so it does come to wait. Waiting for more than the room with which the run began would end
-it sooner, but could hold a job for ever if other jobs had taken that room.
+**Cause.** The size that it waited for was its memory, or a little more than the room with which its write had failed. Its files were not counted, and its own half-written cut had
+just taken that room. Once that was collected it ran again.
 
-**Test.** `tests/known_issues/test_scheduling.py`.
+**Fix.** The nodes say how much of the failed cut or output they had handed to the stores, and the job waits for at least that. The same output now waits for 80 MB after three runs.
+
+**Option.** Waiting for more than the room with which the run began needs no word from the nodes, but could hold a job for ever if other jobs had taken that room.
+
+**A failed try.** At first every attempt counted. But one that follows a failure writes everything again, also what the job's checkpoint holds, so a job with large files could have waited for far
+more than it needed. Only attempts that build on what is stored count now.
+
+A run in which any cut counts has made progress, and starts the count again.
+
+**Test.** `test_it_waits_for_as_much_room_as_its_nodes_have_tried_to_fill` in `tests/coordinator/test_pilot_accounts.py`.

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tests.simulation.users import User, Wish
 from tests.support.scene import Scene
+from towline.coordinator.state import roomless
 from towline.protocol import api
 
 
@@ -30,13 +31,27 @@ def test_a_job_that_finds_no_room_on_three_pilots_waits_for_room_without_slots()
     for site in "ab":
         scene.faults.strike("storage_full", site, 250)
     for epoch in (1, 2, 3):
-        scene.until(lambda: scene.record(job).epoch == epoch and scene.record(job).run.lacked_bytes == 0)  # noqa: B023
+        scene.until(lambda: scene.record(job).epoch == epoch and scene.record(job).run.lacked_bytes)  # noqa: B023
         scene.kill_pilots()
     scene.wait(60)
     status = scene.status(job)
     assert (status.state, len(status.incarnations)) == ("queued", 3) and "no room to save its work" in status.reason
     scene.settle()
     assert scene.status(job).state == "completed"
+
+
+def test_it_waits_for_as_much_room_as_its_nodes_have_tried_to_fill(monkeypatch):
+    monkeypatch.setattr(roomless, "MAX_CHUNK_BYTES", 0)  # a scene's outputs are smaller than that margin
+    scene = Scene("ab", compute="b")
+    job = scene.submit(ranks=1, steps=3, checkpoint_every_s=1000)
+    for site in "ab":
+        scene.faults.strike("storage_full", site, 250)
+    for epoch in (1, 2, 3):
+        scene.until(lambda: scene.record(job).epoch == epoch and "cannot be stored" in (scene.status(job).reason or ""))  # noqa: B023
+        scene.kill_pilots()
+    scene.wait(60)
+    assert scene.record(job).awaited_bytes > 0 and scene.record(job).epoch == 3
+    scene.settle()
 
 
 def test_a_member_that_waits_for_room_leaves_its_turn_to_the_next(monkeypatch):
@@ -49,7 +64,7 @@ def test_a_member_that_waits_for_room_leaves_its_turn_to_the_next(monkeypatch):
     for site in "ab":
         scene.faults.strike("storage_full", site, 250)
     for epoch in (1, 2, 3):
-        scene.until(lambda: scene.record(first).epoch == epoch and scene.record(first).run.lacked_bytes == 0)  # noqa: B023
+        scene.until(lambda: scene.record(first).epoch == epoch and scene.record(first).run.lacked_bytes)  # noqa: B023
         scene.kill_pilots()
     scene.until(lambda: scene.record(second).run, limit_s=60)
     scene.settle()
@@ -62,7 +77,7 @@ def test_room_that_is_freed_before_the_third_pilot_is_written_off_is_enough():
     for site in "ab":
         scene.faults.strike("storage_full", site, 1000)
     for epoch in (1, 2, 3):
-        scene.until(lambda: scene.record(job).epoch == epoch and scene.record(job).run.lacked_bytes == 0)  # noqa: B023
+        scene.until(lambda: scene.record(job).epoch == epoch and scene.record(job).run.lacked_bytes)  # noqa: B023
         if epoch == 3:
             scene.wait(1)
             scene.faults.strike("agent_crash", "b", 30)

@@ -9,7 +9,9 @@ import time
 from tests.known_issues.runner import known_issue
 from tests.support.full_store import chunks_worth_after_a_collection
 from tests.support.lab import site, trace, wait_until
+from tests.support.scene import Scene
 from towline.client import Client
+from towline.protocol import api
 from towline.protocol.deployment import Timing
 
 TIMING = Timing(lease_s=4.0, patience_s=8.0)
@@ -93,6 +95,22 @@ def test_a_job_that_is_much_faster_after_a_restart_gets_its_signal_again(start_l
     (shared / "go").touch()
     lab.towline("wait", job, "--timeout", "100s")
     return "got" in lab.towline("logs", job).stdout
+
+
+@known_issue("third-copy-is-never-freed")
+def test_a_full_site_gives_up_its_copy_of_inputs_that_two_other_sites_hold():
+    scene = Scene("abc", compute="b")
+    scene.submit(steps=10_000)
+    inputs = scene.users[0].specs[0].inputs
+    first = scene.checker.holders()[inputs]
+    [third] = set("abc").difference(first)
+    scene.ask(api.BeginUpload(key="again"))
+    scene.ask(api.Submit(key="again", specs=scene.users[0].specs, uploaded_to=third))
+    scene.wait(5)
+    assert len(scene.checker.holders()[inputs]) == 3
+    scene.faults.strike("storage_full", third, 200)
+    scene.wait(150)
+    return not scene.stores.is_whole(inputs, third)
 
 
 @known_issue("full-store-keeps-thin-packs")

@@ -1,7 +1,6 @@
 """The rules that place jobs and ask for pilots, with no daemons."""
 
 import itertools
-from types import SimpleNamespace
 
 import msgspec
 
@@ -9,8 +8,6 @@ from tests.known_issues.runner import known_issue
 from tests.support import traces
 from tests.support.scene import Scene
 from tests.support.traces import HOUR_S, member, trace
-from towline.coordinator.state import roomless
-from towline.coordinator.state.records import Job
 from towline.sim.simulate import simulate, site_configs
 
 
@@ -44,14 +41,3 @@ def test_what_a_pilot_spends_while_its_agent_and_the_coordinator_are_both_down_i
     scene.faults.strike("coordinator_crash", "a", 200)
     scene.faults.strike("agent_crash", "b", 200)
     return spent + scene.slot_s_granted("b", 700) <= 1600
-
-
-@known_issue("roomless-job-uses-more-pilots")
-def test_a_job_whose_cuts_fill_the_stores_waits_after_three_pilots_though_that_room_comes_back():
-    store = SimpleNamespace(usage=SimpleNamespace(free_bytes=25_000_000))
-    context, replication = SimpleNamespace(deployment=SimpleNamespace(copies=2)), SimpleNamespace(storage={})
-    replication.storage = {"east": store, "west": store}
-    job = Job(id="1", user="ann", submitted_at=0.0, submission="ann/key")
-    for _ in range(roomless.MOST_RUNS):  # its memory is small, its files are not, and its own cut took the last byte
-        roomless.note_run(job, SimpleNamespace(lacked_bytes=2_000_000, least_room_bytes=0, counted_cut=0))
-    return roomless.obstacle(context, replication, job) is not None

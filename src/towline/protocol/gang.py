@@ -160,7 +160,7 @@ class NodeStored(Record):
 
 
 class EndCut(Message):
-    """-> None. The ranks run on, and what was frozen is dropped."""
+    """-> int: the bytes that the attempt has tried to write. The ranks run on, and what was frozen is dropped."""
 
     attempt: int
 

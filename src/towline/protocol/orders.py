@@ -125,6 +125,7 @@ class Stalled(Message):
     reason: str | None
     for_room: bool = False  # the program has ended, and the stores are too full for its output
     failure: str | None = None  # as in `Exited`, once every store has been tried for the files of a failed program
+    tried_bytes: int = 0  # as in `CutFailed`
 
 
 class Profile(Message):
@@ -163,6 +164,7 @@ class CutFailed(Message):
     reason: str
     lasting: bool = False
     no_room: bool = False  # a store was too full for it
+    tried_bytes: int = 0  # the new data that the nodes had handed to the stores, taken or not. 0: not known
 
 
 class Exited(Message):

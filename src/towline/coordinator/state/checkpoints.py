@@ -175,7 +175,8 @@ class Checkpoints:
                 self._context.narrate(job, "cut failed", report.reason)
             active.cut_problem = report.reason
             if report.no_room:
-                run.lacked_bytes = active.profile.state_bytes if active.profile else job.state_bytes
+                guessed_bytes = active.profile.state_bytes if active.profile else job.state_bytes
+                run.lacked_bytes = max(guessed_bytes, report.tried_bytes, run.lacked_bytes or 0)
             self._context.save(job)
 
     def save_newest(self, job: Job, urgency: Urgency = Urgency.RESTART) -> None:

@@ -1,6 +1,7 @@
 """Keeps a job off the pilots once it has used up several with no room in the stores to save anything.
 
-It waits until enough sites have more room. Its size is only a guess, so each further try in vain asks for more.
+It waits until enough sites have more room. Its size is known only as far as it has tried to write, so each further try
+in vain asks for more.
 """
 
 from towline.coordinator.state.context import Context

@@ -171,8 +171,8 @@ class Runs:
         active, reason = self.active.get(job.id), report.reason
         if active:
             active.awaits_room = report.for_room
-            if report.for_room and active.run.lacked_bytes is None:
-                active.run.lacked_bytes = 0
+            if report.for_room and (active.run.lacked_bytes is None or active.run.lacked_bytes < report.tried_bytes):
+                active.run.lacked_bytes = report.tried_bytes
                 self._context.save(job)
         if active and reason and reason.startswith(CANNOT_STORE) and not active.has_exited:
             active.has_exited = True

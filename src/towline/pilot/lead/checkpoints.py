@@ -199,5 +199,6 @@ class Checkpoints:
                 reason=str(error),
                 lasting=error.lasting,
                 no_room=error.no_room,
+                tried_bytes=self._cutter.refused_bytes,
             )
         )

@@ -62,7 +62,8 @@ class Cutter:
         self._turn = asyncio.Lock()
         self._phase: Phase = "before"
         self.clock = RunClock(self._timing.lease_s)
-        self._whole_owed = False
+        self.refused_bytes = 0  # the least that the last cut which failed would have written
+        self._whole_owed = self._is_whole = False
         self._written_at: set[str] = set()  # by the cuts that the next may build on
 
     @property
@@ -130,6 +131,7 @@ class Cutter:
         self._attempt += 1
         attempt, started_s = self._attempt, now_s()
         park = gang.Park(attempt=attempt, final=final, whole=self._whole_owed)
+        self._is_whole = park.whole
         async with asyncio.timeout(None if final else self._timing.patience_s):
             statuses = await self._gang.ask_all(park, gang.CutStatus)
             self.clock.note("parked", holds=True)
@@ -219,16 +221,19 @@ class Cutter:
         stored = Stored(root=root, sites=sorted(self._written_at))
         return Written(stored, size_bytes, written_bytes, max((node.left_behind for node in nodes), key=len))
 
-    async def end(self) -> None:
-        await self._gang.ask_all(gang.EndCut(attempt=self._attempt))
+    async def end(self) -> int:
+        """Returns the bytes that the nodes have tried to write."""
+        tried_bytes: list[int] = await self._gang.ask_all(gang.EndCut(attempt=self._attempt), int)
         self.clock.note("parked", holds=False)
+        return sum(tried_bytes)
 
     @contextlib.asynccontextmanager
     async def _ended_on_refusal(self) -> AsyncIterator[None]:
         try:
             yield
         except (CannotCut, Refusal, StoreError, TimeoutError) as error:
-            await self.end()
+            tried_bytes = await self.end()
+            self.refused_bytes = 0 if self._is_whole else tried_bytes  # or it counts what the stores have already
             if isinstance(error, CannotCut):
                 raise
             code = None if isinstance(error, TimeoutError) else error.code

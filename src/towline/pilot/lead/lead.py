@@ -193,6 +193,7 @@ class Lead:
                 )
                 report = Stalled(incarnation=self._incarnation, reason=reason, for_room=any(lacks_room))
                 report.failure = self._failure.text if self._failure and len(lacks_room) > len(sites) else None
+                report.tried_bytes = self._cutter.refused_bytes
                 self._report(report)
                 await asyncio.sleep(_FINAL_RETRY_S)
             else:

@@ -164,6 +164,7 @@ class NodeCuts:
         self._cut: NodeCut | None = None
         self._steps: dict[type, asyncio.Task[Any]] = {}
         self._changing = asyncio.Lock()
+        self._tried_bytes = 0  # what this attempt has put, whether or not it was stored
         self._sizes: dict[Digest, int] = {}  # of the chunks that the last stored cut names
 
     @property
@@ -181,7 +182,7 @@ class NodeCuts:
         # The lead's own calls are cancelled with its tasks, which must not leave a change of attempt half made.
         task = await asyncio.shield(self._start(step))
         if isinstance(step, gang.EndCut):
-            return None
+            return self._tried_bytes
         if task:
             await asyncio.wait([task])
         if task is None or task.cancelled():
@@ -197,7 +198,7 @@ class NodeCuts:
     async def _start(self, step: gang.CutStep) -> asyncio.Task[Any] | None:
         async with self._changing:
             if step.attempt > self._attempt:
-                self._attempt = step.attempt
+                self._attempt, self._tried_bytes = step.attempt, 0
                 await self._end()
                 self._cut = await self._open_cut(step) if isinstance(step, gang.Park) else None
             if step.attempt == self._attempt and isinstance(step, gang.EndCut):
@@ -226,7 +227,10 @@ class NodeCuts:
         writer = self._store.writer(site, Hold.of_cut(self._incarnation, step.cut), step.copy_to, step.urgency)
         with contextlib.closing(Announcer(site, lambda: self._dial_next_node(step.next_nodes))) as announcer:
             counting = CountingWriter(writer, self._sizes, announcer if step.next_nodes else None)
-            stored = await cut.store(site, counting)
+            try:
+                stored = await cut.store(site, counting)
+            finally:
+                self._tried_bytes = counting.written_bytes
         hashes = step.cut >= FINAL_CUT  # a move may be racing its pilot's end
         if step.confirm_at and not await self._store.all_held(counting.only_named, step.confirm_at, hashes=hashes):
             raise CannotCut("the store has lost a part of an earlier cut, so everything is to be written again")
