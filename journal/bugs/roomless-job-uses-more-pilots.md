@@ -13,6 +13,7 @@ just taken that room. Once that was collected it ran again.
 **A failed try.** At first every attempt counted. But one that follows a failure writes everything again, also what the job's checkpoint holds, so a job with large files could have waited for far
 more than it needed. Only attempts that build on what is stored count now.
 
-A run in which any cut counts has made progress, and starts the count again.
+**A second cause.** With that fix the first case still took seven pilots. A restarted job is cut in its first second, before its state has grown. That cut counted, saved next to nothing, and
+started the count again. Now a run that ends with no room counts unless a quarter of its time was saved.
 
-**Test.** `test_it_waits_for_as_much_room_as_its_nodes_have_tried_to_fill` in `tests/coordinator/test_pilot_accounts.py`.
+**Test.** `test_it_waits_for_as_much_room_...` and `test_a_cut_that_counts_in_a_runs_first_moments_...` in `tests/coordinator/test_pilot_accounts.py`.

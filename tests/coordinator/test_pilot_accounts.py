@@ -54,6 +54,28 @@ def test_it_waits_for_as_much_room_as_its_nodes_have_tried_to_fill(monkeypatch):
     scene.settle()
 
 
+@pytest.mark.parametrize(("saved_s", "waits"), [(0, True), (60, False)])
+def test_a_cut_that_counts_in_a_runs_first_moments_does_not_excuse_its_lack_of_room(saved_s, waits):
+    scene = Scene("ab", compute="b")
+    job = scene.submit(ranks=1, steps=10_000, checkpoint_every_s=1000)
+    for epoch in (1, 2, 3):
+        scene.until(lambda: scene.record(job).epoch == epoch and scene.record(job).run.phase == "running")  # noqa: B023
+        for site in "ab":
+            scene.faults.strike("storage_full", site, 0)
+        scene.wait(saved_s + 1)
+        scene.ask(api.Steer(action="checkpoint", ids=[job]))
+        scene.until(lambda: scene.record(job).run.counted_cut and not scene.record(job).wanted_cut)
+        for site in "ab":
+            scene.faults.strike("storage_full", site, 1000)
+        scene.ask(api.Steer(action="checkpoint", ids=[job]))
+        scene.until(lambda: scene.record(job).run.lacked_bytes is not None)
+        scene.wait(60)
+        scene.kill_pilots()
+    scene.wait(60)
+    assert ("no room to save its work" in (scene.status(job).reason or "")) == waits
+    assert scene.record(job).epoch == (3 if waits else 4)
+
+
 def test_a_member_that_waits_for_room_leaves_its_turn_to_the_next(monkeypatch):
     spec = Wish.spec
     monkeypatch.setattr(Wish, "spec", lambda *given: replace(spec(*given), members_at_once=1))

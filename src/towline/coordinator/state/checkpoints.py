@@ -13,6 +13,7 @@ stored.
 from dataclasses import dataclass
 from math import inf
 
+from towline.coordinator.state import roomless
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Candidate, Checkpoint, Job, Run
 from towline.coordinator.state.replication import Copying, Replication
@@ -292,7 +293,8 @@ class Checkpoints:
         status = CheckpointStatus(number=number, epoch=job.epoch, sites=sites)
         job.checkpoints = [*job.checkpoints[1 - MAX_HISTORY :], status]
         context.promise(job.id)
-        job.strikes = job.excuses = job.setbacks = job.roomless_runs = job.awaited_bytes = 0
+        job.strikes = job.excuses = job.setbacks = 0
+        roomless.note_checkpoint(job, run, candidate.cut)
         run.counted_cut = candidate.cut
         if candidate.answers(job.wanted_cut):
             job.wanted_cut = 0

@@ -210,7 +210,7 @@ class Lifecycle:
             roomless.note_room(context, self._replication, job.run)
         vacated = self.runs.advance(job)
         if vacated and job.run and job.outcome is None:
-            roomless.note_run(job, job.run)
+            roomless.note_run(context, job, job.run)
             if reason := self.outcomes.vacated(job, job.run):
                 self.halts.begin(job, "failed", reason)
             if (failures := _failures_in_a_row(job)) > FREE_FALSE_STARTS:

@@ -1,4 +1,4 @@
-"""Keeps a job off the pilots once it has used up several with no room in the stores to save anything.
+"""Keeps a job off the pilots once it has used up several with no room in the stores to save most of its work.
 
 It waits until enough sites have more room. Its size is known only as far as it has tried to write, so each further try
 in vain asks for more.
@@ -10,6 +10,7 @@ from towline.coordinator.state.replication import Replication
 from towline.store.api import MAX_CHUNK_BYTES
 
 MOST_RUNS = 3
+_LEAST_SAVED_SHARE = 0.25  # a cut in a run's first moments may count each time, and bring the job no nearer to its end
 
 
 def note_room(context: Context, replication: Replication, run: Run) -> None:
@@ -19,9 +20,22 @@ def note_room(context: Context, replication: Replication, run: Run) -> None:
         run.least_room_bytes = room_bytes if run.least_room_bytes is None else min(run.least_room_bytes, room_bytes)
 
 
-def note_run(job: Job, run: Run) -> None:
+def note_checkpoint(job: Job, run: Run, cut: int) -> None:
+    job.awaited_bytes = 0
+    if cut >= run.answered_cut:
+        run.lacked_bytes = run.least_room_bytes = None
+    if not run.is_live:
+        job.roomless_runs = 0
+
+
+def note_run(context: Context, job: Job, run: Run) -> None:
     """For an incarnation that has just gone."""
-    if run.lacked_bytes is None or job.candidates or job.ending or run.counted_cut:
+    if run.counted_cut and run.started_at is not None:
+        saved_s, ran_s = run.useful_until_at - run.started_at, context.unix_s - run.started_at
+        if run.lacked_bytes is None or saved_s >= _LEAST_SAVED_SHARE * ran_s:
+            job.roomless_runs = 0
+            return
+    if run.lacked_bytes is None or job.candidates or job.ending:
         return
     job.roomless_runs += 1
     if job.roomless_runs >= MOST_RUNS:
