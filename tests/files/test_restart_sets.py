@@ -95,7 +95,7 @@ libc.fopen.restype = ctypes.c_void_p
 libc.fputs(b'record\\n', stream := ctypes.c_void_p(libc.fopen(b'series', b'a')))
 """
 FORTRAN = """
-open(10, file='series'); write(10, '(a)') 'record'
+open(10, file='series'); write(10, '(a)', advance='no') 'half'
 open(11, file='done'); write(11, *) 1; close(11)
 end
 """
@@ -124,12 +124,12 @@ async def test_but_not_by_a_forked_child_since_its_parent_will(job):
     assert (job.spaces[0].cwd / "series").read_text() == "record\n"
 
 
-async def test_fortran_and_python_hold_no_lines_back_at_a_marker(job, tmp_path):
+async def test_no_other_buffer_is_switched_off_since_rows_would_be_written_in_pieces(job, tmp_path):
     (source := tmp_path / "model.f90").write_text(FORTRAN)
     subprocess.run(["gfortran", source, "-o", tmp_path / "model"], check=True)
-    python = [sys.executable, "-c", "print('record'); open('done', 'w').write('1')"]
+    python = [sys.executable, "-c", "print('half', end=''); open('done', 'w').write('1')"]
     for write in (f"subprocess.run('{tmp_path}/model')", f"subprocess.run({python}, stdout=open('series', 'w'))"):
-        assert await series_at_marker(job, f"{write}; None") == "record\n"
+        assert await series_at_marker(job, f"{write}; None") == ""
 
 
 async def test_a_marker_that_is_only_touched_counts_each_time(watched):

@@ -73,8 +73,6 @@ log = logging.getLogger(__name__)
 _MANY_FILES = 10_000
 _BRING_ALL_BELOW_BYTES = 16 << 20
 _SMALL_BYTES, _SMALL_BYTES_ACROSS_SITES = 16 << 10, 1 << 10  # a file up to this size is sent to every node unasked
-# A line that is still in a buffer at a restart marker is in no checkpoint, and no restart writes it again.
-_UNBUFFERED = {"GFORTRAN_FORMATTED_BUFFER_SIZE": "1", "PYTHONUNBUFFERED": "1"}
 
 
 class Workspace:
@@ -194,9 +192,8 @@ class Workspace:
             "TMPDIR": scratch,
             "TOWLINE_SCRATCH": scratch,
         }
-        defaults = {"NUMBA_CACHE_DIR": f"{scratch}/numba-cache"}  # numba fails if it can write no cache
-        defaults |= _UNBUFFERED if self._own_restarts else {}
-        env |= {name: value for name, value in defaults.items() if name not in self._context.launch.spec.env}
+        if "NUMBA_CACHE_DIR" not in self._context.launch.spec.env:  # numba fails if it can write no cache
+            env["NUMBA_CACHE_DIR"] = f"{scratch}/numba-cache"
         return RankSetup(env=env, preload=[NATIVE_DIR / "libtowline-files.so"])
 
     def real_path(self, shown: bytes) -> Path | None:
