@@ -223,6 +223,18 @@ def test_a_copy_of_a_program_keeps_the_jobs_libraries(run, top, place):
     assert run("--", "./go") == "brought mine\n"
 
 
+@pytest.mark.parametrize("model", ["in/model", "stack/bin/model"])
+def test_a_copy_in_a_writable_directory_is_told_from_a_sites_program(lab, run, top, model):
+    build_with_own_zlib(top)
+    (top / model).parent.mkdir(exist_ok=True)
+    (top / "in/model").rename(top / model)
+    (place := lab.shared / top.name).mkdir()
+    script(place / "sites", (top / model).read_bytes().replace(b"brought", b"BROUGHT"))
+    script(top / "in/go", f"#!/bin/sh -e\nd=$(cat name)\ncp {top / model} /$d/copy\n/$d/copy\n/$d/sites\n".encode())
+    write(top, {"in/name": str(place).removeprefix("/")})
+    assert run("--env", f"TOWLINE_WRITABLE={place}", "--", "./go").split()[:3] == ["brought", "mine", "site"]
+
+
 def test_a_program_that_needs_a_newer_glibc_than_the_jobs_runs_on_the_sites(run, top):
     write(top, {"versions": "GLIBC_2.999 { zlibVersion; };"})
     build_with_own_zlib(top, f"-Wl,--version-script,{top}/versions")

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.end_to_end.test_libraries import build_with_own_zlib
 from tests.known_issues.runner import known_issue
 from tests.other_mpis.installations import MPIS
 from tests.support.lab import site, trace, wait_until
@@ -184,3 +185,18 @@ def test_a_line_between_the_restart_state_and_its_marker_comes_once(two_sites, t
     script += "; while [ $first ]; do echo > marker; sleep 1; done"
     job = start(lab, tmp_path / "in", script, "--checkpoint", "files", "--restart-marker", "marker")
     return output_after_move(lab, job) == "1\n2\n"
+
+
+@known_issue("unpacked-program-gets-sites-libraries")
+def test_a_program_that_is_unpacked_in_a_writable_directory_has_the_jobs_libraries(start_lab, tmp_path):
+    (tmp_path / "in").mkdir()
+    (shared := tmp_path / "shared").mkdir()
+    build_with_own_zlib(tmp_path)
+    subprocess.run(["gzip", "model"], cwd=tmp_path / "in", check=True)
+    (tmp_path / "in/model.gz").chmod(0o644)
+    lab = start_lab(trace(site("east")), shared=[str(shared)], stores=1)
+    options = ["--software", "mine", "--bring", tmp_path / "stack", "--env", f"TOWLINE_WRITABLE={shared}"]
+    script = f"zcat model.gz > {shared}/model; chmod +x {shared}/model; {shared}/model"
+    return (
+        lab.towline("run", "-n", 1, *options, "--", "sh", "-c", script, cwd=tmp_path / "in").stdout == "brought mine\n"
+    )

@@ -5,6 +5,7 @@ import contextlib
 import errno
 import logging
 import os
+import stat
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
@@ -205,6 +206,11 @@ class Workspace:
 
     def own_link(self, shown: bytes) -> bytes | None:
         return self._replica.mounts.own_link(shown)
+
+    def programs_of_size(self, size_bytes: int) -> list[Path]:
+        model = self._replica.model
+        alike = (each for each in model.inodes.values() if each.size == size_bytes and each.mode & stat.S_IXUSR)
+        return [self._replica.root / os.fsdecode(model.path(each.id)) for each in alike if stat.S_ISREG(each.mode)]
 
     def has_made(self, path: bytes) -> bool:
         """Whether it is a file in /dev/shm that one of the job's ranks has made."""

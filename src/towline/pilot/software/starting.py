@@ -1,7 +1,8 @@
 """What the loader is to be given when a process executes a program or opens a library.
 
 A program is the job's own if it lies in the bundle, the job's directory or $TMPDIR, or if the job put it in /dev/shm.
-It runs on the loader and C library that the job brought, if any. A site's program runs on the site's.
+So is a copy of such a program below TOWLINE_WRITABLE. It runs on the loader and C library that the job brought, if any.
+A site's program runs on the site's.
 """
 
 import asyncio
@@ -127,7 +128,8 @@ class Starter:
         if chosen := self._software.wrappers.get(found.shown):
             found, argv0 = await view.find(chosen), chosen
             file = view.stable(found.real)
-        start = Start(file, [argv0], is_lasting=found.where == "bundle" or not view.is_own(found))
+        is_own = await view.is_own(found)
+        start = Start(file, [argv0], is_lasting=found.where == "bundle" or not is_own)
         await view.bring_for_loader(found, [])
         if not os.path.isfile(found.real) or not os.access(found.real, os.R_OK | os.X_OK):
             return Start(file, [argv0])  # the kernel's exec fails with its usual error
@@ -140,8 +142,8 @@ class Starter:
             except ValueError:
                 return start
             if program.linkage.loader:
-                start = await self._start_binary(program, found, start, caller)
-        elif view.is_own(found) and depth < _MOST_INTERPRETERS and (line := FIRST_LINE.match(os.fsdecode(head))):
+                start = await self._start_binary(program, found, start, caller, is_own=is_own)
+        elif is_own and depth < _MOST_INTERPRETERS and (line := FIRST_LINE.match(os.fsdecode(head))):
             interpreter = await view.find(os.path.join(view.shown(caller.cwd), line[1]))
             inner = await self._start(interpreter, view.stable(interpreter.real), line[1], line[1], caller, depth + 1)
             inner.words += [*filter(None, [line[2]]), name]
@@ -152,9 +154,11 @@ class Starter:
             start.env[COMMAND_VARIABLE] = os.path.basename(name)
         return start
 
-    async def _start_binary(self, program: Loaded, found: Found, start: Start, caller: Caller) -> Start:
+    async def _start_binary(
+        self, program: Loaded, found: Found, start: Start, caller: Caller, *, is_own: bool
+    ) -> Start:
         """`start` says how the kernel would start the program if Towline changed nothing."""
-        view, is_own = self._view, self._view.is_own(found)
+        view = self._view
         preloads = _entries(caller.preload, "[: ]")
         added = [each for each in preloads if not each.startswith(_TOWLINES)]
         if not added and is_plain_command(program):

@@ -4,10 +4,14 @@ The job's own directory comes first, then what its bundle holds, and then the si
 that was brought whole, the site's files are never seen.
 """
 
+import asyncio
+import contextlib
 import enum
 import errno
+import filecmp
 import os
 import re
+import stat
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -44,6 +48,8 @@ class JobFiles(Protocol):
 
     def own_link(self, shown: bytes, /) -> bytes | None: ...
 
+    def programs_of_size(self, size_bytes: int, /) -> list[Path]: ...
+
     def has_made(self, path: bytes, /) -> bool: ...
 
     async def materialize(self, path: Path, /) -> None: ...
@@ -75,6 +81,12 @@ class Found:
     where: Literal["job", "bundle", "site"]
     shown: str  # the submitter's path, with no links
     real: str  # on this node
+
+
+def _is_equal(one: Path, other: str) -> bool:
+    with contextlib.suppress(FileNotFoundError, PermissionError):
+        return filecmp.cmp(one, other, shallow=False)
+    return False
 
 
 class View:
@@ -126,9 +138,25 @@ class View:
         """Whether the job can make the path lead elsewhere."""
         return found.where == "job" or any(self._job.own_link(os.fsencode(link)) for link in links)
 
-    def is_own(self, found: Found) -> bool:
-        """Whether the job has brought or made the file."""
-        return found.where != "site" or self._job.has_made(os.fsencode(found.real))
+    async def is_own(self, found: Found) -> bool:
+        """Whether the job has brought or made the program. Where it may write at the site, only the content tells."""
+        if found.where != "site" or self._job.has_made(os.fsencode(found.real)):
+            return True
+        return self.is_left_to_site(found.shown) and await self._is_own_copy(found.real)
+
+    async def _is_own_copy(self, program: str) -> bool:
+        try:
+            size_bytes = os.path.getsize(program)
+        except OSError:  # the kernel's exec will say why
+            return False
+        originals = self._job.programs_of_size(size_bytes)
+        for path in originals:
+            await self._job.materialize(path)
+        for name, entry in self._files.entries.items():
+            if isinstance(entry, File) and entry.size_bytes == size_bytes and entry.mode & stat.S_IXUSR:
+                await self._files.bring(name)
+                originals.append(self._files.path / name)
+        return await asyncio.to_thread(any, (_is_equal(path, program) for path in originals))
 
     def peek(self, path: str, use: Use = Use.FOLLOW, *, own: bool = True) -> tuple[Found, list[str]]:
         """Resolves a path without fetching or judging it, and returns the links on the way.
