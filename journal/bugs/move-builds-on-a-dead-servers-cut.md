@@ -12,4 +12,4 @@ Telling the lead of each server that goes down was only reasoned through. It wou
 **Cost.** In a move's pause, one request to each of the site's servers for 4,096 chunks that are reused. Nothing is hashed, since a move may be racing its pilot's end. So
 silent damage is found only by the copy, like damage to the move's own cut, and the job then restarts from its newest checkpoint.
 
-**Test.** `tests/pilot/test_moves.py`, `test_a_move_does_not_build_on_a_cut_that_is_out_of_reach`.
+**Test.** `tests/pilot/test_moves.py`, `test_a_cut_does_not_build_on_one_that_is_out_of_reach`.

@@ -328,8 +328,9 @@ async def test_a_restart_set_that_builds_on_a_lost_cut_does_not_pass_for_a_whole
     assert (await rig.fetch(answer) / "data").stat().st_size == 9_000_000
 
 
+@pytest.mark.parametrize("how", [{"stay_parked": True, "copy_to": ["a"]}, {}], ids=["move", "staying"])
 @pytest.mark.parametrize("is_wiped", [False, True])
-async def test_a_move_does_not_build_on_a_cut_that_is_out_of_reach(tmp_path, is_wiped):
+async def test_a_cut_does_not_build_on_one_that_is_out_of_reach(tmp_path, is_wiped, how):
     (gates := tmp_path / "gates").mkdir()
     async with Rig(tmp_path, stores=2) as rig:
         run = await started_with_data(rig, gates, ":")
@@ -341,5 +342,5 @@ async def test_a_move_does_not_build_on_a_cut_that_is_out_of_reach(tmp_path, is_
             shutil.rmtree(fuller)
             rig.start_daemons(name)
         with pytest.raises(AssertionError, match="lost a part of an earlier cut"):
-            await run.cut(stay_parked=True)
-        assert (await rig.fetch(await run.cut(stay_parked=True)) / "data").stat().st_size == 9_000_000
+            await run.cut(**how)
+        assert (await rig.fetch(await run.cut(**how)) / "data").stat().st_size == 9_000_000

@@ -174,18 +174,18 @@ class Cutter:
                     next_nodes=list(next_nodes),
                     urgency=urgency,
                 )
-                request.confirm_at = self._where_to_confirm(capture, may_be_last)
+                request.confirm_at = self._where_to_confirm(capture, may_be_last or not copy_to)
                 return await self._write(capture, request)
         except BaseException:
             self.start_afresh()  # some nodes may have stored their share, which nobody will copy
             raise
 
-    def _where_to_confirm(self, capture: Capture, may_be_last: bool) -> list[str]:
-        """What a cut names of earlier ones may be gone. That can wait for its copy only if a later cut can follow."""
+    def _where_to_confirm(self, capture: Capture, copy_tells_late: bool) -> list[str]:
+        """What a cut names of earlier ones may be gone. Its copy shows that, but perhaps only after the ranks' end."""
         sites = sorted(self._written_at)
         if capture.final or self._whole_owed:  # the latter: a restart set that is older than the order to start afresh
             return sites
-        if may_be_last and sites:  # it may be racing a pilot's end, so an earlier copy will do
+        if copy_tells_late and sites:  # it may be racing a pilot's end, so an earlier copy will do
             others = self._gang.own.context.home.deployment.storage_sites
             return list(dict.fromkeys((*sites, *others)))
         return []
