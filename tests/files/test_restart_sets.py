@@ -132,6 +132,13 @@ async def test_no_other_buffer_is_switched_off_since_rows_would_be_written_in_pi
         assert await series_at_marker(job, f"{write}; None") == ""
 
 
+async def test_only_a_marker_that_is_written_in_place_may_be_torn_by_a_failure(job, watched):
+    (a,) = await watched.start(1, restart_marker="done")
+    for script in ("echo > done", "echo > t; mv t done", "(exec > t; echo; mv t done; echo)", "touch done"):
+        await a.shell(script)
+        assert job.spaces[0].may_marker_be_torn == (not script.endswith(("t done", "h done")))
+
+
 async def test_a_marker_that_is_only_touched_counts_each_time(watched):
     (a,) = await watched.start(1, restart_marker="done")
     await a.shell("for step in 1 2 3; do echo $step > state; touch done; done")

@@ -72,6 +72,19 @@ async def test_a_marker_that_a_script_closes_for_a_failed_step_does_not_count_if
         return not run.reports(CutStored)
 
 
+@known_issue("whole-set-before-an-exit-is-dropped")
+@in_a_loop
+async def test_a_whole_marker_counts_although_its_rank_fails_just_after_it(tmp_path):
+    script = "sleep 1; echo whole > marker; sleep 0.5; exit 75"
+    async with Rig(tmp_path) as rig:
+        nodes = await rig.add_nodes("a")
+        run = rig.launch(await rig.spec(1, "sh", "-c", script, checkpoint="files", restart_marker="marker"), nodes)
+        await run.report(Started)
+        nodes[0].order(TakeCut(incarnation=run.incarnation, cut=1))
+        await run.report(Exited)
+        return bool(run.reports(CutStored))
+
+
 @known_issue("unread-state-gets-needless-copy")
 @in_a_loop
 async def test_a_status_file_of_runs_with_two_sets_gets_no_copy(tmp_path):

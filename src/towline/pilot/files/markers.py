@@ -19,7 +19,7 @@ import msgspec
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks
 from towline.pilot.contracts import NodeContext
-from towline.pilot.files.changes import Change, Marked, Touched
+from towline.pilot.files.changes import Change, Marked, Renamed, Touched
 from towline.pilot.files.disk import is_in_use
 from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
@@ -70,6 +70,7 @@ class Markers:
         self._ordered = exchange.nodes > 1 and self.rule.writers > 1
         self._unordered: deque[asyncio.Future[bool]] = deque()  # one for each held process
         self._lingering: set[int] = set()
+        self._finished: set[int] = set()  # files whose last change was a rename or a touch, which no failure makes
         self._closers: dict[int, int | None] = {}  # by rank: the thread that closed its last marker, unless it failed
         self._touched: set[int] = set()  # markers whose time has been set since they were last closed
         self._waiter: asyncio.Future[None] | None = None
@@ -89,6 +90,10 @@ class Markers:
         self._shares.on_change(change)
         self.on_own_change(change)
         is_touch = isinstance(change, Touched) and change.mtime_ns is not None
+        if (is_touch or isinstance(change, Renamed)) and self._replica.is_file(change.id):
+            self._finished.add(change.id)
+        else:
+            self._finished.discard(change.id)
         if is_touch and self._replica.is_file(change.id) and self.rule.is_marker(self._replica.model.path(change.id)):
             self._touched.add(change.id)
         if self._versions:
@@ -156,6 +161,11 @@ class Markers:
                 self._closers[rank] = None
 
     @property
+    def may_be_torn(self) -> bool:
+        """Whether a rank's last marker was only closed, as a failing program's files are."""
+        return bool(self._closers)
+
+    @property
     def is_in_doubt(self) -> bool:
         """Whether a process has failed, or may have been killed, after it wrote a rank's last marker."""
         return None in self._closers.values()
@@ -165,6 +175,8 @@ class Markers:
         if file_id not in self._shares.changed or not self._shares.on_closed(file_id, rank):
             return
         self._closers[rank] = thread if is_closed else None
+        if file_id in self._finished:
+            del self._closers[rank]
         still_open = self._open_in(thread) if self._is_strict and self._shares.changed else ()
         self._shares.seal(rank, sizes := self._shares.take_share(rank, still_open))
         self._exchange.flush(marked := Marked(file_id, rank, sizes if self._is_strict else {}))
@@ -255,6 +267,7 @@ class Markers:
         if self._versions:
             self._versions.forget(file_id)
         self._touched.discard(file_id)
+        self._finished.discard(file_id)
 
     def cut_status(self) -> str:
         """This node's shares, and any obstacle to a cut. Call it while the node's ranks are parked."""

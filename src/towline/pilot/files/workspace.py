@@ -303,6 +303,10 @@ class Workspace:
         await self._markers.whole_set()
 
     @property
+    def may_marker_be_torn(self) -> bool:
+        return self._markers.may_be_torn
+
+    @property
     def is_marker_in_doubt(self) -> bool:
         return self._markers.is_in_doubt
 

@@ -297,6 +297,8 @@ class RankProcesses:
             ended = (status for status in self._statuses.values() if status.done() and not status.cancelled())
             return self._fabric.aborted.done() or any(status.result() for status in ended)
 
+        if not self._files.may_marker_be_torn:
+            return False
         await self._changes.until(has_failed, _PROGRAMS_END_S)
         if self._files.is_marker_in_doubt:
             await self._changes.until(has_failed, _SCRIPTS_END_S)

@@ -1,0 +1,12 @@
+# A whole set is dropped if its rank then exits with an error on purpose
+
+Found by a model that tried to break the fix of [aborted-marker-counts-as-whole](aborted-marker-counts-as-whole.md). Segments that were chained by `exit 75` and
+`--retries` started over each time, until the job failed.
+
+**Fixed** for a marker that is renamed into place or touched, which no failure does. The test is `test_only_a_marker_that_is_written_in_place_may_be_torn_by_a_failure`
+in `tests/files/test_restart_sets.py`.
+
+**Open** for one that is written in place. Its calls are those of a Python program that raises inside `with open(...)`, whose set gave a wrong answer in silence.
+Lost work is the lesser harm.
+
+**Test.** `tests/known_issues/test_nodes.py`.
