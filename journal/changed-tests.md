@@ -108,11 +108,6 @@ The tests of repeats in `coordinator/test_signals.py` keep their workloads and l
 | The auditor's listing goes on when a folder is removed | As strict. Every chunk is still read and hashed. |
 | No work is owed to a request during which the program failed | It also excused a `checkpoint` that reported success, which the manual does not. **Narrowed.** `hold` and `cancel` keep it only for a failure that came before the request could arrive. |
 
-### The wait for a silent site
-
-Three tests in `tests/scheduler` demanded or allowed a wait beyond `patience_s`, against [the promise](bugs/silent-site-pauses-beyond-patience.md). They now demand a wait of
-89 s, and a restart within a tick of 90 s.
-
 ### Two cases whose scripts no longer fit
 
 **`crontab-line-spoils-backup`.** `cli/test_backup.py` was weaker than the case: it showed that `up` is refused, but restored no running job. It now does, on one

@@ -2,15 +2,25 @@
 
 Found by a model that ran the known bugs. With 30 s of such work and a `patience_s` of 8, it paused for 75 s beside idle sites.
 
-**Cause.** The scheduler weighed the wait against the work that a restart would repeat, in three places: for a running job, and twice for a stopped one whose
-cut was at that site.
+Open. The wait is shorter, but still longer than `patience_s` for a job with much uncopied work. Restarting after `patience_s`
+would throw away up to six hours of work, whose only copy is at the silent site, for an outage of 90 s. `--max-uncopied` bounds both.
 
-**Fix.** All three waits end at `patience_s`. That work can be done again, and the site's cut is kept until the job is launched elsewhere. Only a job
-with no room to restart in still stays paused for as long as its work is worth, before it gives that up for a place in the queue.
+**Cause.** The wait was three times the uncopied work, up to 20 times `patience_s`.
 
-**Cost.** An outage of just over `patience_s` now costs the work since the last copy, which for a 30-hour member is one to five hours. A larger `patience_s`
-or `--max-uncopied` lowers that.
+**Fix.** It is now the longer of `patience_s` and the uncopied work. Whatever the outage's length, the job then loses at most twice what the best
+choice would have.
 
-**First try.** The longer of `patience_s` and the uncopied work. It loses at most twice what the best choice would, but does not keep the promise.
+**Tried, and undone.** All waits for a silent site were ended at `patience_s`. The case then paused for 15 s, but the change lost work in two ways, which is worse than
+a pause: [with the checkpoint out of reach](cut-off-coordinator-stops-jobs-in-vain.md), and [with only the agent away](dead-agent-drops-a-cut-in-a-sound-store.md).
+It also cost more than it saved on every trace with an outage that was run. In `ensemble`'s outage of 18 minutes, 17 members of the first seed restarted and each did about two hours again.
 
-**Tests.** `test_a_job_at_a_silent_site_restarts_after_patience_...` in `tests/scheduler/test_stalls.py`, and `test_a_cut_at_a_lost_site_...` in `test_transfers.py`.
+| Simulated hours, mean of 5 seeds | As documented | Restart after `patience_s` |
+|---|---|---|
+| `ensemble` | 32.1 | 34.3; 32.1 with a `patience_s` of 1,200 |
+| `modest_io` | 35.0 | 43.3 |
+| `busy_centre` | 35.9 | 39.1 |
+| `quota` | 32.4 | 33.4 |
+| `storm` | 9.3 | 9.9 |
+| `fragmented` | 99.4 | 101.1 |
+
+**Test.** `tests/scheduler/test_stalls.py`, `test_a_job_at_a_silent_site_waits_no_longer_...`.

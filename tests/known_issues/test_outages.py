@@ -75,6 +75,18 @@ def test_a_lone_coordinator_answers_after_a_restart_with_one_store_server_down(s
     return gives_result(lab, job)
 
 
+@known_issue("silent-site-pauses-beyond-patience")
+def test_a_job_with_much_uncopied_work_leaves_a_silent_site_after_patience_s(start_lab, tmp_path):
+    lab = start_lab(sites("east", "west", "north"), timing=TIMING, stores=1, gateways=1)
+    job = submit(lab, tmp_path, "--site", "west", "--site", "north", "--", "sleep", 900)
+    wait_until(lambda: status(lab, job)["state"] == "running")
+    time.sleep(5 * TIMING.patience_s)
+    [silent] = status(lab, job)["incarnations"][-1]["sites"]
+    lab.fault("site_cut_off", site=silent)
+    time.sleep(3 * TIMING.patience_s)
+    return len(status(lab, job)["incarnations"]) > 1
+
+
 @known_issue("fast-restart-ends-before-its-signal")
 def test_a_job_that_is_much_faster_after_a_restart_gets_its_signal_again(start_lab, tmp_path):
     (shared := tmp_path / "shared").mkdir()

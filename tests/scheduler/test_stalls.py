@@ -262,17 +262,13 @@ def test_ranks_that_were_cut_from_whole_nodes_fit_those_nodes(seed):
     assert all(sum(sorted(cores)[rank] for rank in share.ranks) == slots for share in placed.shares)
 
 
-@pytest.mark.parametrize("has_cut_there", [False, True])
-def test_a_job_at_a_silent_site_restarts_after_patience_whatever_its_uncopied_work(has_cut_there):
-    bench = Bench(a=site(), b=site(), c=site())
+def test_a_job_at_a_silent_site_waits_no_longer_than_its_uncopied_work_would_take():
+    bench = Bench(a=site(), b=site())
     bench.tell(bench.running("b", "x"))
-    start(bench, bench.submit("1", 1, checkpoint_every_s=1e6))
-    bench.wait(5000)
-    bench.tell(*[events.CutFound(job="1", cut=1, sites=["b"], progress_s=5000.0)] * has_cut_there)
+    start(bench, bench.submit("1", 1))
+    bench.wait(200)
     bench.tell(bench.running("a", "y"), events.SiteChanged(site="b", reachable=False))
-    assert not only(StopJob, bench.wait(89)) and only(StopJob, bench.wait(32))
-    bench.scheduler.tell(bench.now_s, events.JobVacated(job="1"))
-    assert start(bench, bench.scheduler.decide(bench.now_s)) == ["1"]
+    assert not only(StopJob, bench.wait(190)) and only(StopJob, bench.wait(60))
 
 
 def test_a_short_jobs_first_pilot_is_asked_to_last_until_its_second_can_come():

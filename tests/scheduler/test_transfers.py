@@ -93,7 +93,7 @@ def test_a_cut_outlives_its_failed_copy_and_an_outage_of_its_site():
     store_cuts(bench, 2000)
     bench.tell(bench.running("b", "spare"))
     (copy,) = only(CopyCut, lose(bench, "1"))
-    orders = bench.tell(events.SiteChanged(site="a", reachable=False)) + bench.wait(89)
+    orders = bench.tell(events.SiteChanged(site="a", reachable=False)) + bench.wait(600)
     assert only(CancelCopy, orders) and not only(PlaceJob, orders)
     (again,) = only(CopyCut, bench.tell(events.SiteChanged(site="a", reachable=True)))
     orders = bench.tell(events.CopyFailed(job="1", cut=copy.cut)) + bench.wait(30)
@@ -101,14 +101,14 @@ def test_a_cut_outlives_its_failed_copy_and_an_outage_of_its_site():
     assert not only(PlaceJob, orders)
 
 
-def test_a_cut_at_a_lost_site_is_waited_for_no_longer_than_patience():
+def test_a_cut_at_a_lost_site_is_waited_for_no_longer_than_it_is_worth():
     bench = slow_links()
     store_cuts(bench, 2000)
     bench.tell(bench.running("b", "spare"))
     lose(bench, "1")
     orders = bench.tell(events.SiteChanged(site="a", reachable=False))
-    for _ in range(13):
-        orders = bench.grant(orders) + bench.wait(10)
+    for _ in range(25):
+        orders = bench.grant(orders) + bench.wait(100)
     assert len(only(PlaceJob, bench.orders)) == 2
 
 

@@ -83,16 +83,13 @@ def _has_room_without(job: Job, gang: Gang, pilot: Pilot) -> bool:
 
 
 def is_stranded(state: State, job: Job) -> bool:
-    """Whether a site of the job has been silent for `patience_s`, in which the job could have restarted.
-
-    So a site whose store is back a moment before its agent does not lose the job.
-    """
+    """Whether a site of the job has been silent for longer than it would take to redo its uncopied work."""
     if job.gang is None or job.phase == "stopping":
         return False
+    if state.now_s < job.wait.obstacle_changed_s + state.timing.patience_s:
+        return False  # the site's store may be back a moment before its agent
     silent_s = max((state.now_s - site.silent_since_s for site in job.gang.sites if not site.reachable), default=-1.0)
-    if job.blocked:  # a stop would gain only the slots that it holds at other sites
-        return silent_s >= max(state.timing.patience_s, job.done_s(state.now_s) - job.cuts.saved_s)
-    return min(silent_s, state.now_s - job.wait.obstacle_changed_s) >= state.timing.patience_s
+    return silent_s >= max(state.timing.patience_s, job.done_s(state.now_s) - job.cuts.saved_s)
 
 
 def _leave_silent_site(state: State, job: Job, site: Site) -> None:
@@ -106,8 +103,6 @@ def _leave_silent_site(state: State, job: Job, site: Site) -> None:
         if gang := room.at_one_site() or room.across_sites():
             state.stop(job, f"{site.name} is out of reach")
             state.claim(job, Claim(gang, [], f"{site.name} is out of reach"))
-        elif state.now_s - site.silent_since_s < job.done_s(state.now_s) - job.cuts.saved_s:
-            return  # with no room to restart in, a place in the queue is not yet worth its uncopied work
         elif sum(limits(job).values()) >= job.spec.ranks and _would_be_overtaken(state, job):
             state.stop(job, f"{site.name} is out of reach")
 

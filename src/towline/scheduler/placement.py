@@ -42,13 +42,12 @@ def spans_from_s(state: State, job: Job) -> float:
 
 
 def awaits_silent_site(state: State, job: Job) -> bool:
-    """Whether a stopped job's cut is at a silent site, and neither its worth nor `patience_s` has run out."""
+    """Whether a stopped job's cut is at a silent site, and the job has not yet waited for as long as it is worth."""
     held = job.cuts.held
     silent_since_s = [site.silent_since_s for site in held.sites if not site.reachable] if held else []
     if not (held and silent_since_s and job.phase != "running"):
         return False
-    is_worth_it = state.now_s - min(job.wait.since_s, *silent_since_s) < held.progress_s - job.cuts.saved_s
-    return is_worth_it and state.now_s - min(silent_since_s) < state.timing.patience_s
+    return state.now_s - min(job.wait.since_s, *silent_since_s) < held.progress_s - job.cuts.saved_s
 
 
 def is_slow_to_leave(state: State, job: Job) -> bool:
@@ -169,8 +168,7 @@ class Placement:
         if held and is_queueing and (self._state.has_backlog or not held.sites[0].open):
             outage_s = max((now_s - site.silent_since_s for site in held.sites if not site.reachable), default=0.0)
             waited_s = max(outage_s, now_s - job.wait.since_s - 4 * queue.turn_s(job))
-            patience_s = self._state.timing.patience_s
-            if outage_s < patience_s and waited_s < max(held.progress_s - job.cuts.saved_s, patience_s):
+            if waited_s < max(held.progress_s - job.cuts.saved_s, self._state.timing.patience_s):
                 return False
         return now_s >= job.wait.retry_at_s and job in job.user.seekers
 
