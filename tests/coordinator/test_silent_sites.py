@@ -19,6 +19,6 @@ def test_a_paused_job_is_not_stopped_while_its_checkpoint_is_out_of_reach(silent
     scene.wait(45)
     scene.ask(api.Drain(site="a", draining=False))
     for site in silent:
-        scene.faults.strike("site_cut_off", site, 60)
+        scene.faults.strike("site_cut_off", site, 150)
     scene.until(lambda: scene.record(job).outcome == "completed", limit_s=600)
     assert len(scene.record(job).incarnations) == launches

@@ -95,6 +95,16 @@ def test_a_repeat_keeps_its_baseline_while_the_sites_that_suit_it_can_hold_the_j
     assert only(PlaceJob, bench.submit("3", 4, earlier_cpu_flags=wide))[0].cpu_flags == narrow
 
 
+@pytest.mark.parametrize("budget_slot_hours", [0, 1])
+def test_a_repeat_does_not_wait_for_a_site_that_has_spent_its_budget(budget_slot_hours):
+    wide, narrow = ["avx2", "sse2"], ["sse2"]
+    bench = Bench(new=site(cpu_flags=wide, budget_slot_hours=budget_slot_hours), old=site(cpu_flags=narrow))
+    spent = events.SiteChanged(site="new", reachable=True, used_slot_hours=1.0)
+    orders = bench.tell(events.JobSubmitted(job="1", user="ada", ranks=1, earlier_cpu_flags=wide), spent)
+    (place,) = only(PlaceJob, bench.grant(orders + bench.wait(60), cpu_flags=narrow))
+    assert place.cpu_flags == narrow
+
+
 def test_a_repeat_that_waits_while_an_older_site_is_learned_keeps_the_baseline_of_the_first_run():
     bench = Bench(new=site(slots_per_node=2, node_limit=1), old=site(slots_per_node=2, node_limit=1))
     for job, command in zip("123", ["same", "same", "other"], strict=True):

@@ -9,11 +9,13 @@ def choose(job: Job) -> None:
     if job.cpu_flags_fixed:
         return
     earlier = frozenset(job.spec.earlier_cpu_flags)
-    suited = {site.name: site for site in job.per_node if earlier and may_suit(earlier, site.processors)}
-    if suited and not refusal(suited, job.spec):
+    funded = [site for site in job.per_node if not site.over_budget]  # a drain or an outage ends, so it is waited for
+    suited = {site.name: site for site in funded if may_suit(earlier, site.processors)}
+    if earlier and suited and not refusal(suited, job.spec):
         job.cpu_flags = earlier
     else:
-        sites = [(site.processors, site.config.node_limit * site.config.slots_per_node) for site in job.per_node]
+        among = funded if earlier and funded else job.per_node
+        sites = [(site.processors, site.config.node_limit * site.config.slots_per_node) for site in among]
         job.cpu_flags = baseline_for(sites, job.spec.compiled_for, job.spec.any_vendor)
 
 

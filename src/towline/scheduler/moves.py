@@ -2,7 +2,7 @@
 
 import math
 
-from towline.scheduler import aiming, costs, queue, reservations
+from towline.scheduler import aiming, baselines, costs, queue, reservations
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job
 from towline.scheduler.placement import MOVES_AT_ONCE, busy_sites
@@ -20,7 +20,7 @@ LEAST_GAIN = 0.05  # the least relative gain in `costs.worth` for a move by choi
 def leave_closed_sites(state: State) -> None:
     state.next_budget_s = math.inf
     for site in state.sites.values():
-        stop_at_s = math.inf
+        stop_at_s, was_over_budget = math.inf, site.over_budget
         if budget := site.config.budget_slot_hours:
             wind_up_s = state.wind_up_s(site)
             slots = site.running_slots + sum(pilot.charged_slots for pilot in site.queued.values())
@@ -33,6 +33,8 @@ def leave_closed_sites(state: State) -> None:
             stop_at_s = max(state.now_s + left_s - min(state.timing.lease_s, wind_up_s / 4), site.overdrawn_until_s)
         elif budget is not None:
             site.over_budget = True
+        for job in state.jobs.values() if site.over_budget and not was_over_budget else ():
+            baselines.choose(job)
         if site.open:
             continue
         if site.jobs and stop_at_s > state.now_s + CLOCK_GRAIN_S:
