@@ -54,6 +54,11 @@ Suspected bugs that had no case, and what became of each.
 | A new leader's scheduler is not told of released pilots, so it may exceed `max_pilots` | The agent counts every pilot until the queue has let go of it, and holds the submission back. |
 | A site whose provider was removed keeps using its pilots | No job is placed at a site without a provider, and its agent does not start. Its pilots end after `orphan_s`. |
 | A site is taken for full only after four times `patience_s`, however short its waits | Meant: a pool that grants within a second would count as full after any hiccup. The manual now says so. |
+| The time to save jobs at an overdrawn site may not outlast a restart of its agent | Likely. Each lease extends the proxies' paid time by only a part of a lease, so they end unsaved if the agent is away just then. |
+| A budget that is set just above what is spent may stop jobs with no cut | Likely, if less than a lease of it is left. The budget can then still be kept, and comes first. |
+| A command keeps a narrow baseline after a site's `cpu_flags` are corrected, even from a run that failed | It does, since the bits would change. Other `--site` options start it afresh. |
+| An exit status of 132 is taken for SIGILL | It is, since a wrapping shell reports the signal so. Such a job runs once more for each older site, and then fails. |
+| After `down` and `up` at a `local` site, one pilot is refused since the site "has only 2 nodes" | A refusal is tried again after a pause. The cause was not looked for. |
 
 ## Not tried
 
