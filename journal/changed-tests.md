@@ -129,6 +129,43 @@ broken build's trial runs on seeds 1 to 3: the real build must pass all, and the
 
 With those draws, proxies that had no agent spent 400.2 of a budget of 400 slot-seconds. That was the product's fault: they now end a sixteenth of a lease sooner.
 
-The broken build "a user's signal is dropped" failed twice, and no second reader has judged its mending. It dropped only the order, so a job that happened to move got
+The broken build "a user's signal is dropped" failed twice. It dropped only the order, so a job that happened to move got
 the signal with its launch, and there was no breach to find. It now drops the signal from both. The first guess, that the signal had been sent before the
 coordinator knew of the start, was wrong.
+
+## Since 1ec0376
+
+A model that had written none of the changes, the second reader, read every line that an existing test or checker lost or changed after 1ec0376.
+
+| Test | What changed | Was the old one wrong? | Verdict |
+|---|---|---|---|
+| `files/test_restart_sets.py`, records from before a restart | The program now reads `state` and `settings` when it starts. | No, but sparing unread files lost a series' records. | **Weaker**, by need: it fails if `settings` is not read. `unread-state-gets-needless-copy` is the known issue. |
+| `coordinator/test_signals.py` | All older tests ran with the cut after a signal patched out. | Four cases were: the cut leaves nothing to repeat. | Those four are **weaker**, by need, in that the build is patched. The other six are **strict again**: they run on both builds. |
+| `scheduler/test_stalls.py`, `test_transfers.py`, a silent site | Three tests demanded a restart after `patience_s`, until that fix was undone. | They state today's rule, which is a known issue. | As strict: all three, and the known issue's test, are back word for word. |
+| `files/test_refusals.py`, a listing of `/dev/shm` | `rm -f` for `rm`. | Its pretended file could not be removed. | Was weaker without need. **Strict again:** it runs both. |
+| `promises/steering_rules.py` | A failure excuses `hold` or `cancel` only until 0.3 s after the request. | Too lenient. | Stricter, except after an answer that came sooner than that. **Strict again** there. |
+| Broken build "names the pages of a cut that failed" | Seeds 1 to 3. | It rested on one seed's draws. | Stricter on the real build. **Weaker** in that any seed may catch the broken one, though seed 1 still does. |
+| `coordinator/test_records.py`, the largest submission | `note/experience` counts as there before. | Yes, it rested on its seed. | As strict: the key was there whenever it passed. |
+| `simulation/cuts.py`, `parts.py` | A cut of a step in a job with restart files is judged as an image. | There was no such cut. | As strict: it must hold that step's image, and ranks' sets are judged as before. |
+| `image/test_scripts.py`, `pilot/test_moves.py`, one known issue | They cut only once the ranks run. | An earlier order now saves the `before` step. | As strict. New tests order a cut during that step. |
+| `scheduler/test_transfers.py`, a full store; `cli/test_keys.py` | A message's words. The older client's ids count the terminal. | They follow the code. | As strict. |
+| `coordinator/test_pilot_accounts.py` | Three tests wait for `lacked_bytes` to be a size, not 0. | They follow the code. | As strict: the faults and assertions are the same. |
+| `promises/coupled_rules.py`, `cli/test_stopping.py`, `client/test_job_files.py`, `upgrade/` | More rules, cases or releases. | No. | Stricter. |
+| `coordinator/etcd/`, `net/test_revocation.py`, stubs of `Cutter.store` | Shared set-ups, a name, a keyword. | No. | No check changed. |
+
+### Known issues
+
+| Issue | Verdict |
+|---|---|
+| `restart-file-gets-needless-copy` | Its successor reads the state at the restart. The old program, which does not, still gets a copy and had no test. It **has one again**, under `unread-state-gets-needless-copy`. |
+| An added site; two timers of a thread; a series of one size; `rm` in `/dev/shm`; a job with no room | Each successor is as strict or stricter. The last runs a scene, not the old made-up stores. |
+| `restart-loses-buffered-records` | Its fix was undone for Fortran and Python, and the new test of that now expects the opposite. Both have a failing test here, though Python's is of a file and not of stdout. |
+| `fast-restart-ends-before-its-signal`, `unwatched-pilot-overruns-budget` | Their programs changed so that what remains still shows. The shapes that were fixed have passing tests. |
+
+### Three earlier edits
+
+| Edit | Verdict |
+|---|---|
+| Broken build "a user's signal is dropped", in `promises/test_broken_builds.py` | The old edit was wrong, since a launch still carried the signal. As strict: the job, the wait and the rule that must fire are the same. |
+| `promises/disks.py`, a second look only for chunks that moved | Stricter. As before, it would take a chunk whose pack was lost, and that was repaired during the look, for one that moved. |
+| `promises/steering_rules.py`, no excuse for a `checkpoint` that reports success | Stricter, and no excuse grew. |

@@ -10,16 +10,14 @@ from towline.protocol import api
 from towline.scheduler.transfers import Transfers
 
 
-@pytest.fixture
-def scene(noting_scene, monkeypatch):
-    """The cut that follows a signal never comes, as when the storage is busy, so a restart has to repeat the signal."""
-    monkeypatch.setattr(Transfers, "signalled", lambda *_: None)
-    return noting_scene
+@pytest.fixture(params=["cut", "uncut"])
+def scene(request, monkeypatch):
+    """Notes the epoch and the step of each delivery.
 
-
-@pytest.fixture
-def noting_scene(monkeypatch):
-    """Notes the epoch and the step of each delivery."""
+    If uncut, the cut that follows a signal never comes, as when the storage is busy, so a restart repeats the signal.
+    """
+    if request.param == "uncut":
+        monkeypatch.setattr(Transfers, "signalled", lambda *_: None)
     scene = Scene("ab", compute="b")
     scene.got = []
 
@@ -38,11 +36,9 @@ def until_step(scene, step):
     scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= step)
 
 
+@pytest.mark.parametrize("scene", ["cut"], indirect=True)
 @pytest.mark.parametrize("checkpoint_every_s", [None, 1000])
-def test_a_checkpoint_follows_a_signal_so_that_a_restart_need_not_guess_when_to_repeat_it(
-    noting_scene, checkpoint_every_s
-):
-    scene = noting_scene
+def test_a_checkpoint_follows_a_signal_so_that_a_restart_need_not_guess_when_to_repeat_it(scene, checkpoint_every_s):
     job = scene.submit(ranks=1, steps=100, checkpoint_every_s=checkpoint_every_s)
     until_step(scene, 40)
     send(scene, job)
@@ -52,6 +48,7 @@ def test_a_checkpoint_follows_a_signal_so_that_a_restart_need_not_guess_when_to_
     assert ([epoch for epoch, _ in scene.got], scene.record(job).epoch) == ([1], 2)
 
 
+@pytest.mark.parametrize("scene", ["uncut"], indirect=True)
 @pytest.mark.parametrize("has_checkpoint", [False, True])
 def test_signals_that_a_restart_undoes_come_again_at_about_the_same_steps(scene, has_checkpoint):
     job = scene.submit(ranks=1, steps=100, checkpoint_every_s=1000)
@@ -70,7 +67,9 @@ def test_signals_that_a_restart_undoes_come_again_at_about_the_same_steps(scene,
         assert abs(again - first) < 10
 
 
-@pytest.mark.parametrize("pause", ["no lease", "parked"])
+@pytest.mark.parametrize(
+    ("scene", "pause"), [("uncut", "no lease"), ("uncut", "parked"), ("cut", "parked")], indirect=["scene"]
+)
 def test_a_repeated_signal_does_not_wait_out_an_earlier_pause(scene, pause):
     job = scene.submit(ranks=2, steps=100, checkpoint_every_s=1000)
     until_step(scene, 10)
@@ -90,7 +89,7 @@ def test_a_repeated_signal_does_not_wait_out_an_earlier_pause(scene, pause):
     assert abs(again - first) < 10
 
 
-@pytest.mark.parametrize("is_held", [False, True])
+@pytest.mark.parametrize(("scene", "is_held"), [("uncut", False), ("uncut", True), ("cut", True)], indirect=["scene"])
 def test_signals_that_have_had_to_wait_keep_their_distance(scene, is_held):
     job = scene.submit(ranks=1, steps=200, checkpoint_every_s=1000)
     until_step(scene, 90)

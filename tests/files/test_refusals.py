@@ -227,7 +227,8 @@ async def test_a_rank_does_not_miss_another_nodes_file_in_shared_memory_unnotice
     (await job.spaces[1].freeze()).discard()
 
 
-async def test_a_listing_of_shared_memory_shows_another_nodes_file(job, monkeypatch):
+@pytest.mark.parametrize("remove", ["rm", "rm -f"])
+async def test_a_listing_of_shared_memory_shows_another_nodes_file(job, monkeypatch, remove):
     """As above, the first node only pretends."""
     _, b = await job.start(2)
     name, getsize = f"/dev/shm/table-{job.path.name}-{os.getpid()}", os.path.getsize
@@ -241,7 +242,17 @@ async def test_a_listing_of_shared_memory_shows_another_nodes_file(job, monkeypa
     with monkeypatch.context() as patch:  # its maker has removed it
         patch.setattr(job.spaces[0]._shared_memory._objects, "made", list)
         assert await b.shell(f"echo {name}*") == f"{name}*\n"
-    assert await b.shell(f"du -b {name}*; rm -f {name}*") == f"77\t{name}\n"
+    unlink = os.unlink
+
+    def pretend(path, **options):
+        if path == name.encode():
+            monkeypatch.setattr(job.spaces[0]._shared_memory._objects, "made", list)
+        else:
+            unlink(path, **options)
+
+    if remove == "rm":  # which has the maker's node remove it
+        monkeypatch.setattr(os, "unlink", pretend)
+    assert await b.shell(f"du -b {name}*; {remove} {name}*") == f"77\t{name}\n"
     await job.cut()
     assert await b.shell(f"echo {name}*") == f"{name}*\n"
 

@@ -92,6 +92,14 @@ async def test_a_status_file_of_runs_with_two_sets_gets_no_copy(tmp_path):
         return await copies_after(watched, ["12", "34"], "echo {} > status") == []
 
 
+@known_issue("unread-state-gets-needless-copy")
+@in_a_loop
+async def test_nor_does_an_unread_state_that_shrinks_only_across_a_restart(tmp_path):
+    async with watched_job(tmp_path) as watched:
+        runs = ("aaaa", "bbbb", "cccc", "ddddd"), ("eeee", "ffff", "gggg", "hhhhh")
+        return await copies_after(watched, runs, "echo {} > state") == []
+
+
 @known_issue("rank-ahead-passes-for-early-start")
 @in_a_loop
 async def test_no_set_counts_while_a_rank_is_always_ahead_in_a_file_with_no_number(tmp_path):

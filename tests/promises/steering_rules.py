@@ -46,7 +46,8 @@ def owed_steps(record, answer, processes):
     is_saved = answer.action == "checkpoint" and answer.state in ("running", "completed")
     promised = answer.partial or is_saved
     failures_s = [note.at_s for each in processes for note in each.notes if note.kind == "f"]
-    if not is_saved and any(answer.asked_s - 1 < at_s < answer.asked_s + _SLACK_S for at_s in failures_s):
+    arrived_s = min(answer.asked_s + _SLACK_S, answer.at_s)
+    if not is_saved and any(answer.asked_s - 1 < at_s < arrived_s for at_s in failures_s):
         return {}  # the program failed before the request arrived, and its retry had dropped that work
     was_calm = is_calm(record, answer.asked_s - AFTERMATH_S, answer.at_s)
     may_lack_room = answer.action == "cancel" and record.all("quota")

@@ -71,9 +71,10 @@ def test_a_signal_may_not_overtake_one_that_was_sent_before(new_at_s, overtaking
 
 
 @pytest.mark.parametrize(("action", "state"), [("hold", "queued"), ("cancel", "cancelled")])
-def test_a_failure_of_the_program_after_the_request_excuses_no_hold_or_cancel(action, state):
-    (rank := life(0, 20)).notes.append(note("f", 21.0))
-    answer = SimpleNamespace(action=action, state=state, partial=False, asked_s=20.5, at_s=22)
+@pytest.mark.parametrize(("failed_s", "answered_s"), [(21.0, 22), (20.7, 20.6)])
+def test_a_failure_of_the_program_after_the_request_excuses_no_hold_or_cancel(action, state, failed_s, answered_s):
+    (rank := life(0, 20)).notes.append(note("f", failed_s))
+    answer = SimpleNamespace(action=action, state=state, partial=False, asked_s=20.5, at_s=answered_s)
     assert owed_steps(record_of([rank]), answer, [rank]) == {0: 20}
 
 
