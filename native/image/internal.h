@@ -186,7 +186,7 @@ int await_child(idtype_t type, id_t id, siginfo_t *info, int options, struct rus
 int has_other_pids(void); /* the program's pids differ from this kernel's */
 
 /* environment.c */
-enum { MAX_PINS = 24, LIMITS_VARIABLE_BYTES = 160 };
+enum { MAX_PINS = 96, LIMITS_VARIABLE_BYTES = 160 };
 extern char limits_variable[LIMITS_VARIABLE_BYTES]; /* empty until the program or an ancestor has set a limit */
 void set_up_pins(const char *list);
 size_t room_for_pins(char *const *env);

@@ -7,7 +7,7 @@ from towline.host.mpich import library_dirs
 from towline.host.native import NATIVE_DIR
 from towline.pilot.contracts import RankSetup
 
-_SETTINGS = {
+SETTINGS = {
     "PMI_FD": "2000000001",  # no real descriptor: native/fabric/mpich/pmi.c answers
     "MPIR_CVAR_PMI_VERSION": "1",
     "MPIR_CVAR_CH4_NETMOD": "ofi",
@@ -66,7 +66,7 @@ def setup_for(
         env |= {"PMI_SPAWNED": "1", "TOWLINE_PARENT_PORT": parent_port}
         env["MPIR_CVAR_CH4_COMM_CONNECT_TIMEOUT"] = "0"  # it waits for its parent through any move or fault
     return RankSetup(
-        env=_SETTINGS | env,
+        env=SETTINGS | env,
         # Once MPICH is loaded under both of its names, no RPATH can bring in another.
         preload=[NATIVE_DIR / "libtowline-fabric.so", NATIVE_DIR / "abi" / "libmpich.so.12"],
         library_dirs=list(library_dirs()),

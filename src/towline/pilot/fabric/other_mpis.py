@@ -4,6 +4,7 @@ from collections.abc import Mapping
 
 from towline.host.native import NATIVE_DIR
 from towline.pilot.contracts import RankSetup
+from towline.pilot.fabric.environment import SETTINGS
 from towline.protocol.jobs import Mpi
 from towline.protocol.software import BUNDLE_PATH, COPIES, OPEN_MPI_COMPONENTS
 
@@ -47,6 +48,11 @@ _BY_VERSION = {
 _OTHERS = {"MPI4PY_MPIABI": "openmpi", "IPATH_NO_BACKTRACE": "1", "HFI_NO_BACKTRACE": "1"}
 # Version 4 takes itself for a world of one unless it recognises a launcher.
 _LAUNCHER = {"FLUX_JOB_ID": "1", "PMIX_NAMESPACE": "towline"}
+# Without these, MPI cannot start on the fabric.
+NEEDED_VARIABLES = frozenset(
+    {*SETTINGS, *_OTHERS, *_LAUNCHER, "TOWLINE_OPEN_MPI", "OPAL_PKGDATADIR"}
+    | {f"OMPI_MCA_{name}" for each in (_PARAMETERS, *_BY_VERSION.values()) for name in each}
+)
 
 
 def adapted(setup: RankSetup, mpi: Mpi) -> RankSetup:

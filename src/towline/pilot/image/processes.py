@@ -15,6 +15,7 @@ from typing import TypeVar, TypeVarTuple
 
 from towline.host.tasks import together
 from towline.pilot.contracts import CannotCut, Frozen, NodeContext, RankSetup, Stdio
+from towline.pilot.fabric.other_mpis import NEEDED_VARIABLES
 from towline.pilot.image import baseline, clocks, layout, limits, owner, pages, procfs
 from towline.pilot.image.address_space import MappedFiles
 from towline.pilot.image.buffers import Buffer, Buffers
@@ -152,7 +153,10 @@ class Processes:
     async def spawn(
         self, rank: int, executable: Path, argv: Sequence[str], env: Mapping[str, str], cwd: Path, stdio: Stdio
     ) -> None:
-        env = self._stable.of_environment(env, self.rank_setup(rank).env)
+        pinned = self.rank_setup(rank).env
+        if self._context.launch.level >= 4:  # a tool that is given variables of its own is a world of one
+            pinned |= {name: value for name, value in env.items() if name in NEEDED_VARIABLES and ";" not in value}
+        env = self._stable.of_environment(env, pinned)
         file = self._stable.of_executable(executable, cwd)
         start = await self._software.start(executable, file, argv[0], cwd, env)
         file, argv = start.file, [*start.words, *argv[1:]]
