@@ -5,7 +5,7 @@ Found by the `random` campaign, seed 9401. One rank's state, in text, had 24, 23
 
 **Cause.** A file that grew twice and was never seen to shrink a little passed for a history, whatever else was known of it.
 
-**Fix.** It is a state all the same if a restart has read it, its same bytes change again and again, and it goes on at about its size
+**Fix.** A file as short as a line is a state all the same if a restart has read it, its same bytes change again and again, and it goes on at about its size
 ([restart-sets.md](../restart-sets.md#signs-of-a-state)). That also ends the copies of a set whose folder is renamed before it is removed.
 
 **Rejected.** Comparing only with the size that the restart found. A history that is begun anew, and is then a little shorter than the old one,

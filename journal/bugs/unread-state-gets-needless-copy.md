@@ -3,6 +3,6 @@
 The price of the fix of [constant-size-series-loses-records](constant-size-series-loses-records.md), found by the model that made it.
 
 **Open.** Two versions of a file that nobody reads may be a status, or the first two of a series. So may the older of two rolling sets, until its third
-version. The copy is kept, since an extra file is the lesser harm. The same goes for an unread file that has grown twice, as a compressed series does.
+version. The copy is kept, since an extra file is the lesser harm. The same goes for a file that has grown twice, as a compressed series does, unless it is read and as short as a line.
 
 **Test.** `tests/known_issues/test_nodes.py`.

@@ -676,6 +676,12 @@ async def test_a_file_whose_same_bytes_change_again_and_again_gets_no_copy(watch
     assert await copies_after(watched, [range(6), range(6, 9)], save, node=1) == []
 
 
+@pytest.mark.parametrize("grid", ["0123456789" * 6, "0123456789" * 99], ids=["short", "long"])
+async def test_a_growing_series_is_kept_although_it_shifts_a_larger_part_behind_it(watched, grid):
+    runs = [[record * count + grid for count in (1, 2, 3, 4)] for record in ("abc", "xyz")]
+    assert await copies_after(watched, runs, "echo {} > series", "cat series") == [runs[0][-1]]
+
+
 async def test_a_set_whose_folder_is_rotated_gets_no_copy(watched):
     save = "mkdir new; echo {} > new/state; rm -rf old; [ ! -e last ] || mv last old; mv new last"
     assert await copies_after(watched, [range(5), range(5, 8)], save, "cat last/state", node=1) == []

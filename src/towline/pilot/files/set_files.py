@@ -3,7 +3,7 @@
 A file belongs to a set if all of it was written between two markers, and the program is seen to replace such a file for
 a later set with no restart between. It has a *role*: its path, or if it bears a marker's number, its path with the
 numbers left out. A series may be saved in just that way, so the file must also show a sign of being a state
-(`state_signs.py`). Any other, such as one that grows, must show both signs, and keep about its size at the restart.
+(`state_signs.py`). One that is only renamed, or a short one that grows, must show both, and keep its size.
 """
 
 import re
@@ -21,7 +21,7 @@ _MOST_ROLES = 20_000
 _OVERWRITES = 2  # one proves nothing: a history may be made of fill values, which its records then replace
 _GROWTHS = 2  # one proves nothing either: a step's number may gain a digit
 _WAVERS = -1  # in the place of that count: its size goes up and down, as that of a state in text does
-_SAME_SIZE = 0.75  # the share of its old size that a file has at least, if it is not begun anew
+_LINE_BYTES, _DIGITS_BYTES = 128, 3  # a line of numbers, and how much shorter it may come out by chance
 
 
 @dataclass
@@ -59,9 +59,12 @@ class SetFiles:
     def is_in_set(self, role: bytes, size_bytes: int) -> bool:
         """For a version of that size which a restart found."""
         was_read, is_renewed = role in self.read_roles, self.renewals[role] > 0
-        if role in self.roles and self.growths[role] < _GROWTHS:
+        has_grown = self.growths[role] >= _GROWTHS
+        if role in self.roles and not has_grown:
             return was_read or is_renewed or not self._needs_signs
-        return was_read and is_renewed and self._first_sizes.get(role, 0) >= _SAME_SIZE * size_bytes
+        if has_grown and size_bytes > _LINE_BYTES:  # a longer text that grows twice by chance also shrinks, and wavers
+            return False
+        return was_read and is_renewed and self._first_sizes.get(role, -_LINE_BYTES) >= size_bytes - _DIGITS_BYTES
 
     def on_sign(self, sign: Sign) -> None:
         if isinstance(sign, Compared):
