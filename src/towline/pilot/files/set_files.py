@@ -64,7 +64,8 @@ class SetFiles:
             return was_read or is_renewed or not self._needs_signs
         if has_grown and size_bytes > _LINE_BYTES:  # a longer text that grows twice by chance also shrinks, and wavers
             return False
-        return was_read and is_renewed and self._first_sizes.get(role, -_LINE_BYTES) >= size_bytes - _DIGITS_BYTES
+        least_bytes = size_bytes - min(_DIGITS_BYTES, size_bytes // 4)
+        return was_read and is_renewed and self._first_sizes.get(role, 0) >= least_bytes
 
     def on_sign(self, sign: Sign) -> None:
         if isinstance(sign, Compared):
