@@ -325,7 +325,7 @@ async def test_a_helper_that_cannot_be_restored_does_not_keep_the_ranks_from_res
 
 async def test_a_job_says_so_if_it_restarts_without_a_helper_that_could_not_be_saved(tmp_path):
     helper = "import socket, time; s = socket.create_server(('127.0.0.1', 0)); open('up', 'w'); time.sleep(600)"
-    before = f'{sys.executable} -c "{helper}" & until [ -e up ]; do sleep 0.05; done'
+    before = f'{sys.executable} -c "{helper}" >/dev/null 2>&1 & until [ -e up ]; do sleep 0.05; done'
     script = f"until [ -e {tmp_path}/go ]; do echo > marker; sleep 0.2; done"
     async with Rig(tmp_path / "rig") as rig:
         nodes = await rig.add_nodes("a")
