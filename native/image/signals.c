@@ -118,6 +118,18 @@ static int merge_copies(int signal, const siginfo_t *info) {
     return is_twin;
 }
 
+/* The kernel is not given these flags for a stand-in, or it would deliver the twin before that could be merged. */
+static int flags_applied_late(int signal) {
+    return signal >= FIRST_STAND_IN && program_signal(signal) != SIG_PARK ? SA_RESETHAND | SA_NODEFER : 0;
+}
+
+static void apply_flags(int signal, const struct sigaction *action) {
+    int flags = action->sa_flags & flags_applied_late(signal);
+    if (flags & SA_RESETHAND) NEXT(sigaction)(signal, &(struct sigaction){0}, 0);
+    if (flags & SA_NODEFER && !sigismember(&action->sa_mask, program_signal(signal)))
+        SYS(rt_sigprocmask, SIG_UNBLOCK, &(long){BIT(signal)}, 0, sizeof(long));
+}
+
 /* Mends the signal's frame if a restore came while the handler ran. */
 static void run_handler(int signal, siginfo_t *info, ucontext_t *frame) {
     int seen = restores;
@@ -131,6 +143,7 @@ static void run_handler(int signal, siginfo_t *info, ucontext_t *frame) {
     outer_registers_used |= registers_used(frame);
     lasting_interruptions += !(action->sa_flags & SA_RESTART);
     to_program_info(info);
+    apply_flags(signal, action);
     allow_parking(SIG_UNBLOCK);
     handler(program_signal(signal), info, frame);
     allow_parking(SIG_BLOCK);
@@ -165,7 +178,7 @@ EXPORT int sigaction(int signal, const struct sigaction *wanted, struct sigactio
     if (wanted && (shared || (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN))) {
         program_actions[signal] = action;
         action.sa_sigaction = deliver;
-        action.sa_flags |= SA_SIGINFO;
+        action.sa_flags = (action.sa_flags | SA_SIGINFO) & ~flags_applied_late(host_signal(signal));
         if (shared) action.sa_flags = (action.sa_flags | SA_NODEFER | SA_ONSTACK) & ~SA_RESETHAND;
         action.sa_mask = *HOST_SIGNALS(&action.sa_mask);
         sigaddset(&action.sa_mask, SIG_PARK);

@@ -88,6 +88,18 @@ async def test_several_timers_of_one_thread_that_run_out_during_a_capture_fire_o
     assert await job.output() == "ready\n0 1 1\n"
 
 
+async def test_a_timer_that_runs_out_while_anothers_signal_is_pending_fires_once(job, monkeypatch):
+    step = capture.read_pending
+    monkeypatch.setattr(capture, "read_pending", lambda *args: time.sleep(1.1) or step(*args))
+    start = "signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM]); os.kill(os.getpid(), signal.SIGALRM)"
+    start = f"{TIMER}{start}; create(0)".replace("SIGALRM", "SIGRTMIN")
+    count = "time.sleep(1.5); print(len(list(iter(lambda: signal.sigtimedwait([signal.SIGRTMIN], 0), None))))"
+    await start_python(job, start, count)
+    await job.move()
+    job.go_on()
+    assert await job.output() == "ready\n2\n"
+
+
 def test_a_heartbeat_that_runs_out_while_timers_are_read_does_not_fire_a_disarmed_one(monkeypatch):
     pid, disarmed, heartbeat = os.getpid(), bytes(32), [struct.pack("4q", 3600, 0, 0, 5)]
     listing = b"ID: %d\nsignal: 32/0\nnotify: signal/tid.%d\nClockID: 1\n"

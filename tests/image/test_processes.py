@@ -213,4 +213,4 @@ async def test_a_cut_of_the_files_passes_over_a_static_helper_and_holds_what_it_
 
 async def test_a_signal_that_is_pending_twice_comes_once(job):
     await job.start(build("counts_signals.c", job.inputs).name)
-    assert await job.output() == "1 1 3\n"
+    assert await job.output() == "1 1 3 4\n"

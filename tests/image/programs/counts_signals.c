@@ -9,6 +9,13 @@ static volatile sig_atomic_t caught;
 
 static void count(int number) { caught++; }
 
+/* By now the handler must be the default again, and the signal unblocked. */
+static void count_once(int number) {
+    sigset_t blocked;
+    sigprocmask(SIG_BLOCK, 0, &blocked);
+    caught += signal(number, SIG_DFL) == SIG_DFL && !sigismember(&blocked, number);
+}
+
 int main(void) {
     sigset_t term, other;
     int taken = 0;
@@ -25,5 +32,10 @@ int main(void) {
     printf("%d %d", caught, taken);
     raise(SIGTERM);
     raise(SIGTERM);
+    printf(" %d", caught);
+    sysv_signal(SIGTERM, count_once);
+    sigprocmask(SIG_BLOCK, &term, 0);
+    if (system("kill $PPID; kill $PPID")) return 1;
+    sigprocmask(SIG_UNBLOCK, &term, 0);
     return printf(" %d\n", caught) < 0;
 }

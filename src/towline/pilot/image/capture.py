@@ -22,7 +22,7 @@ from towline.pilot.image.pids import MAX_PROCESSES, PidTable
 from towline.pilot.image.records import OpenFile, Place, ProcessImage, ProcessState, RankImage
 from towline.pilot.image.refusals import LikelyToStay, UnknownState, Unsupported
 from towline.pilot.image.remote_process import Call, RemoteProcess
-from towline.pilot.image.timers import read_timers
+from towline.pilot.image.timers import read_again_if_pending, read_timers
 from towline.protocol.levels import FIRST_LEVEL
 
 _PORTABLE_REGISTERS = 0x2FF  # x87 to AVX-512, and the protection keys, which are left as the new host sets them
@@ -147,6 +147,7 @@ def capture_rank(
                 if not (int(before[b"ShdPnd"], 16) ^ int(status[b"ShdPnd"], 16)) & ~_IGNORED_SIGNALS:
                     break
             pending_infos = read_pending(remote, _pending_signals(pid, report, found, status), pids)
+            read_again_if_pending(remote, timers, pending_infos)
             memory_map = node.memory_maps.pop(pid)
             memory_map = MemoryMap(remote) if report.has_collected_again else memory_map
             space = AddressSpace(remote, memory_map, report.vdso, report.excluded, node.mapped)

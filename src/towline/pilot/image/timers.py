@@ -17,6 +17,7 @@ from towline.pilot.image.remote_process import Call, RemoteProcess
 _TIMER = re.compile(rb"ID: (\d+)\nsignal: (\d+)/(\w+)\nnotify: (\w+)/(\w+)\.(\d+)\nClockID: (-?\d+)")
 _SIGEV_SIGNAL, _SIGEV_NONE, _SIGEV_THREAD_ID = 0, 1, 4
 _EVENT = struct.Struct("Qiii44x")
+_SENDER, _SI_TIMER = struct.Struct("8xi4xi"), -2  # of a siginfo_t: the code, and the timer's id
 _SETTING_BYTES = 32
 _AT_ONCE = struct.pack("2q", 0, 1)  # as the time that is left
 _SKIPPED_AT_ONCE = 10_000
@@ -85,6 +86,14 @@ def _read_once(
             senders[timer.signal, int(target)].append(timer)
         timers.append(timer)
     return timers, list(senders.values())
+
+
+def read_again_if_pending(remote: RemoteProcess, timers: Sequence[Timer], pending_infos: Sequence[bytes]) -> None:
+    """A timer may have run out between the look at it and that at the signals. Only its own signal shows that."""
+    senders = {sender for code, sender in map(_SENDER.unpack_from, pending_infos) if code == _SI_TIMER}
+    for timer in timers:
+        if timer.id in senders and timer.setting != bytes(_SETTING_BYTES) and timer.notify != _SIGEV_NONE:
+            timer.setting = _read_setting(remote, timer.id)
 
 
 def _read_setting(remote: RemoteProcess, number: int) -> bytes:
