@@ -44,7 +44,6 @@ from towline.pilot.image.tasks import to_the_end
 from towline.pilot.software import JobSoftware
 from towline.pilot.software.bundles import read_settings
 from towline.protocol.base import Digest
-from towline.protocol.deployment import Timing
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.spawned import is_spawned
 
@@ -237,7 +236,8 @@ class Processes:
         `read_ends` are of its output's pipes. They are never read, only asked whether any writer is left.
         """
         hang_ups, home = select.poll(), self._context.home
-        most_s = _BEFORE_LINGERS_PATIENCES * (home.deployment.timing if home else Timing()).patience_s
+        is_bounded = rank == -1 and self._context.launch.level >= 4
+        most_s = _BEFORE_LINGERS_PATIENCES * home.deployment.timing.patience_s if home and is_bounded else 0
         try:
             for fd in read_ends:
                 hang_ups.register(fd, select.POLLHUP)
@@ -245,7 +245,7 @@ class Processes:
             while status == 0 and not self._are_dead and len(hang_ups.poll(0)) < len(read_ends):
                 await asyncio.sleep(_LINGER_POLL_S)
                 polls += 1
-                if rank == -1 and self._context.launch.level >= 4 and polls == int(most_s / _LINGER_POLL_S):
+                if polls == int(most_s / _LINGER_POLL_S):
                     self._context.fail(_STILL_IN_BACKGROUND.format(most_s))
             return status
         finally:
