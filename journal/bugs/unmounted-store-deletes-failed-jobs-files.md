@@ -4,7 +4,8 @@ Found by a model that tried other shapes of fixed bugs. The files had one copy s
 
 **Cause.** That verdict dropped the job's last files, which no root then named. That is right only for a job that runs again.
 
-**Fix.** A job that has ended keeps them listed, and asks the stores again every lease. Once found and copied, they become its output.
+**Fix.** A job that has ended keeps them listed, and asks the stores again: as soon as a disk has changed, and otherwise at gaps that double from a lease to
+`40 × patience_s`, since a search may hash all that is left. Once found and copied, they become its output.
 
 **Option.** Waiting for an audit to report the root whole, as for a checkpoint, would miss files whose parts lie at two sites.
 

@@ -157,7 +157,12 @@ def test_last_files_with_one_copy_are_found_again_when_their_disks_come_back(fai
         restart_coordinator(scene)
         scene.wait(3 * TIMING.lease_s)
     assert scene.record(job).work_lost and scene.story(job).count("lost: its output was destroyed") == 1
-    assert f"towline remove {job}" in problem(scene, "a")
+    assert f"towline remove {job}" in problem(scene, "a") and "`fetch` will give" not in scene.story(job)
+    [search], tries = scene.find_leader(None).state._replication.active, set()
+    for _ in range(100):
+        scene.wait(TIMING.lease_s)
+        tries.add(max(search.tried_s.values()))
+    assert len(tries) < 10
     mount()
     scene.until(lambda: scene.record(job).output == root)
     assert not scene.record(job).work_lost and "destroyed" not in scene.record(job).reason

@@ -250,7 +250,12 @@ class Outcomes:
             loss = _NOT_SAVED + ("" if why in reason else f": {why[:MAX_SETBACK_CHARS]}")
         else:
             loss = f"its work since {f'checkpoint {job.kept[-1].number}' if job.kept else 'the start'} is not kept"
-        return reason + ("\n" if "\n" in reason else "; ") + loss + _KEPT * (job.ending is not None)
+        return (
+            reason
+            + ("\n" if "\n" in reason else "; ")
+            + loss
+            + _KEPT * (job.ending is not None and not job.ending.is_missing)
+        )
 
     def _conclude(self, job: Job, ending: Ending, unsaved: str | None = None) -> None:
         if job.outcome:

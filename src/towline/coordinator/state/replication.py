@@ -17,6 +17,7 @@ from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 
 _FIRST_ABSENCE_PATIENCES, _LONGEST_ABSENCE_PATIENCES = 10, 160
+_LONGEST_SEARCH_GAP_PATIENCES = 40
 _MORE_ROOM = 1.1  # a withdrawn copy returns early if there is this much more room than it had
 
 
@@ -74,7 +75,8 @@ class Copying:
     afresh: bool = False  # for an output, which no later checkpoint will check again
     durable: bool = False
     lost: str | None = None  # why it can never become durable
-    may_return: bool = False  # once it is lost, it is looked for again every lease
+    may_return: bool = False  # once it is lost, it is looked for again
+    search_gap_s: float = 0.0  # from one such search to the next. It grows, since each may hash all that is left
     inexplicable_since_s: float | None = None  # stuck and whole nowhere, although the stores are well
     trouble: str | None = None
 
@@ -249,6 +251,8 @@ class Replication:
     def distrust(self, site: str, roots: Collection[Digest] | None = None) -> None:
         """What the site has said of these roots, or of all, no longer holds. Copies under way ask it again."""
         for copying in [each for each in self.active if roots is None or each.root in roots]:
+            if roots is None:  # a replaced disk may be the one that was missed
+                copying.search_gap_s = 0.0
             if roots is None and site in copying.flying:  # its answer may be on the way already
                 self._call_off(copying, site)
                 self._step(copying)
@@ -291,12 +295,15 @@ class Replication:
 
     def tick(self) -> None:
         for copying in list(self.active):
-            if (
-                copying.may_return
-                and self._context.now_s > max(copying.tried_s.values()) + self._context.timing.lease_s
-            ):
-                copying.lost, copying.may_return = None, False
+            if copying.may_return:
+                self._search_again(copying)
             self._step(copying)
+
+    def _search_again(self, copying: Copying) -> None:
+        timing, gap_s = self._context.timing, max(copying.search_gap_s, self._context.timing.lease_s)
+        if self._context.now_s > max(copying.tried_s.values()) + gap_s:
+            copying.lost, copying.may_return = None, False
+            copying.search_gap_s = min(2 * gap_s, _LONGEST_SEARCH_GAP_PATIENCES * timing.patience_s)
 
     def _step(self, copying: Copying) -> None:
         if copying.durable or copying.lost:
