@@ -151,6 +151,9 @@ A model that had written none of the changes, the second reader, read every line
 | `scheduler/test_transfers.py`, a full store; `cli/test_keys.py` | A message's words. The older client's ids count the terminal. | They follow the code. | As strict. |
 | `coordinator/test_pilot_accounts.py` | Three tests wait for `lacked_bytes` to be a size, not 0. | They follow the code. | As strict: the faults and assertions are the same. |
 | `promises/coupled_rules.py`, `cli/test_stopping.py`, `client/test_job_files.py`, `upgrade/` | More rules, cases or releases. | No. | Stricter. |
+| `other_mpis/test_on_one_machine.py`, saved variables (new) | The `before` step ran its program under `env -i`, and no longer plainly. | No. | Was weaker without need. **Strict again:** it runs both. |
+| `image/test_scripts.py`, a helper that could not be saved (new) | The helper's outputs are redirected. | Yes: the ranks now wait for a helper that holds them. | As strict on the remark. That wait has its own test. |
+| `coordinator/test_storage_upkeep.py`, last files; `image/test_processes.py`, a signal pending twice (both new) | More checks, and a longer absence of the disks. | No. | Stricter. |
 | `coordinator/etcd/`, `net/test_revocation.py`, stubs of `Cutter.store` | Shared set-ups, a name, a keyword. | No. | No check changed. |
 
 ### Known issues

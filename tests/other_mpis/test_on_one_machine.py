@@ -188,8 +188,8 @@ def test_ranks_may_read_the_variables_that_a_step_saved(towline, tmp_path, name)
     )
     MPIS[name].build(tmp_path / "size.c", towline.cwd)
     towline.script("go", ". ./saved; echo rank $PMI_RANK$OMPI_COMM_WORLD_RANK; exec ./model")
-    steps = "--before", "env -i HOME=$TMPDIR ./model; export -p > saved", "--after", ". ./saved; ./model"
+    steps = "--before", "./model; env -i HOME=$TMPDIR ./model; export -p > saved", "--after", ". ./saved; ./model"
     done = towline("run", "-n", 2, *steps, "./go")
     ranks = [f"rank {str(rank) * (1 if name == 'intel' else 2)}" for rank in (0, 1)]
-    assert sorted(done.stdout.splitlines()) == ["1", "1", "2", "2", *ranks]
+    assert sorted(done.stdout.splitlines()) == ["1", "1", "1", "2", "2", *ranks]
     assert towline("run", "-n", 2, "--", "sh", "-c", "env -i HOME=$TMPDIR ./model").stdout == "1\n1\n"
