@@ -172,3 +172,6 @@ A model that had written none of the changes, the second reader, read every line
 | Broken build "a user's signal is dropped", in `promises/test_broken_builds.py` | The old edit was wrong, since a launch still carried the signal. As strict: the job, the wait and the rule that must fire are the same. |
 | `promises/disks.py`, a second look only for chunks that moved | Stricter. As before, it would take a chunk whose pack was lost, and that was repaired during the look, for one that moved. |
 | `promises/steering_rules.py`, no excuse for a `checkpoint` that reports success | Stricter, and no excuse grew. |
+
+Three later edits have had no second reader. The two tests of steps in `pilot/test_moves.py` no longer use `TOWLINE_WRITABLE` as a gate, and `after` is cut twice, since the first
+cut is now the ranks' last set. The mock of `site/test_ec2.py` that grants one instance takes a lock: under load it had granted two. A stub in `files/test_catching_up.py` answers `EndCut` with a number.

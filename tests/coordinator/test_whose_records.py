@@ -130,7 +130,7 @@ def test_a_second_restore_of_one_backup_skips_what_the_first_has_used(replicas):
     for _ in range(3):
         state = lead(replicas, backup)
         for site in "bc":
-            with pytest.raises(Refusal, match="out of date"):
+            with pytest.raises(Refusal, match=r"out of date.* and the stores. too before you start any of them"):
                 greet(state, site, highest_promise=agent.highest_promise, highest_term=term)
         state.ask(ADMIN, api.AcceptLoss())
         metas.append(state.tables.meta)

@@ -130,13 +130,11 @@ async def test_nor_while_it_is_always_ahead_in_numbered_files_of_which_the_marke
 @in_a_loop
 async def test_a_step_that_no_image_can_hold_is_not_repeated(tmp_path):
     code = "import socket, time; held = socket.create_server(('127.0.0.1', 0)); "
-    code += f"print('run', file=open('{tmp_path}/gates/runs', 'a'), flush=True); time.sleep(600)"
-    (tmp_path / "gates").mkdir()
-    options = {"checkpoint": "files", "restart_marker": "marker", "env": {"TOWLINE_WRITABLE": f"{tmp_path}/gates"}}
+    code += "open('ready', 'w'); time.sleep(5)"
+    options = {"checkpoint": "files", "restart_marker": "marker", "before": f'{sys.executable} -c "{code}"'}
     async with Rig(tmp_path) as rig:
-        spec = await rig.spec(1, "sh", "-c", "echo > marker; sleep 1", after=f'{sys.executable} -c "{code}"', **options)
-        run = rig.launch(spec, await rig.add_nodes("a"))
-        while not (tmp_path / "gates/runs").exists():
+        run = rig.launch(await rig.spec(1, "sh", "-c", "echo > marker; sleep 1", **options), await rig.add_nodes("a"))
+        while not any(tmp_path.rglob("ready")):
             await asyncio.sleep(0.05)
         await run.cut()
         return run.reports(CutStored)[-1].of_step

@@ -121,41 +121,41 @@ async def test_a_marker_that_a_rank_closes_as_it_fails_does_not_count(rig, fail)
     assert (await run.report(Exited)).failure and not run.reports(CutStored)
 
 
-async def wait_for_file(path):
-    while not path.exists():
+async def step_is_ready(rig):
+    """Returns what it has written to the file `ready` in its directory."""
+    while not (texts := [text for path in rig.path.rglob("ready") if (text := path.read_text())]):
         await asyncio.sleep(0.05)
+    return texts[0]
 
 
 @pytest.mark.parametrize("step", ["before", "after"])
 async def test_a_step_of_a_job_with_restart_files_goes_on_where_it_was(rig, tmp_path, step):
-    (gates := tmp_path / "gates").mkdir()
-    command = (
-        f"echo run >> {gates}/runs; echo first > draft; touch {gates}/ready; "
-        f"until [ -e {gates}/go ]; do sleep 0.05; done; echo second > draft"
-    )
-    options = {"checkpoint": "files", "restart_marker": "marker", "env": {"TOWLINE_WRITABLE": str(gates)}}
-    spec = await rig.spec(2, "sh", "-c", "[ $PMI_RANK = 1 ] || echo > marker; echo ran", **options, **{step: command})
+    command = f"echo first > draft; date +%s%N > ready; until [ -e {tmp_path}/go ]; do sleep 0.05; done"
+    options = {"checkpoint": "files", "restart_marker": "marker", step: f"{command}; echo second > draft"}
+    spec = await rig.spec(2, "sh", "-c", "[ $PMI_RANK = 1 ] || echo > marker; echo ran", **options)
     run = rig.launch(spec, nodes := await rig.add_nodes("a", "a"))
-    await wait_for_file(gates / "ready")
+    begun = await step_is_ready(rig)
+    if step == "after":  # the ranks' last set does not wait for the step's image
+        assert not (await rig.fetch(await run.cut()) / "draft").exists()
     checkpoint = await run.cut()
     await run.stop()
-    (gates / "go").touch()
+    (tmp_path / "go").touch()
     exited = await rig.launch(spec, nodes, checkpoint).report(Exited)
     assert exited.failure is None
-    assert (gates / "runs").read_text() == "run\n"
+    assert ((files := await rig.fetch(exited)) / "ready").read_text() == begun
     assert (await rig.printed(exited)).split() == ["ran", "ran"]
-    assert {path.name: path.read_text() for path in (await rig.fetch(exited)).glob("draft*")} == {"draft": "second\n"}
+    assert {path.name: path.read_text() for path in files.glob("draft*")} == {"draft": "second\n"}
 
 
 @pytest.mark.parametrize("step", ["before", "after"])
-async def test_a_step_that_no_image_can_hold_leaves_the_order_to_a_restart_set(rig, tmp_path, step):
-    (gates := tmp_path / "gates").mkdir()
-    code = "import socket, time; held = socket.create_server(('127.0.0.1', 0)); "
-    code += f"open('{gates}/ready', 'w').close(); time.sleep({2 if step == 'before' else 600})"
-    options = {"checkpoint": "files", "restart_marker": "marker", "env": {"TOWLINE_WRITABLE": str(gates)}}
-    spec = await rig.spec(1, "sh", "-c", "echo > marker; sleep 1", **options, **{step: f'{sys.executable} -c "{code}"'})
-    run = rig.launch(spec, await rig.add_nodes("a"))
-    await wait_for_file(gates / "ready")
+@pytest.mark.parametrize("obstacle", ["socket", "scratch"])
+async def test_a_step_that_no_image_can_hold_leaves_the_order_to_a_restart_set(rig, tmp_path, step, obstacle):
+    code = "import socket, time; " + "held = socket.create_server(('127.0.0.1', 0)); " * (obstacle == "socket")
+    code += f"print(1, file=open('ready', 'w'), flush=True); time.sleep({2 if step == 'before' else 600})"
+    env = {"TOWLINE_WRITABLE": f"{tmp_path}/scratch"} if obstacle == "scratch" else {}
+    options = {"checkpoint": "files", "restart_marker": "marker", "env": env, step: f'{sys.executable} -c "{code}"'}
+    run = rig.launch(await rig.spec(1, "sh", "-c", "echo > marker; sleep 1", **options), await rig.add_nodes("a"))
+    await step_is_ready(rig)
     assert (await rig.fetch(await run.cut()) / "marker").exists()
 
 

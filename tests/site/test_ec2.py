@@ -241,12 +241,13 @@ def test_workers_that_never_boot_stay_within_the_budget(cloud, describe, start_d
 
 
 def test_a_pool_that_grants_part_of_a_gang_is_used_with_another_site(cloud, start_daemons, tmp_path, monkeypatch):
-    launch = InstanceBackend.run_instances
+    launch, one_by_one = InstanceBackend.run_instances, threading.Lock()
 
     def at_most_one(backend, *arguments, **options):
-        if any(instance.state == "running" for instance in backend.all_instances()):
-            raise EC2ClientError("InsufficientInstanceCapacity", "there is none")
-        return launch(backend, *arguments, **options)
+        with one_by_one:  # the mock serves each request in a thread
+            if any(instance.state == "running" for instance in backend.all_instances()):
+                raise EC2ClientError("InsufficientInstanceCapacity", "there is none")
+            return launch(backend, *arguments, **options)
 
     monkeypatch.setattr(InstanceBackend, "run_instances", at_most_one)
     timing = Timing(lease_s=4, patience_s=5, idle_pilot_s=5, orphan_s=60)

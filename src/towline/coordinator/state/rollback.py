@@ -66,7 +66,8 @@ class RollbackRecovery:
         if self._meta.behind is not None and not self._meta.is_harmless:
             raise Refusal(
                 f"the coordinator's records are out of date, so it does nothing: {self._meta.behind}. Put back its "
-                "newest disk, or run `towline accept-loss` to go on without what was lost",
+                "newest disk, and the stores' too before you start any of them, or run `towline accept-loss` to go on "
+                "without what was lost",
                 "behind",
             )
         if self.is_halted:

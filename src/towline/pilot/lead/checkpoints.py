@@ -124,7 +124,8 @@ class Checkpoints:
     async def serve_markers(self, marked: Callable[[], set[int]]) -> None:
         """Freezes the files at each marker, and keeps the newest such capture ready for the next order.
 
-        `marked` gives the nodes that a marker has parked. An order during a step does not wait for a marker.
+        `marked` gives the nodes that a marker has parked. An order during a step does not wait for a marker. But the
+        ranks' last set comes first, since the step's image may be too large for the store or for the time that is left.
         """
         held: Capture | None = None
         ordered_cut, cutter = 0, self._cutter
@@ -132,8 +133,7 @@ class Checkpoints:
             await self._changes.until(lambda: marked() or ((held or cutter.may_cut_step) and self._waiting()))  # noqa: B023
             if (order := self._waiting()) and (held or not marked()):
                 try:
-                    restart_set = await self._write(held, order, ordered_cut) if held else None
-                    if answer := await self._cut_step(order, tries_once=bool(held)) or restart_set:
+                    if answer := await (self._write(held, order, ordered_cut) if held else self._cut_step(order)):
                         self._reply(answer)
                         await cutter.end()
                 except CannotCut as error:
@@ -148,8 +148,8 @@ class Checkpoints:
                 held = None
             await self._changes.until(lambda: not served & marked(), self._patience_s)  # noqa: B023
 
-    async def _cut_step(self, order: TakeCut, *, tries_once: bool) -> CutStored | None:
-        """None if no step runs any more, or another order has come. With `tries_once`, also if it cannot be saved.
+    async def _cut_step(self, order: TakeCut) -> CutStored | None:
+        """None if no step runs any more, or another order has come.
 
         The job may have chosen restart files because no image can hold its processes, so that is never its fault.
         """
@@ -159,8 +159,6 @@ class Checkpoints:
                 capture = await cutter.capture(of_step=True, copy_to=order.copy_to, urgency=order.urgency)
             except CannotCut as error:
                 log.warning("the step cannot be checkpointed: %s", error)
-                if tries_once:
-                    break
                 await self._changes.until(lambda: not cutter.may_cut_step or self._waiting() is not order, wait_s)
                 wait_s = min(2 * wait_s, TRIAL_AGAIN_S)
             else:

@@ -18,7 +18,7 @@ from towline.pilot.node.cut import site_to_write
 from towline.pilot.node.incarnation import FABRIC, FILES
 from towline.protocol import gang
 from towline.protocol.base import Endpoint, Refusal
-from towline.protocol.jobs import Stored
+from towline.protocol.jobs import WRITABLE_VARIABLE, Stored
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Phase, Snapshot
 from towline.protocol.store import Hold
 from towline.protocol.transfers import Urgency
@@ -68,8 +68,13 @@ class Cutter:
 
     @property
     def may_cut_step(self) -> bool:
-        """With `--checkpoint files`, `before` and `after` have no restart files, so their processes are saved."""
-        return self._phase != "ranks" and self._gang.launch.level >= 4
+        """With `--checkpoint files`, `before` and `after` have no restart files, so their processes are saved.
+
+        Not if they may write outside the directory: those files would stay behind, and a step that begins again makes
+        them anew.
+        """
+        launch = self._gang.launch
+        return self._phase != "ranks" and launch.level >= 4 and not launch.spec.env.get(WRITABLE_VARIABLE)
 
     def start_afresh(self) -> None:
         """The next capture builds on no earlier cut."""
