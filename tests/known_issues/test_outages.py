@@ -7,6 +7,8 @@ import subprocess
 import time
 
 from tests.known_issues.runner import known_issue
+from tests.simulation.breach import Breach
+from tests.simulation.world import World
 from tests.support.full_store import chunks_worth_after_a_collection
 from tests.support.lab import site, trace, wait_until
 from tests.support.scene import Scene
@@ -128,3 +130,14 @@ def test_a_full_site_gives_up_its_copy_of_inputs_that_two_other_sites_hold():
 @known_issue("full-store-keeps-thin-packs")
 def test_a_full_store_with_nothing_else_to_delete_frees_the_unneeded_part_of_a_pack(tmp_path):
     return asyncio.run(chunks_worth_after_a_collection(tmp_path, keeps_second=True)) == 5
+
+
+@known_issue("missing-last-files-keep-garbage")
+def test_the_stores_keep_nothing_for_an_ended_job_whose_last_files_are_gone():
+    try:
+        World(920097).run()
+    except Breach as breach:
+        if "chunks that nothing needs" in str(breach):
+            return False
+        raise
+    return True
