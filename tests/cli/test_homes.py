@@ -6,6 +6,7 @@ import math
 import os
 import stat
 import subprocess
+import sys
 import tempfile
 from unittest import mock
 
@@ -152,6 +153,29 @@ def test_an_interrupt_before_the_temporary_daemons_start_leaves_nothing(tmp_path
     with pytest.raises(KeyboardInterrupt), embedded.temporary_deployment(1):
         pass
     assert not list(tmp_path.iterdir())
+
+
+STOPPED_AT_FIRST_FILE = """
+import os, signal
+from towline.cli.main import main
+plain_open = os.open
+def open_and_stop(path, *rest, **options):
+    fd = plain_open(path, *rest, **options)
+    if os.fsdecode(path).startswith(os.environ["TMPDIR"]):
+        os.open = plain_open
+        signal.raise_signal(signal.SIGTERM)
+    return fd
+os.open = open_and_stop
+main()
+"""
+
+
+def test_a_signal_while_python_tries_the_temporary_directory_leaves_nothing(towline, tmp_path):
+    (scratch := tmp_path / "scratch").mkdir()
+    command = [sys.executable, "-c", STOPPED_AT_FIRST_FILE, "run", "-n", "1", "true"]
+    env = {**towline.env, "TMPDIR": str(scratch)}
+    assert b"Aborted" in subprocess.run(command, cwd=towline.cwd, env=env, input=b"", capture_output=True).stderr
+    assert not list(scratch.iterdir())
 
 
 @pytest.mark.parametrize("message", ["list one, or at least three", "share the `path`", "take out its `agents`"])

@@ -47,6 +47,10 @@ def interrupt_on_signals() -> None:
     """Until there are jobs to attend, every signal that stops `run` acts as Ctrl-C, which withdraws the submission."""
     for number in _heeded(_STOPPING):
         signal.signal(number, signal.default_int_handler)
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, _STOPPING)
+    with contextlib.suppress(OSError):  # whatever needs the directory reports that there is none
+        tempfile.gettempdir()  # its first call writes a file to try the directory, which an interrupt would leave
+    signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
 class Attendant:
