@@ -18,7 +18,7 @@ from tests.support.scenario import build_drift, compile_into, files_of, stock_ru
 from tests.upgrade.batch_queue import BatchQueue
 from towline import lab as labs
 
-RELEASED_COMMITS = ["e28670a", "7f5d46f", "2590d9e", "1ec0376"]
+RELEASED_COMMITS = ["e28670a", "7f5d46f", "2590d9e", "1ec0376", "56bc6a6"]
 ROOT = Path(__file__).parents[2]
 SUMS = Path(__file__).with_name("programs") / "sums.c"
 
