@@ -159,6 +159,19 @@ def test_a_file_that_the_job_would_have_removed_has_only_its_rows(towline):
     return (towline.cwd / "log").read_text() == "2\n"
 
 
+@known_issue("rerun-keeps-first-trys-rows")
+def test_a_reruns_rows_replace_its_first_trys_in_a_table_that_others_share(towline):
+    towline("submit", "-n", 1, "--", "sh", "-c", "echo row >> log")
+    towline("wait", 1)
+    towline("fetch", 1, ".")
+    with (towline.cwd / "log").open("a") as log:
+        log.write("other\n")
+    towline("rerun", 1)
+    towline("wait", 2)
+    towline("fetch", 2, ".")
+    return sorted((towline.cwd / "log").read_text().split()) == ["other", "row"]
+
+
 @known_issue("key-ignores-new-file-beside-script")
 def test_a_new_file_in_a_folder_that_the_job_lists_is_no_repeat(towline, tmp_path):
     (tmp_path / "code").mkdir()
