@@ -8,6 +8,6 @@ What was left of [shm-file-is-removed-twice](shm-file-is-removed-twice.md), foun
 since a restored `rm` would find nothing, and the task would be done by nobody.
 
 **Rejected.** Refusing `rm` fails scripts that tidy up with a glob ([shm-glob-fails-the-job](shm-glob-fails-the-job.md)). Passing on `rm -f` too would let
-`rm -f /dev/shm/stage.*` on a fast node take the file that a slow one still needs, in a script that is sound with one rank a node. It claims nothing.
+`rm -f /dev/shm/stage.*` on a fast node take the file that a slow one still needs, in a script that is sound with one rank a node. For what `rm -f` does, see [forced-rm-leaves-shm-file-to-its-maker](forced-rm-leaves-shm-file-to-its-maker.md).
 
 **Test.** `tests/files/test_refusals.py`, `test_only_one_rm_of_another_nodes_file_in_shared_memory_succeeds`.

@@ -161,7 +161,8 @@ long run_removal(struct call *call, long (*handler)(struct call *));
 long change_name_outside(struct call *call, int at, const char *path);
 long open_outside(struct call *call, const char *path, const struct stat *status);
 long on_opened(struct call *);
-long open_elsewhere(struct call *call, const struct stat *directory), try_elsewhere(struct call *call);
+long open_elsewhere(struct call *call, const struct stat *directory, int64_t sought), try_elsewhere(struct call *call);
+int is_unlisted(const char *name);
 /* After a call has found nothing at an absolute path. */
 void note_not_found(const char *path);
 /* identities.c. Sets `found` to the entry of a file outside, or to null if it has none. Returns 0 or a verdict. */

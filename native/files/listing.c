@@ -64,12 +64,14 @@ static long add_names(int fd, struct listing **listing) {
     }
 }
 
-/* `more` is a second directory, or negative. Its `.` and `..` are left out. */
+/* `more` has the stand-ins for /dev/shm, or is negative. Its `.` and `..` are left out, and so are unlisted names. */
 static long read_names(int fd, long more, struct listing **listing) {
     if (*listing) (*listing)->names_bytes = (*listing)->count = (*listing)->next = 0;
     long error = add_names(fd, listing);
     if (error || more < 0) return error;
-    long offset = (*listing)->names_bytes;
+    long offset = 0;
+    for (; offset < (*listing)->names_bytes; offset += name_at(*listing, offset)->d_reclen)
+        if (is_unlisted(name_at(*listing, offset)->d_name)) *name_at(*listing, offset)->d_name = 0;
     error = add_names(more, listing);
     for (; offset < (*listing)->names_bytes; offset += name_at(*listing, offset)->d_reclen)
         if (name_at(*listing, offset)->d_type == DT_DIR) *name_at(*listing, offset)->d_name = 0;
@@ -125,7 +127,7 @@ long on_list(struct call *call) {
     if (result || !directory) return result ?: PASS;
     int64_t position = SYS(lseek, fd, 0, SEEK_CUR);
     if (position < 0 || position >= AT_END) return position < 0 ? position : 0;
-    long more = directory->flags & OUTSIDE && directory->flags & UNLOCKED ? open_elsewhere(call, &status) : PASS;
+    long more = directory->flags & OUTSIDE && directory->flags & UNLOCKED ? open_elsewhere(call, &status, 0) : PASS;
     if (more == ASK) return ASK;
     if (!(directory->flags & OUTSIDE)) {
         note_read(directory, fd);

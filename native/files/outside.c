@@ -48,14 +48,21 @@ void note_not_found(const char *path) {
 /* ---- the files that ranks on other nodes have made in /dev/shm: see pilot/files/shared_memory.py ---- */
 
 #define ELSEWHERE "/proc/self/fd/1023/elsewhere"
+#define UNLISTED "/proc/self/fd/1023/unlisted"
 
-/* Opens the directory that stands in for them, if `directory` is /dev/shm. Returns PASS if not, or a verdict. */
-long open_elsewhere(struct call *call, const struct stat *directory) {
+int is_unlisted(const char *name) {
+    char mark[sizeof UNLISTED + 1 + NAME_MAX] = UNLISTED "/";
+    return !SYS(access, strcat(mark, name), F_OK);
+}
+
+/* Opens the directory that stands in for them, if `directory` is /dev/shm. Returns PASS if not, or a verdict.
+ * `sought` is the inode of the stand-in that the call names, or 0. */
+long open_elsewhere(struct call *call, const struct stat *directory, int64_t sought) {
     struct stat memory;
     if (file_table->alone || shim_level() < 3 || SYS(stat, "/dev/shm", &memory)) return PASS;
     if (memory.st_dev != directory->st_dev || memory.st_ino != directory->st_ino) return PASS;
     if (call->number != SYS_unlinkat &&
-        consent_for_path(call, (struct request){NOT_IN_MEMORY}, AT_FDCWD, "/dev/shm") == ASK)
+        consent_for_path(call, (struct request){NOT_IN_MEMORY, .to = -sought}, AT_FDCWD, "/dev/shm") == ASK)
         return ASK;
     long fd = SYS(open, ELSEWHERE, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     return fd < 0 ? PASS : fd;
@@ -68,13 +75,13 @@ long try_elsewhere(struct call *call) {
     long *a = call->arg, at = has_at ? a[0] : AT_FDCWD;
     const char *path = (char *)a[has_at], *name = path;
     char stand_in[sizeof ELSEWHERE + 1 + NAME_MAX] = ELSEWHERE "/";
-    struct stat directory;
+    struct stat directory, status;
     if (file_table->alone || !path) return -ENOENT;
     if (!strncmp(path, "/dev/shm/", strlen("/dev/shm/"))) name += strlen("/dev/shm/");
-    if (!*name || strchr(name, '/') || strlen(name) > NAME_MAX || SYS(access, strcat(stand_in, name), F_OK) ||
+    if (!*name || strchr(name, '/') || strlen(name) > NAME_MAX || SYS(stat, strcat(stand_in, name), &status) ||
         SYS(newfstatat, at, name == path ? "." : "/dev/shm", &directory, 0))
         return -ENOENT;
-    long fd = open_elsewhere(call, &directory);
+    long fd = open_elsewhere(call, &directory, status.st_ino);
     if (fd < 0) return fd == ASK ? ASK : -ENOENT;
     SYS(close, fd);
     struct request request = {shim_level() >= 4 ? REMOVE_ELSEWHERE : NOT_IN_MEMORY, .detail = OUTSIDE_NAME};

@@ -315,6 +315,16 @@ async def test_a_name_that_a_listing_of_shared_memory_has_shown_can_be_removed_a
     assert await b.shell(f"rm {name} || echo missed") == "" and removed
 
 
+async def test_a_move_forgets_neither_a_test_before_rm_f_nor_a_name_that_it_has_unlisted(job, monkeypatch):
+    _, b, c = await job.start(3)
+    await show_other_nodes_file(job, b, monkeypatch)
+    name = await show_other_nodes_file(job, c, monkeypatch)
+    await c.shell(f"[ -e {name} ]")
+    await b.shell(f"rm -f {name}")
+    await job.start(3, await job.cut())
+    assert job.spaces[0]._shared_memory.unlisted == job.spaces[2]._shared_memory.tested == [name[9:].encode()]
+
+
 async def show_other_nodes_file(job, rank, monkeypatch):
     name, getsize = f"/dev/shm/ticket-{job.path.name}-{os.getpid()}", os.path.getsize
     monkeypatch.setattr(job.spaces[0]._shared_memory._objects, "made", lambda: [(b"", name.encode())])

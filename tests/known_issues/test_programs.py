@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.end_to_end.test_libraries import build_with_own_zlib
+from tests.end_to_end.test_shared_memory import printed_in_turns
 from tests.known_issues.runner import known_issue
 from tests.other_mpis.installations import MPIS
 from tests.support.lab import site, trace, wait_until
@@ -127,6 +128,12 @@ def test_a_logical_accumulate_takes_a_real_type(two_sites, tmp_path):
 @known_issue("comm-join-fails-across-sites")
 def test_ranks_at_two_sites_join_through_a_socket(two_sites, tmp_path):
     return prints_right(two_sites(), tmp_path / "in", "join.c")
+
+
+@known_issue("forced-rm-leaves-shm-file-to-its-maker")
+def test_a_file_in_shared_memory_is_gone_for_its_maker_after_a_blind_rm_f(tmp_path):
+    turns = "touch /dev/shm/task", "rm -f /dev/shm/tas?", "[ -e /dev/shm/task ] || echo gone"
+    return printed_in_turns(tmp_path, *turns) == ["gone"]
 
 
 @known_issue("stop-file-is-never-seen")

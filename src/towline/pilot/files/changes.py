@@ -125,7 +125,10 @@ class SoughtInMemory(_Change):
 
 
 class RemovedInMemory(_Change):
-    """A process on the node `asker` wants this file in /dev/shm removed, or as an answer, it has been. `id` is 0."""
+    """A process on the node `asker` wants this file in /dev/shm removed, or as an answer, it has been. `id` is 0.
+
+    An answer to the node -1 takes the name out of all listings. Earlier releases ignore it.
+    """
 
     path: bytes
     asker: int

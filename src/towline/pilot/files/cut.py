@@ -258,7 +258,7 @@ class FrozenFiles:
         part.outside = self._outside.fingerprints if self._cuts.leads else {}
         part.outside_ids, part.refused = self._outside.ids, self._outside.refused
         part.stand_ins, part.remarks = (self._stand_ins, self.remarks) if self._cuts.leads else ([], [])
-        part.shown_in_memory = self._outside.shown_in_memory
+        part.shown_in_memory, part.marked_in_memory = self._outside.shown_in_memory, self._outside.marked_in_memory
         part.paths = self._replica.mounts.paths if self._cuts.leads else None
         return part, fresh
 

@@ -18,6 +18,7 @@ from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 _MOST_TO_REMEMBER = MAX_FILES // 2
 _NO_FILE = 2  # RANK_GIVEN_NO_FILE in native/files/call.h
 _OUTSIDE_NAME, _OUTSIDE_PERHAPS, _OUTSIDE_NAMELESS = 1, 2, 3
+_SURVEYORS = {b"du", b"find", b"ls", b"rm"}  # they `stat` whatever a listing or a glob has given them
 _FORCE = re.compile(rb"-[a-zA-Z]*f[a-zA-Z]*|--force")
 
 
@@ -44,16 +45,20 @@ class OutsideRequests:
     async def _not_in_memory(self, request: Request) -> int:
         if (path := _path_of(request)) == SHARED_MEMORY_DIR:
             await self._memory.list_elsewhere()
+            if request.end < 0 and _SURVEYORS.isdisjoint(program_names(request.thread)):
+                self._memory.note_tested(-request.end)
         elif b"rm" not in program_names(request.thread):  # which only tidies up, and may remove a stand-in
             await self._memory.on_not_found(path)
             return -errno.ENOENT
         return int(self._header.epoch)
 
     async def _remove_elsewhere(self, request: Request) -> int:
-        """`rm -f` claims nothing, since it always succeeds. It must not take a file that another node still uses."""
-        if b"rm" not in program_names(request.thread) or any(map(_FORCE.fullmatch, command_words(request.thread))):
+        if b"rm" not in program_names(request.thread):
             return await self._not_in_memory(request)
-        is_removed = await self._memory.remove_elsewhere(_path_of(request), request.thread)
+        if any(map(_FORCE.fullmatch, words := command_words(request.thread)[1:])):
+            is_removed = await self._memory.remove_by_force(_path_of(request), request.thread, words)
+        else:
+            is_removed = await self._memory.remove_elsewhere(_path_of(request), request.thread)
         return int(self._header.epoch) if is_removed else -errno.ENOENT
 
     async def _write(self, request: Request) -> int:
@@ -76,6 +81,8 @@ class OutsideRequests:
             self._memory.note_changed(path)
         elif not self._outside.is_one_ranks(path):
             await self._remember(path, WRITABLE)
+        elif certain and request.given_path:  # on one machine, this would have made a removed file again
+            self._memory.list_again(path)
         return int(self._header.epoch)
 
     async def _read(self, request: Request) -> int:

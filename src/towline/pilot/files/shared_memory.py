@@ -5,6 +5,10 @@ nothing, so it is given some time for that. No cut is taken meanwhile.
 
 A process that lists /dev/shm is shown such files too, by way of empty ones of their size in the run directory. If
 it removes one, the maker's node removes the real file and says so, so that only one of several ranks succeeds.
+
+`rm -f` cannot fail, so a script either relies on what it has seen before, or tidies up as if it had its node to itself.
+After a test of the name, it is like `rm`. Otherwise the name leaves all listings, but its maker can still use the file.
+If it names a file of its own node too, it tidies up, and the other nodes notice nothing.
 """
 
 import asyncio
@@ -23,20 +27,23 @@ from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, NodeObjects
 
 PATIENCE_S = 60.0
 _MOST_NAMES = 10_000
-_ELSEWHERE = "elsewhere"  # in native/files/outside.c
+_ELSEWHERE, _UNLISTED = "elsewhere", "unlisted"  # in native/files/outside.c
+_NO_NODE = -1
 
 
 class SharedMemory:
     def __init__(self, context: NodeContext, outside: Outside, exchange: Exchange, tasks: Tasks) -> None:
         self._fail, self._outside, self._exchange, self._tasks = context.fail, outside, exchange, tasks
         self._objects = NodeObjects(context.run_dir)
-        self._elsewhere = context.run_dir / _ELSEWHERE
+        self._elsewhere, self._unlisted = context.run_dir / _ELSEWHERE, context.run_dir / _UNLISTED
         self._listing = asyncio.Lock()
         self._listed: dict[bytes, SoughtInMemory] | None = None  # the other nodes' files, while they are asked for
         self._shown: set[str] = set()
+        self._tested: set[str] = set()  # those of `_shown` that a process has then found by name
         self._sought: set[bytes] = set()
         self._missed: set[bytes] = set()
         self._own: dict[bytes, int] = {}  # when this node's ranks last made or removed each name
+        self._only_hidden: set[bytes] = set()  # those of `_own` where that was the removal of a stand-in
         self._removing: list[tuple[bytes, int]] = []  # paths and threads, until the other nodes have answered
         self._removers: dict[bytes, int] = {}  # the thread for which each was removed, until that removes the stand-in
 
@@ -44,6 +51,20 @@ class SharedMemory:
     def shown(self) -> list[bytes]:
         """The names that a process may have got from a listing, and may still use after a move."""
         return [os.fsencode(name) for name in self._shown if (self._elsewhere / name).exists()]
+
+    @property
+    def tested(self) -> list[bytes]:
+        return list(map(os.fsencode, self._tested & self._shown))
+
+    @property
+    def unlisted(self) -> list[bytes]:
+        """This node's files that `rm -f` on another has taken out of the listings."""
+        return os.listdir(bytes(self._unlisted)) if self._unlisted.exists() else []
+
+    def inherit_marks(self, tested: Sequence[bytes], unlisted: Sequence[bytes]) -> None:
+        self._tested.update(map(os.fsdecode, tested))
+        for name in unlisted:
+            self._unlist(name)
 
     def inherit(self, shown: Sequence[bytes]) -> None:
         """Any use of a stand-in asks the other nodes, so one whose file is gone does no harm."""
@@ -56,8 +77,26 @@ class SharedMemory:
         if self._outside.is_one_ranks(path):
             self._own[path] = time_ns or time.time_ns()
             self._missed.discard(path)
+            self._only_hidden.add(path) if time_ns else self._only_hidden.discard(path)
+            self.list_again(path)
             if len(self._own) > _MOST_NAMES:
-                del self._own[next(iter(self._own))]
+                del self._own[oldest := next(iter(self._own))]
+                self._only_hidden.discard(oldest)
+
+    def list_again(self, path: bytes) -> None:
+        self._unlisted_mark(path).unlink(missing_ok=True)
+
+    def _unlist(self, path: bytes) -> None:
+        self._unlisted.mkdir(exist_ok=True)
+        self._unlisted_mark(path).touch()
+
+    def _unlisted_mark(self, path: bytes) -> Path:
+        return self._unlisted / os.fsdecode(os.path.basename(path))
+
+    def note_tested(self, inode: int) -> None:
+        """A process has looked by name for the stand-in with this inode."""
+        with os.scandir(self._elsewhere) as stand_ins:
+            self._tested.update(each.name for each in stand_ins if each.inode() == inode)
 
     async def on_not_found(self, path: bytes) -> None:
         """Returns once every other node has said whether it has the file."""
@@ -84,11 +123,24 @@ class SharedMemory:
             shown = (path for path in newer if path not in self._removers and not os.path.lexists(path))
             sizes = {os.fsdecode(os.path.basename(path)): listed[path].size_bytes for path in shown}
             gone, self._shown = self._shown - sizes.keys(), set(sizes)
+            self._tested &= self._shown
             for name in gone:
                 (self._elsewhere / name).unlink(missing_ok=True)
             for name, size_bytes in sizes.items():
                 with (self._elsewhere / name).open("ab") as file:
                     file.truncate(size_bytes)
+
+    async def remove_by_force(self, path: bytes, thread: int, words: Sequence[bytes]) -> bool:
+        """As `remove_elsewhere`, for an `rm -f` with these arguments."""
+        others = {os.path.join(SHARED_MEMORY_DIR, word) for word in words} - {path}
+        own = (self._own.keys() - self._only_hidden) | {made for _, made in self._objects.made()}
+        if not own.isdisjoint(others):
+            return True
+        if self._stand_in(path).name in self._tested or path in self._removers:
+            return await self.remove_elsewhere(path, thread)
+        self._exchange.flush(RemovedInMemory(0, path, _NO_NODE, is_answer=True))
+        await self._exchange.settle()
+        return True
 
     async def remove_elsewhere(self, path: bytes, thread: int) -> bool:
         """Whether the thread may remove the stand-in. One that has missed the answer asks again, and gets the same."""
@@ -110,10 +162,13 @@ class SharedMemory:
         if change.is_answer and change.asker == self._exchange.node:
             self._removers[path] = self._removing[0][1]  # the lock is taken in that order
             self._shown.discard(self._stand_in(path).name)
+        elif change.asker == _NO_NODE and any(path == made for _, made in self._objects.made()):
+            self._unlist(path)
         elif not change.is_answer and any(path == made for _, made in self._objects.made()):
             with contextlib.suppress(OSError):  # a rank here was first
                 os.unlink(path)
                 self._own.pop(path, None)
+                self.list_again(path)
                 self._exchange.flush(RemovedInMemory(0, path, change.asker, is_answer=True))
 
     def _stand_in(self, path: bytes) -> Path:
@@ -132,7 +187,7 @@ class SharedMemory:
     def _answers(self) -> Iterator[SoughtInMemory]:
         for _, path in self._objects.made():
             with contextlib.suppress(OSError):  # removed meanwhile
-                if self._outside.is_one_ranks(path):
+                if self._outside.is_one_ranks(path) and not self._unlisted_mark(path).exists():
                     yield SoughtInMemory(0, path, True, os.path.getsize(path), made_ns=self._own.get(path, 0))
 
     def on_change(self, change: SoughtInMemory) -> None:

@@ -86,6 +86,7 @@ class Part(Versioned):
     stand_ins: list[int] = []  # this and the next are as in `Model`
     remarks: list[str] = []
     shown_in_memory: list[tuple[list[int], list[bytes]]] = []  # a node's ranks, and its `SharedMemory.shown`
+    marked_in_memory: list[tuple[list[int], list[bytes], list[bytes]]] = []  # likewise its `tested` and `unlisted`
 
 
 Listing = list[tuple[int, Entry, History]]
@@ -99,6 +100,7 @@ class OutsideFacts:
     ids: dict[bytes, int] = field(default_factory=dict)
     refused: list[bytes] = field(default_factory=list)
     shown_in_memory: list[tuple[list[int], list[bytes]]] = field(default_factory=list)
+    marked_in_memory: list[tuple[list[int], list[bytes], list[bytes]]] = field(default_factory=list)
 
 
 @dataclass
@@ -162,6 +164,7 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     outside_ids = {path: file_id for part in parts for path, file_id in part.outside_ids.items()}
     shown_in_memory = [each for part in parts for each in part.shown_in_memory]
     outside = OutsideFacts(lead.outside, outside_ids, lead.refused, shown_in_memory)
+    outside.marked_in_memory = [each for part in parts for each in part.marked_in_memory]
     saved = SavedFiles(
         listing, lead.paths, lead.rewritten, outside, lead.earlier, chunk_bytes, cleared, lead.emptied, lead.reserved
     )

@@ -139,6 +139,9 @@ class Workspace:
         self._outside.refused += files.outside.refused
         for ranks, shown in files.outside.shown_in_memory:
             self._shared_memory.inherit(() if set(ranks).isdisjoint(self._ranks) else shown)
+        for ranks, tested, unlisted in files.outside.marked_in_memory:
+            if not set(ranks).isdisjoint(self._ranks):
+                self._shared_memory.inherit_marks(tested, unlisted)
         own = (context.run_dir, context.data_dir, context.cache_dir, NATIVE_DIR)
         self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, files, own)
         try:
@@ -347,6 +350,8 @@ class Workspace:
             self._cuts.earlier.excused = self._markers.excused
         outside = OutsideFacts(self._inputs.fingerprints, self._identities.exceptions(), self._outside.refused)
         outside.shown_in_memory = [(self._ranks, shown)] if (shown := self._shared_memory.shown) else []
+        if any(marks := (self._shared_memory.tested, self._shared_memory.unlisted)):
+            outside.marked_in_memory = [(self._ranks, *marks)]
         return self._cuts.freeze(self._unlinked.unwanted(), outside, ends_set=not self.is_imaged)
 
     def thaw(self) -> None:
