@@ -4,7 +4,17 @@ Found by the simulation, in 4 of 400 new seeds: 920097, 920135, 920270 and 92039
 All four pass before the fix of [unmounted-store-deletes-failed-jobs-files](unmounted-store-deletes-failed-jobs-files.md).
 
 **Open, as that fix's price.** Such files stay listed in case their disk comes back, so what is left of them is kept, and a missing manifest may have named any older chunk.
-The checker allows that for a checkpoint or an output that has counted, and not for these. It was left as strict as it is. Letting them go after a time would be
-a timer that deletes an only copy. No fix was tried.
+A checkpoint or an output that has counted is treated in the same way, and `towline sites` names the job to remove.
 
-**Test.** `tests/known_issues/test_outages.py`. It rests on its seed.
+**The checker was wrong, and is replaced.** It called the surviving part of such files garbage. With one of a site's two disks unmounted for 3,000 s, it said
+"b keeps 4 chunks that nothing needs", and once the disk was back the job got its files from three of them. No daemon can tell that disk from a wiped one, so
+any system that met the old check would lose the files. The check now treats them as it treats a missing checkpoint, but only if a fault has really destroyed them and
+the coordinator has said so. It also fails if an ended job's last files are neither destroyed nor its output.
+
+| Option, judged by reading | Why not |
+|---|---|
+| Let them go after a time | A timer would delete an only copy. |
+| Let them go unless a disk has been replaced | A bucket's 404s and a `chunks` folder that is put back change no disk's identity. A wiped disk would keep the garbage all the same. |
+| Spare chunks only at the sites that wrote the files | Three of the four seeds have their garbage there. |
+
+**Tests.** `test_what_is_left_of_missing_last_files_...` in `tests/coordinator/test_storage_upkeep.py`, and for what is open `tests/known_issues/test_outages.py`.

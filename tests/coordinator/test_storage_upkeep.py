@@ -8,7 +8,7 @@ import pytest
 from tests.simulation import stores
 from tests.simulation.fencing import Fencing
 from tests.simulation.users import Wish
-from tests.simulation.world import TIMING
+from tests.simulation.world import CALM_S, TIMING
 from tests.support.scene import Scene
 from towline.protocol import api
 from towline.protocol.base import Refusal
@@ -166,6 +166,21 @@ def test_last_files_with_one_copy_are_found_again_when_their_disks_come_back(fai
     mount()
     scene.until(lambda: scene.record(job).output == root)
     assert not scene.record(job).work_lost and "destroyed" not in scene.record(job).reason
+
+
+def test_what_is_left_of_missing_last_files_is_kept_however_long_one_of_their_disks_is_away():
+    scene = Scene("ab", compute="b")
+    job = scene.cancel_with_one_copy()
+    root = scene.record(job).ending.root
+    index = scene.stores.servers["b"].index(*scene.servers_with(root))
+    mount = unmount(scene, "b", slice(index, index + 1))
+    scene.faults.strike("storage_full", "a", 0)
+    left = scene.stores.chunks_at("b").intersection(scene.stores.contents[root].chunks)
+    scene.wait(CALM_S)
+    assert left and left <= scene.stores.chunks_at("b") and "destroyed" in scene.story(job)
+    mount()
+    scene.until(lambda: scene.record(job).output == root)
+    scene.settle()
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("TOWLINE_DISK_SEEDS", 6))))

@@ -7,8 +7,6 @@ import subprocess
 import time
 
 from tests.known_issues.runner import known_issue
-from tests.simulation.breach import Breach
-from tests.simulation.world import World
 from tests.support.full_store import chunks_worth_after_a_collection
 from tests.support.lab import site, trace, wait_until
 from tests.support.scene import Scene
@@ -134,10 +132,14 @@ def test_a_full_store_with_nothing_else_to_delete_frees_the_unneeded_part_of_a_p
 
 @known_issue("missing-last-files-keep-garbage")
 def test_the_stores_keep_nothing_for_an_ended_job_whose_last_files_are_gone():
-    try:
-        World(920097).run()
-    except Breach as breach:
-        if "chunks that nothing needs" in str(breach):
-            return False
-        raise
-    return True
+    scene = Scene("ab", compute="b")
+    other = scene.submit(steps=10_000, checkpoint_every_s=10)
+    scene.until_checkpoints(other, 2)
+    scene.ask(api.Steer(action="hold", ids=[other]))
+    scene.destroy(scene.record(job := scene.cancel_with_one_copy()).ending.root)
+    scene.faults.strike("storage_full", "a", 0)
+    scene.until(lambda: scene.record(job).outcome)
+    older, _ = scene.record(other).kept
+    scene.users[0].cancel(other)
+    scene.wait(500)
+    return not scene.servers_with(older.root)

@@ -149,7 +149,13 @@ class Checker:
             whole = sum(stores.is_whole(root, site) for site in stores.servers)
             if whole < self._world.deployment.copies and not self._stores.was_destroyed(root):
                 return f"data of job {job} has {whole} whole copies"
-        roots = (root for _, root in self._commits.history.needed())
+        roots = [root for _, root in self._commits.history.needed()]
+        for job in self.jobs.values():
+            if job.ending and job.ending.root:  # no daemon can tell a destroyed disk from one that will come back
+                if not (job.ending.is_missing and stores.was_destroyed(job.ending.root)):
+                    return f"the last files of job {job.id} are neither its output nor known to be destroyed"
+                roots.append(job.ending.root)
+                needed.update(stores.contents[job.ending.root].chunks)
         may_name_anything = any(stores.vanished.intersection(stores.contents[root].manifests) for root in roots)
         for site, servers in stores.servers.items():
             spared = {chunk for server in servers if may_name_anything for chunk in server.disk.spared()}

@@ -95,6 +95,15 @@ class Scene(World):
     def until_checkpoints(self, job, count):
         self.until(lambda: len(self.record(job).checkpoints) >= count)
 
+    def cancel_with_one_copy(self):
+        """Returns a job whose last files wait for room at `a`."""
+        job = self.submit(ranks=4, steps=500, checkpoint_every_s=1000)
+        self.until(lambda: any(gang.launch.incarnation.job == job and gang.steps >= 10 for gang in self.gangs))
+        self.faults.strike("storage_full", "a", 1000)
+        self.users[-1].cancel(job)
+        self.until(lambda: self.record(job).ending)
+        return job
+
     def site_of(self, job):
         return self.record(job).run.nodes[0].endpoint.site
 
