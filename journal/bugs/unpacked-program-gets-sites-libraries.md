@@ -1,15 +1,24 @@
-# A program that a job unpacks below `TOWLINE_WRITABLE` runs on the site's libraries
+# A program that a job unpacked below `TOWLINE_WRITABLE` ran on the site's libraries
 
-Open. Found by a model that tried to break the fix of [program-in-tmpdir-gets-sites-libraries](program-in-tmpdir-gets-sites-libraries.md). The same holds for
-one that the job builds there, or moves there from its directory.
+Found by a model that tried to break the fix of [program-in-tmpdir-gets-sites-libraries](program-in-tmpdir-gets-sites-libraries.md). The same held for
+one that the job built there, or moved there from its directory.
 
 **Cause.** That variable also leaves a site's own software to the site, so the place does not say whose a program is.
 
 | Option | Result |
 |---|---|
-| Compare it with the job's executable files | Built and kept. It covers `cp`, the usual case, but needs the original. |
-| Take every program there for the job's | Not built: a site's installation would get the submitter's libraries. |
-| Note on the node what the job writes there | Not built: on a shared disk, other nodes and later incarnations would decide otherwise, so ranks would differ. Sharing the notes needs a new message and a field in each cut. |
-| Take a file that is newer than the job for its own | Not built: it compares two machines' clocks to within a second. |
+| Compare it with the job's executable files | Kept. It covers `cp`, but needs the original. |
+| Note what the job writes there | Kept (`pilot/files/written_outside.py`). All nodes and each cut get the first and the latest 10,000 names. A folder that the job makes stands for all in it. |
+| Follow its run path | Built and undone. A site's build can name a folder of the bundle too, as in the test of the first option. |
+| Take every program there for the job's, or fail at each unknown one | Not built: a site's installation would get the submitter's libraries, or stop running. |
+| Take a file that is newer than the job for its own | Not built: it compares two machines' clocks, and a pilot's `setup` may install the site's software. |
 
-**Test.** `test_a_program_that_is_unpacked_in_a_writable_directory_has_the_jobs_libraries` in `tests/known_issues/test_programs.py`.
+The notes ride on a message that earlier releases ignore, since a new kind would need a new protocol level. An answer about a program there is no longer kept for
+later starts, as the job may replace the file.
+
+**Cost.** Each start of a site's program there asks the proxy, and the first on a node takes a round trip. A site's program that the job copies there is now the job's, as in `$TMPDIR`.
+
+**Open** for a program whose writing left no note: that of another job, of a static tool, or of an incarnation that was lost before its next cut.
+Nothing tells it from a site's installation.
+
+**Tests.** `tests/end_to_end/test_libraries.py` and `tests/files/test_refusals.py`; `tests/known_issues/test_programs.py` for what is open.

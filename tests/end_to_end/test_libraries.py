@@ -235,6 +235,25 @@ def test_a_copy_in_a_writable_directory_is_told_from_a_sites_program(lab, run, t
     assert run("--env", f"TOWLINE_WRITABLE={place}", "--", "./go").split()[:3] == ["brought", "mine", "site"]
 
 
+def pack_with_own_zlib(top):
+    """The program has no run path, so nothing in it says whose it is."""
+    build_with_own_zlib(top)
+    build(top, "in/model", WHOSE, str(top / "stack/lib/libz.so.1"))
+    subprocess.run(["tar", "czf", "model.tgz", "--remove-files", "model"], cwd=top / "in", check=True)
+    return ["--software", "mine", "--bring", top / "stack", "--env", f"LD_LIBRARY_PATH={top}/stack/lib"]
+
+
+def test_a_program_that_is_unpacked_in_a_writable_directory_is_the_jobs(lab, run, top):
+    options = pack_with_own_zlib(top)
+    (place := lab.shared / top.name).mkdir()
+    subprocess.run(["tar", "xf", top / "in/model.tgz"], cwd=place, check=True)
+    steps = ["chmod +x $d/model; $d/model", "tar xf model.tgz -C $d; $d/model"]
+    steps += ["mkdir $d/draft; tar xf model.tgz -C $d/draft; mv $d/draft $d/bin; $d/bin/model"]
+    options += ["--env", f"TOWLINE_WRITABLE={place}"]
+    printed = run(*options, "--", "sh", "-ec", ";".join(["d=$(printenv TOWLINE_WRITABLE)", *steps]))
+    assert printed.startswith("site ") and printed.splitlines()[1:] == ["brought mine"] * 2
+
+
 def test_a_program_that_needs_a_newer_glibc_than_the_jobs_runs_on_the_sites(run, top):
     write(top, {"versions": "GLIBC_2.999 { zlibVersion; };"})
     build_with_own_zlib(top, f"-Wl,--version-script,{top}/versions")

@@ -333,6 +333,18 @@ async def show_other_nodes_file(job, rank, monkeypatch):
     return name
 
 
+async def test_all_nodes_know_what_the_job_has_written_in_a_named_directory_also_after_a_move(job, tmp_path):
+    (place := tmp_path / "named").mkdir()
+    (place / "sites").touch()
+    settings = {"env": {"TOWLINE_WRITABLE": str(place)}, "delay_s": 0.1}
+    *_, c = await job.start(3, **settings)
+    await c.shell(f"cd {place}; mkdir made; : <> sites; echo > made/tool; echo > tool")
+    for _ in range(2):
+        written = [await job.spaces[1].has_written(bytes(place / name)) for name in ("tool", "made/tool", "sites")]
+        assert written == [True, True, False]
+        await job.start(2, await job.cut(), **settings)
+
+
 async def test_a_cache_outside_is_read_only_for_every_call_and_nothing_is_dropped_there_in_silence(job, tmp_path):
     (cache := tmp_path / ".cache").mkdir()
     a, b = await job.start(2)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.end_to_end.test_libraries import build_with_own_zlib
+from tests.end_to_end.test_libraries import pack_with_own_zlib
 from tests.end_to_end.test_shared_memory import printed_in_turns
 from tests.known_issues.runner import known_issue
 from tests.other_mpis.installations import MPIS
@@ -208,15 +208,11 @@ def test_a_line_between_the_restart_state_and_its_marker_comes_once(two_sites, t
 
 
 @known_issue("unpacked-program-gets-sites-libraries")
-def test_a_program_that_is_unpacked_in_a_writable_directory_has_the_jobs_libraries(start_lab, tmp_path):
+def test_a_program_that_another_job_has_unpacked_has_the_jobs_c_library(start_lab, tmp_path):
     (tmp_path / "in").mkdir()
     (shared := tmp_path / "shared").mkdir()
-    build_with_own_zlib(tmp_path)
-    subprocess.run(["gzip", "model"], cwd=tmp_path / "in", check=True)
-    (tmp_path / "in/model.gz").chmod(0o644)
+    options = [*pack_with_own_zlib(tmp_path), "--env", f"TOWLINE_WRITABLE={shared}", "--", "sh", "-c"]
     lab = start_lab(trace(site("east")), shared=[str(shared)], stores=1)
-    options = ["--software", "mine", "--bring", tmp_path / "stack", "--env", f"TOWLINE_WRITABLE={shared}"]
-    script = f"zcat model.gz > {shared}/model; chmod +x {shared}/model; {shared}/model"
-    return (
-        lab.towline("run", "-n", 1, *options, "--", "sh", "-c", script, cwd=tmp_path / "in").stdout == "brought mine\n"
-    )
+    for script in ("tar xf model.tgz -C $TOWLINE_WRITABLE", "$(printenv TOWLINE_WRITABLE)/model"):
+        done = lab.towline("run", "-n", 1, *options, script, cwd=tmp_path / "in")
+    return done.stdout == "brought mine\n"

@@ -115,13 +115,14 @@ class Semaphore(_Change):
 class SoughtInMemory(_Change):
     """A process on the sender has not found this file in /dev/shm, or as an answer, has made it. `id` is 0.
 
-    The path of /dev/shm itself asks for all such files.
+    The path of /dev/shm itself asks for all such files. The empty path asks for none, so earlier releases ignore it.
     """
 
     path: bytes
     is_answer: bool = False
     size_bytes: int = 0
     made_ns: int = 0
+    written: bytes = b""  # with the empty path: a key of `written_outside.py`
 
 
 class RemovedInMemory(_Change):

@@ -154,6 +154,10 @@ class Outside:
         """Whether the job has said that what happens there does no harm."""
         return (real_path + b"/").startswith(self._writable)
 
+    def is_below_named(self, real_path: bytes) -> bool:
+        """As `is_named`, but neither for such a directory itself nor in the run directory."""
+        return real_path != b"/" and real_path.startswith(self._writable[1:])
+
     def _allows(self, real_path: bytes) -> bool:
         if self.is_named(real_path):
             return True

@@ -13,6 +13,7 @@ from towline.pilot.files.outside_inputs import OutsideInputs
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import ASK_AGAIN, Handlers, Kind, Request
 from towline.pilot.files.shared_memory import SharedMemory
+from towline.pilot.files.written_outside import WrittenOutside
 from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 
 _MOST_TO_REMEMBER = MAX_FILES // 2
@@ -24,9 +25,15 @@ _FORCE = re.compile(rb"-[a-zA-Z]*f[a-zA-Z]*|--force")
 
 class OutsideRequests:
     def __init__(
-        self, replica: Replica, outside: Outside, inputs: OutsideInputs, identities: Identities, memory: SharedMemory
+        self,
+        replica: Replica,
+        outside: Outside,
+        inputs: OutsideInputs,
+        identities: Identities,
+        memory: SharedMemory,
+        written: WrittenOutside,
     ) -> None:
-        self._memory = memory
+        self._memory, self._written = memory, written
         self._replica, self._outside, self._inputs, self._identities = replica, outside, inputs, identities
         self._header = replica.file_table.header
         self.handlers: Handlers = {
@@ -76,6 +83,8 @@ class OutsideRequests:
         rank, is_file = _rank_of(request), request.end != _NO_FILE
         if error := self._outside.judge(path, certain=certain, rank=rank, is_file=is_file, thread=request.thread):
             return -error
+        if certain:
+            self._written.note(path)
         if is_name:
             self._identities.note_changed(path)
             self._memory.note_changed(path)

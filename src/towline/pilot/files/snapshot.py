@@ -87,6 +87,7 @@ class Part(Versioned):
     remarks: list[str] = []
     shown_in_memory: list[tuple[list[int], list[bytes]]] = []  # a node's ranks, and its `SharedMemory.shown`
     marked_in_memory: list[tuple[list[int], list[bytes], list[bytes]]] = []  # likewise its `tested` and `unlisted`
+    written_outside: list[bytes] = []  # as `WrittenOutside.keys`
 
 
 Listing = list[tuple[int, Entry, History]]
@@ -101,6 +102,7 @@ class OutsideFacts:
     refused: list[bytes] = field(default_factory=list)
     shown_in_memory: list[tuple[list[int], list[bytes]]] = field(default_factory=list)
     marked_in_memory: list[tuple[list[int], list[bytes], list[bytes]]] = field(default_factory=list)
+    written: list[bytes] = field(default_factory=list)
 
 
 @dataclass
@@ -163,7 +165,7 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     cleared = {path for part in parts for path in part.cleared}
     outside_ids = {path: file_id for part in parts for path, file_id in part.outside_ids.items()}
     shown_in_memory = [each for part in parts for each in part.shown_in_memory]
-    outside = OutsideFacts(lead.outside, outside_ids, lead.refused, shown_in_memory)
+    outside = OutsideFacts(lead.outside, outside_ids, lead.refused, shown_in_memory, written=lead.written_outside)
     outside.marked_in_memory = [each for part in parts for each in part.marked_in_memory]
     saved = SavedFiles(
         listing, lead.paths, lead.rewritten, outside, lead.earlier, chunk_bytes, cleared, lead.emptied, lead.reserved

@@ -66,6 +66,7 @@ from towline.pilot.files.tracer import Tracer
 from towline.pilot.files.turn_requests import TurnRequests
 from towline.pilot.files.unlinked import Unlinked
 from towline.pilot.files.unobserved import is_code
+from towline.pilot.files.written_outside import WrittenOutside
 from towline.protocol.base import Digest
 from towline.store.tree import Entry
 
@@ -95,6 +96,7 @@ class Workspace:
         exchange = self._exchange = Exchange(context, replica, content, cuts.preserve, tasks)
         self._token = TokenHolder(replica, exchange, tasks)
         self._outside = Outside(context, root, exchange)
+        self._written = WrittenOutside(self._outside, exchange)
         self._identities = Identities(replica, self._outside)
         self._shared_memory = SharedMemory(context, self._outside, exchange, tasks)
         self._locks = Locks(replica, exchange, OutsideLocks(replica, self._identities), tasks)
@@ -117,7 +119,9 @@ class Workspace:
             **Room(replica, cuts, self._unlinked).handlers,
             **self._content_requests.handlers,
             **TurnRequests(file_table, self._token, self._locks, self._deadlocks, self._markers).handlers,
-            **OutsideRequests(replica, self._outside, self._inputs, self._identities, self._shared_memory).handlers,
+            **OutsideRequests(
+                replica, self._outside, self._inputs, self._identities, self._shared_memory, self._written
+            ).handlers,
         }
         guard = Guard(replica, self._outside, self._raw_paths, tracer, self._content_requests.bring, tasks)
         self._requests = Requests(context, replica, exchange, guard, handlers, tasks)
@@ -136,6 +140,7 @@ class Workspace:
         files = await (get_saved(saved, context.reader) if saved else get_inputs(context.launch, context.reader))
         self._inputs.fingerprints |= files.outside.fingerprints
         self._identities.inherit(files.outside.ids)
+        self._written.add(files.outside.written)
         self._outside.refused += files.outside.refused
         for ranks, shown in files.outside.shown_in_memory:
             self._shared_memory.inherit(() if set(ranks).isdisjoint(self._ranks) else shown)
@@ -218,6 +223,10 @@ class Workspace:
     def has_made(self, path: bytes) -> bool:
         """Whether it is a file in /dev/shm that one of the job's ranks has made."""
         return self._outside.has_made(path)
+
+    async def has_written(self, real_path: bytes) -> bool:
+        """Whether it is a file below TOWLINE_WRITABLE that the job has put there."""
+        return await self._written.includes(real_path)
 
     async def materialize(self, path: Path) -> None:
         """Brings a file's present content to this node, for a reader that does not ask, such as the loader.
@@ -349,6 +358,7 @@ class Workspace:
         if self._cuts.earlier:
             self._cuts.earlier.excused = self._markers.excused
         outside = OutsideFacts(self._inputs.fingerprints, self._identities.exceptions(), self._outside.refused)
+        outside.written = list(self._written.keys)
         outside.shown_in_memory = [(self._ranks, shown)] if (shown := self._shared_memory.shown) else []
         if any(marks := (self._shared_memory.tested, self._shared_memory.unlisted)):
             outside.marked_in_memory = [(self._ranks, *marks)]
@@ -397,6 +407,8 @@ class Workspace:
             self._cuts.earlier.on_sign(change)
         elif isinstance(change, Semaphore):
             self._outside.on_semaphore(change.path, origin)
+        elif isinstance(change, SoughtInMemory) and change.written:
+            self._written.add([change.written])
         elif isinstance(change, SoughtInMemory):
             self._shared_memory.on_change(change)
         elif isinstance(change, RemovedInMemory):

@@ -1,8 +1,8 @@
 """What the loader is to be given when a process executes a program or opens a library.
 
-A program is the job's own if it lies in the bundle, the job's directory or $TMPDIR, or if the job put it in /dev/shm.
-So is a copy of such a program below TOWLINE_WRITABLE. It runs on the loader and C library that the job brought, if any.
-A site's program runs on the site's.
+A program is the job's own if it lies in the bundle, the job's directory or $TMPDIR, or if the job put it in /dev/shm
+or below TOWLINE_WRITABLE. So is one there that equals such a program. It runs on the loader and C library that the job
+brought, if any. A site's program runs on the site's.
 """
 
 import asyncio
@@ -129,7 +129,7 @@ class Starter:
             found, argv0 = await view.find(chosen), chosen
             file = view.stable(found.real)
         is_own = await view.is_own(found)
-        start = Start(file, [argv0], is_lasting=found.where == "bundle" or not is_own)
+        start = Start(file, [argv0], is_lasting=found.where == "bundle" or not (is_own or view.may_write(found)))
         await view.bring_for_loader(found, [])
         if not os.path.isfile(found.real) or not os.access(found.real, os.R_OK | os.X_OK):
             return Start(file, [argv0])  # the kernel's exec fails with its usual error

@@ -37,6 +37,7 @@ from towline.store.tree import MAX_LINKS, Directory, Entry, File, Symlink, is_wi
 _FOR_ALL_PROGRAMS = re.compile(r"/(usr/(local/)?)?s?bin(/|$)|/etc/|/usr/share/zoneinfo/")
 _MAMBAS_PROCESSES = "/.cache/mamba/proc"  # `mamba run` must list this folder, and cannot make it
 _KERNELS = ("/proc/", "/sys/", "/dev/")
+_MOST_VERDICTS = 10_000
 
 
 class JobFiles(Protocol):
@@ -51,6 +52,8 @@ class JobFiles(Protocol):
     def programs_of_size(self, size_bytes: int, /) -> list[Path]: ...
 
     def has_made(self, path: bytes, /) -> bool: ...
+
+    async def has_written(self, real_path: bytes, /) -> bool: ...
 
     async def materialize(self, path: Path, /) -> None: ...
 
@@ -105,6 +108,8 @@ class View:
         """`sites_own` are paths that are never judged. `stable` gives the name of a real path on every node."""
         self._files, self._job, self.left_behind = files, job, left_behind
         self._sites_own, self._input_path, self.stable = sites_own, input_path, stable
+        self._real_sites_own = list(map(os.path.realpath, sites_own))
+        self._verdicts: dict[tuple[str, int, int], bool] = {}  # of `is_own`, by path, size and time of change
         self._links, self._whole = software.links, set(software.whole)
         self._withheld, self._listable = set(software.left_behind), set(software.listable)
         self.has_own_system, self._iconv_modules = bool(software.loaders), software.iconv_modules
@@ -139,16 +144,28 @@ class View:
         return found.where == "job" or any(self._job.own_link(os.fsencode(link)) for link in links)
 
     async def is_own(self, found: Found) -> bool:
-        """Whether the job has brought or made the program. Where it may write at the site, only the content tells."""
+        """Whether the job has brought or made the program."""
         if found.where != "site" or self._job.has_made(os.fsencode(found.real)):
             return True
-        return self.is_left_to_site(found.shown) and await self._is_own_copy(found.real)
-
-    async def _is_own_copy(self, program: str) -> bool:
+        if not self.may_write(found):
+            return False
         try:
-            size_bytes = os.path.getsize(program)
+            status = os.stat(real := os.path.realpath(found.real))
         except OSError:  # the kernel's exec will say why
             return False
+        if (verdict := self._verdicts.get(key := (real, status.st_size, status.st_ctime_ns))) is None:
+            verdict = await self._job.has_written(os.fsencode(real)) or await self._is_own_copy(real, status.st_size)
+            self._verdicts[key] = verdict
+            if len(self._verdicts) > _MOST_VERDICTS:
+                self._verdicts.clear()
+        return verdict
+
+    def may_write(self, found: Found) -> bool:
+        """Whether the job may put another file in the place of a site's, also by way of the site's links."""
+        real = os.path.realpath(found.real)
+        return self.is_left_to_site(found.shown) or any(is_within(real, each) for each in self._real_sites_own)
+
+    async def _is_own_copy(self, program: str, size_bytes: int) -> bool:
         originals = self._job.programs_of_size(size_bytes)
         for path in originals:
             await self._job.materialize(path)
