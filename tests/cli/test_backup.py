@@ -5,12 +5,15 @@ import shutil
 import subprocess
 
 import boto3
+import pytest
 
 from tests.store.test_s3 import endpoint  # noqa: F401
 from tests.support.command import TOWLINE
 from tests.support.lab import wait_until
+from towline.embedded import describe_local
 from towline.host.home import Home
 from towline.host.supervisor import running_pid
+from towline.protocol.deployment import Timing
 from towline.site.saved_state import load_saved_state
 
 
@@ -63,6 +66,58 @@ def test_a_running_job_resumes_from_a_backup_during_which_the_crontab_line_ran(t
     towline("accept-loss")
     towline("wait", 1)
     assert status()["incarnations"][-1]["resumed_from"] and towline("logs", 1).stdout == "done\n"
+
+
+@pytest.mark.parametrize("newest_folders", ["come back", "are gone"])
+def test_a_restore_that_is_taken_back_site_by_site_fails_no_job_until_the_loss_is_accepted(towline, newest_folders):
+    home = describe_local(towline.home, "abc", timing=Timing(lease_s=8.0))
+    stores = {name: home.resolve(site.stores[0].path) for name, site in home.deployment.sites.items()}
+    records = home.resolve(home.deployment.coordinators[0].path)
+
+    def keep(name):
+        towline("down")
+        for path in (records, *stores.values()):
+            shutil.copytree(path, path.with_suffix(name))
+
+    def put_back(name, *paths):
+        towline("down")
+        for path in paths:
+            shutil.rmtree(path)
+            path.with_suffix(name).rename(path)
+        towline("up")
+
+    def status():
+        return json.loads(towline("status", 2, "--json").stdout)
+
+    def sites_set_aside():
+        return {name for name in stores if "is set aside" in (home.path / f"logs/store-{name}-0.log").read_text()}
+
+    towline("up")
+    towline("run", "-n", 1, "true")
+    keep(".backup")
+    towline("up")
+    towline("drain", "b")
+    (towline.cwd / "input").write_text("newer than the backup\n")
+    towline("submit", "-n", 1, "--site", "b", "--input", ".", "--", "cat", "input")
+    keep(".newest")
+    put_back(".backup", records, *stores.values())
+    wait_until(lambda: sites_set_aside() == set(stores))
+
+    put_back(".newest", records)
+    towline("drain", "b", "--undo")
+    wait_until(lambda: "every copy of" in (status()["reason"] or ""))
+    assert status()["state"] == "queued" and "out of reach" in status()["reason"]
+    wait_until(lambda: towline("sites", "--json").stdout.count("Put back its newest folder, or run") == len(stores))
+    if newest_folders == "are gone":
+        towline("accept-loss")
+        towline("wait", 2, status=1)
+        assert "has been destroyed" in status()["reason"]
+        towline("run", "-n", 1, "true")
+    else:
+        for path in stores.values():
+            put_back(".newest", path)
+        towline("wait", 2)
+        assert towline("logs", 2).stdout == "newer than the backup\n"
 
 
 def test_a_backup_of_a_store_in_s3_brings_back_a_job_that_was_removed(endpoint, towline, tmp_path):  # noqa: F811

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from tests.simulation.agents import SETTINGS, Agent
 from tests.simulation.links import Network
 from tests.support.scene import ADMIN, Scene
+from tests.support.scheduling import only
 from tests.support.stores import Stores
 from towline.coordinator.__main__ import refuse_other_kind
 from towline.coordinator.control.api import Deposed
@@ -19,7 +20,7 @@ from towline.coordinator.control.mirror import ask_claim
 from towline.coordinator.control.mirrored import MirroredStore
 from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.state.core import Coordinator
-from towline.coordinator.state.instructions import Log
+from towline.coordinator.state.instructions import AnnounceHalt, Log
 from towline.coordinator.state.records import Meta
 from towline.coordinator.state.tables import META_KEY, encode, read_meta
 from towline.net.credentials import issue, issue_all
@@ -28,7 +29,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.deployment import AgentConfig
 from towline.protocol.identity import Identity
 from towline.protocol.site import REPLACED, SiteHello
-from towline.protocol.store import RecordsId, Usage
+from towline.protocol.store import Halt, RecordsId, Usage
 from towline.site.acting import ActingAgent
 from towline.site.saved_state import SavedState
 from towline.store.admin import StoreAdmin
@@ -424,3 +425,36 @@ async def test_records_that_have_halted_give_way_to_the_newest_disk_however_many
         term = await store.campaign()
     assert read_meta(await term.load()).next_job == 3
     await term.replicated()
+
+
+async def test_a_store_that_is_as_old_as_halted_records_confirms_denies_and_deletes_nothing(stores):
+    def leader(term, revision, *accepted):
+        records_id = RecordsId("real", is_lasting=True, accepted_halts=accepted)
+        return stores.closing(
+            StoreAdmin(stores.network("coordinator", "a"), term, lambda: revision, lambda: records_id)
+        )
+
+    await leader(2, 30).usage("a")
+    await leader(1, 20).usage("b")
+    for site in "abc":  # the halted records have gained revisions by restarting
+        await leader(9, 40).note_halt(site, Halt(id="restore", revision=21))
+    await swap_disks(stores, "b", lambda path: None)
+    newest = leader(3, 30, "an earlier restore")
+    assert [(await newest.usage(site)).servers_up for site in "abc"] == [1, 0, 0]
+    for site in "ab":
+        with pytest.raises(StoreError) as refusal:
+            await newest.make_durable("0" * 64, site, ["b", "c"])
+        assert refusal.value.code == "unreachable"
+    with pytest.raises(StoreError, match="set aside"):
+        await newest.collect("b", keep=None)
+    assert (await leader(3, 31, "restore").usage("b")).servers_up
+
+
+def test_a_lone_coordinator_that_may_still_catch_up_sets_no_store_aside():
+    deployment, backup, agent = past(1)
+    state = Coordinator(deployment, 1, backup, 0.0, 0.0, mirrored=True)
+    with pytest.raises(Refusal, match="out of date"):
+        greet(state, "b", highest_promise=agent.highest_promise)
+    assert not only(AnnounceHalt, state.seal().instructions)
+    state.replicated(state.tables.meta.promised, state.tables.meta.revision)
+    assert [each.site for each in only(AnnounceHalt, state.seal().instructions)] == ["a", "b", "c"]

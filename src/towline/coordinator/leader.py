@@ -259,7 +259,8 @@ class Leader:
 
 
 def _records_id(state: Coordinator) -> RecordsId:
-    return RecordsId(value=state.tables.meta.id, is_lasting=state.tables.meta.is_id_lasting)
+    meta = state.tables.meta
+    return RecordsId(value=meta.id, is_lasting=meta.is_id_lasting, accepted_halts=tuple(meta.accepted_halts))
 
 
 def _resolve(futures: Iterable[asyncio.Future[None]]) -> None:

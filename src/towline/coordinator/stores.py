@@ -17,6 +17,7 @@ from towline.store.admin import StoreAdmin
 from towline.store.api import StoreError
 
 TURNS_PER_SITE, TURN_S = 8, 0.5
+ANNOUNCE_EVERY_S = 0.5
 
 T = TypeVar("T")
 
@@ -37,7 +38,9 @@ class StoreErrands:
         self._copies: dict[int, asyncio.Task[None]] = {}
         self._turns: dict[tuple[str, int], asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(TURNS_PER_SITE))
 
-    def carry_out(self, instruction: do.MakeDurable | do.CallOff | do.ProbeStorage | do.Collect) -> None:
+    def carry_out(
+        self, instruction: do.MakeDurable | do.CallOff | do.ProbeStorage | do.Collect | do.AnnounceHalt
+    ) -> None:
         admin = self._admin
         match instruction:
             case do.MakeDurable(ticket):
@@ -55,6 +58,8 @@ class StoreErrands:
                     lambda: admin.collect(site, lambda: self._keep(site), audit=audit),
                     lambda state, result: state.collected(site, result),
                 )
+            case do.AnnounceHalt():
+                self._start(lambda: self._announce(instruction), lambda state, result: None)
 
     async def close(self) -> None:
         await cancel_all(self._tasks)
@@ -80,6 +85,13 @@ class StoreErrands:
                 copy.cancel()
                 raise
         return await copy
+
+    async def _announce(self, order: do.AnnounceHalt) -> None:
+        """Again and again, since a server may start at any time, on any disk."""
+        while True:
+            with contextlib.suppress(StoreError):
+                await self._admin.note_halt(order.site, order.halt)
+            await asyncio.sleep(ANNOUNCE_EVERY_S)
 
     async def _keep(self, site: str) -> Keep:
         keep = self._driver.apply(lambda state: state.keep(site))

@@ -91,6 +91,7 @@ class Usage(Record):
     highest_revision: int = 0
     foreign_id: str = ""  # of the records that a server belongs to, if they are not the caller's
     is_stranger: bool = False  # only a bucket names those records, or they were last served under another authority
+    halts: list[str] = []  # the ids of those for which servers are set aside. Such a server counts as down
     disks: dict[int, DiskAge] = {}  # by server
     slow: list[str] = []  # for a person: the servers that work avoids
     unreadable: bool = False  # some of its chunks cannot be read
@@ -230,6 +231,7 @@ class RecordsId(msgspec.Struct, frozen=True):
 
     value: Annotated[str, msgspec.Meta(max_length=64)] = ""
     is_lasting: bool = False  # a server that remembers none is to remember it
+    accepted_halts: tuple[str, ...] | None = None  # None from a release that sets no server aside
 
 
 class Leader(Record):
@@ -306,6 +308,20 @@ class SweepRecent(Message):
     holds: list[Hold]
 
 
+class Halt(Record):
+    """Of records that are out of date, until an admin accepts the loss. See `coordinator/state/rollback.py`."""
+
+    id: Annotated[str, msgspec.Meta(max_length=64)]
+    revision: _Number  # when they halted
+
+
+class NoteHalt(Message):
+    """-> None. A server that has seen no newer records than the halted ones sets itself aside."""
+
+    leader: Leader
+    halt: Halt
+
+
 class GetUsage(Message):
     """-> Usage, of this server. It is answered even for a leader that is refused everything else."""
 
@@ -316,5 +332,5 @@ class GetUsage(Message):
 Request = (
     Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | Mark
     | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn
-    | MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | SweepRecent | GetUsage | MirrorRequest
+    | MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | SweepRecent | NoteHalt | GetUsage | MirrorRequest
 )  # fmt: skip

@@ -14,11 +14,13 @@ from towline.protocol.store import (
     CheckRoot,
     Collected,
     GetUsage,
+    Halt,
     Keep,
     Leader,
     MakeDurable,
     Marked,
     MarkRoots,
+    NoteHalt,
     RecordsId,
     Sweep,
     SweepRecent,
@@ -176,6 +178,9 @@ class StoreAdmin:
     async def usage(self, site: str, spanned: list[str] | None = None) -> Usage:
         return await site_usage(self._fleet, site, GetUsage(leader=self._leader(), spanned=spanned))
 
+    async def note_halt(self, site: str, halt: Halt) -> None:
+        await _ask_all(self._fleet.servers(site), lambda _: NoteHalt(leader=self._leader(), halt=halt), type(None))
+
     async def close(self) -> None:
         await self._fleet.close()
 
@@ -190,6 +195,7 @@ async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -
     problems = [answers[server].problem if server in answers else f"{server} is out of reach" for server in servers]
     problems += [server.disagreement for server in answers]
     foreign = max(parts, key=lambda part: (bool(part.foreign_id), not part.is_stranger, part.foreign_id))
+    servers_up = sum(not part.halts for part in parts)
     return Usage(
         stored_bytes=sum(part.stored_bytes for part in parts),
         free_bytes=sum(part.free_bytes for part in parts),
@@ -206,11 +212,12 @@ async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -
         disks={index: age for part in parts for index, age in part.disks.items()},
         level=min(part.level for part in parts),
         arrivals=dict(sorted((each for part in parts for each in part.arrivals.items()), key=lambda each: -each[1])),
-        servers_up=len(answers),
-        servers_down=len(fleet.servers(site)) - len(answers),
+        servers_up=servers_up,
+        servers_down=len(fleet.servers(site)) - servers_up,
         problem="; ".join(filter(None, problems)) or None,
         highest_term=max(part.highest_term for part in parts),
         highest_revision=max(part.highest_revision for part in parts),
         foreign_id=foreign.foreign_id,
         is_stranger=foreign.is_stranger,
+        halts=[halt for part in parts for halt in part.halts],
     )

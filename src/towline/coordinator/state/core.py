@@ -17,7 +17,7 @@ from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.dependencies import Gathered
 from towline.coordinator.state.experience import Experience
-from towline.coordinator.state.instructions import AnswerSubmission, Batch, Log, Resign
+from towline.coordinator.state.instructions import AnnounceHalt, AnswerSubmission, Batch, Log, Resign
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.pilots import Pilots
 from towline.coordinator.state.replication import Replication
@@ -106,6 +106,7 @@ class Coordinator:
     def ask(self, who: Identity, request: Request) -> object:
         if isinstance(request, AcceptLoss) and who.role == "admin":
             self._rollback.accept_loss()
+            self._rollback.accept_stores()
             return None
         self._rollback.require_current()
         if not isinstance(request, NOT_ABOUT_JOBS):
@@ -229,7 +230,8 @@ class Coordinator:
             self._submissions.refuse_all(Refusal("the coordinator has halted", "not_leader"))
             self._rollback.recover()
             batch = context.seal()
-            batch.instructions = [each for each in batch.instructions if isinstance(each, Log | AnswerSubmission)]
+            harmless = Log | AnswerSubmission | AnnounceHalt
+            batch.instructions = [each for each in batch.instructions if isinstance(each, harmless)]
             if self.tables.meta.behind is None:
                 batch.instructions.append(Resign(above=self.tables.meta.skipped_terms))
             return batch

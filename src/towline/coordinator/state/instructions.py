@@ -11,6 +11,7 @@ from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobStatus, Stored
 from towline.protocol.orders import Order
 from towline.protocol.site import ReleasePilot, RequestPilot
+from towline.protocol.store import Halt
 from towline.protocol.transfers import Urgency
 
 SiteOrder = RequestPilot | ReleasePilot | Order
@@ -60,6 +61,14 @@ class Collect:
 
 
 @dataclass(slots=True)
+class AnnounceHalt:
+    """To the site's stores, for the rest of the term."""
+
+    site: str
+    halt: Halt
+
+
+@dataclass(slots=True)
 class Source:
     job: JobId
     output: Stored
@@ -102,8 +111,9 @@ class Log:
 
 
 Instruction = (
-    SendOrders | MakeDurable | CallOff | ProbeStorage | Collect | GatherInputs | AnswerSubmission | Resign | Log
-)
+    SendOrders | MakeDurable | CallOff | ProbeStorage | Collect | AnnounceHalt | GatherInputs | AnswerSubmission
+    | Resign | Log
+)  # fmt: skip
 
 
 @dataclass(slots=True)

@@ -8,7 +8,7 @@ from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.orders import Assignment
 from towline.protocol.site import PilotNews
 from towline.protocol.snapshot import Phase
-from towline.protocol.store import DiskAge
+from towline.protocol.store import DiskAge, Halt
 from towline.protocol.transfers import Urgency
 
 RECORDS_VERSION = 2
@@ -36,6 +36,8 @@ class Meta(Record):
     lost_id: str = ""  # while they are behind: the id of the records that the sites remember
     unasked_sites: list[str] = []  # whose agents have not been heard since before the id was drawn
     other_ids: list[str] = []  # of lost records of this deployment, which some agents still remember
+    halt: Halt | None = None  # while they are behind
+    accepted_halts: list[str] = []  # the ids of the newest, for which no store need stay set aside
 
 
 class Run(Record, omit_defaults=True):

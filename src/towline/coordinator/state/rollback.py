@@ -12,25 +12,29 @@ the coordinator stores the fact and does nothing more, in this term or a later o
 - A store or an agent that remembers other records is refused, and its evidence is not about these. But records that
   have no id yet, or drew it without asking that agent, cannot claim to be the deployment's, so they halt. New
   ones do not halt for a store that nothing ties to this deployment, since accepting that loss would delete its data.
+- While only an admin can end the halt, the stores that are as old as the records are set aside: see
+  `store/server/fence.py`. If the true records return before those stores' true disks, the stores count as down.
 - The agents that knew of such an epoch may have lost their disks too: `epochs.py` sees that it is not used again.
 """
 
 import math
+import secrets
 
 from msgspec.structs import replace
 
 from towline.coordinator.state.agents import CLOCK_DRIFT
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.identity import RecordsIdentity
-from towline.coordinator.state.instructions import Log
+from towline.coordinator.state.instructions import AnnounceHalt, Log
 from towline.protocol.base import Refusal
 from towline.protocol.site import SiteHello
-from towline.protocol.store import Usage
+from towline.protocol.store import Halt, Usage
 from towline.store.api import StoreError
 
 # Accepting a loss skips these many, which is more than the lost records can have used.
 SKIPPED_TERMS = SKIPPED_EPOCHS = SKIPPED_JOBS = 1_000_000
 SKIPPED_REVISIONS = 1_000_000_000
+MAX_ACCEPTED_HALTS = 16
 
 
 class RollbackRecovery:
@@ -46,6 +50,8 @@ class RollbackRecovery:
         self._listens_until_s = math.inf
         self._has_met_an_agent = False
         self._may_be_an_old_backup = meta.next_job > 1 and not meta.id
+        self._has_announced_halt = False
+        self._stores_halts: set[str] = set()  # for which stores have said in this term that they are set aside
 
     @property
     def is_in_doubt(self) -> bool:
@@ -124,6 +130,7 @@ class RollbackRecovery:
     def check_store(self, result: object) -> None:
         # A store that has served a coordinator has its mirror too, unless that was a replica, which keeps none.
         is_harmless = self._first_revision > 0
+        self._stores_halts.update(result.halts if isinstance(result, Usage) else ())
         if isinstance(result, StoreError) and result.code in ("behind", "fenced"):
             self._halt(str(result), is_harmless=is_harmless)
         elif isinstance(result, Usage) and result.foreign_id:
@@ -159,6 +166,23 @@ class RollbackRecovery:
         ):
             self._context.instruct(Log("behind", "nothing that was promised is lost; every job restarts"))
             self.accept_loss()
+        elif self._meta.behind is not None:
+            self._announce_halt()
+
+    def _announce_halt(self) -> None:
+        meta = self._meta
+        meta.halt = meta.halt or Halt(id=secrets.token_hex(8), revision=meta.revision)
+        if not (meta.is_harmless or self._may_catch_up or self._has_announced_halt):
+            self._has_announced_halt = True
+            for site in self._context.deployment.storage_sites:
+                self._context.instruct(AnnounceHalt(site, meta.halt))
+
+    def accept_stores(self) -> None:
+        """On an admin's word, the stores that are set aside serve with the disks that they have."""
+        self._accept_halts(sorted(self._stores_halts))
+
+    def _accept_halts(self, ids: list[str]) -> None:
+        self._meta.accepted_halts = [*dict.fromkeys(self._meta.accepted_halts + ids)][-MAX_ACCEPTED_HALTS:]
 
     def accept_loss(self) -> None:
         """Ends the term. The next one stops every incarnation, and restarts each job from what it still has."""
@@ -179,7 +203,9 @@ class RollbackRecovery:
             meta.outlast_leases = True
             meta.restored_term = meta.restored_term if meta.is_harmless else meta.skipped_terms
             meta.promised = meta.promised if meta.is_harmless else meta.revision
-            meta.behind, meta.is_harmless = None, False
+            if meta.halt and not meta.is_harmless:
+                self._accept_halts([meta.halt.id])
+            meta.behind, meta.is_harmless, meta.halt = None, False, None
             if meta.lost_id:
                 self.identity.adopt(meta.lost_id)
                 meta.lost_id = ""

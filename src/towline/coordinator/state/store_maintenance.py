@@ -78,7 +78,8 @@ class StoreMaintenance:
             if not was_reachable or shrunk or replaced or changed:
                 chores.audit_at_s = chores.rested_at_s = 0.0  # data may be down to one copy, which cannot wait
         else:
-            storage.fault = f"the storage at {site} is out of reach"
+            problem = result.problem if isinstance(result, Usage) and result.halts else None
+            storage.fault = problem or f"the storage at {site} is out of reach"
             storage.down_since_s = context.now_s if storage.reachable else storage.down_since_s
         self._record_absence(site)
         if storage.fault != old_fault:

@@ -26,6 +26,7 @@ from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 from towline.store.server.blobs import Blobs, Row
 from towline.store.server.chunk_table import ChunkTable
 from towline.store.server.collection import Collector
+from towline.store.server.fence import SET_ASIDE, halt_id
 from towline.store.server.index import Change
 from towline.store.server.inspection import TRUSTED_S, Finding, Inspector
 from towline.store.server.medium import Medium
@@ -67,6 +68,8 @@ class ChunkStore:
             return f"it cannot read {digest[:16]}: {finding.error}"
         if digest in self.packs.unindexed:
             return f"it has yet to index {self.packs.unindexed[digest]}"
+        if halt_id(self.index):
+            return SET_ASIDE
         return None if self.is_sure else self.why_unsure
 
     # Reading and checking

@@ -1,17 +1,33 @@
 """The highest term, revision and epochs that a server has seen. Whoever is behind them is refused.
 
 So is a coordinator whose records are not those that the server's data belongs to.
+
+A disk that is no newer than records which have halted was probably put in place with them, as from a backup, and will
+be taken away again if the true records return. So it is *set aside*: until an admin accepts that loss, it confirms and
+deletes nothing, and never says that it lacks a chunk.
 """
 
+import logging
 from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from towline.protocol.store import Hold, Leader
+from towline.protocol.store import Halt, Hold, Leader
 from towline.store.api import StoreError
 from towline.store.server.index import Index
 
+log = logging.getLogger(__name__)
+
 FOREIGN = "its `path` or `s3_url` holds another deployment's data: give it an empty one"
+SET_ASIDE = (
+    "its `path` is as old as records that were out of date, so it is set aside. Put back its newest folder, or run "
+    "`towline accept-loss` to go on with this one"
+)
+
+
+def halt_id(index: Index) -> str:
+    """Of the halt for which the disk is set aside, if it is."""
+    return str(index.facts.get("halt", ""))
 
 
 class Fence:
@@ -56,11 +72,22 @@ class Fence:
             self._buckets_id = await self._ask_bucket(leader.records_id.value if leader.records_id.is_lasting else "")
         if self.is_foreign_to(leader):
             raise StoreError(FOREIGN)
+        if halt := halt_id(self._index):
+            if (accepted := leader.records_id.accepted_halts) is not None and halt not in accepted:
+                raise StoreError(SET_ASIDE)
+            await self._index.forget(["halt"])
         await self._admit_term(leader)
         if leader.records_id.is_lasting and not self.records_id:
             await self._index.note("records_id", leader.records_id.value)
         if self.records_id and self._index.facts.get("authority", "") != self._authority_mark:
             await self._index.note("authority", self._authority_mark)
+
+    async def note_halt(self, leader: Leader, halt: Halt) -> None:
+        seen, known = self.leader, halt_id(self._index)
+        is_newer = seen and seen.token != leader.token and seen.revision > min(leader.first_revision, halt.revision)
+        if known != halt.id and (known or not is_newer) and not self.is_foreign_to(leader):
+            await self._index.put_fact("halt", halt.id, frees_room=True)  # so that even a full disk takes it
+            log.warning("%s", SET_ASIDE)
 
     async def _admit_term(self, leader: Leader) -> None:
         seen = self.leader

@@ -36,6 +36,7 @@ from towline.protocol.store import (
     MakeDurable,
     Mark,
     MarkRoots,
+    NoteHalt,
     Offer,
     OpenPacks,
     Pull,
@@ -56,7 +57,7 @@ from towline.store.remote import Server
 from towline.store.server.arrivals import Arrivals
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.copying import Puller
-from towline.store.server.fence import FOREIGN, Fence
+from towline.store.server.fence import FOREIGN, SET_ASIDE, Fence, halt_id
 from towline.store.server.fetching import Fetcher
 from towline.store.server.forwarding import Forwarder
 from towline.store.server.inspection import TRUSTED_S
@@ -79,7 +80,7 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((Claim, Offer, Pull, Reserve, Mark), {"store"}),
     ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn), {"proxy"}),
     ((WarmUp,), {"proxy", "store"}),
-    ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, Sweep, SweepRecent), {"coordinator"}),
+    ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, Sweep, SweepRecent, NoteHalt), {"coordinator"}),
     ((ReadMirror, UpdateMirror, RefillMirror), {"coordinator"}),
 ]
 
@@ -272,6 +273,9 @@ class Requests:
                 return replace(page, replicas_term=fence.replicas_term)
             case UpdateMirror() | RefillMirror():
                 return await self.mirror.answer(request)
+            case NoteHalt():
+                await self._fence.note_halt(request.leader, request.halt)
+                return None
             case GetUsage():
                 if request.leader:
                     with contextlib.suppress(StoreError):
@@ -281,6 +285,10 @@ class Requests:
                 if request.leader and self._fence.is_foreign_to(request.leader):
                     usage = Usage(full=True, failing=True, level=LEVEL, problem=f"{self._name}: {FOREIGN}")
                     return replace(usage, foreign_id=self._fence.owner_id, is_stranger=self._fence.is_stranger)
+                if halt := halt_id(self._store.index):
+                    return Usage(
+                        full=True, failing=True, level=LEVEL, problem=f"{self._name}: {SET_ASIDE}", halts=[halt]
+                    )
                 return await self._usage()
             case _:
                 assert_never(request)
