@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 from tests.files.nodes import running_job
-from tests.files.test_restart_sets import FORTRAN, Watched, copies_after, series_at_marker
+from tests.files.test_restart_sets import Watched, copies_after, series_at_marker
 from tests.files.test_unobserved import build_with_path
 from tests.image.node import Job
 from tests.image.test_parking import hidden_pause_lasts
@@ -46,19 +46,19 @@ async def test_a_series_of_one_size_that_a_restart_reads_and_begins_anew_keeps_i
 
 @known_issue("restart-loses-buffered-records")
 @in_a_loop
-async def test_what_a_python_file_holds_back_is_in_the_capture_at_a_marker(tmp_path):
+async def test_what_an_ofstream_holds_back_is_in_the_capture_at_a_marker(tmp_path):
+    source = '#include <fstream>\nint main() { std::ofstream log("series"); log << "record"; std::ofstream("done"); }'
+    subprocess.run(["g++", "-xc++", "-", "-o", tmp_path / "model"], input=source, text=True, check=True)
     async with running_job(tmp_path) as job:
-        write = "(log := open('series', 'a')).write('record'); Path('done').write_text('1')"
-        return await series_at_marker(job, write) == "record"
+        return await series_at_marker(job, f"subprocess.run('{tmp_path}/model'); None") == "record"
 
 
 @known_issue("restart-loses-buffered-records")
 @in_a_loop
-async def test_so_is_a_line_that_fortran_holds_back(tmp_path):
-    (source := tmp_path / "model.f90").write_text(FORTRAN.replace(", advance='no'", ""))
-    subprocess.run(["gfortran", source, "-o", tmp_path / "model"], check=True)
+async def test_so_is_what_a_process_holds_back_that_writes_no_part_of_the_set(tmp_path):
     async with running_job(tmp_path) as job:
-        return await series_at_marker(job, f"subprocess.run('{tmp_path}/model'); None") == "half\n"
+        write = "(log := open('series', 'a')).write('record'); os.system('echo > done')"
+        return await series_at_marker(job, write) == "record"
 
 
 @known_issue("late-failure-leaves-torn-set")

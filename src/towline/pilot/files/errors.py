@@ -1,5 +1,6 @@
 """Uses of files that fail the job. The texts are for its owner."""
 
+from collections.abc import Collection
 from pathlib import Path
 
 
@@ -29,6 +30,15 @@ def may_be_ahead(path: bytes) -> str:
         f"a restart read {readable(path)}, which a rank with no marker had written once more than there had been sets."
         " Unless it writes that file at the start too, it was a set ahead, and the result is wrong. Let each rank end"
         " its set on a marker of its own, and give --markers-per-rank."
+    )
+
+
+def may_lack_records(paths: Collection[bytes]) -> str:
+    """The paths are without their numbers."""
+    names = ", ".join(readable(path).replace("\0", "*") for path in sorted(paths)[:3]) + " and more" * (len(paths) > 3)
+    return (
+        f"the job restarted from a set at whose marker it had {names} open, where Towline could not flush for it."
+        " Unless the program flushes there before each marker, records from just before the restart may be missing."
     )
 
 

@@ -7,7 +7,6 @@ cut has begun. Holding only makes success likely: what counts is the check that 
 import asyncio
 import contextlib
 import fcntl
-import functools
 import os
 import stat
 from collections import Counter, defaultdict, deque
@@ -19,13 +18,14 @@ import msgspec
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks
 from towline.pilot.contracts import NodeContext
+from towline.pilot.files.buffers import Buffers
 from towline.pilot.files.changes import Change, Marked, Renamed, Touched
 from towline.pilot.files.disk import is_in_use
 from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.linked_names import LinkedNames
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.restart_sets import Harm, Rule, Shares
+from towline.pilot.files.restart_sets import Harm, Rule, Shares, without_numbers
 from towline.pilot.files.versions import Numbered, Overwritten, RanksAhead, Replaced, Versions
 from towline.pilot.image import procfs
 from towline.pilot.image.pids import rank_of
@@ -42,6 +42,7 @@ class _CutStatus(msgspec.Struct):
     replaced: list[Replaced]
     overwritten: list[Overwritten]
     numbered: list[Numbered] = []
+    unflushed: set[bytes] = set()
 
 
 class _Misses:
@@ -64,7 +65,9 @@ class Markers:
         all_mark = self.rule.writers == context.launch.spec.ranks
         self._versions = Versions(self.rule, replica.model) if self._is_strict and not all_mark else None
         self._ahead = RanksAhead(self.rule, context.launch.spec.ranks)
-        self.on_whole_set: list[Callable[[], None]] = []  # when it becomes known on this node
+        self._buffers = Buffers(self.rule, replica)
+        self.unflushed: set[bytes] = set()  # at the last cut, on any node: paths without their numbers
+        self.on_whole_set = [self._buffers.on_whole_set]  # when it becomes known on this node
         self.on_own_change: Callable[[Change], None] = lambda change: None
         self._everywhere: Counter[int] = Counter()  # finished shares, by rank
         self._ordered = exchange.nodes > 1 and self.rule.writers > 1
@@ -80,6 +83,7 @@ class Markers:
     async def whole_set(self) -> None:
         if not self._replica.file_table.header.watching:
             self._require_leases()
+            self._buffers.start()
             self._replica.drain()  # what the `before` step wrote is no share
             self._replica.on_own_change = self._on_own_change
             self._replica.file_table.header.watching = True
@@ -108,11 +112,12 @@ class Markers:
                     " is closed. Set the site's node_path to a local disk, or use --checkpoint process."
                 )
 
-    def is_written_marker(self, file_id: int) -> bool:
+    def needs_flush(self, file_id: int, rank: int) -> bool:
         is_written = file_id in self._shares.changed or file_id in self._touched
-        return is_written and self.rule.is_marker(self._replica.model.path(file_id))
+        is_rank = 0 <= rank < self._context.launch.spec.ranks
+        return is_written and is_rank and self._buffers.is_due(self._replica.model.path(file_id), rank)
 
-    async def on_closed(self, file_id: int, rank: int, thread: int) -> None:
+    async def on_closed(self, file_id: int, rank: int, thread: int, flushed: int) -> None:
         """A process has closed a descriptor through which it could write the file, or has renamed the file."""
         if file_id in self._touched:  # as `touch` does to a marker that exists
             self._touched.remove(file_id)
@@ -124,7 +129,9 @@ class Markers:
             self._shares.on_closed(file_id, rank)
             if hold:
                 await hold
-        elif not await self._has_writers(file_id):
+            return
+        self._buffers.on_marker(rank, thread, flushed)
+        if not await self._has_writers(file_id):
             await self._count_marker(file_id, rank, thread)
         elif file_id not in self._lingering:
             self._lingering.add(file_id)
@@ -272,16 +279,18 @@ class Markers:
     def cut_status(self) -> str:
         """This node's shares, and any obstacle to a cut. Call it while the node's ranks are parked."""
         self._replica.drain()
-        shares, writers = self._shares, functools.cache(self._writers)
+        shares, writers = self._shares, self._writers()
         status = _CutStatus(dict(shares.finished), shares.obstacle(), shares.harms, [], [])
+        status.unflushed = set(map(without_numbers, self._buffers.unflushed(writers)))
         if versions := self._versions:
             status.replaced, status.numbered = versions.replaced(), versions.numbered()
-            status.overwritten = versions.overwritten(lambda file_id: writers().get(file_id, ()))
+            status.overwritten = versions.overwritten(lambda file_id: writers.get(file_id, ()))
         return msgspec.json.encode(status).decode()
 
     def may_cut(self, statuses: Sequence[str]) -> bool:
         nodes = [msgspec.json.decode(cut_status, type=_CutStatus) for cut_status in statuses]
         shares = {rank: count for node in nodes for rank, count in node.shares.items()}
+        self.unflushed = {path for node in nodes for path in node.unflushed}
         # A node may not have heard of a rank's newest share yet. Harm to the one before does not matter.
         harmed = (harm.path for node in nodes for harm in node.harms if harm.share == shares.get(harm.rank))
         obstacle = next((f"{readable(path)} was changed after its writer's marker" for path in harmed), None)

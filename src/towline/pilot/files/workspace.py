@@ -35,7 +35,7 @@ from towline.pilot.files.content_requests import ContentRequests
 from towline.pilot.files.cut import Cuts
 from towline.pilot.files.deadlocks import Deadlocks
 from towline.pilot.files.earlier_versions import EarlierVersions
-from towline.pilot.files.errors import CannotFollow, Unseen, disk_is_full
+from towline.pilot.files.errors import CannotFollow, Unseen, disk_is_full, may_lack_records
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import OUTSIDE, FileTable
 from towline.pilot.files.filters import filters
@@ -362,7 +362,10 @@ class Workspace:
         outside.shown_in_memory = [(self._ranks, shown)] if (shown := self._shared_memory.shown) else []
         if any(marks := (self._shared_memory.tested, self._shared_memory.unlisted)):
             outside.marked_in_memory = [(self._ranks, *marks)]
-        return self._cuts.freeze(self._unlinked.unwanted(), outside, ends_set=not self.is_imaged)
+        frozen = self._cuts.freeze(self._unlinked.unwanted(), outside, ends_set=not self.is_imaged)
+        if self._markers.unflushed and not self.is_imaged and not self._cuts.final:
+            self.add_remark(may_lack_records(self._markers.unflushed), if_restarted=True)
+        return frozen
 
     def thaw(self) -> None:
         self._markers.on_parked()  # a set that is passed over is never settled
