@@ -1,12 +1,12 @@
-# While only a site's agent is away, a stopped job's cut is not copied from its sound store
+# While only a site's agent was away, a stopped job's cut was not copied from its sound store
 
 Found by a model trying to break a fix of [silent-site-pauses-beyond-patience](silent-site-pauses-beyond-patience.md), which gave that cut up after `patience_s`.
 
-**Cause.** The scheduler takes a site's agent for the whole site. It calls off the copies from a site whose agent is silent, though the stores need no agent.
+**Cause.** The scheduler took a site's agent for the whole site. It called off the copies from a site whose agent was silent, and ordered none to it, though the stores need no agent.
 
-**Fixed in part,** by undoing that fix. The cut is again waited for as long as its work would take to redo, and is copied once the agent is back.
+**Fix.** The coordinator tells the scheduler whether all of a site's store servers answer. Cuts are then copied from there, and also to there if no other site will do.
 
-**Open** for a longer absence: the job then restarts from the checkpoint before. No change was tried. The planner would have to tell a store that can be read
-from one that can be written and from a silent agent, wherever it looks at `reachable`.
+**Option.** Going by any one server would lose more work than before when an agent and a server share a host. The copy would be stuck, and given up after `patience_s`,
+where a cut at a silent site is waited for as long as its work took.
 
-**Test.** `tests/known_issues/test_scheduling.py`.
+**Tests.** `tests/coordinator/test_silent_sites.py`, and those on an agent that is away in `tests/scheduler/test_transfers.py`.

@@ -23,4 +23,7 @@ It also cost more than it saved on every trace with an outage that was run. In `
 | `storm` | 9.3 | 9.9 |
 | `fragmented` | 99.4 | 101.1 |
 
-**Test.** `tests/scheduler/test_stalls.py`, `test_a_job_at_a_silent_site_waits_no_longer_...`.
+**A second wait is open too.** A job whose checkpoint was out of reach stays paused for `patience_s` after that is back. Its site's store may return a moment before the agent,
+and a restart in that moment would throw away the work of ranks that are about to go on. No change was tried.
+
+**Test.** `tests/known_issues/test_outages.py` has both waits. For the fix, see `tests/scheduler/test_stalls.py`, `test_a_job_at_a_silent_site_waits_no_longer_...`.

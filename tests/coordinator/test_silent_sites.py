@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.protocol import api
 
@@ -22,3 +23,52 @@ def test_a_paused_job_is_not_stopped_while_its_checkpoint_is_out_of_reach(silent
         scene.faults.strike("site_cut_off", site, 150)
     scene.until(lambda: scene.record(job).outcome == "completed", limit_s=600)
     assert len(scene.record(job).incarnations) == launches
+
+
+def running_with_an_uncopied_cut(scene, full):
+    """Returns the job, which runs at `b`. The store at `full` takes no copy until it is told to."""
+    job = scene.submit(steps=2000, checkpoint_every_s=60)
+    scene.faults.strike("storage_full", full, 10_000)
+    scene.until(lambda: scene.record(job).candidates)
+    scene.wait(1.5 * TIMING.patience_s)
+    assert not scene.record(job).checkpoints
+    return job
+
+
+def stop_agent(scene, site):
+    scene.agents[site][0].host.crash()
+
+
+def next_launch(scene, job):
+    scene.until(lambda: len(scene.record(job).incarnations) > 1, limit_s=600, step_s=1)
+    return scene.record(job).incarnations[1]
+
+
+@pytest.mark.parametrize("loses_pilot", [False, True])
+def test_a_cut_is_copied_from_a_sound_store_whose_agent_is_away(loses_pilot):
+    scene = Scene("ab", compute="ab")
+    scene.ask(api.Drain(site="a", draining=True))
+    job = running_with_an_uncopied_cut(scene, "a")
+    if loses_pilot:
+        scene.kill_pilots()
+        scene.until(lambda: not scene.record(job).holds_slots)
+    stop_agent(scene, "b")
+    scene.wait(TIMING.lease_s)
+    scene.faults.strike("storage_full", "a", 0)
+    scene.wait(TIMING.lease_s)
+    scene.ask(api.Drain(site="a", draining=False))
+    assert next_launch(scene, job).resumed_from == 1
+
+
+def test_a_cut_is_still_waited_for_if_a_store_server_is_away_with_the_agent():
+    scene = Scene("ab", compute="ab")
+    scene.ask(api.Drain(site="a", draining=True))
+    job = running_with_an_uncopied_cut(scene, "a")
+    scene.wait(120)
+    scene.kill_pilots()
+    scene.until(lambda: not scene.record(job).holds_slots)
+    stop_agent(scene, "b")
+    scene.servers_with(scene.record(job).candidates[-1].root)[0].stop(4 * TIMING.patience_s)
+    scene.faults.strike("storage_full", "a", 0)
+    scene.ask(api.Drain(site="a", draining=False))
+    assert next_launch(scene, job).resumed_from == 1

@@ -87,6 +87,19 @@ def test_a_job_with_much_uncopied_work_leaves_a_silent_site_after_patience_s(sta
     return len(status(lab, job)["incarnations"]) > 1
 
 
+@known_issue("silent-site-pauses-beyond-patience")
+def test_a_job_leaves_a_long_silent_site_as_soon_as_its_checkpoint_is_back_within_reach():
+    scene = Scene("ab", compute="ab")
+    scene.ask(api.Drain(site="a", draining=True))
+    scene.until_checkpoints(job := scene.submit(steps=10_000, checkpoint_every_s=10), 1)
+    scene.ask(api.Drain(site="a", draining=False))
+    patience_s = scene.deployment.timing.patience_s
+    scene.faults.strike("site_cut_off", "b", 100 * patience_s)
+    scene.faults.strike("storage_down", "a", 4 * patience_s)
+    scene.wait(4.9 * patience_s)
+    return len(scene.record(job).incarnations) > 1
+
+
 @known_issue("fast-restart-ends-before-its-signal")
 def test_a_job_that_is_much_faster_after_a_restart_gets_its_signal_again(start_lab, tmp_path):
     (shared := tmp_path / "shared").mkdir()

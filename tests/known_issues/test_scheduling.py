@@ -5,13 +5,9 @@ import itertools
 import msgspec
 
 from tests.known_issues.runner import known_issue
-from tests.scheduler.test_transfers import lose, slow_links, store_cuts
 from tests.support import traces
 from tests.support.scene import Scene
-from tests.support.scheduling import only
 from tests.support.traces import HOUR_S, member, trace
-from towline.scheduler import events
-from towline.scheduler.instructions import CancelCopy, CopyCut
 from towline.sim.simulate import simulate, site_configs
 
 
@@ -45,12 +41,3 @@ def test_what_a_pilot_spends_while_its_agent_and_the_coordinator_are_both_down_i
     scene.faults.strike("coordinator_crash", "a", 200)
     scene.faults.strike("agent_crash", "b", 200)
     return spent + scene.slot_s_granted("b", 700) <= 1600
-
-
-@known_issue("dead-agent-drops-a-cut-in-a-sound-store")
-def test_the_copy_of_a_stopped_jobs_cut_goes_on_while_only_the_sites_agent_is_away():
-    bench = slow_links()
-    store_cuts(bench, 2000)
-    assert only(CopyCut, lose(bench, "1"))
-    sound = events.StorageChanged(site="a", writable=True, used_bytes=0)
-    return not only(CancelCopy, bench.tell(sound, events.SiteChanged(site="a", reachable=False)))

@@ -53,6 +53,40 @@ def test_an_uplink_carries_one_restart_at_a_time():
     assert second.job == "2"
 
 
+def test_a_copy_goes_on_while_only_its_sources_agent_is_away_and_is_waited_for_once_the_store_goes_too():
+    bench = slow_links()
+    store_cuts(bench, 2000)
+    assert only(CopyCut, lose(bench, "1"))
+    away = events.SiteChanged(site="a", reachable=False)
+    assert not only(CancelCopy, bench.tell(events.StorageChanged(site="a"), away))
+    assert only(CancelCopy, bench.tell(events.StorageChanged(site="a", is_readable=False)))
+    assert not only(PlaceJob, bench.tell(bench.running("b", "spare")) + bench.wait(500))
+    assert only(CopyCut, bench.tell(events.StorageChanged(site="a")))
+
+
+@pytest.mark.parametrize("sites", ["ab", "abc"])
+def test_a_sound_store_whose_agent_is_away_takes_a_copy_only_for_want_of_another(sites):
+    bench = slow_links(sites=sites)
+    store_cuts(bench, 2000)
+    bench.tell(events.StorageChanged(site="b"), events.SiteChanged(site="b", reachable=False))
+    assert only(CopyCut, lose(bench, "1"))[-1].copy_to[:2] == ["a", sites[-1]]
+
+
+def test_a_cut_at_a_site_that_only_hosts_a_store_outlasts_a_restart_of_either_store():
+    bench = Bench(a=site(node_limit=8), **{name: msgspec.structs.replace(site(), provider=None) for name in "bc"})
+    bench.tell(*(events.SiteChanged(site=name, reachable=False) for name in "bc"))
+    bench.wait(10_000)
+    bench.tell(events.StorageChanged(site="a", writable=False), bench.running("a", "1"))
+    bench.submit("1", 1, state_bytes=10 * GB)
+    bench.tell(events.JobStarted(job="1"), events.CutFound(job="1", cut=1, sites=["b"], progress_s=1000))
+    assert only(CopyCut, lose(bench, "1"))
+    for name in "cb":
+        down = events.StorageChanged(site=name, writable=False, is_readable=False)
+        orders = bench.tell(events.StorageChanged(site="a", writable=name == "b"), down, bench.running("a", name))
+        assert not only(PlaceJob, orders + bench.wait(7))
+        assert only(CopyCut, bench.tell(events.StorageChanged(site=name)))
+
+
 def test_a_large_job_is_cut_and_copied_after_a_signal_but_a_stream_of_signals_does_not_take_the_storage():
     bench = slow_links()
     store_cuts(bench, 100)

@@ -18,7 +18,7 @@ def review(state: State) -> None:
     kept = math.exp(-state.tick_s / (MEMORY_PATIENCES * state.timing.patience_s))
     stopped = [job.cuts.stored[-1] for job in state.jobs.values() if job.phase != "running" and job.cuts.stored]
     for site in state.sites.values():
-        waiting = sum(site in cut.sites for cut in stopped) if site.reachable else 0
+        waiting = sum(site in cut.sites for cut in stopped) if site.gives_cuts else 0
         site.jobs_awaiting_uplink = kept * site.jobs_awaiting_uplink + waiting
         site.jobs_seen = kept * site.jobs_seen + waiting + len(site.jobs)
 

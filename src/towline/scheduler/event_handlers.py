@@ -65,9 +65,14 @@ class EventHandlers:
 
     def _storage_changed(self, site: Site, event: events.StorageChanged) -> None:
         state, storage = self._state, site.storage
+        gave_cuts, storage.is_readable = site.gives_cuts, event.is_readable
         was_writable, storage.writable = storage.writable, event.writable and bool(site.config.stores)
         storage.quota_bytes = event.quota_bytes or math.inf
         storage.free_bytes = storage.quota_bytes - event.used_bytes + event.freeable_bytes
+        state.changed |= gave_cuts != site.gives_cuts
+        if gave_cuts and not site.gives_cuts:
+            storage.gave_cuts_until_s = state.now_s
+            self._transfers.copies.avoid(site)
         if was_writable == storage.writable:
             return
         can_count = sum(each.storage.writable for each in state.sites.values()) >= state.copies

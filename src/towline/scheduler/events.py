@@ -205,6 +205,7 @@ class StorageChanged(Record):
     writable: bool = True
     used_bytes: int = 0
     quota_bytes: int | None = None
+    is_readable: bool = True  # all its servers answer, so its cuts can be copied even while the site has no agent
     freeable_bytes: int = 0  # of `used_bytes`, what would be deleted to make room for a cut
 
 

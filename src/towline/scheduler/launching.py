@@ -20,7 +20,9 @@ def launch(state: State) -> list[Job]:
         assert claim
         if not all(site.open for site in claim.gang.sites) or any(p.retiring for p in claim.gang.pilots):
             state.drop_claim(job)
-        elif not job.gang and cuts.held and not all(site.reachable for site in cuts.held.sites) and _awaits(state, job):
+        elif (
+            not job.gang and cuts.held and not all(site.gives_cuts for site in cuts.held.sites) and _awaits(state, job)
+        ):
             state.drop_claim(job)  # others can use the slots meanwhile
         elif job.gang or claim.displaced or _awaits(state, job):
             if claim.shares is None and (cuts.stored or cuts.writing):
@@ -44,7 +46,7 @@ def _awaits(state: State, job: Job) -> bool:
         return cut.parked or cut.is_guessed or not is_at_hand or worth_s >= cut.counts_at_s - state.now_s
     if not state.can_count(job):
         return not uncounted.is_worth_rerunning(state, job, job.claim.gang if job.claim else None)
-    if not all(site.reachable for site in cut.sites):
+    if not all(site.gives_cuts for site in cut.sites):
         return awaits_silent_site(state, job)
     if state.now_s < cuts.no_copy_before_s:
         return state.now_s - job.wait.since_s < worth_s

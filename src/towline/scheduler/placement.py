@@ -44,7 +44,7 @@ def spans_from_s(state: State, job: Job) -> float:
 def awaits_silent_site(state: State, job: Job) -> bool:
     """Whether a stopped job's cut is at a silent site, and the job has not yet waited for as long as it is worth."""
     held = job.cuts.held
-    silent_since_s = [site.silent_since_s for site in held.sites if not site.reachable] if held else []
+    silent_since_s = [site.gave_cuts_until_s for site in held.sites if not site.gives_cuts] if held else []
     if not (held and silent_since_s and job.phase != "running"):
         return False
     return state.now_s - min(job.wait.since_s, *silent_since_s) < held.progress_s - job.cuts.saved_s
@@ -166,7 +166,7 @@ class Placement:
             return False
         is_queueing = held and held.is_worth_waiting and job.phase != "running"
         if held and is_queueing and (self._state.has_backlog or not held.sites[0].open):
-            outage_s = max((now_s - site.silent_since_s for site in held.sites if not site.reachable), default=0.0)
+            outage_s = max((now_s - site.gave_cuts_until_s for site in held.sites if not site.gives_cuts), default=0.0)
             waited_s = max(outage_s, now_s - job.wait.since_s - 4 * queue.turn_s(job))
             if waited_s < max(held.progress_s - job.cuts.saved_s, self._state.timing.patience_s):
                 return False

@@ -194,8 +194,17 @@ class Site:
         return self.reachable or (not self.config.agents and self.config.provider is None)  # only agents say hello
 
     @property
+    def gives_cuts(self) -> bool:
+        """Whether a copy from here is worth ordering. The stores need no agent for it."""
+        return self.reachable or self.storage.is_readable or self.takes_cuts
+
+    @property
+    def gave_cuts_until_s(self) -> float:
+        return max(self.silent_since_s, self.storage.gave_cuts_until_s)
+
+    @property
     def takes_cuts(self) -> bool:
-        return self.storage.writable and self.is_heard
+        return self.storage.writable and (self.is_heard or self.storage.is_readable)
 
     def has_room(self, size_bytes: float) -> bool:
         return self.storage.spare_bytes >= size_bytes
@@ -236,6 +245,8 @@ class Link:
 class Storage:
     writable: bool
     bytes_s: float  # as believed
+    is_readable: bool = False  # as in `StorageChanged`
+    gave_cuts_until_s: float = -math.inf  # while the site had no agent
     unwritable_since_s: float = -math.inf
     bandwidth: Bandwidth = field(default_factory=lambda: Bandwidth(STORAGE_SAMPLES))
     writes: dict[Cut, float] = field(default_factory=dict)  # the bytes a second that each cut under way could take

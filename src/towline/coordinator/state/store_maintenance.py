@@ -92,6 +92,7 @@ class StoreMaintenance:
             writable=storage.reachable and not usage.full,
             used_bytes=usage.stored_bytes,
             quota_bytes=usage.stored_bytes + usage.free_bytes if usage.servers_up else None,
+            is_readable=storage.has_all_servers,
             freeable_bytes=min(storage.freeable_bytes, usage.stored_bytes),
         )
         if news != chores.told:

@@ -68,7 +68,7 @@ class Copies:
         for job in sorted(state.uncopied, key=lambda job: (-job.left_s(state.now_s), job.order)):
             cut = job.cuts.held
             assert cut
-            if state.now_s < job.cuts.no_copy_before_s or not all(site.reachable for site in cut.sites):
+            if state.now_s < job.cuts.no_copy_before_s or not all(site.gives_cuts for site in cut.sites):
                 continue
             source = cut.sites[0]
             if source not in jammed or len(cut.sites) > 1:
@@ -116,9 +116,11 @@ class Copies:
 
     def avoid(self, site: Site) -> None:
         """Cancels the copies that need a failed site, since they would only hold up the site at their other end."""
+        is_poor_target = not (site.storage.writable and site.is_heard)
         for cut, job in list(self._under_way.items()):
             needs_it = any(
-                site is link.target or (site is link.source and not site.reachable) for link in cut.link_bytes
+                (site is link.target and is_poor_target) or (site is link.source and not site.gives_cuts)
+                for link in cut.link_bytes
             )
             if needs_it and cut in job.cuts.copying:
                 self.cancel(job, cut)
@@ -200,7 +202,7 @@ class Copies:
         waiting = [site for site, line in self._lines.items() if line]
         for site in sorted(waiting, key=lambda site: -site.unplanned_bytes_s / max(len(site.jobs), 1)):
             line = self._lines[site]
-            while line and site.reachable and not site.link_queue_s and self._copy_next(site, line):
+            while line and site.gives_cuts and not site.link_queue_s and self._copy_next(site, line):
                 pass
 
     def _copy_next(self, site: Site, line: dict[Job, None]) -> bool:

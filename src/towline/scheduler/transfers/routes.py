@@ -71,6 +71,7 @@ def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) 
         )
         first = (
             site not in sources,
+            not site.is_heard,  # a silent agent may be the first sign of an outage
             fullness,
             is_bound and site not in next_sites,
             -here.get(site, 0),
@@ -103,7 +104,7 @@ def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) 
         )
 
     stored_at = job.cuts.held.sites if job.cuts.held and job.cuts.held.sites is sources else ()
-    usable = [site for site in state.sites.values() if site.takes_cuts or (site in stored_at and site.is_heard)]
+    usable = [site for site in state.sites.values() if site.takes_cuts or (site in stored_at and site.gives_cuts)]
     roomy = [site for site in usable if site in stored_at or site.has_room(job.state_bytes)]
     if len(roomy) >= state.copies:
         usable = roomy

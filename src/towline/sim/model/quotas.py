@@ -39,6 +39,7 @@ class Quotas:
 
     def news(self, site: str) -> StorageChanged:
         news = StorageChanged(site=site, writable=self._world.writable(site))
+        news.is_readable = False  # no trace takes an agent away without its store, so the agent's word decides
         if site in self._bytes:
             news.used_bytes, news.quota_bytes = math.ceil(self._used_bytes(site)), int(self._bytes[site])
             news.freeable_bytes = int(sum(job.checkpoints[0].room_bytes[site] for job in self._older(site)))
