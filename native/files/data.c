@@ -178,8 +178,9 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
     int64_t from = size >= 0 ? size : kind == APPENDED ? entry->size : kind == WROTE ? offset_of(call) : 0;
     int64_t to = kind == RESIZED ? INT64_MAX : size >= 0 || kind == TOUCHED ? from : end_of(from, bytes_of(call));
     int64_t cut = file_table->cut;
-    if (is_needed_by_cut(entry, cut, from, to)) {
-        long verdict = consent(call, (struct request){PRESERVE, entry->id, from, to}, cut);
+    int is_unfetched = may_be_unfetched(entry, from, to);
+    if (is_unfetched || is_needed_by_cut(entry, cut, from, to)) {
+        long verdict = consent(call, (struct request){PRESERVE, entry->id, from, to, is_unfetched}, cut + is_unfetched);
         if (verdict) return verdict;
     }
     if (!file_table->unwatched) entry->used |= USED;

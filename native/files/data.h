@@ -36,12 +36,32 @@ static inline int is_needed_by_cut(struct entry *entry, int64_t cut, int64_t fro
     return cut && from < to && !(entry->safe_cut == cut && from >= entry->safe_from && to <= entry->safe_to);
 }
 
+/* Above its USED_* bits, `used` has the first page and the end of the writes that other nodes may have yet to fetch.
+ * pilot/files/unfetched.py knows exactly, and clears them. */
+enum { FIRST_UNFETCHED_AT = 2, UNFETCHED_END_AT = 33 };
+
+static inline uint64_t page_of(int64_t offset) { return offset >> 12 < INT32_MAX ? offset >> 12 : INT32_MAX - 1; }
+
+static inline int may_be_unfetched(struct entry *entry, int64_t from, int64_t to) {
+    uint64_t used = entry->used;
+    return page_of(from) < used >> UNFETCHED_END_AT && from < to && from < entry->size &&
+           page_of(to - 1) >= (used >> FIRST_UNFETCHED_AT & INT32_MAX);
+}
+
+static inline void note_unfetched(struct entry *entry, int64_t from, int64_t to) {
+    uint64_t used = entry->used, first = used >> FIRST_UNFETCHED_AT & INT32_MAX, end = used >> UNFETCHED_END_AT;
+    if (!end || page_of(from) < first) first = page_of(from);
+    if (page_of(to - 1) >= end) end = page_of(to - 1) + 1;
+    entry->used = (used & (USED | USED_SHARED_MAPPING)) | first << FIRST_UNFETCHED_AT | end << UNFETCHED_END_AT;
+}
+
 static inline void record_write(struct call *call, struct entry *entry, int kind, int64_t from, int64_t to,
                                 int64_t now_ns) {
     struct record what = {kind, .a = from, .b = to, .time_ns = now_ns};
     int is_flag = to - from <= FLAG_BYTES && entry->flags & MAPPED_ELSEWHERE;
     call->is_short = !is_vectored(call->number) && to - from < call->arg[2];
     if ((to <= file_table->small_bytes || is_flag) && !is_vectored(call->number)) what.second_bytes = to - from;
+    if (entry->flags & KEEPS_UNFETCHED && !what.second_bytes) note_unfetched(entry, from, to);
     record(call, entry, what, "", what.second_bytes ? (char *)call->arg[1] : "");
 }
 

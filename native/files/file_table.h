@@ -29,7 +29,8 @@ enum {
     WRITABLE = 128, /* the file is OUTSIDE, but the job may write to it */
     UNREAD = 256, /* the file is OUTSIDE, and only has its `id`: it has not been judged, nor counted in `files` */
     BROUGHT = 512, /* the file is OUTSIDE, and its size, time, mode and links are shown from this table */
-    MAPPED_ELSEWHERE = 1024 /* a write of up to FLAG_BYTES travels with the log, and so shows there in its turn */
+    MAPPED_ELSEWHERE = 1024, /* a write of up to FLAG_BYTES travels with the log, and so shows there in its turn */
+    KEEPS_UNFETCHED = 2048 /* a longer one must not be overwritten until it has been fetched */
 };
 
 struct lock {

@@ -43,6 +43,7 @@ static long continue_run(struct call *call, struct write_run *latest) {
     if (memcmp(&known, latest, sizeof known) || known.generation != generation || known.id != entry->id ||
         entry->flags & FOREIGN || entry->lock.torn || file_table->unwatched || entry->used & USED_SHARED_MAPPING ||
         (known.appends ? !file_table->alone && !(entry->flags & SOLE) : from != offset_of(call)) ||
+        may_be_unfetched(entry, from, end_of(from, bytes_of(call))) ||
         is_needed_by_cut(entry, file_table->cut, from, end_of(from, bytes_of(call))))
         return latest->generation = 0, AGAIN;
     intend_write(call, entry, from, end_of(from, bytes_of(call)));

@@ -372,6 +372,18 @@ async def test_so_does_a_long_flag_in_the_same_file(job, first):
         assert await b("seen") == turn
 
 
+@pytest.mark.parametrize("flag_bytes", [4096, 500_000])
+async def test_so_does_a_long_flag_that_is_written_again_and_again(job, flag_bytes):
+    a, b = await job.start(2, delay_s=0.1)
+    await a("fd = os.open('d', os.O_RDWR | os.O_CREAT); os.write(fd, bytes(4 << 20))")
+    await b("import mmap; view = mmap.mmap(os.open('d', 0), 0, prot=mmap.PROT_READ)")
+    watching = asyncio.create_task(b("while not (turn := view[65536]): pass\nis_there = view[turn << 20] == turn"))
+    await asyncio.sleep(1)
+    write = f"[os.pwrite(fd, bytes([turn]) * {flag_bytes}, at) for at in (turn << 20, 65536)], time.sleep(0.1)"
+    await asyncio.gather(a(f"for turn in (1, 2, 3): {write}"), watching)
+    assert await b("is_there")
+
+
 async def test_the_count_of_blocks_is_the_same_on_all_nodes_and_after_a_move(job):
     a, b = await job.start(2)
     await a.shell("head -c 70000 /dev/zero > dense; truncate -s 1G sparse; echo >> sparse; fallocate -l 1M reserved")

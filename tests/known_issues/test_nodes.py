@@ -165,20 +165,6 @@ async def test_a_write_through_a_link_to_a_file_outside_reaches_it_or_fails_the_
         return printed == "new\n" or bool(job.failures)
 
 
-@known_issue("mapped-large-flag-shows-early")
-@in_a_loop
-async def test_a_long_flag_that_is_written_again_shows_only_after_its_data(tmp_path):
-    async with running_job(tmp_path) as job:
-        a, b = await job.start(2, delay_s=0.1)
-        await a("fd = os.open('d', os.O_RDWR | os.O_CREAT); os.write(fd, bytes(4 << 20))")
-        await b("import mmap; view = mmap.mmap(os.open('d', 0), 0, prot=mmap.PROT_READ)")
-        watching = asyncio.create_task(b("while not (turn := view[65536]): pass\nis_there = view[turn << 20] == turn"))
-        await asyncio.sleep(1)
-        write = "[os.pwrite(fd, bytes([turn]) * 4096, at) for at in (turn << 20, 65536)], time.sleep(0.1)"
-        await asyncio.gather(a(f"for turn in (1, 2, 3): {write}"), watching)
-        return await b("is_there")
-
-
 @known_issue("old-kernel-lets-raw-call-see-site")
 @in_a_loop
 async def test_a_raw_look_on_an_old_kernel_finds_the_jobs_copy_or_fails_the_job(tmp_path, monkeypatch):

@@ -10,7 +10,7 @@ from collections import defaultdict
 from towline.host.tasks import Wakeup
 from towline.pilot.files.changes import Claimed, Recalled, Released
 from towline.pilot.files.exchange import Exchange
-from towline.pilot.files.file_table import FOREIGN, MAPPED_ELSEWHERE, QUIET, SOLE
+from towline.pilot.files.file_table import FOREIGN, KEEPS_UNFETCHED, MAPPED_ELSEWHERE, QUIET, SOLE
 from towline.pilot.files.model import is_library
 from towline.pilot.files.replica import Replica
 
@@ -45,7 +45,7 @@ class Claims:
         if isinstance(change, Recalled):
             if change.is_mapped and change.id in self._replica.slots:
                 self._replica.mapped_elsewhere.add(change.id)
-                self._replica.entry(change.id).flags |= MAPPED_ELSEWHERE
+                self._replica.entry(change.id).flags |= MAPPED_ELSEWHERE | KEEPS_UNFETCHED
             await self._give_up(change.id)
         elif isinstance(change, Released):
             for file_id in self._foreign.pop(origin, ()):

@@ -41,7 +41,7 @@ class ContentRequests:
         self.handlers: Handlers = {
             Kind.RECALL: lambda request: claims.recall(request.file_id),
             Kind.FETCH: lambda request: self._fetch(request.file_id, request.start, request.end),
-            Kind.PRESERVE: lambda request: self._preserve(request.file_id, request.start, request.end),
+            Kind.PRESERVE: self._before_overwriting,
             Kind.MAP: lambda request: self._keep_current(request.file_id),
             Kind.EXECUTE: self._execute,
             Kind.UNWATCHED: self._go_unwatched,
@@ -92,6 +92,13 @@ class ContentRequests:
             if missing := self._replica.missing.get(file_id):
                 entry.show_present(*missing.gap_at(start))
             return int(entry.version)
+
+    async def _before_overwriting(self, request: Request) -> int:
+        """`detail` is 1 if other nodes may still need the bytes. It is added to the stamp, which may then be 0."""
+        with self._replica.pinned(request.file_id):
+            if request.detail:
+                await self._exchange.wait_until_fetched(request.file_id, request.start, request.end)
+            return await self._preserve(request.file_id, request.start, request.end) + request.detail
 
     async def _preserve(self, file_id: int, start: int, end: int) -> int:
         cut: int = self._header.cut

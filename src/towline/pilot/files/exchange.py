@@ -15,6 +15,7 @@ from towline.pilot.files.changes import (
     NameChange,
     Removed,
     Resized,
+    SoughtInMemory,
     Touched,
     Wrote,
     decode_changes,
@@ -26,12 +27,14 @@ from towline.pilot.files.hub import Applied, Batch, Hub, Note, Settled
 from towline.pilot.files.kept_current import KeptCurrent
 from towline.pilot.files.replica import Preserve, Replica
 from towline.pilot.files.staging import Staged, Stager
+from towline.pilot.files.unfetched import Unfetched
 from towline.pilot.files.wire import Wire, dial
 
 _PURPOSE = "files"
 _BATCH_CHANGES = 256  # of at most 16 KiB each
 _MAX_UNSETTLED_BYTES = 4 << 20  # beyond this the log is left to fill, and processes wait
 _BATCHES_PER_REPORT = 16
+_MOST_TO_FETCH = 8  # batches under way that each cost another node a round trip; more changes then gather in the log
 _CHANGES_PER_TURN = 32  # of the lock on names, and of the event loop
 _WRITES_AT_ONCE = 64  # to one file, which count as one change
 _NAMES_AT_ONCE = 64  # of files that are made in one directory, or removed from it
@@ -51,6 +54,7 @@ class Exchange:
         self._arrived: deque[tuple[list[Change], Staged]] = deque()  # for the other nodes' batches in the inbox
         self._continuing: set[int] = set()  # the nodes whose last batch is not the end of what they flushed
         self._stager = Stager(replica)
+        self._unfetched = Unfetched(replica)
         self._rung = asyncio.Event()
         replica.on_mended = self.ring
         self._unconfirmed: deque[list[Change]] = deque()
@@ -115,6 +119,7 @@ class Exchange:
             await self._rung.wait()
             self._rung.clear()
             await self.wait_for_room()
+            await self._progress.until(lambda: len(self._unfetched.sent) < _MOST_TO_FETCH)
             header.doorbell = Doorbell.IF_URGENT
             if self.flush():
                 timer = loop.call_later(_ALONE_PACE_S if self.nodes == 1 else _QUIET_PACE_S, self.ring)
@@ -144,6 +149,7 @@ class Exchange:
                 if not (continued := at + _BATCH_CHANGES < len(changes)):
                     self._count_sent = count
                 self.send(Batch(self.node, self._count_sent, encoded, continued))
+            self._unfetched.on_sent(changes, self._sent)
         return bool(changes)
 
     async def settle(self) -> None:
@@ -151,6 +157,15 @@ class Exchange:
         self.flush()
         sent = self._sent
         await self._progress.until(lambda: self._sent - len(self._unsettled) >= sent)
+
+    async def round_trip(self) -> None:
+        """As `settle`. By then this node has also applied what the others had sent, and they what it had applied."""
+        self.flush(SoughtInMemory(0, b""))
+        await self.settle()
+
+    async def wait_until_fetched(self, file_id: int, start: int, end: int) -> None:
+        if self._unfetched.overlaps(file_id, start, end):
+            await self.round_trip()
 
     # Inwards.
 
@@ -163,7 +178,10 @@ class Exchange:
             note = await self._inbox.get()
             if isinstance(note, Settled):
                 self._unsettled_bytes -= self._unsettled.popleft()
+                await self._unfetched.on_settled(self._sent - len(self._unsettled))
                 self._progress.notify()
+                if self._replica.outbox:
+                    self.ring()
             elif isinstance(note, Batch):
                 header.batches_begun += 1
                 if note.origin == self.node:
@@ -185,6 +203,8 @@ class Exchange:
         """A batch may show a write before a change that came first, so readers wait for the files that it touches."""
         changes, staged = self._arrived.popleft()
         await staged.ready()
+        if self.nodes > 2:
+            await self._unfetched.on_applied(changes)
         self._header.applying_from = self._header.applying_from or self._replica.file_table.stamp()
         todo = deque(changes)
         while todo:

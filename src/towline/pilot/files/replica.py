@@ -36,6 +36,7 @@ from towline.pilot.files.file_table import (
     OUTSIDE,
     STALE,
     TIMED,
+    USED_BITS,
     Attributes,
     Entry,
     FileTable,
@@ -472,7 +473,7 @@ class Replica:
             return False
         entry, attributes = self.entry(file_id), self.attributes(file_id)
         is_behind = file_id in self.missing or (self.file_table.header.unwatched and entry.flags & FOREIGN)
-        return bool(is_behind and not (entry.used or attributes.readers or attributes.excused))
+        return bool(is_behind and not (entry.used & USED_BITS or attributes.readers or attributes.excused))
 
     def _require_no_raw_mapping(self, file_id: int, status: os.stat_result) -> None:
         """Before another node's change, which a mapping that this node has not heard of would never show.

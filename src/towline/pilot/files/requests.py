@@ -139,7 +139,11 @@ class Requests:
         request = Request.decode(data)
         if request.kind == Kind.DRAIN:
             await self._exchange.wait_for_room()
-        self._exchange.flush()
+        if request.kind == Kind.PRESERVE and request.detail:  # a batch for each write would cost a fetch for each
+            self._replica.drain()
+            self._exchange.ring()
+        else:
+            self._exchange.flush()
         if request.file_id and request.file_id not in self._replica.slots and request.kind != Kind.LOCK_OUTSIDE:
             return int(self._replica.file_table.header.epoch) if request.kind == Kind.CLOSED else ASK_AGAIN
         handler = self._handlers.get(request.kind)

@@ -42,8 +42,7 @@ class WrittenOutside:
 
     async def includes(self, real_path: bytes) -> bool:
         if self._outside.is_below_named(real_path) and not self._is_noted(real_path):
-            self._exchange.flush(SoughtInMemory(0, b""))  # each node's earlier notes arrive before it has settled
-            await self._exchange.settle()
+            await self._exchange.round_trip()
         return self._is_noted(real_path)
 
     def _is_noted(self, path: bytes) -> bool:
