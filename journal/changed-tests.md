@@ -139,7 +139,7 @@ A model that had written none of the changes, the second reader, read every line
 
 | Test | What changed | Was the old one wrong? | Verdict |
 |---|---|---|---|
-| `files/test_restart_sets.py`, records from before a restart | The program now reads `state` and `settings` when it starts. | No, but sparing unread files lost a series' records. | **Weaker**, by need: it fails if `settings` is not read. `unread-state-gets-needless-copy` is the known issue. |
+| `files/test_restart_sets.py`, records from before a restart | The program now reads `state` and `settings` when it starts. | No, but sparing unread files lost a series' records. | **Weaker**, by need: it fails if `settings` is not read. `unread-state-gets-needless-copy` is the known issue. `test_only_those_records_are_kept_although_the_restart_reads_nothing` has the old program with no reads, but with a third set in its first run. |
 | `coordinator/test_signals.py` | All older tests ran with the cut after a signal patched out. | Four cases were: the cut leaves nothing to repeat. | Those four are **weaker**, by need, in that the build is patched. The other six are **strict again**: they run on both builds. |
 | `scheduler/test_stalls.py`, `test_transfers.py`, a silent site | Three tests demanded a restart after `patience_s`, until that fix was undone. | They state today's rule, which is a known issue. | As strict: all three, and the known issue's test, are back word for word. |
 | `files/test_refusals.py`, a listing of `/dev/shm` | `rm -f` for `rm`. | Its pretended file could not be removed. | Was weaker without need. **Strict again:** it runs both. |

@@ -8,7 +8,7 @@ Found by the `random` campaign, seed 9401. One rank's state, in text, had 24, 23
 **Fix.** A file as short as a line is a state all the same if a restart has read it, its same bytes change again and again, and it goes on at about its size
 ([restart-sets.md](../restart-sets.md#signs-of-a-state)). That also ends the copies of a set whose folder is renamed before it is removed.
 
-**What is left.** A file that is longer than 128 bytes, or that no restart reads, [still gets the copy](unread-state-gets-needless-copy.md). The program of this bug's first test is such a one.
+**What is left.** The limit of a line has since given way to [a count of words](state-like-series-loses-records.md). A file that is no text, or that no restart reads, [still gets the copy](unread-state-gets-needless-copy.md). The program of this bug's first test is such a one.
 
 **Rejected.** Comparing only with the size that the restart found. A history that is begun anew, and is then a little shorter than the old one,
 would pass for a state, and its records would be lost.

@@ -387,6 +387,14 @@ async def test_records_from_before_a_restart_are_kept_if_the_program_starts_thei
     assert await rank.shell("ls out") == "history\n"
 
 
+async def test_only_those_records_are_kept_although_the_restart_reads_nothing(job, watched):
+    (job.inputs / "settings").write_text("given")
+    start = ": > history; [ ! -e moved ] || mv moved moved.$(ls | wc -l); echo set > settings"
+    save = "echo {0} >> history; echo {0} | tee state moved settings; echo line >> log"
+    runs = ("00", "01", "02"), ("10", "11"), ("20", "21")
+    assert await copies_after(watched, runs, save, start, 1) == ["00\n01\n02", "10\n11"]
+
+
 @pytest.mark.parametrize("rewrite", ["echo {} > state", "echo {} > new; mv new state", "rm -f state; echo {} > state"])
 @pytest.mark.parametrize("node", [0, 1])
 async def test_no_copy_is_kept_of_a_file_that_is_rewritten_between_two_restarts_checkpoints(
@@ -743,6 +751,36 @@ async def test_a_series_of_one_size_that_a_restart_begins_anew_keeps_its_records
 )
 async def test_a_state_that_the_restart_reads_gets_no_copy(watched, runs, node):
     assert await copies_after(watched, runs, "echo {} > state", "cat state", node) == []
+
+
+@pytest.mark.parametrize("node", [0, 1])
+@pytest.mark.parametrize("then", [("d--", "de-", "def"), ("d--",)])
+async def test_a_series_of_one_size_is_kept_although_the_restart_reads_it(watched, then, node):
+    assert await copies_after(watched, [("a--", "ab-", "abc"), then], "echo {} > series", "cat series", node) == ["abc"]
+
+
+async def test_so_is_a_large_one_if_the_last_run_reaches_no_marker(job, watched):
+    save = "Path('series').write_bytes(b''.join(bytes([n]) * 5000 for n in {}).ljust(99999, bytes(1)))"
+    _, rank = await watched.start(2, restart_marker="done")
+    for records in ([1], [1, 2], [1, 2, 3]):
+        await rank(f"{save.format(records)}; Path('done').write_text('1')")
+    _, rank = await watched.start(2, await job.cut(), restart_marker="done")
+    await rank(f"Path('series').read_bytes(); {save.format([4])}")
+    assert (await job.fetch(await output_of(job)) / "series.before-restart-1").exists()
+
+
+@pytest.mark.parametrize("node", [0, 1])
+async def test_a_long_state_in_text_whose_numbers_gain_digits_gets_no_copy(watched, node):
+    runs = [
+        [" ".join(str(step) * (8 + (at >= 40 - longer)) for at in range(40)) for step, longer in run]
+        for run in ([(1, 0), (2, 0), (3, 3), (4, 7)], [(5, 0), (6, 0)])
+    ]
+    assert await copies_after(watched, runs, "echo {} > state", "cat state", node) == []
+
+
+async def test_a_short_series_that_gains_words_is_kept_although_its_next_run_is_as_long(watched):
+    runs = ("1", "2 1", "3 2 1", "4 3 2 1"), ("8 7 6 5",)
+    assert await copies_after(watched, runs, "echo {} > series", "cat series") == ["4 3 2 1"]
 
 
 @pytest.mark.parametrize("first", [("a", "a", "ab", "abc"), ("a", "a", "ba", "cba", "dcba")], ids=["last", "first"])

@@ -38,10 +38,17 @@ async def watched_job(path):
 
 @known_issue("state-like-series-loses-records")
 @in_a_loop
-async def test_a_series_of_one_size_that_a_restart_reads_and_begins_anew_keeps_its_records(tmp_path):
+async def test_a_series_of_only_two_versions_that_a_restart_reads_and_begins_anew_keeps_its_records(tmp_path):
     async with watched_job(tmp_path) as watched:
-        runs = ("a--", "ab-", "abc"), ("d--", "de-", "def")
-        return await copies_after(watched, runs, "echo {} > series", "cat series") == ["abc"]
+        runs = ("a--", "ab-"), ("c--", "cd-")
+        return await copies_after(watched, runs, "echo {} > series", "cat series") == ["ab-"]
+
+
+@known_issue("state-like-series-loses-records")
+@in_a_loop
+async def test_so_does_one_whose_records_shift_at_each_set(tmp_path):
+    async with watched_job(tmp_path) as watched:
+        return await copies_after(watched, [("a--", "ba-", "cba"), ("d--", "ed-")], "echo {} > series") == ["cba"]
 
 
 @known_issue("restart-loses-buffered-records")

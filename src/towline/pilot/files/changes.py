@@ -99,11 +99,14 @@ class ReadAtRestart(_Change):
 
 
 class Compared(_Change):
-    """Of three versions of a file in a row, the second changed these bytes. See `state_signs.py`. `id` is 0."""
+    """What a new version of a file has shown. See `state_signs.py`. `id` is 0, and None stands for no news."""
 
     name: bytes  # a path, or one without its numbers
-    stayed_bytes: int
-    renewed_bytes: int
+    stayed_bytes: int = 0  # these two: of the bytes that the version before it changed
+    renewed_bytes: int = 0
+    record: dict[int, int] | None = None  # some of those that have stayed ever since, by offset
+    is_begun_anew: bool = False  # a restarted program has wiped that record out
+    words: int | None = None  # 0 if it is no short text
 
 
 class Semaphore(_Change):

@@ -87,6 +87,9 @@ class EarlierVersions:
             read_roles=list(self._set_files.read_roles),
             renewals=dict(self._set_files.renewals),
             excused=self.excused,
+            records=dict(self._set_files.records),
+            begun_anew=list(self._set_files.begun_anew),
+            words=dict(self._set_files.words),
         )
 
     def _followed(self, file: File) -> File:

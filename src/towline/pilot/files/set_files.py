@@ -3,7 +3,7 @@
 A file belongs to a set if all of it was written between two markers, and the program is seen to replace such a file for
 a later set with no restart between. It has a *role*: its path, or if it bears a marker's number, its path with the
 numbers left out. A series may be saved in just that way, so the file must also show a sign of being a state
-(`state_signs.py`). One that is only renamed, or a short one that grows, must show both, and keep its size.
+(`state_signs.py`). One that is only renamed, or a text whose words get longer, must show both, and keep its size.
 """
 
 import re
@@ -21,7 +21,7 @@ _MOST_ROLES = 20_000
 _OVERWRITES = 2  # one proves nothing: a history may be made of fill values, which its records then replace
 _GROWTHS = 2  # one proves nothing either: a step's number may gain a digit
 _WAVERS = -1  # in the place of that count: its size goes up and down, as that of a state in text does
-_LINE_BYTES, _DIGITS_BYTES = 128, 3  # a line of numbers, and how much shorter it may come out by chance
+_DIGITS_BYTES = 3  # how much shorter a number may come out by chance
 
 
 @dataclass
@@ -38,6 +38,9 @@ class SetFiles:
         self._model, self._rule, self._needs_signs = model, rule, needs_signs
         self.read_roles = set(saved.earlier.read_roles)  # of files that a restarted program has read
         self.renewals = Counter(saved.earlier.renewals)  # by role: above 0 if most of what changes, changes again
+        self.records = dict(saved.earlier.records)  # by path: bytes that were written once and have stayed
+        self.begun_anew = set(saved.earlier.begun_anew)  # the roles of files in which a restart has wiped those out
+        self.words = Counter(saved.earlier.words)  # by role: how many every version has had, or else 0
         self._first_sizes: dict[bytes, int] = {}  # by role: of this incarnation's first whole version
         self.roles = set(saved.earlier.roles_in_sets)  # that are known to be those of restart files
         self.written_whole = set(saved.earlier.written_whole)  # for one set, and not changed since
@@ -60,17 +63,23 @@ class SetFiles:
         """For a version of that size which a restart found."""
         was_read, is_renewed = role in self.read_roles, self.renewals[role] > 0
         has_grown = self.growths[role] >= _GROWTHS
+        if role in self.begun_anew or (has_grown and not self.words[role]):
+            return False
         if role in self.roles and not has_grown:
             return was_read or is_renewed or not self._needs_signs
-        if has_grown and size_bytes > _LINE_BYTES:  # a longer text that grows twice by chance also shrinks, and wavers
-            return False
-        least_bytes = size_bytes - min(_DIGITS_BYTES, size_bytes // 4)
+        least_bytes = size_bytes - min(_DIGITS_BYTES * (self.words[role] or 1), size_bytes // 4)
         return was_read and is_renewed and self._first_sizes.get(role, 0) >= least_bytes
 
     def on_sign(self, sign: Sign) -> None:
         if isinstance(sign, Compared):
             if sign.name in self.renewals or len(self.renewals) < _MOST_ROLES:
                 self.renewals[sign.name] += sign.renewed_bytes - sign.stayed_bytes
+                if sign.record is not None:
+                    self.records[sign.name] = sign.record
+                if sign.words is not None and self.words.setdefault(sign.name, sign.words) != sign.words:
+                    self.words[sign.name] = 0
+            if sign.is_begun_anew:
+                _add_roles(self.begun_anew, sign.name)
         else:
             _add_roles(self.read_roles, sign.path)
 

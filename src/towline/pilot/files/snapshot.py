@@ -61,6 +61,9 @@ class Earlier(msgspec.Struct):
     read_roles: list[bytes] = []
     renewals: dict[bytes, int] = {}
     excused: list[bytes] = []  # as in `RanksAhead`
+    records: dict[bytes, dict[int, int]] = {}  # this and the next two are as in `set_files.py`
+    begun_anew: list[bytes] = []
+    words: dict[bytes, int] = {}
 
 
 class Part(Versioned):

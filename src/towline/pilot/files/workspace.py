@@ -59,7 +59,7 @@ from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
 from towline.pilot.files.room import Room
 from towline.pilot.files.shared_memory import SharedMemory
-from towline.pilot.files.snapshot import OutsideFacts, SavedFiles, get_inputs, get_saved, is_input
+from towline.pilot.files.snapshot import Earlier, OutsideFacts, SavedFiles, get_inputs, get_saved, is_input
 from towline.pilot.files.state_signs import Sign, StateSigns
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.tracer import Tracer
@@ -128,6 +128,7 @@ class Workspace:
         self._laying_out: asyncio.Future[None] | None = None
         self._own_restarts = context.launch.spec.checkpoint == "files"
         self.is_imaged = False  # whether the cut that is being restored or taken has the processes too
+        self._signs: StateSigns | None = None
         self._closed = False
         self._reported: BaseException | None = None
 
@@ -182,7 +183,8 @@ class Workspace:
             )
             markers.on_whole_set.append(self._cuts.earlier.on_whole_set)
         if has_signs and not markers.rule.has_files:
-            signs = StateSigns(self._replica, [] if self.is_imaged else files.earlier.written_whole, self._pass_on_sign)
+            earlier = Earlier() if self.is_imaged else files.earlier
+            signs = self._signs = StateSigns(self._replica, earlier, self._pass_on_sign)
             markers.on_own_change = signs.on_own_change
             markers.on_whole_set.append(signs.on_whole_set)
 
@@ -340,6 +342,9 @@ class Workspace:
     def prepare_output(self) -> None:
         """Before the final cut, when no process is left."""
         self._cuts.final = True
+        if self._signs:  # the last run may have ended before any marker
+            self._exchange.flush()
+            self._signs.on_end()
 
     def cut_status(self) -> str:
         return self._markers.cut_status() if self._own_restarts and not self.is_imaged else ""
