@@ -69,7 +69,6 @@ Models that tried to break the fixes left these, from reading or from one sighti
 
 - A restart set that fails the check of its reused chunks is dropped even if the server is only restarting.
 - The room that a refused cut needs is summed over its nodes, so data that they share counts several times, and a job may wait for more than it needs.
-- If both stores of an output come up on wrong paths before it counts, it is dropped, and the job then fails for its inputs.
 - Small chunks that a move to a bucket had copied to `path/chunks` were still there 25 s after `remove`. The collection was not waited for.
 - `init` does not compare the paths of two agents, or of daemons of different sites or kinds.
 - A helper with a socket that `before` left running probably keeps a plain `after` step from being saved.

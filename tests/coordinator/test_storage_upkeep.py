@@ -168,6 +168,26 @@ def test_last_files_with_one_copy_are_found_again_when_their_disks_come_back(fai
     assert not scene.record(job).work_lost and "destroyed" not in scene.record(job).reason
 
 
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize("checkpoints", [0, 2])
+def test_an_output_is_kept_if_its_job_cannot_run_again_because_all_disks_are_away(checkpoints, fails_over):
+    scene = Scene("ab", compute="b")
+    job = scene.submit(ranks=4, checkpoint_every_s=10 if checkpoints else 1000)
+    scene.until_checkpoints(job, checkpoints)
+    scene.faults.strike("storage_full", "a", 1000)
+    scene.until(lambda: scene.record(job).ending)
+    scene.faults.strike("storage_full", "a", 0)
+    root, mounts = scene.record(job).ending.root, [unmount(scene, site) for site in "ab"]
+    if fails_over:
+        restart_coordinator(scene)
+    scene.until(lambda: scene.record(job).outcome)
+    assert "every copy of its inputs has been destroyed" in scene.record(job).reason
+    scene.wait(3 * TIMING.lease_s)
+    for mount in mounts:
+        mount()
+    scene.until(lambda: scene.record(job).output == root)
+
+
 def test_what_is_left_of_missing_last_files_is_kept_however_long_one_of_their_disks_is_away():
     scene = Scene("ab", compute="b")
     job = scene.cancel_with_one_copy()

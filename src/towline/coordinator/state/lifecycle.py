@@ -106,6 +106,7 @@ class Lifecycle:
         self.blocked: dict[JobId, str] = {}  # as the scheduler has been told
         self._busy: dict[JobId, None] = {}  # jobs for which the passing of time matters
         self._rest_until_s: dict[JobId, float] = {}
+        self._rechecked: dict[JobId, list[Digest]] = {}  # what has been looked for since the job's output was lost
 
     def inherit(self) -> None:
         context = self._context
@@ -220,11 +221,10 @@ class Lifecycle:
         if job.outcome is None:
             self.checkpoints.advance(job)
         self.outcomes.advance(job)
+        self._judge_lost_output(job)
         self.halts.advance(job)
-        if job.outcome is None and not job.holds_slots and job.ending is None:
-            for what, root in self._needs(job):
-                if self._replication.is_lost(root):
-                    self.outcomes.end(job, "failed", f"every copy of {what} has been destroyed; submit it again")
+        if job.outcome is None and not job.holds_slots and job.ending is None and (reason := self._destroyed(job)):
+            self.outcomes.end(job, "failed", reason)
         self.runs.early.advance(job)
         self.dependencies.advance(job)
         self._throttles.advance(job)
@@ -238,6 +238,26 @@ class Lifecycle:
         else:
             self._busy.pop(job.id, None)
             self._rest_until_s.pop(job.id, None)
+
+    def _judge_lost_output(self, job: Job) -> None:
+        """It is dropped only once the job is known to be able to run again: the same disks may hold its inputs."""
+        rechecked = self._rechecked.pop(job.id, [])
+        if not self.outcomes.has_lost_output(job):
+            return
+        roots = [root for _, root in self._needs(job)]
+        for root in [root for root in roots if root not in rechecked]:
+            self._maintenance.recheck(root)
+        if any(map(self._maintenance.is_in_doubt, roots)):
+            self._rechecked[job.id] = roots
+        else:
+            self.outcomes.give_up_output(job, self._destroyed(job))
+
+    def _destroyed(self, job: Job) -> str | None:
+        """Why the job can never be launched again."""
+        for what, root in self._needs(job):
+            if self._replication.is_lost(root):
+                return f"every copy of {what} has been destroyed; submit it again"
+        return None
 
     def _place(self, job: Job, plan: plans.PlaceJob) -> None:
         if job.holds_slots:

@@ -159,11 +159,23 @@ class Outcomes:
             job.output = ending.root
             self._conclude(job, ending)
         elif copying.lost:
-            self._note_loss(job, ending, copying)
+            if not self.has_lost_output(job):
+                self._note_loss(job, ending, copying)
         elif job.outcome is None and ending.failure is not None and (unsaved := self.overdue(job)):
             self._conclude(job, ending, unsaved=unsaved)
 
-    def _note_loss(self, job: Job, ending: Ending, copying: Copying) -> None:
+    def has_lost_output(self, job: Job) -> bool:
+        """Whether its program has succeeded in vain. The output stays listed until `give_up_output`."""
+        copying = self._copying.get(job.id)
+        is_success = job.ending is not None and job.ending.failure is None and not (job.outcome or job.halting)
+        return is_success and copying is not None and copying.lost is not None
+
+    def give_up_output(self, job: Job, cannot_rerun: str | None) -> None:
+        """The job runs again, or fails with the reason why it cannot."""
+        assert job.ending
+        self._note_loss(job, job.ending, self._copying[job.id], cannot_rerun)
+
+    def _note_loss(self, job: Job, ending: Ending, copying: Copying, cannot_rerun: str | None = None) -> None:
         """A job that will not run again goes on looking for its files, since a disk may only be unmounted."""
         copying.may_return = True
         if ending.is_missing:
@@ -175,6 +187,8 @@ class Outcomes:
             self._conclude(job, ending, unsaved=why)
         elif job.halting:
             self.end(job, job.halting.outcome, job.halting.reason, unsaved=why)
+        elif cannot_rerun:
+            self.end(job, "failed", cannot_rerun, unsaved=why)
         if job.outcome:
             job.reason = (job.reason or "").removesuffix(_KEPT)
         else:
@@ -192,6 +206,8 @@ class Outcomes:
         """Why an exit keeps the job from running again. Output that stays out of reach is made afresh."""
         if job.ending is None:
             return None
+        if self.has_lost_output(job):
+            return "its output is lost; looking for a whole copy of what it would run again from"
         copying = self._copying.get(job.id)
         if copying is None or copying.trouble is None:
             return "committing its output"
