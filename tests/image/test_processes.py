@@ -161,6 +161,14 @@ os.write(hidden, b'done')"""
     assert await job.output() == "done"
 
 
+def test_jobs_begin_with_different_ids_and_their_nodes_share_none():
+    jobs = [[pids.Window.of(node, 9, 1000) for node in range(1, 9)] for _ in range(20)]
+    assert len({windows[0].first for windows in jobs}) > 10
+    for windows in jobs:
+        limits = [*(each.first for each in windows[1:]), 10**7]
+        assert all(each.first + each.size <= limit for each, limit in zip(windows, limits, strict=True))
+
+
 def test_no_node_is_given_ids_that_a_live_process_or_another_node_has():
     given, held = [pids.first_generation(node) for node in range(100)], set(range(102))
     assert set(given) == held - {1, 2}  # the windows lie in those

@@ -5,6 +5,7 @@ processes of a job have one id: they share $TMPDIR, and name files after their i
 """
 
 import re
+import secrets
 import struct
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
@@ -31,7 +32,7 @@ def first_generation(node: int) -> int:
 class Window(NamedTuple):
     """At a job's start, so many of a node's next ids have at most seven digits, like any of Linux's own.
 
-    Programs make room for no more in a file's name.
+    Programs make room for no more in a file's name. The first is random, as programs take seeds from their ids.
     """
 
     first_host: int = 0
@@ -42,7 +43,10 @@ class Window(NamedTuple):
     @classmethod
     def of(cls, node: int, nodes: int, next_host_pid: int) -> "Window":
         host_limit, share = int(Path("/proc/sys/kernel/pid_max").read_text()), len(_SHORT_IDS) // (nodes - 1)
-        return cls(next_host_pid, host_limit, _SHORT_IDS[(node - 1) * share], min(share, host_limit))
+        skipped = secrets.randbelow(share // 4 + 1)
+        return cls(
+            next_host_pid, host_limit, _SHORT_IDS[(node - 1) * share + skipped], min(share - skipped, host_limit)
+        )
 
     def publish(self, run_dir: Path) -> None:
         if not (path := run_dir / _WINDOW_FILE).exists():  # or else processes may be reading it

@@ -126,6 +126,7 @@ class Processes:
         self._objects = NodeObjects(context.run_dir)
         self._names = SharedMemoryNames(context)
         self._generation = first_generation(context.node)
+        self._window: Window | None = None
         self._saved: SavedNodes | None = None
         self._isolation = Isolation()
         self._ranks: dict[int, _Rank] = {}
@@ -165,7 +166,8 @@ class Processes:
         self._names.begin()
         context, pids = self._context, PidTable(self._generation)
         if self._generation and self._saved is None:
-            pids.window = Window.of(context.node, len(context.launch.nodes), self._rank_parent.pid)
+            self._window = self._window or Window.of(context.node, len(context.launch.nodes), self._rank_parent.pid)
+            pids.window = self._window
             pids.window.publish(context.run_dir)
         if self._generation:
             pids.publish(self._context.run_dir, rank)
