@@ -69,6 +69,12 @@ async def test_as_under_its_own_launcher(tmp_path, habits, name, kind):
     assert await passes(tmp_path, habits(name, *CASES[kind], env={"THREADS": "1"}), [("a", [0, 1, 2, 3])])
 
 
+@pytest.mark.parametrize("case", ["short_blocks", "short_rows"])
+@pytest.mark.parametrize("name", STOCK)
+async def test_a_block_may_be_shorter_than_its_room(tmp_path, habits, name, case):
+    assert await passes(tmp_path, habits(name, case))
+
+
 async def test_what_only_mpich_does(tmp_path, habits):
     cases = "first_time", "odd_reductions", "self_during_idup", "wrong_lengths", "world_hook"
     assert await passes(tmp_path, habits("mpich", *cases))

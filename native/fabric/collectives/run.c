@@ -95,6 +95,8 @@ static void take_note(struct run *run, const struct step *step, const struct rec
     run->heard_generation = MAX(run->heard_generation, note.generation);
     run->too_long |= receipt->size > step->bytes || note.was_truncated;
     run->too_short |= receipt->size < step->bytes;
+    if (run->filled && step->to.base == OUTPUT && receipt->size < step->bytes)
+        run->filled[step->rank].bytes = receipt->size;
     if (run->too_short && run->call.collective == BROADCAST && !run->plan->plan.is_large)
         run->missing_bytes = step->bytes - receipt->size;
 }

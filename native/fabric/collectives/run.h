@@ -43,6 +43,7 @@ struct run {
     fold_function *fold;
     long type, op; /* the library's handles */
     bool blocks;
+    struct block *filled; /* null, or the `receives` of a varied call, which are then cut to what arrives */
 
     bool too_long, too_short; /* some message did not fit this rank's own arguments */
     size_t missing_bytes; /* of a small broadcast: how many fewer it passes on than this rank has room for */

@@ -5,6 +5,7 @@
  * without any. */
 #include "collectives.h"
 #include <limits.h>
+#include <string.h>
 
 enum { LONGEST_BINOMIAL_BYTES = 2048 }; /* as in MPICH, whose sums are kept to the bit */
 
@@ -81,11 +82,12 @@ static bool is_alias(const struct buffer *own, const struct buffer *all, int ind
 }
 
 /* A rank whose own arguments disagree still takes part, so that the others end. It goes by the size that it sends, and
- * receives into a copy, which it drops. */
+ * receives into a copy, which it drops unless the program has room for it. */
 static void compare_sizes(struct pending *pending) {
     struct buffer *out = &pending->out;
-    pending->sizes_differ = pending->in.block_bytes != out->block_bytes;
-    if (!pending->sizes_differ) return;
+    if (pending->in.block_bytes == out->block_bytes) return;
+    pending->has_spare_room = pending->in.block_bytes && pending->in.block_bytes < out->block_bytes;
+    pending->sizes_differ = !pending->has_spare_room;
     out->block_bytes = pending->in.block_bytes;
     out->total_bytes = out->blocks * out->block_bytes;
 }
@@ -104,7 +106,7 @@ static void stage_own_input(struct pending *pending, bool is_in_place, handle co
 }
 
 static void stage_output(struct pending *pending) {
-    buffer_stage(&pending->out, pending->sizes_differ);
+    buffer_stage(&pending->out, pending->sizes_differ || pending->has_spare_room);
     pending->run.output = pending->out.bytes;
     pending->unpacks = true;
 }
@@ -115,11 +117,15 @@ static int allgather(struct data in, struct data out, handle comm, handle *reque
     if (!is_in_place && !buffer_describe(&pending.in, in, 1)) return LEFT_TO_LIBRARY;
     if (!buffer_describe(&pending.out, out, layout->ranks) || !pending.out.total_bytes) return LEFT_TO_LIBRARY;
     if (is_alias(&pending.in, &pending.out, layout->me)) return refuse_alias(comm);
-    if (!is_in_place && !out.is_varied) compare_sizes(&pending);
+    long spare_bytes = is_in_place ? 0 : buffer_block(&pending.out, layout->me).bytes - pending.in.total_bytes;
+    if (spare_bytes < 0 && !out.is_varied) compare_sizes(&pending);
     stage_output(&pending);
     stage_own_input(&pending, is_in_place, comm);
-    if (!is_in_place && pending.in.total_bytes != buffer_block(&pending.out, layout->me).bytes)
-        return pending_refuse_sizes(&pending);
+    if (spare_bytes < 0 && out.is_varied) return pending_refuse_sizes(&pending);
+    if (spare_bytes > 0) { /* as in the libraries, it goes to its own room first, and all of that is passed on */
+        stage_own_input(&pending, true, comm);
+        if (pending.in.total_bytes) memmove((void *)pending.run.input, pending.in.bytes, pending.in.total_bytes);
+    }
     *call = (struct call){ALLGATHER, .extent = 1, .count = out.counts ? 1 : buffer_block(&pending.out, 0).bytes};
     if (out.counts) call->receives = pending_blocks(&pending, &pending.out, ALL_RANKS);
     return pending_carry_out(&pending);

@@ -69,6 +69,7 @@ struct pending {
     struct block *sparse_blocks;
     bool unpacks; /* `out`, at the end */
     bool sizes_differ; /* between this rank's own arguments */
+    bool has_spare_room; /* or else each block is only shorter than its room */
     bool may_be_short; /* what comes need not fill its room */
     struct known *known;
     handle comm, *request_out, request;

@@ -90,9 +90,15 @@ void buffer_pack_all(struct buffer *buffer, handle comm) {
 void buffer_unpack_all(struct buffer *buffer) {
     for (int i = 0; buffer->is_staged && i < buffer->blocks; i++) {
         struct block block = buffer_block(buffer, i);
-        if (!block.bytes) continue;
-        unpack_elements(buffer->bytes + block.at, block.bytes, buffer_given_block(buffer, i),
-                        block.bytes / buffer->type_bytes, buffer->data.type);
+        long each = buffer->type_bytes, count = block.bytes / each;
+        char *from = buffer->bytes + block.at, *to = buffer_given_block(buffer, i);
+        if (count) unpack_elements(from, count * each, to, count, buffer->data.type);
+        if (block.bytes == count * each) continue;
+        char *last = allocate(each); /* a short block has ended inside an element */
+        pack_elements(to + count * buffer->type_extent, 1, buffer->data.type, last, each, MPI_COMM_SELF);
+        memcpy(last, from + count * each, block.bytes % each);
+        unpack_elements(last, each, to + count * buffer->type_extent, 1, buffer->data.type);
+        free(last);
     }
 }
 

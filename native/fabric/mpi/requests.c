@@ -29,11 +29,20 @@ const struct block *pending_blocks(struct pending *pending, const struct buffer 
     return pending->sparse_blocks;
 }
 
+/* So that the rest of a block's room is left as it was. */
+static void cut_to_what_came(struct pending *pending) {
+    const struct run *run = &pending->run;
+    int me = run->communicator->layout.me;
+    run->filled[me].bytes = MIN(run->filled[me].bytes, run->call.sends[me].bytes);
+    if (!pending->out.varied) pending->out.block_bytes = run->filled[run->call.root].bytes;
+}
+
 /* As under MPICH, a block with a count of its own may be shorter than its room. */
 static int conclude(struct pending *pending) {
     const struct run *run = &pending->run;
     bool may_be_short = pending->may_be_short || is_varied(run->call.collective);
     bool is_wrong = pending->sizes_differ || run->too_long || (run->too_short && !may_be_short);
+    if (run->filled) cut_to_what_came(pending);
     if (pending->unpacks && !is_wrong) buffer_unpack_all(&pending->out);
     buffer_free(&pending->in);
     buffer_free(&pending->out);
@@ -146,6 +155,8 @@ static int begin_request(const struct pending *given) {
 }
 
 int pending_carry_out(struct pending *pending) {
+    if (pending->out.is_staged && is_varied(pending->run.call.collective))
+        pending->run.filled = (struct block *)pending->run.call.receives;
     if (pending->request_out) return begin_request(pending);
     run_to_end(&pending->run, true);
     return end_blocking(pending);

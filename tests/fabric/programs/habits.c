@@ -264,6 +264,37 @@ static void exact_buffers(void) {
         }
 }
 
+/* Two integers come for a room of `count` elements, with a hole after each integer. The rest must stay as it was. */
+static void short_blocks(void) {
+    MPI_Datatype spaced, type;
+    MPI_Type_create_resized(MPI_INT, 0, 2 * sizeof(int), &spaced);
+    for (int kind = 0; kind < 6; kind++) {
+        int count = kind % 2 ? 1 : 4, rooms[] = {count, count, count, count}, at[] = {0, count, 2 * count, 3 * count};
+        int two[] = {2, 2, 2, 2}, none[4] = {0}, sent[] = {7, 7}, got[32], blocks = kind < 2 ? 4 * !me : kind < 4 ? 1 : 4;
+        MPI_Type_contiguous(4 / count, spaced, &type);
+        MPI_Type_commit(&type);
+        for (int i = 0; i < 32; i++) got[i] = -i;
+        if (kind / 2 == 0) MPI_Gatherv(sent, 2, MPI_INT, got, rooms, at, type, 0, WORLD);
+        if (kind / 2 == 1) MPI_Scatterv(sent, two, none, MPI_INT, got, count, type, 0, WORLD);
+        if (kind / 2 == 2) MPI_Alltoallv(sent, two, none, MPI_INT, got, rooms, at, type, WORLD);
+        for (int i = 0; i < 32; i++) CHECK(got[i] == (i / 8 < blocks && (i % 8 == 0 || i % 8 == 2) ? 7 : -i));
+    }
+}
+
+static void short_rows(void) {
+    for (int kind = 0; kind < 4; kind++) {
+        char rows[4][8] = {0}, sent[8];
+        int rooms[] = {8, 8, 8, 8}, at[] = {0, 8, 16, 24};
+        memset(sent, 'a' + me, sizeof sent);
+        if (kind == 0) MPI_Allgather(sent, me, MPI_CHAR, rows, 8, MPI_CHAR, WORLD);
+        if (kind == 1) MPI_Allgatherv(sent, me, MPI_CHAR, rows, rooms, at, MPI_CHAR, WORLD);
+        if (kind == 2) MPI_Alltoall(sent, 2, MPI_CHAR, rows, 8, MPI_CHAR, WORLD);
+        if (kind == 3) MPI_Gather(sent, 2, MPI_CHAR, rows, 8, MPI_CHAR, 0, WORLD);
+        for (int i = 0; i < 32 && (kind < 3 || !me); i++)
+            CHECK(rows[i / 8][i % 8] == (i % 8 < (kind < 2 ? i / 8 : 2) ? 'a' + i / 8 : 0));
+    }
+}
+
 static int error_class(int error) { return MPI_Error_class(error, &error), error; }
 
 /* A rank with wrong arguments gets its error, the others end, and later calls are right. */
@@ -401,6 +432,8 @@ int main(int count, char **words) {
         CASE(buffered);
         CASE(in_turn);
         CASE(empty_blocks);
+        CASE(short_blocks);
+        CASE(short_rows);
         CASE(short_broadcasts);
         CASE(odd_reductions);
         CASE(wrong_lengths);
