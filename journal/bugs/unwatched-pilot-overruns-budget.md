@@ -1,20 +1,23 @@
 # A pilot that no agent watches can spend beyond the budget
 
-Open. Found by a model while it fixed [cut-off-pool-overruns-budget](cut-off-pool-overruns-budget.md). Two shapes remain.
+Found by a model while it fixed [cut-off-pool-overruns-budget](cut-off-pool-overruns-budget.md). It had two shapes, and a corner of each is open.
 
-- A pilot starts while the site has no agent. Nothing can tell it what is left, so it waits `patience_s` for one.
-- A pilot ends while both its agent and the coordinator are down, or both restart before its end has been reported. It does end with the budget, but nobody knows when. It is billed only until it was last seen,
-  so the rest can be spent a second time.
+**A pilot starts while the site has no agent.** Nothing can tell it what is left, so it waits `patience_s` for one.
 
-**Attempts.** A deadline in the request would have to assume that every queued request starts at once, and would shorten pilots that a running agent could
-have kept. Billing an unseen pilot for the whole outage closes a site whose pilots died at its start, which
-`test_an_outage_of_the_coordinator_is_not_billed_after_the_pilot_has_gone` forbids. The true end is known only to the queue's accounting, which not every
-provider has.
+That wait is now paid for in advance. The agent takes one and a half `patience_s` for each waiting request off the time that it tells the running proxies, and the scheduler cancels requests that the
+budget has no room for. An EC2 worker had waited `orphan_s` for its credential, and now waits `patience_s` and one poll. *Open:* no code of Towline's runs during a pilot's `setup`, so one
+that takes over half of `patience_s` is not covered.
 
-**Fixed in part.** The first wait was `orphan_s`, ten times as long. At a site with a budget, a proxy that has never had an agent now ends after `patience_s`. It has no
-job, so that costs only its place in the queue. With no wait at all, each restart of an agent would lose the pilots that start just then.
+**A pilot ends while its agent and the coordinator are both down.** It was billed only until it was last seen, so the rest was spent again: 1,837 slot-seconds of 1,600.
 
-The test of the second shape passed for a while, though nothing had fixed it: what seemed left of its small budget was too little to reopen the site. With 1,600
-slot-seconds the site spends 1,837, and the test now uses that.
+Each pilot now touches a file in the site's home twice a lease, and the next agent reports those times (`host/sightings.py`). EC2 workers share no home. Their agent notes at each poll that they will run
+until they are orphans, so one that EC2 takes back sooner is billed up to `orphan_s` too much. *Open:* a pilot that cannot write to the home, or is of an earlier release, leaves no such file.
 
-**Tests.** One in `tests/site/test_budget.py`. What is open: two in `tests/known_issues/test_scheduling.py`.
+| Option | Why it lost |
+|---|---|
+| A deadline in each request | It would have to assume that all start at once, and would shorten pilots that a running agent could have kept. |
+| No wait at all for a first agent | Each restart of an agent would lose the pilots that start just then. |
+| Bill an unseen pilot for the whole outage | It closes a site whose pilots died at its start, as after a power cut. |
+| Ask the queue's accounting | Not every provider has any, and EC2 forgets an instance. |
+
+**Tests.** `tests/site/test_budget.py`, two in `tests/site/test_ec2.py`, and `tests/cli/test_billing.py`. What is open: `tests/known_issues/test_scheduling.py`.

@@ -22,19 +22,7 @@ def test_no_more_nodes_than_the_limit_are_held_where_the_queue_would_grant_more(
 
 
 @known_issue("unwatched-pilot-overruns-budget")
-def test_a_pilot_that_starts_while_no_agent_runs_keeps_to_the_budget():
-    scene = Scene("ab", compute="b", budget_slot_hours=400 / 3600, queue_wait_s=20.0, max_nodes_per_pilot=1)
-    scene.submit(ranks=2, steps=10_000)
-    spent = scene.slot_s_granted("b", 80)
-    asked = len(scene.queues["b"].allocations)
-    scene.submit(ranks=2, steps=10_000)
-    scene.until(lambda: len(scene.queues["b"].allocations) > asked)
-    scene.faults.strike("agent_crash", "b", 300)
-    return spent + scene.slot_s_granted("b", 250) <= 400
-
-
-@known_issue("unwatched-pilot-overruns-budget")
-def test_what_a_pilot_spends_while_its_agent_and_the_coordinator_are_both_down_is_counted():
+def test_what_a_pilot_that_leaves_no_sightings_spends_while_its_agent_and_the_coordinator_are_both_down_is_counted():
     scene = Scene("ab", compute="b", budget_slot_hours=1600 / 3600)
     scene.submit(ranks=4, steps=10_000)
     spent = scene.slot_s_granted("b", 20)

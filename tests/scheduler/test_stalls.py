@@ -215,8 +215,9 @@ def test_workers_end_within_the_budget_even_if_no_cut_comes():
     assert only(ReleasePilot, orders) and 0.95 < bench.scheduler.used_slot_hours("pool") <= 1.0
 
 
-def test_a_job_is_cut_before_it_is_stopped_if_a_new_leader_finds_the_budget_overdrawn():
-    bench = Bench(pool=site(kind="on_demand", budget_slot_hours=1.0))
+@pytest.mark.parametrize("budget_slot_hours", [1.0, 0.0])
+def test_a_job_is_cut_before_it_is_stopped_if_a_new_leader_finds_the_budget_overdrawn(budget_slot_hours):
+    bench = Bench(pool=site(kind="on_demand", budget_slot_hours=budget_slot_hours))
     orders = bench.tell(
         events.SiteChanged(site="pool", reachable=True, used_slot_hours=2.0),
         bench.running("pool", "x"),
@@ -291,7 +292,7 @@ def test_the_whole_wall_limit_is_asked_for_once_a_pilot_has_ended_before_the_res
     assert first.wall_s == 3600 and [order.wall_s for order in only(RequestPilot, bench.grant([second]))] == [43200]
 
 
-@pytest.mark.parametrize(("left_slot_s", "nodes"), [(100, 0), (1000, 5)])
+@pytest.mark.parametrize(("left_slot_s", "nodes"), [(100, 0), (1000, 2)])
 def test_a_new_leader_asks_for_no_more_workers_than_the_last_of_a_budget_can_wind_up(left_slot_s, nodes):
     bench = Bench(pool=site(kind="on_demand", node_limit=100, budget_slot_hours=10))
     bench.tell(events.SiteChanged(site="pool", reachable=True, used_slot_hours=10 - left_slot_s / 3600))

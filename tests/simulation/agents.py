@@ -42,6 +42,7 @@ class Agent:
         self.host.timer_grain_s = TIMER_GRAIN_S
         self.failing_until_s, self.failing_with = 0.0, errno.ENOSPC
         self.saved = [SavedState()]  # every version that its disk has held
+        self.seen_at_s: dict[str, float] = {}  # what it finds of `host/sightings.py` at its next start
 
     def start(self, memory: SavedState, *, damaged: bool = False) -> None:
         data = encode_saved_state(memory)
@@ -64,6 +65,8 @@ class Agent:
             return True
 
         network = Network(self._world, self.host, self._identity)
-        acting = ActingAgent(network, self._world.queues[self.host.site], SETTINGS, memory, save, may_greet)
+        acting = ActingAgent(
+            network, self._world.queues[self.host.site], SETTINGS, memory, save, may_greet, self.seen_at_s
+        )
         network.serve(self._config.address, acting.serve_proxy)
         await acting.failure

@@ -29,6 +29,7 @@ from tests.support.halo import halo_job
 from tests.support.lab import wait_until
 from towline.client import Client
 from towline.embedded import describe_local
+from towline.host.sightings import Sightings
 from towline.protocol.deployment import AgentConfig, Deployment, StoreConfig, Timing
 from towline.protocol.providers import Ec2Config, PilotRequest, SlurmConfig
 from towline.site.providers import handover, open_provider
@@ -152,6 +153,25 @@ async def test_a_worker_that_has_no_agent_or_cannot_start_ends_itself(cloud, des
     await provider.submit(PilotRequest(id="p", nodes=1))
     cloud.boot_new()
     wait_until(cloud.halted.exists)
+
+
+async def test_at_a_site_with_a_budget_a_worker_does_not_wait_long_for_its_credential(cloud, describe):
+    home = describe(cloud.config(), budget_slot_hours=1)
+    home.deployment.timing = Timing(patience_s=1)
+    await open_provider(home, "here").submit(PilotRequest(id="p", nodes=1))
+    cloud.boot_new()
+    wait_until(cloud.halted.exists)
+
+
+async def test_a_worker_is_taken_to_run_until_it_is_an_orphan_unless_its_agent_has_ended_it(cloud, describe):
+    home = describe(cloud.config(), budget_slot_hours=1, orphan_s=900)
+    provider = open_provider(home, "here")
+    await provider.submit(PilotRequest(id="p", nodes=1))
+    await provider.poll()
+    assert Sightings(home, "here").newest_ages_s() == {"p": 0.0}
+    await provider.cancel("p")
+    await provider.poll()
+    assert Sightings(home, "here").newest_ages_s()["p"] > 0
 
 
 async def test_a_worker_that_loses_its_agent_after_the_handover_ends_itself(cloud, describe):

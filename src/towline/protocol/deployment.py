@@ -109,6 +109,10 @@ class SiteConfig(Config):
         if self.wall_limit_s == math.inf:
             self.wall_limit_s = None
 
+    def wind_up_s(self, timing: Timing) -> float:
+        """How long before its budget ends the site is closed, beside the time that it takes to write its jobs."""
+        return min(2 * timing.patience_s, 0.1 * (self.wall_limit_s or math.inf))
+
 
 class LinkConfig(Config):
     between: tuple[str, str]

@@ -73,6 +73,9 @@ class SiteHello(Message):
     was_leased: bool = False  # this process has a lease that has not run out, so `highest_promise` is recent
     address: str = ""  # at which it listens
     spent_slot_s: float = 0.0  # of the last SiteLease that it has had
+    spent_until_at: float = 0.0  # likewise
+    # Since pilots last ran before this agent began: see `host/sightings.py`. None from an earlier release.
+    seen_ago_s: dict[PilotId, float] | None = None
 
 
 class Welcome(Record):
@@ -96,6 +99,7 @@ class SiteLease(Record):
     promise: int = 0  # the newest revision that users were told of and that must never be lost
     budget_left_slot_s: float = math.inf  # see `site/budget.py`
     spent_slot_s: float = 0.0  # of that budget
+    spent_until_at: float = 0.0  # the leader's Unix time, until which that sum counts the pilots that run
     records_id: str = ""  # see `coordinator/state/identity.py`
 
 

@@ -43,12 +43,14 @@ class EventHandlers:
     def _enter_for_site(self, site: Site, event: events.Event) -> None:
         match event:
             case events.PilotChanged():
-                spent_slot_s = site.spent_slot_s
                 self._pilot_changed(site, event.news, outdated=event.outdated)
                 if event.charged_slot_s is not None:
-                    guessed_slot_s, site.spent_slot_s = site.spent_slot_s, spent_slot_s + event.charged_slot_s
+                    excess_slot_s = self._state.released.get(event.news.id, 0.0) - event.charged_slot_s
+                    site.spent_slot_s -= excess_slot_s
+                    if event.news.id in self._state.released:
+                        self._state.released[event.news.id] = event.charged_slot_s
                     lease_slot_s = self._state.timing.lease_s * site.config.slots_per_node * event.news.node_count
-                    site.over_budget &= guessed_slot_s - site.spent_slot_s < lease_slot_s  # else it is judged afresh
+                    site.over_budget &= excess_slot_s < lease_slot_s  # else it is judged afresh
             case events.SiteChanged():
                 was_reachable = site.reachable
                 site.reachable, site.drained, site.problem = event.reachable, event.drained, event.problem

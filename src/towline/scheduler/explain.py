@@ -33,11 +33,11 @@ def reason(state: State, job: Job) -> str | None:
         return f"waiting to try again after {job.wait.false_starts} starts that broke off"
     usable = [site for site in job.per_node if job.can_use(site)]
     if sum(site.node_limit * job.per_node[site] for site in usable) < job.spec.ranks:
-        closed = [_why_closed(job, site) for site in job.per_node if site not in usable]
+        closed = [_why_closed(state, job, site) for site in job.per_node if site not in usable]
         return "; ".join([*closed, *(_grants(site) for site in usable if site.node_limit < site.stated_node_limit)])
     if (most := job.spec.max_slowdown) and not holders(job):
         cost = f", where a step takes {least_slowdown(job):.3g} times as long" if job.measured.profile else ""
-        closed = [_why_closed(job, site) for site in job.per_node if site not in usable]
+        closed = [_why_closed(state, job, site) for site in job.per_node if site not in usable]
         closed += [_grants(site) for site in usable if site.node_limit < site.stated_node_limit]
         return "; ".join([f"it has to span sites{cost}, and its max_slowdown is {most:g}", *closed])
     short = [site for site in usable if site.wanted_slots > site.running_slots]
@@ -62,13 +62,16 @@ def _grants(site: Site) -> str:
     return f"{site.name} has granted no more than {site.node_limit} of its {site.stated_node_limit} nodes{said}"
 
 
-def _why_closed(job: Job, site: Site) -> str:
+def _why_closed(state: State, job: Job, site: Site) -> str:
     if not site.reachable:
         return f"{site.name} is out of reach"
     if site.drained:
         return f"{site.name} is drained"
     if site.over_budget:
-        return f"{site.name} has spent its budget of {site.config.budget_slot_hours:g} slot-hours"
+        budget, left = site.config.budget_slot_hours or 0.0, site.budget_left_slot_s(state.now_s) / 3600
+        if left > budget / 2 > 0:
+            return f"{site.name} has {left:.3g} slot-hours of its budget left, too few to start this job and save it"
+        return f"{site.name} has spent its budget of {budget:g} slot-hours"
     if baselines.is_inherited(job):
         return (
             f"the CPUs at {site.name} may round otherwise than those of this command's earlier runs "
@@ -96,7 +99,7 @@ def _why_waiting(state: State, job: Job) -> list[str]:
         return lines
     lines.append(f"It needs {job.slots} slots at once" + (", more than any one site has." if must_span(job) else "."))
     room = Room(state, job)
-    lines += [_site_line(job, site, room) for site in job.per_node]
+    lines += [_site_line(state, job, site, room) for site in job.per_node]
     ahead = _jobs_ahead(state, job)
     if ahead:
         lines.append(f"Jobs ahead of it, by fair share and priority: {len(ahead)}.")
@@ -158,9 +161,9 @@ def _why_running(state: State, job: Job) -> list[str]:
     return lines
 
 
-def _site_line(job: Job, site: Site, room: Room) -> str:
+def _site_line(state: State, job: Job, site: Site, room: Room) -> str:
     if not job.can_use(site):
-        return f"{_why_closed(job, site)}."
+        return f"{_why_closed(state, job, site)}."
     line = f"{site.name} has room for {room.ranks_at(site)} of its {job.spec.unit}, and runs {site.running_nodes} of "
     line += f"{site.node_limit} nodes; pilots queued: {len(site.queued)}"
     if site.queued and site.waits.typical_s:

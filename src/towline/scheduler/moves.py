@@ -21,18 +21,21 @@ def leave_closed_sites(state: State) -> None:
     state.next_budget_s = math.inf
     for site in state.sites.values():
         stop_at_s, was_over_budget = math.inf, site.over_budget
-        if budget := site.config.budget_slot_hours:
+        if site.config.budget_slot_hours is not None:
             wind_up_s = state.wind_up_s(site)
             slots = site.running_slots + sum(pilot.charged_slots for pilot in site.queued.values())
-            # A site with no pilot is closed if it would have to close as soon as it had one node.
             left_s = site.budget_left_slot_s(state.now_s) / (slots or site.config.slots_per_node)
             if left_s <= 0 and not site.over_budget:  # as after an edit. It is too late to keep it, so jobs come first
                 site.overdrawn_until_s = state.now_s + wind_up_s + site.storage.round_s
-            site.over_budget |= left_s <= wind_up_s + site.storage.round_s
+            elif left_s <= wind_up_s and not site.over_budget:  # however little is left, half of it is for the cuts
+                site.overdrawn_until_s = state.now_s + left_s / 2
+            if left_s <= wind_up_s + site.storage.round_s:
+                site.over_budget = True
+            elif not slots:
+                site.over_budget = _can_pay_for_no_job(state, site)
+            state.changed |= was_over_budget and not site.over_budget
             # The pilots must be gone when the budget ends, whether or not their jobs' cuts have come.
             stop_at_s = max(state.now_s + left_s - min(state.timing.lease_s, wind_up_s / 4), site.overdrawn_until_s)
-        elif budget is not None:
-            site.over_budget = True
         for job in state.jobs.values() if site.over_budget and not was_over_budget else ():
             baselines.choose(job)
         if site.open:
@@ -46,6 +49,18 @@ def leave_closed_sites(state: State) -> None:
                 state.depart(job, f"{site.name} {'is being drained' if site.drained else 'has spent its budget'}")
             elif site.over_budget and job.phase != "stopping":
                 state.stop(job, f"{site.name} has spent its budget")
+
+
+def _can_pay_for_no_job(state: State, site: Site) -> bool:
+    """For a site with no pilot: whether it would have to close as soon as it had the nodes for any waiting job."""
+    if (nodes := state.most_paid_nodes(site)) >= site.node_limit:
+        return False
+    is_too_little = site.over_budget
+    for job in (job for user in state.users.values() for job in user.seekers if site in job.per_node):
+        if job.spec.ranks <= nodes * job.per_node[site] or (must_span(job) and not site.over_budget):
+            return False
+        is_too_little = True
+    return is_too_little
 
 
 def retire_aged_pilots(state: State, job: Job) -> None:

@@ -62,6 +62,7 @@ class Provisioning:
             site.wanted_slots = min(need.slots + self.spare_slots(site, need), site.slot_limit) if site.open else 0
             if not site.on_demand and site.wanted_slots >= site.most_slots:  # no standing queue replaces its losses
                 site.wanted_slots = min(CROWDED_SPARES * site.wanted_slots, site.slot_limit)
+            self._cancel_unaffordable(site)
             idle = self._idle_to_release(site, need)
             self._adjust_queue(site, need, [pilot for pilot, _ in idle])
             self._watch_grants(site, need)
@@ -185,7 +186,7 @@ class Provisioning:
         has_overshot = self._state.now_s - site.overshot_at_s < DAY_S
         if has_overshot or config.overlap_nodes == 0:
             hedge, ahead, unasked = 1, min(ahead, room - short), self._cancel_beyond(site, room)
-        unasked = min(unasked, sizing.affordable_nodes(self._state, site))
+        unasked = min(unasked, sizing.affordable_nodes(self._state, site, need))
         gang_nodes = min(sizing.usual_gang_nodes(need), config.max_nodes_per_pilot)
         size = sizing.usual_size(self._state, site, gang_nodes, max(wanted, short), ahead)
         savable = sizing.savable_nodes(self._state, site, gang_nodes, wanted)
@@ -247,6 +248,13 @@ class Provisioning:
         for nodes in itertools.islice(itertools.chain(fillers, sizes), max(allowed, 0)):
             if unasked > 0:
                 unasked -= self.request(site, int(min(nodes, unasked)), sizing.staggered(site, wall_s)).node_count
+
+    def _cancel_unaffordable(self, site: Site) -> None:
+        """A request may start while no agent is there to end it, so the budget must have room for each that waits."""
+        if sizing.held_and_asked_nodes(site) > (most := self._state.most_paid_nodes(site)):
+            for pilot in sorted(site.queued.values(), key=lambda pilot: -pilot.requested_s):
+                if not pilot.is_probe and sizing.held_and_asked_nodes(site) > most:
+                    self._state.release(pilot, "too little is left of the site's budget")
 
     def _cancel_unsavable(self, site: Site, most_nodes: int) -> None:
         """Cancels young requests for pilots whose jobs could not all be saved within one notice."""

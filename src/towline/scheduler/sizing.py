@@ -63,12 +63,16 @@ def savable_nodes(state: State, site: Site, gang_nodes: int, wanted: int) -> int
     return min(gangs * gang_nodes, config.max_nodes_per_pilot)
 
 
-def affordable_nodes(state: State, site: Site) -> float:
-    """How many more may be requested. With more, the budget could end before the site has been closed."""
-    nodes = site.budget_left_slot_s(state.now_s) / state.wind_up_s(site) / site.config.slots_per_node
-    if nodes >= site.node_limit:
-        return math.inf
-    return math.ceil(nodes) - site.running_nodes - sum(pilot.node_count for pilot in site.queued.values())
+def held_and_asked_nodes(site: Site) -> int:
+    return site.running_nodes + sum(pilot.node_count for pilot in site.queued.values())
+
+
+def affordable_nodes(state: State, site: Site, need: Need) -> float:
+    """How many more may be requested. Half of the budget is kept for work, unless one job needs more nodes."""
+    if (most := state.most_paid_nodes(site)) == math.inf:
+        return most
+    nodes = max(most // 2, min(most, 1), *(nodes for nodes in need.gang_nodes if nodes <= most))
+    return nodes - held_and_asked_nodes(site)
 
 
 def tiles(state: State, site: Site, size: int, counts_at_most: int, missing: int, wanted: int) -> Iterator[int]:

@@ -36,7 +36,8 @@ class State:
         self.users: dict[str, User] = {}
         self.recent_slots: dict[str, float] = {}  # a moving average for each user, also after their last job
         self.pilots: dict[PilotId, Pilot] = {}
-        self.released: dict[PilotId, None] = {}  # late news of these must not bring them back
+        # Late news of these must not bring them back. Each has the slot-seconds that were counted for it.
+        self.released: dict[PilotId, float] = {}
         self.placed: dict[Job, None] = {}
         self.claiming: dict[Job, None] = {}
         self.departing: dict[Job, None] = {}
@@ -70,8 +71,13 @@ class State:
         return self.now_s - site.blocked_at_s < self.timing.patience_s
 
     def wind_up_s(self, site: Site) -> float:
-        """How long before its budget ends a site is closed, beside the time that it takes to write its jobs."""
-        return min(2 * self.timing.patience_s, 0.1 * site.life_s) + self.tick_s
+        return site.config.wind_up_s(self.timing) + self.tick_s
+
+    def most_paid_nodes(self, site: Site) -> float:
+        """With more, the budget would end so soon that the site had to close at once."""
+        node_slot_s = (self.wind_up_s(site) + site.storage.round_s) * site.config.slots_per_node
+        nodes = site.budget_left_slot_s(self.now_s) / node_slot_s
+        return math.ceil(nodes) - 1 if nodes < math.inf else nodes
 
     def can_count(self, job: Job) -> bool:
         """Whether enough sites could store a cut of the job. If not, a stop loses the work since its checkpoint."""
@@ -233,7 +239,7 @@ class State:
         site.spent_slot_s += pilot.charged_slot_s(self.now_s)
         if pilot.nodes and not pilot.was_used and site.wanted_slots > site.running_slots:
             site.wasted_at_s = self.now_s
-        self.released[pilot.id] = None
+        self.released[pilot.id] = pilot.charged_slot_s(self.now_s)
         if len(self.released) > RELEASED_IDS_KEPT:
             del self.released[next(iter(self.released))]
         site.queued.pop(pilot.id, None)

@@ -48,11 +48,13 @@ class ActingAgent:
         memory: SavedState,
         save: Callable[[SavedState], Awaitable[None]],
         may_greet: Callable[[], Awaitable[bool]],
+        seen_at_s: dict[str, float] | None = None,
     ) -> None:
         site, deployment = network.identity.site, network.deployment
         has_standby = len(deployment.sites[site].agents) > 1
         self._state = AgentState(site, deployment.timing, settings.poll_s, memory, now_s(), has_standby)
         self._state.requests.limits = self._state.budget.limits = deployment.sites[site]
+        self._state.seen_at_s = seen_at_s or {}
         self._state.requests.backs_off = isinstance(settings, BatchSettings)
         self._network, self._provider, self._queue_timeout_s = network, provider, settings.timeout_s
         self._save, self._may_greet = save, may_greet

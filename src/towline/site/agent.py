@@ -13,6 +13,7 @@ import secrets
 from towline.host.clock import now_s
 from towline.host.daemon import run_daemon
 from towline.host.home import Home
+from towline.host.sightings import Sightings
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.net.network import Network
@@ -108,9 +109,11 @@ class Agent:
         self._just_took_over = True
         log.info("acting for the site")
         provider = open_provider(self._network.home, self._site)
+        ages_s = Sightings(self._network.home, self._site).newest_ages_s()
+        seen_at_s = {pilot: now_s() - age_s for pilot, age_s in ages_s.items()}
         self._awake_at_s = now_s()  # a provider's imports are no pause
         self._acting = ActingAgent(
-            self._network, provider, self._settings, self._saved_state, self._save, self._still_acts
+            self._network, provider, self._settings, self._saved_state, self._save, self._still_acts, seen_at_s
         )
 
     def _stand_by(self) -> None:

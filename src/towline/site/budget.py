@@ -3,6 +3,9 @@
 - While leases come, the leader alone decides: it saves and moves the jobs first. Each lease says what is left.
 - Without them the agent counts on from there, and releases every pilot just before nothing is left.
 - Each proxy is told when that will be, and ends itself then, in case the agent has gone or has restarted.
+- A request that starts once the agent has gone waits for another, and then ends. What that would cost is set aside
+  from the time that proxies are told of.
+- A budget that a lease shows as overdrawn cannot be kept, so pilots get the time that the leader gives their jobs.
 - An agent that has had no lease since it started cannot count, so it keeps no pilot that has no job.
 """
 
@@ -15,6 +18,7 @@ from towline.site.pilot import Pilot
 from towline.site.pilots import Pilots
 
 _MARGIN_LEASES = 0.25  # for a pilot to end in. It is also twice the gap between two leases
+_UNWATCHED_PATIENCES = 1.5  # for a pilot to set itself up, wait for an agent in vain, and end
 
 
 class Budget:
@@ -26,15 +30,21 @@ class Budget:
         self._told_at_s = now_s
         self._charged: dict[PilotId, Pilot] = {}  # since then
         self._ends_at_s = math.inf
+        self._reserve_s = 0.0  # of the running pilots' time, for the requests that wait
 
     def renew(self, left_slot_s: float, now_s: float) -> None:
+        if left_slot_s <= 0 and self.limits:
+            left_slot_s = sum(map(self._slots, self._launched())) * self.limits.wind_up_s(self._timing)
         self._left_slot_s, self._told_at_s, self._charged = left_slot_s, now_s, {}
         self._count(left_slot_s, now_s)
         self._ends_at_s = max(self._ends_at_s, now_s + self._margin_s)
 
     def paid_for_s(self, now_s: float) -> float | None:
         """For a proxy, which leaves the agent time to act first."""
-        return None if self._left_slot_s is None else self._ends_at_s + self._margin_s / 4 - now_s
+        if self._left_slot_s is None:
+            return None
+        left_s = self._ends_at_s - now_s
+        return max(left_s - self._reserve_s, min(left_s, self._margin_s)) + self._margin_s / 4
 
     def review(self, now_s: float) -> None:
         if self._left_slot_s is None:
@@ -47,9 +57,18 @@ class Budget:
             self._count(self._left_slot_s, now_s)
             if now_s >= self._ends_at_s:
                 self._release(list(self._pilots.live.values()), "the site has spent its budget", now_s)
+            elif now_s >= self._ends_at_s - self._reserve_s:
+                self._release(self._waiting(), "too little is left of the site's budget", now_s)
 
     def _launched(self) -> list[Pilot]:
         return [pilot for pilot in self._pilots.live.values() if pilot.nodes or pilot.launched_at_s is not None]
+
+    def _waiting(self) -> list[Pilot]:
+        return [pilot for pilot in self._pilots.live.values() if not pilot.nodes and pilot.launched_at_s is None]
+
+    def _slots(self, pilot: Pilot) -> int:
+        unjoined = max(pilot.request.nodes - len(pilot.nodes), 0) * (self.limits.slots_per_node if self.limits else 1)
+        return sum(node.info.slots for node in pilot.nodes.values()) + unjoined
 
     def _count(self, left_slot_s: float, now_s: float) -> None:
         if left_slot_s == math.inf:
@@ -58,12 +77,14 @@ class Budget:
         self._charged |= {pilot.id: pilot for pilot in self._launched()}
         live_slots = 0
         for pilot in self._charged.values():
-            slots = sum(node.info.slots for node in pilot.nodes.values())
-            slots += max(pilot.request.nodes - len(pilot.nodes), 0) * (self.limits.slots_per_node if self.limits else 1)
+            slots = self._slots(pilot)
             since_s = max(pilot.launched_at_s or self._told_at_s, self._told_at_s)
             left_slot_s -= slots * max((pilot.since_s if pilot.state == "ended" else now_s) - since_s, 0.0)
             live_slots += slots * (pilot.state != "ended")
         self._ends_at_s = now_s + left_slot_s / max(live_slots, 1) - self._margin_s
+        unwatched_s = _UNWATCHED_PATIENCES * self._timing.patience_s
+        costs = (self._slots(each) * min(unwatched_s, each.request.wall_s or math.inf) for each in self._waiting())
+        self._reserve_s = sum(costs) / max(live_slots, 1)
 
     def _release(self, pilots: list[Pilot], why: str, now_s: float) -> None:
         for pilot in pilots:

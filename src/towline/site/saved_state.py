@@ -42,6 +42,7 @@ class SavedState(Record):
     highest_promise: int = 0
     records_id: str = ""  # of the records that these numbers count in
     spent_slot_s: float = 0.0  # of the site's budget, for records that come back from a backup
+    spent_until_at: float = 0.0  # as in SiteLease
     highest_epochs: dict[JobId, int] = {}
     pilots: list[KnownPilot] = []
     cpus: list[list[str]] = []  # the distinct sets of flags
@@ -103,11 +104,13 @@ def merge_saved_states(own: SavedState, acting: SavedState) -> SavedState:
     epochs = dict(list((own.highest_epochs | epochs).items())[-MAX_JOBS_REMEMBERED:])
     term, promise = max(own.highest_term, acting.highest_term), max(own.highest_promise, acting.highest_promise)
     records_id = acting.records_id or own.records_id
+    newer = max(own, acting, key=lambda each: (each.highest_term, each.spent_slot_s))
     return msgspec.structs.replace(
         acting,
         highest_term=term,
         highest_promise=promise,
         highest_epochs=epochs,
         records_id=records_id,
-        spent_slot_s=max(own, acting, key=lambda each: (each.highest_term, each.spent_slot_s)).spent_slot_s,
+        spent_slot_s=newer.spent_slot_s,
+        spent_until_at=newer.spent_until_at,
     )

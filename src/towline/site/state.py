@@ -34,6 +34,8 @@ class AgentState:
         self.highest_term, self._takeovers = memory.highest_term, memory.takeovers
         self._highest_promise, self._obeyed = memory.highest_promise, (0, 0)
         self._records_id, self._spent_slot_s = memory.records_id, memory.spent_slot_s
+        self._spent_until_at = memory.spent_until_at
+        self.seen_at_s: dict[PilotId, float] = {}  # when pilots last ran, before this agent began
         self._timing, self._has_standby = timing, has_standby
         self._out: list[ev.Instruction] = []
         self._orders: dict[int, list[Order]] = {}
@@ -77,6 +79,7 @@ class AgentState:
             highest_promise=self._highest_promise,
             records_id=self._records_id,
             spent_slot_s=self._spent_slot_s,
+            spent_until_at=self._spent_until_at,
             highest_epochs=dict(self.leases.highest_epochs),
             pilots=pilots,
             cpus=[list(flags) for flags in cpus],
@@ -125,6 +128,7 @@ class AgentState:
                     self._note_promise(event.lease.promise, now_s)
                     if not math.isclose(event.lease.spent_slot_s, self._spent_slot_s, rel_tol=_SPENDING_STEP):
                         self._spent_slot_s, self._unsaved = event.lease.spent_slot_s, True
+                        self._spent_until_at = event.lease.spent_until_at
                     if event.lease.records_id and not self._records_id:
                         self._records_id, self._unsaved = event.lease.records_id, True
             case SiteOrders():
@@ -179,6 +183,8 @@ class AgentState:
             heard_all=self._has_heard_all(),
             records_id=self._records_id,
             spent_slot_s=self._spent_slot_s,
+            spent_until_at=self._spent_until_at,
+            seen_ago_s={pilot: now_s - at_s for pilot, at_s in self.seen_at_s.items()},
             was_leased=now_s < self.leases.leased_until_s,
         )
         self._out.append(ev.Greet(hello))

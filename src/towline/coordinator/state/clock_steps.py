@@ -62,7 +62,7 @@ def _shift(record: Any, names: tuple[str, ...], step_s: float, until_at: float =
 
 
 def _shift_pilot(tables: Tables, pilot: Pilot, step_s: float) -> None:
-    _shift(pilot, ("requested_at", "launched_at", "started_at", "deadline_at", "warned_at"), step_s)
+    _shift(pilot, ("requested_at", "launched_at", "started_at", "deadline_at", "warned_at", "seen_at"), step_s)
     tables.pilots.put(pilot.news.id, pilot)
 
 

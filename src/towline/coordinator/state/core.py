@@ -130,10 +130,13 @@ class Coordinator:
         self._rollback.check_agent(site, hello)
         self._rollback.require_current()
         self._agents.admit(site, hello.address)
-        if hello.highest_term <= self.tables.meta.restored_term:
-            self._agents.recall_spending(site, hello.spent_slot_s)
         self._agents.connected(site)
+        is_restored = hello.highest_term <= self.tables.meta.restored_term and hello.spent_slot_s > 0
+        self._pilots.note_sightings(site, hello, is_restored=is_restored)
         self._pilots.greet(site, hello.pilots)
+        if is_restored:
+            unbilled_slot_s = self._pilots.unbilled_slot_s(site, hello.spent_until_at)
+            self._agents.recall_spending(site, hello.spent_slot_s - unbilled_slot_s)
         self._lifecycle.runs.greet(site, hello.incarnations)
         self._take_reports(agent, hello.reports)
         if all(presence.greeted for presence in self._agents.sites.values()):
@@ -158,6 +161,7 @@ class Coordinator:
             records_id=self._rollback.identity.lasting,
             budget_left_slot_s=left_slot_s,
             spent_slot_s=3600 * (budget_slot_hours or 0.0) - left_slot_s if math.isfinite(left_slot_s) else 0.0,
+            spent_until_at=self.context.unix_s,
         )
 
     def replicated(self, promised: int, revision: int) -> list[JobId]:
@@ -256,7 +260,7 @@ class Coordinator:
             if active.profile and active.run.phase == "running" and len(active.sites) > 1:
                 self._traffic.add_messages(active.sites, active.profile.cross_site_bytes_s * elapsed_s)
         self._agents.tick()
-        self._pilots.tick()
+        self._pilots.tick(self._agents.silent_for_s)
         self._replication.tick()
         self._retention.tick()
         self._maintenance.tick(self._lifecycle.runs)

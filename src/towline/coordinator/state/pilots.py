@@ -9,7 +9,7 @@ from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Pilot
 from towline.protocol.base import Endpoint, PilotId
 from towline.protocol.levels import LEVEL
-from towline.protocol.site import PilotNews, ReleasePilot, RequestPilot
+from towline.protocol.site import PilotNews, ReleasePilot, RequestPilot, SiteHello
 from towline.scheduler.events import PilotChanged
 
 MAX_PAST_PILOTS = 20_000
@@ -23,16 +23,42 @@ class Pilots:
         self._pilots = context.tables.pilots
         self._ordered_s: dict[PilotId, float] = {}  # the pilots with an order outstanding
         self._missing_s = missing_s  # the pilots that their agent's hello left out
-        self._began_at = context.unix_s
+        # By site. An earlier release's agent may not say if it saw a pilot run, so an older end is taken as dated.
+        self._trusted_until_at: dict[str, float] = {}
         self._steps = StepsForward(context)
         self._listed_s: dict[PilotId, float] = {}  # since when their agents have called the unseen pilots running
         for pilot in self._pilots.values():
-            if pilot.started_at is not None:
-                context.unseen_pilots[pilot.news.id] = context.tables.meta.committed_at + context.timing.lease_s
+            if pilot.started_at or pilot.launched_at:
+                self._note_seen(pilot, pilot.seen_at or context.tables.meta.committed_at)
             if pilot.site not in context.deployment.sites or not context.deployment.sites[pilot.site].agents:
                 self._missing_s[pilot.news.id] = context.now_s
             elif not pilot.released:
                 self._tell_scheduler(pilot.site, self._as_of_now(pilot))
+
+    def _note_seen(self, pilot: Pilot, at: float) -> None:
+        """It is stored, since a term that hears nothing of the pilot, as while it has halted, commits all the same."""
+        pilot.seen_at = max(at, pilot.seen_at or at)
+        self._pilots.put(pilot.news.id, pilot)
+        self._context.unseen_pilots[pilot.news.id] = pilot.seen_at + self._context.timing.lease_s
+
+    def note_sightings(self, site: str, hello: SiteHello, *, is_restored: bool) -> None:
+        """What the agent knows of the pilots that no leader has seen for a while. Call it before `greet`."""
+        context = self._context
+        seen_at = {name: context.unix_s - ago_s for name, ago_s in (hello.seen_ago_s or {}).items()}
+        self._trusted_until_at[site] = context.unix_s - context.timing.lease_s if hello.seen_ago_s is None else 0.0
+        for news in hello.pilots if is_restored else ():
+            if news.state == "running":
+                seen_at[news.id] = max(seen_at.get(news.id, 0.0), hello.spent_until_at)
+        for name, at in seen_at.items():
+            if name in context.unseen_pilots and (pilot := self._pilots.get(name)) and pilot.site == site:
+                self._note_seen(pilot, min(at, context.unix_s))
+                if is_restored and not pilot.released:
+                    self._tell_scheduler(site, self._as_of_now(pilot, min(at, context.unix_s)))
+
+    def unbilled_slot_s(self, site: str, until_at: float) -> float:
+        """What the site's pilots will be billed for, once they have ended, of their time until then."""
+        pilots = (pilot for pilot in self._pilots.values() if pilot.site == site)
+        return sum(each.granted_slot_s(min(filter(None, (until_at, each.seen_at)), default=0.0)) for each in pilots)
 
     def request(self, site: str, name: PilotId, nodes: int, wall_s: float | None) -> None:
         news = PilotNews(id=name, state="queued", node_count=nodes)
@@ -88,8 +114,19 @@ class Pilots:
                 self._ordered_s.pop(news.id, None)
                 self._tell_scheduler(site, news)
 
-    def tick(self) -> None:
+    def _note_silence(self, site: str, silent_for_s: float) -> None:
+        """Unless its agent later knows better, a silent site's pilots have run until they were orphans."""
         context = self._context
+        for name, pilot in self._pilots.items():
+            if pilot.site == site and (pilot.started_at or pilot.launched_at) and name not in context.unseen_pilots:
+                self._note_seen(pilot, context.unix_s - silent_for_s)
+                context.unseen_pilots[name] += context.timing.orphan_s
+
+    def tick(self, silent_for_s: Callable[[str], float]) -> None:
+        context = self._context
+        for site, config in context.deployment.sites.items():
+            if config.agents and silent_for_s(site) > context.timing.lease_s:
+                self._note_silence(site, silent_for_s(site))
         for name, ordered_s in list(self._ordered_s.items()):
             if context.now_s >= ordered_s + context.repeat_s:
                 self._send_order(self._pilots[name])
@@ -99,6 +136,9 @@ class Pilots:
             if name not in self._pilots or (is_heard and context.now_s > listed_s + context.timing.lease_s):
                 context.unseen_pilots.pop(name, None)
                 del self._listed_s[name]
+                if pilot := self._pilots.get(name):
+                    pilot.seen_at = None
+                    self._pilots.put(name, pilot)
         for name, missing_s in list(self._missing_s.items()):
             # Proxies that live look for an agent every second. Only the queue can tell of a pilot that has none.
             has_proxies = self._pilots[name].started_at is not None
@@ -150,7 +190,7 @@ class Pilots:
                 past.drop(name)
         if pilot.site in context.deployment.sites:
             slot_s = pilot.granted_slot_s(pilot.ended_at)
-            if not pilot.released:
+            if slot_s or not pilot.released:
                 context.tell(PilotChanged(site=pilot.site, news=news, charged_slot_s=slot_s))
             if slot_s:
                 site = context.edit_site(pilot.site)
@@ -159,10 +199,10 @@ class Pilots:
         self._on_end(pilot)
 
     def _ended_at(self, pilot: Pilot, news: PilotNews) -> float:
-        """The news may be late. An agent that was down with the coordinator knows only when it found the pilot gone."""
+        """The news may be late. An agent that was down knows only when it found the pilot gone."""
         context, lease_s = self._context, self._context.timing.lease_s
         ended_at, seen_at = context.unix_s - news.age_s, context.unseen_pilots.pop(news.id, None)
-        if seen_at is not None and news.end != "expired" and ended_at > self._began_at - lease_s:
+        if seen_at is not None and news.end != "expired" and ended_at > self._trusted_until_at.get(pilot.site, 0.0):
             if news.seen_ago_s is not None:
                 seen_at = max(seen_at, context.unix_s - news.seen_ago_s + lease_s)
             ended_at = min(ended_at, seen_at)
@@ -180,14 +220,15 @@ class Pilots:
             return
         self._ordered_s[name] = self._context.now_s
 
-    def _as_of_now(self, pilot: Pilot) -> PilotNews:
+    def _as_of_now(self, pilot: Pilot, seen_at: float = 0.0) -> PilotNews:
         """The pilot's stored news with its durations updated: a guess until the agent's hello replaces it."""
         unix_s = (
             self._context.unix_s - pilot.unchecked_s if pilot.started_at else self._context.tables.meta.committed_at
         )
         age_s = max(0.0, unix_s - (pilot.started_at or pilot.requested_at))
         ends_in_s = None if pilot.deadline_at is None else max(0.0, pilot.deadline_at - unix_s)
-        launched_ago_s = pilot.launched_at and max(0.0, unix_s - pilot.launched_at)
+        charged_until_at = max(unix_s, seen_at)
+        launched_ago_s = pilot.launched_at and max(0.0, charged_until_at - pilot.launched_at)
         return msgspec.structs.replace(pilot.news, age_s=age_s, ends_in_s=ends_in_s, launched_ago_s=launched_ago_s)
 
 

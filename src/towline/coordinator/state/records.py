@@ -274,6 +274,7 @@ class Pilot(Record, omit_defaults=True):
     slots: int = 0
     launched_at: float | None = None  # since when the site charges for it, if that is before `started_at`
     unchecked_s: float = 0.0  # the gaps between terms since its proxies last gave their age: outages, or clock steps
+    seen_at: float | None = None  # when it last surely lived, while no leader has had word of it since
 
     def granted_slot_s(self, until_at: float) -> float:
         since_at = min(filter(None, (self.launched_at, self.started_at)), default=until_at)

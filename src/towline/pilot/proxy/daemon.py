@@ -8,6 +8,7 @@ import itertools
 import os
 import signal
 import sys
+import threading
 from pathlib import Path
 
 import uvloop
@@ -19,6 +20,7 @@ from towline.host.heap import fit_address_space_limit
 from towline.host.home import Home
 from towline.host.log import log_to_stderr
 from towline.host.resources import IN_MEMORY, core_count, file_system, memory_limit_bytes
+from towline.host.sightings import Sightings
 from towline.net.interfaces import address_faster_than, fastest_address
 from towline.net.network import Network
 from towline.net.sockets import UNIX, join_address, split_address
@@ -107,6 +109,9 @@ async def serve(args: argparse.Namespace) -> None:
         listener = stack.enter_context(await network.listen(address, proxy.answer))
         for directory in held:
             loop.run_in_executor(None, directory.sweep)
+        if args.node == 0 and (sightings := Sightings(home, args.site)).are_kept:
+            every_s = home.deployment.timing.lease_s / 2
+            threading.Thread(target=sightings.keep_noting, args=(args.pilot, every_s), daemon=True).start()
         endpoint = Endpoint(args.site, listener.address)
         flags = cpu_flags() + [UNMASKED] * (not can_mask_cpuid())
         info = NodeInfo(endpoint=endpoint, slots=slots, memory_bytes=memory_bytes, cpu_flags=flags, level=LEVEL)

@@ -23,6 +23,7 @@ from botocore.exceptions import ClientError
 from msgspec.structs import replace
 
 from towline.host.clock import now_s
+from towline.host.sightings import Sightings
 from towline.net import sockets
 from towline.protocol.base import PilotId
 from towline.protocol.identity import Identity
@@ -47,6 +48,7 @@ class Ec2Provider:
         self._site, self._config = site, config
         self._credential = site.home.credential(Identity("proxy", "node", site.name))
         self._handovers: dict[str, asyncio.Task[None]] = {}  # by instance
+        self._sightings = Sightings(site.home, site.name)  # workers do not share the home, so they cannot write these
         limits = botocore.config.Config(
             connect_timeout=config.timeout_s / 4,
             read_timeout=config.timeout_s / 2,
@@ -60,6 +62,7 @@ class Ec2Provider:
         await _in_thread(lambda: self._launch(request))
 
     def _launch(self, request: PilotRequest) -> None:
+        self._sightings.forget_old()
         config, name, shortages = self._config, self._site.queue_name(request.id), []
         for kind, subnet in itertools.product(config.instance_types, config.subnets or [""]):
             token = hashlib.sha256(f"{name} {kind} {subnet}".encode()).hexdigest()  # makes a repeat harmless
@@ -166,7 +169,15 @@ HOME=$PWD "${{become[@]}}" {shlex.join(watcher)}{listen} -- {proxy}
         for task in self._handovers.values():  # of instances that have gone
             task.cancel()
         self._handovers = handovers
+        if self._sightings.are_kept:
+            await _in_thread(lambda: self._note_running(listing))
         return listing
+
+    def _note_running(self, listing: list[Listed]) -> None:
+        """If this agent stops now, they run until they are orphans, unless EC2 takes them back."""
+        for listed in listing:
+            if listed.state == "running":
+                self._sightings.note(listed.id, self._config.poll_s + self._site.home.deployment.timing.orphan_s)
 
     async def _hand_over(self, name: str, host: str) -> None:
         """Tries for as long as a worker may take to boot and set up, and then waits."""
@@ -186,6 +197,7 @@ HOME=$PWD "${{become[@]}}" {shlex.join(watcher)}{listen} -- {proxy}
             live = {"Name": "instance-state-name", "Values": _LIVE_STATES}
             if ids := [each["InstanceId"] for each in self._instances(self._site.queue_name(pilot), live)]:
                 self._client.terminate_instances(InstanceIds=ids)
+            self._sightings.note_end(pilot)
 
         await _in_thread(terminate)
 

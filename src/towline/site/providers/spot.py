@@ -46,10 +46,14 @@ def main() -> None:
     parser.add_argument("command", nargs="+")
     args = parser.parse_args()
     home = Home(Path())
+    site, timing = home.deployment.sites[args.site], home.deployment.timing
+    wait_s = timing.orphan_s
+    if site.budget_slot_hours is not None and site.provider:  # nobody can tell this worker that it is spent
+        wait_s = min(wait_s, timing.patience_s + site.provider.poll_s)
     try:
         with socket.create_server((args.listen, args.port)) as server:
             credential = home.credential(Identity("proxy", "node", args.site))
-            handover.take(server, home.authority, credential, args.token, home.deployment.timing.orphan_s)
+            handover.take(server, home.authority, credential, args.token, wait_s)
     except OSError as error:
         sys.exit(f"towline: {error}")
     proxy, deadline_s, warned = subprocess.Popen(args.command), now_s() + args.wall_s, False
