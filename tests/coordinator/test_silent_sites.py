@@ -72,3 +72,28 @@ def test_a_cut_is_still_waited_for_if_a_store_server_is_away_with_the_agent():
     scene.faults.strike("storage_full", "a", 0)
     scene.ask(api.Drain(site="a", draining=False))
     assert next_launch(scene, job).resumed_from == 1
+
+
+@pytest.mark.parametrize("store_after_s", [3, 15, 1000])
+@pytest.mark.parametrize("work", ["output", "cut"])
+def test_work_at_a_returning_site_is_waited_for_until_its_store_has_had_time_to_start(work, store_after_s):
+    scene, away_s = Scene("abc", compute="c"), 4 * TIMING.patience_s
+    scene.faults.strike("storage_down", "c", 15)  # so that the inputs stay in reach
+    job = scene.submit(steps=60, checkpoint_every_s=1000)
+    scene.wait(30)
+    if work == "cut":
+        scene.ask(api.Steer(action="checkpoint", ids=[job]))
+    scene.copy_s = 5.0
+    scene.until(lambda: scene.record(job).ending or scene.record(job).candidates, step_s=0.005)
+    scene.faults.strike("storage_down", "c", away_s + store_after_s)
+    for server in scene.stores.servers["a"] + scene.stores.servers["b"]:
+        scene.stores.destroy(server, [(scene.record(job).ending or scene.record(job).candidates[0]).root])
+    scene.copy_s = 0.2
+    scene.kill_pilots()
+    scene.until(lambda: not scene.record(job).holds_slots)
+    stop_agent(scene, "c")
+    scene.wait(away_s)
+    (agent := scene.agents["c"][0]).start(agent.saved[-1])
+    scene.until(lambda: scene.record(job).outcome == "completed")
+    from_the_start = sum(each.resumed_from is None for each in scene.record(job).incarnations)
+    assert from_the_start == 1 + (store_after_s > TIMING.patience_s)

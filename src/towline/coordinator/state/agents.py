@@ -20,6 +20,7 @@ class Presence:
     connected: bool = False
     reachable: bool = False  # connected, and heard from within a lease
     greeted: bool = False
+    returned_s: float = float("-inf")  # when its last outage ended
     is_listed: bool = False  # the agent that greeted last has an address that is in deployment.toml
     has_rivals: bool = False  # one with another address has greeted in this term
     problem: str | None = None
@@ -140,6 +141,7 @@ class Agents:
             ]
         elif is_open and not is_silent and self.sites[site].greeted:
             context.edit_site(site).outages = [*outages[:-1], (outages[-1][0], context.unix_s)]
+            self.sites[site].returned_s = context.now_s
 
     def _judge(self, site: str) -> None:
         presence = self.sites[site]

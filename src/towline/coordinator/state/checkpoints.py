@@ -197,7 +197,11 @@ class Checkpoints:
     def is_awaited(self, job: Job) -> bool:
         """Whether a cut that the scheduler knows nothing of is about to count, so that a restart should wait."""
         progresses = (self._progress_of(job, candidate) for candidate in job.candidates)
-        return any(progress.copying and not progress.announced and not progress.overdue for progress in progresses)
+        return any(
+            not progress.overdue or self._runs.has_just_returned(progress.copying.sources)
+            for progress in progresses
+            if progress.copying and not progress.announced
+        )
 
     def trouble(self, job: Job) -> str | None:
         copyings = (self._progress_of(job, candidate).copying for candidate in job.candidates)
@@ -234,6 +238,8 @@ class Checkpoints:
                 self._drop(job, candidate)
                 context.narrate(job, "lost", f"a cut was destroyed before it could count: {copying.lost}")
                 self._judge_loss(job, candidate)
+            elif not job.holds_slots and self._runs.has_just_returned(candidate.sources):
+                progress.overdue = False
             elif not progress.overdue and self._is_overdue(job, candidate, copying):
                 progress.overdue = True
                 if progress.announced and job.run and job.run.is_live:

@@ -269,6 +269,8 @@ class Lifecycle:
             and self.runs.has_nodes_for(plan)
         ):
             self.checkpoints.drop_candidates(job)
+            if trouble := self.outcomes.trouble(job):
+                self._context.narrate(job, "not counted", f"its output is out of reach, so it runs again: {trouble}")
             self.outcomes.drop_ending(job)
             self._saves.settle(job)
             self._context.save(job)

@@ -211,7 +211,7 @@ class Outcomes:
         copying = self._copying.get(job.id)
         if copying is None or copying.trouble is None:
             return "committing its output"
-        if job.ending.failure is None and self.overdue(job):
+        if job.ending.failure is None and self.overdue(job) and not self._runs.has_just_returned(copying.sources):
             return None
         failed = "" if job.ending.failure is None else f". It has failed: {job.ending.failure}"
         return f"its output is not yet durable: {copying.trouble}{failed}"

@@ -138,6 +138,11 @@ class Runs:
         presence = self._agents.sites.get(site := run.nodes[0].endpoint.site)
         return site if presence and not presence.reachable else None
 
+    def has_just_returned(self, sites: list[str]) -> bool:
+        """Whether one of them is so lately back from an outage that its stores may still be starting."""
+        since_s, presences = self._context.now_s - self._context.timing.patience_s, self._agents.sites
+        return any(site in presences and presences[site].returned_s > since_s for site in sites)
+
     def jobs_on(self, pilot: str) -> list[JobId]:
         return list(self._on_pilot.get(pilot, ()))
 
