@@ -1,5 +1,6 @@
 import json
 import subprocess
+import sys
 
 import psutil
 import pytest
@@ -164,6 +165,31 @@ def test_submit_takes_a_redirected_file_but_nothing_from_a_loop(towline):
     got = [" ".join(towline("logs", job).stdout.split()) for job in range(1, 13)]
     assert got == ["a b", "a", "b", "piped", "here", "a b", *"ababab"]
     assert said.stderr.count("does not get this pipe") == 2
+
+
+@pytest.mark.parametrize("shell", ["ksh", "bash", "dash"])
+def test_a_pipe_is_awaited_though_its_producer_is_slow_and_writes_elsewhere_meanwhile(towline, shell):
+    script = f"""
+prepare() {{ until grep -qs 'waiting for the end\\|submitted job' ../said; do sleep 0.1; done; }}
+{{ prepare > /dev/null; echo late; }} | {towline.program} submit -n 1 -- cat 2> ../said
+"""
+    subprocess.run([shell, "-c", script], cwd=towline.cwd, env=towline.env, input=b"", check=True)
+    towline("wait", 1)
+    assert towline("logs", 1).stdout == "late\n"
+
+
+def test_run_needs_no_open_standard_stream(towline):
+    script = f"{towline.program} run -n 1 sh -c 'echo 1 | tee out' <&- >&-"
+    said = subprocess.run(["sh", "-c", script], cwd=towline.cwd, env=towline.env, capture_output=True, text=True)
+    assert (said.returncode, (towline.cwd / "out").read_text()) == (0, "1\n")
+    assert "Traceback" not in said.stderr
+
+
+def test_an_endless_pipe_is_refused(towline):
+    code = "from towline.cli import main, stdin; stdin._MOST_PIPED_BYTES = 1 << 20; main.main()"
+    command = ["sh", "-c", 'ulimit -f 20000; yes | "$0" -c "$1" run -n 1 cat', sys.executable, code]
+    said = subprocess.run(command, cwd=towline.cwd, env=towline.env, capture_output=True, text=True).stderr
+    assert "standard input has not ended after 1 MiB" in said
 
 
 def test_submit_takes_a_here_document_under_any_shell_and_wrapper(towline):

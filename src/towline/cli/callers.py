@@ -58,6 +58,23 @@ def has_child_writing_stdin(process: Path) -> bool:
     return False
 
 
+def is_output_of(process: Path) -> bool:
+    """Whether it is that process's stdout, or that of a shell in the pipeline which has redirected one step."""
+    with contextlib.suppress(OSError):
+        if os.readlink(process / "fd/1") == os.readlink("/proc/self/fd/0"):
+            return True
+        if re.fullmatch(SHELL, _program(process)) and _has_stdin(process, stat.S_IWUSR):
+            return not _is_above(process) and not _has_stdin(process, stat.S_IRUSR)
+    return False
+
+
+def _is_above(process: Path) -> bool:
+    each = Path(f"/proc/{os.getppid()}")
+    while each.name not in ("0", process.name):
+        each = _parent_of(each)
+    return each == process
+
+
 def _has_stdin(process: Path, access: int) -> bool:
     """A shell that redirects a builtin's input keeps its own under another number meanwhile."""
     own = os.fstat(0)

@@ -1,15 +1,14 @@
 """The standard input of `run` and `submit`. A restart replays it, so all of it is needed before the job starts.
 
-A pipe is read to its end if it already has data, or if it is some process's stdout. Any other pipe was most likely
-inherited from ssh or a test harness that will never close it. The job starts without such a pipe, and `run` fails if
-data arrives on it after all.
+A pipe is read to its end if it already has data, or if some command's output goes to it. Any other pipe was most
+likely inherited from ssh or a test harness that will never close it. The job starts without such a pipe, and `run`
+fails if data arrives on it after all.
 """
 
 import contextlib
 import fcntl
 import os
 import select
-import shutil
 import stat
 import sys
 import tempfile
@@ -17,11 +16,12 @@ import termios
 from collections.abc import Iterator
 from pathlib import Path
 
-from towline.cli.callers import callers_with_stdin, has_child_writing_stdin, only_passes_it_on
+from towline.cli.callers import callers_with_stdin, has_child_writing_stdin, is_output_of, only_passes_it_on
 from towline.cli.common import note
 from towline.protocol.base import Refusal
 
 _PIPE_WAIT_S = 0.25
+_MOST_PIPED_BYTES = 4 << 30
 _LEFT = "the job does not get this pipe, which the caller reads too. If it should, give --stdin FILE"
 
 
@@ -30,7 +30,12 @@ def saved_stdin() -> Iterator[str | None]:
     """Yields a copy of what `< file`, a here-document or a pipe supplies, if anything."""
     with tempfile.TemporaryFile() as copy:  # it has no name, so not even a kill leaves it behind
         if _is(stat.S_IFREG) or (_is_stream() and (_is_ready(_PIPE_WAIT_S) or _await_producer())):
-            shutil.copyfileobj(sys.stdin.buffer, copy)
+            while copy.write(sys.stdin.buffer.read(1 << 20) or b""):
+                if _is_stream() and copy.tell() > _MOST_PIPED_BYTES:
+                    raise Refusal(
+                        f"standard input has not ended after {_MOST_PIPED_BYTES >> 20} MiB, and a job needs all of it"
+                        " first. Write it to a file and pass --stdin, or end it, as in `yes | head -100`"
+                    )
             copy.flush()
         yield f"/proc/self/fd/{copy.fileno()}" if copy.tell() else None
 
@@ -56,7 +61,7 @@ def own_stdin() -> Iterator[str | None]:
             os.lseek(0, 0, os.SEEK_SET)
             yield copy
     else:
-        if _is(stat.S_IFIFO) and (any(fcntl.ioctl(0, termios.FIONREAD, bytes(4))) or _has_producer()):
+        if _is_stream() and (any(fcntl.ioctl(0, termios.FIONREAD, bytes(4))) or _has_producer()):
             note(_LEFT)
         yield None
 
@@ -121,11 +126,9 @@ def _can_borrow(shell: Path) -> bool:
 
 
 def _has_producer() -> bool:
-    for process in Path("/proc").glob("[0-9]*") if _is(stat.S_IFIFO) else ():
-        with contextlib.suppress(OSError):
-            if os.readlink(process / "fd/1") == os.readlink("/proc/self/fd/0"):
-                return True
-    return False
+    if _is(stat.S_IFSOCK):  # ksh93's pipes are pairs of sockets, and it gives the reading end this mode
+        return stat.S_IMODE(os.fstat(0).st_mode) == stat.S_IRUSR
+    return any(map(is_output_of, Path("/proc").glob("[0-9]*")))
 
 
 def _await_producer() -> bool:
