@@ -285,6 +285,37 @@ def test_a_cell_never_becomes_code_in_a_template(tmp_path, template, start, comm
     assert expand(job_in(tmp_path, "a\n1.5e3\n", command=command, templates=[template]))[0].filled
 
 
+@pytest.mark.parametrize(
+    ("line", "is_code"),
+    [
+        ('source "$(dirname "$0")/p.env"', True),
+        (". `dirname $0`/p.env", True),
+        ('. "$(cd "$(dirname "$0")" && pwd)"/p.env', True),
+        ("CFG=p.env; . ./$CFG", True),
+        ('cfg="$(dirname "$0")/p.env"\nsource "${cfg}"', True),
+        ('cfg=${1:-p.env}; . "$cfg"', True),
+        ('eval "$(cat p.env)"', True),
+        ("source <(grep -v x p.env)", True),
+        ("for f in a *.env; do . ./$f; done", True),
+        ('. "$(dirname "$0")/other.sh"; cat "$(pwd)/p.env"', False),
+        ('eval "$(true)"; cat p.env', False),
+        ("f=p.env; . ./$file; python3 read.py $f", False),
+        ("for f in *.sh; do . ./$f; done; for g in *.env; do cat $g; done", False),
+        ("for f in conf.d/*; do . $f; done", False),
+        ("f=p.env; grep . $f", False),
+    ],
+)
+def test_a_template_is_code_if_a_script_sources_it_in_any_usual_way(tmp_path, line, is_code):
+    (tmp_path / "p.env").write_text("x={a}\n")
+    (tmp_path / "go.sh").write_text(f"{line}\n")
+    job = job_in(tmp_path, "a\nx & touch bad\n", command="bash go.sh", templates=["p.env"])
+    if is_code:
+        with pytest.raises(Refusal, match="would be taken for code"):
+            expand(job)
+    else:
+        assert expand(job)[0].filled
+
+
 def test_a_template_that_is_data_takes_any_text(tmp_path):
     (tmp_path / "data").write_text("levels = {a}\n")
     (tmp_path / "driver").write_text("#!/bin/sh\ncat ./data\npython3 model.py data\n")

@@ -1,5 +1,6 @@
 """Fills a member's values into input files, such as namelists. The files themselves stay as they are."""
 
+import fnmatch
 import functools
 import os
 import re
@@ -7,6 +8,7 @@ from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 
 from towline.client.placeholders import INTERPRETER, Values, fill
+from towline.programs.shell_text import COMMAND_START
 from towline.protocol.base import Refusal
 from towline.store.tree_in import Filled
 
@@ -14,6 +16,8 @@ MAX_TEMPLATE_BYTES = 4 << 20
 _SCRIPT_NAME = re.compile(
     r"\.((ba|t?c|k|z)?sh|fish|py|pl|rb|js|jl|R|r|lua|tcl|m|ncl|awk|sed|gp|slurm|sbatch|pbs)(\.|$)"
 )
+_FOLDER = r"""['"]?(?:\$\((?:[^()\n]|\([^()\n]*\))*\)|`[^`\n]*`)?\S*/"""  # also as in "$(dirname "$0")"/
+_WORD_END = r"""(?=$|[\s;&|)}`'"])"""
 
 
 class Templates:
@@ -58,12 +62,27 @@ class Templates:
 
 def _runs(caller: str, name: str) -> bool:
     """Whether that text starts the file, sources it or gives it to an interpreter."""
+    if _sources(caller, name):
+        return True
     if (base := os.path.basename(name)) not in caller:
         return False
     reader = rf"(\.|source|(\S*/)?{INTERPRETER.pattern})([ \t]+-\S+)*([ \t]+|[ \t]*<[ \t]*)"
     started = rf"(^|[;&|(`])[ \t]*(exec[ \t]+)?\./{re.escape(name)}"
     read = rf"(^|[\s;&|(`'\"]){reader}['\"]?(\S*/)?{re.escape(base)}"
     return bool(re.search(rf"({started}|{read})($|[\s;&|)`'\"])", caller, re.MULTILINE))
+
+
+@functools.lru_cache(256)
+def _sources(caller: str, name: str) -> bool:
+    """Whether a shell reads the file as commands: by its name, through a variable, or through a command's output."""
+    base = re.escape(os.path.basename(name))
+    variables = re.findall(rf"""\b(\w+)=['"]?(?:\$\{{\w+:?-)?(?:{_FOLDER})?{base}{_WORD_END}""", caller, re.MULTILINE)
+    for variable, patterns in re.findall(r"\bfor[ \t]+(\w+)[ \t]+in[ \t]([^;\n]*)", caller):
+        variables += [variable] * any(fnmatch.fnmatch(name, os.path.normpath(each)) for each in patterns.split())
+    names = "|".join([base, *(rf"\$\{{?{variable}" for variable in variables)])
+    file = rf"""['"]?(?:{_FOLDER})?['"]?(?:{names}){_WORD_END}"""
+    output_of = r"""(?:(?:\.|source)[ \t]+<\(|eval[ \t]+"?(?:\$\(|`))(?:(?:cat|grep|sed)\b[^)`\n]*[ \t<]|<[ \t]*)"""
+    return bool(re.search(rf"{COMMAND_START}(?:(?:\.|source)[ \t]+|{output_of}){file}", caller, re.MULTILINE))
 
 
 def _text_of_script(path: Path) -> str:
