@@ -141,7 +141,7 @@ class Attendant:
         if not self._cancelled:
             self._cancelled = True
             note(f"{why}: stopping, and bringing the files back as they stand")
-            self._in_background(lambda: self._client.cancel(self._ids))
+            self._in_background(lambda: self._client.cancel(self._ids, by_id=True))
 
     def _pass_on(self, number: int) -> None:
         name = signal.Signals(number).name

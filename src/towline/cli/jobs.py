@@ -58,7 +58,7 @@ def logs(job: JobId, stderr: bool, follow: bool) -> None:
 def cancel(ids: list[JobId]) -> None:
     """End jobs, whether they wait or run. Their files and output are kept as they stand."""
     with connect() as client:
-        jobs = client.cancel(ids, lambda job: note(f"job {job.id} is {job.state}: {job.reason}"))
+        jobs = client.cancel(ids, lambda job: note(f"job {job.id} is {job.state}: {job.reason}"), by_id=True)
     for state in ("completed", "failed"):
         if ended := [job.id for job in jobs if job.state == state]:
             note(f"job{'s' * (len(ended) > 1)} {as_ranges(ended)} had already {state}")
@@ -111,5 +111,5 @@ def remove(ids: list[JobId], age_s: float | None) -> None:
         if age_s is not None:
             jobs = [job for job in jobs if job.ended_at and job.ended_at < time.time() - age_s]
         if jobs:
-            client.remove([job.id for job in jobs])
+            client.remove([job.id for job in jobs], by_id=True)
         note(f"removed {as_ranges(job.id for job in jobs) or 'nothing'}")

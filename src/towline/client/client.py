@@ -205,11 +205,15 @@ class Client:
         """
         return self._run(download.update_inputs(self._session, self.status(job), Path(directory), progress, on_note))
 
-    def cancel(self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None) -> list[JobStatus]:
+    def cancel(
+        self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None, *, by_id: bool = False
+    ) -> list[JobStatus]:
         """Returns once the jobs have ended. A running job's files and output are first saved as they stand.
 
         `on_trouble` is called with a job's status when that is held up. If it had to be given up, `work_lost` is true.
+        A number that is also another job's name is refused, unless `by_id` says that numbers are ids.
         """
+        ids = ids if by_id else self.ids(ids, destructive=True)
         jobs = [job for batch in self._batches(ids) for job in self._call(api.Cancel(ids=batch), list[JobStatus])]
         ended = self._watch_until([job for job in jobs if job.state not in ENDED], lambda _: False, on_trouble)
         return [ended.get(job.id, job) for job in jobs]
@@ -296,9 +300,9 @@ class Client:
             require_level(plan, ["the options of `rerun`"])
         return self._call(request, list[JobId])
 
-    def remove(self, ids: Sequence[JobId]) -> None:
-        """Forgets ended jobs, and deletes their data."""
-        for batch in self._batches(ids):
+    def remove(self, ids: Sequence[JobId], *, by_id: bool = False) -> None:
+        """Forgets ended jobs, and deletes their data. `by_id` is as for `cancel`."""
+        for batch in self._batches(ids if by_id else self.ids(ids, destructive=True)):
             self._call(api.Remove(ids=batch), type(None))
 
     def accept_loss(self) -> None:

@@ -41,11 +41,11 @@ def may_be_a_name(word: str, *, destructive: bool = False) -> bool:
 
 
 async def read_words(session: Session, words: Iterable[str], *, destructive: bool = False) -> dict[str, list[str]]:
-    """Each word's ids and names, one for each job."""
+    """Each word's ids and names, one for each job. A number is an id if the job of that name is listed by its own."""
     meanings = {word: expand_names(word) for word in words}
     doubtful = {word for word in meanings if may_be_a_name(word, destructive=destructive)}
     for job in await _find_any(session, doubtful, as_names=True):
-        if (word := name_of(job.name, job.member)) in doubtful:
+        if (word := name_of(job.name, job.member)) in doubtful and not (word.isdecimal() and job.id in meanings):
             if others := {each.id for each in await _find_any(session, meanings[word])} - {job.id}:
                 first = min(others, key=int)
                 raise Refusal(

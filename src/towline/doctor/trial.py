@@ -68,8 +68,8 @@ def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Find
                             yield _judge_failure(client, site, status, problems[site])
         finally:
             if ids:
-                client.cancel(ids)
-                client.remove([job.id for job in client.wait(ids, _RUN_WITHIN_S)])
+                client.cancel(ids, by_id=True)
+                client.remove([job.id for job in client.wait(ids, _RUN_WITHIN_S)], by_id=True)
 
 
 def _has_failed_a_pilot(client: Client, site: str, old_pilots: set[str]) -> bool:

@@ -55,7 +55,7 @@ class Users:
 
     def cancel(self, member: Member) -> None:
         if job := self._jobs.get(member.id):
-            _insist(lambda: self._client(member.user).cancel([job]))
+            _insist(lambda: self._client(member.user).cancel([job], by_id=True))
             self._record.note("member cancelled", member=member.id, job=job)
 
     def _job(self, member: Member) -> Job:
