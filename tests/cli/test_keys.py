@@ -58,8 +58,32 @@ def test_a_file_that_went_beside_the_script_is_compared_whatever_is_added_there(
     (code / "ids").touch()
     assert client.submit(job) == first
     (code / "settings").write_text("2")
-    with pytest.raises(Refusal, match="a difference in the file settings, which went with it from beside its scripts"):
+    with pytest.raises(Refusal, match="a difference in the file settings, which lies outside its inputs"):
         client.submit(job)
+
+
+@pytest.mark.parametrize("edited", ["model.py", "physics.py", "namelist"])
+def test_code_and_arguments_that_stay_where_they_are_on_one_machine_are_compared(towline, client, tmp_path, edited):
+    (code := tmp_path / "code").mkdir()
+    for name in ("model.py", "physics.py", "namelist"):
+        (code / name).write_text("import physics\n")
+    job = job_of(towline, f"/usr/bin/python3 {code}/model.py --in={code}/namelist", key="k")
+    first = client.submit(job)
+    (code / "ids").touch()
+    assert client.submit(job) == first
+    (code / edited).write_text("import physics, os\n")
+    with pytest.raises(Refusal, match=f"a difference in the file {edited}"):
+        client.submit(job)
+
+
+def test_cancel_and_remove_refuse_a_number_that_is_another_jobs_name(towline, client):
+    client.wait(client.submit(job_of(towline, name="1")))
+    for destroy in (client.cancel, client.remove):
+        with pytest.raises(Refusal, match="'1' is the name of job 2, and also stands for 1"):
+            destroy("1")
+    assert [job.id for job in client.cancel("1-1")] == ["1"]
+    client.remove(["1", "2"])  # both readings give the same jobs
+    assert not client.jobs()
 
 
 def test_the_loaders_cache_is_no_part_of_a_submission(towline, client, tmp_path, monkeypatch):

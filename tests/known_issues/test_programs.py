@@ -190,6 +190,37 @@ def test_a_new_file_in_a_folder_that_the_job_lists_is_no_repeat(towline, tmp_pat
     return subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"").returncode == 1
 
 
+@known_issue("key-ignores-unnamed-file-on-one-machine")
+def test_an_edit_of_a_file_that_only_the_program_names_is_no_repeat(towline):
+    towline.script("go", "cat ../forcing")
+    command = [towline.program, "submit", "--key", "k", "-n", "1", "./go"]
+    statuses = []
+    for text in ("old", "new"):
+        (towline.cwd.parent / "forcing").write_text(text)
+        statuses.append(subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"").returncode)
+    assert statuses[0] == 0
+    return statuses[1] == 1
+
+
+@known_issue("computed-name-sources-a-cell")
+def test_a_cell_stays_text_in_a_template_that_is_sourced_by_a_computed_name(towline):
+    towline.script("go", '. "./$1.env"')
+    (towline.cwd / "p.env").write_text("x={a}\n")
+    (towline.cwd / "table.csv").write_text("a\n1 && echo ran\n")
+    command = [towline.program, "run", "-n", "1", "--parameters", "table.csv", "--template", "p.env", "./go", "p"]
+    return (
+        b"ran" not in subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"", capture_output=True).stdout
+    )
+
+
+@known_issue("step-loses-exported-functions")
+def test_a_steps_bash_script_has_the_exported_functions(towline):
+    (towline.cwd / "setup").write_text("scale > factor || true\n")
+    towline.env["BASH_FUNC_scale%%"] = "() { echo 7; }"
+    towline("run", "-n", 1, "--before", "bash setup", "true")
+    return (towline.cwd / "factor").read_text() == "7\n"
+
+
 @known_issue("looping-script-keeps-its-pipe")
 def test_a_here_document_for_a_function_of_a_dash_script_that_also_reads_reaches_the_job(towline):
     script = f"echo | read line; go() {{ {towline.program} submit -n 1 -- cat; }}\ngo <<END\ndeck\nEND\ntrue"

@@ -18,6 +18,7 @@ from towline.client.units import parse_array, parse_duration, parse_size
 from towline.programs.bundle import Bundle, Contents, Scope, files_of, identify, notes_for
 from towline.programs.instructions import compiled_for
 from towline.programs.machine import Machine
+from towline.programs.own_modules import imports_beside
 from towline.programs.resolve import Resolver
 from towline.programs.text_inputs import text_inputs
 from towline.protocol.base import Refusal
@@ -25,6 +26,7 @@ from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import JobSpec, SuccessCheck
 from towline.protocol.providers import ScriptSettings
 from towline.protocol.sizes import check_size
+from towline.protocol.software import SYSTEM_PATH
 from towline.store.tree_in import Filled
 
 _NOT_STORED = "0" * 64
@@ -44,6 +46,7 @@ class Member:
     notes: Collection[str] = ()  # the names in `bundle` that may differ in a repeat of the submission
     listable: Collection[str] = ()  # the folders of which modules or libraries go, and perhaps the rest
     code: Collection[Path] = ()  # the binaries and scripts that it is seen to run
+    staying: frozenset[Path] = frozenset()  # under a key: what it will use outside its inputs, where that is not sent
 
 
 def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
@@ -196,7 +199,20 @@ def _member(
     lines = [before or "", after or "", *(" ".join(program.argv) for program in programs)]
     lines += [f"{programs[0].argv[-1]} < {stdin}"] if stdin else []
     filled = templates.fill(directory, values, lines, resolver.code)
-    return Member(spec, directory, {}, named, filled, code=resolver.code), bundle.finish()
+    member = Member(spec, directory, {}, named, filled, code=resolver.code)
+    if job.key and not scope.elsewhere:
+        member.staying = _outside_inputs(resolver.code | resolver.imported(texts), texts, directory, env)
+    return member, bundle.finish()
+
+
+def _outside_inputs(code: set[Path], texts: Sequence[str], directory: Path, env: Mapping[str, str]) -> frozenset[Path]:
+    """The user's own files among the code and the commands' words, less those that the job may change."""
+    named = (directory / word for word in {*texts, *re.split(r"""[\s=;&|<>()'"]+""", " ".join(texts))})
+    files = (each for each in (*code, *named) if os.path.isfile(each) and each.parts[1] not in ("dev", "proc", "sys"))
+    others = [str(directory), *map(os.path.realpath, filter(None, env.get("TOWLINE_WRITABLE", "").split(":")))]
+    own = {Path(each) for each in map(os.path.realpath, files) if not SYSTEM_PATH.match(each)}
+    outside = frozenset(each for each in own if not any(map(each.is_relative_to, others)))
+    return outside.union(*(imports_beside(each) for each in outside if each.suffix == ".py"))
 
 
 def _find_stdin(name: str, directory: Path, start: Path, may_be_made: bool) -> Path:

@@ -34,6 +34,7 @@ from towline.store.tree_in import TreeUploader, hash_files
 from towline.store.tree_scan import Scanned, Scanner, mark_shared
 
 _LOADERS_CACHE = f"{COPIES}/etc/ld.so.cache"  # it changes with any package, and the job's libraries count themselves
+_MOST_STAYING_IDS = 500  # for a member, which must stay small
 _MOST_BESIDE_IDS = 20_000  # in one submission. Beyond that, only the first member with each bundle has them
 
 
@@ -139,7 +140,7 @@ class _Discarding:
 def _identify(members: Sequence[Member], *, is_repeat: bool) -> None:
     """Sets the ids by which a later submission under the key is known for a repeat."""
     ids: dict[frozenset[tuple[str, Path | bytes]], tuple[str, list[str], list[str]]] = {}
-    room = _MOST_BESIDE_IDS
+    room, seen = _MOST_BESIDE_IDS, set[Path]()
     for member in members:
         if is_first := (bundle := frozenset(member.bundle.items())) not in ids:
             files = {name: source for name, source in bundle if name not in member.notes}
@@ -158,6 +159,10 @@ def _identify(members: Sequence[Member], *, is_repeat: bool) -> None:
         spec.content_id, spec.former_content_ids, beside_ids = ids[bundle]
         spec.needs_id, room = member.needs.id if member.needs else "", room - len(beside_ids)
         spec.beside_ids = beside_ids if is_first or room > 0 else []
+        staying = sorted(member.staying - seen, key=lambda path: (len(path.parts), path))
+        staying = staying[: _MOST_STAYING_IDS * (2 if is_repeat else 1)]  # a new file must not push an old one out
+        spec.beside_ids = [*spec.beside_ids, *filter(None, (_id_of(path, may_stay=False) for path in staying))]
+        seen |= member.staying
 
 
 def _id_of(path: Path, may_stay: bool) -> str | None:

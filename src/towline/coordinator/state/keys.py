@@ -80,7 +80,7 @@ def _in_detail(spec: JobSpec, old: JobSpec) -> list[str]:
     return [
         *(f"the {_WORDS[name]}" if name in _WORDS else f"`{name}`" for name in names if name != "env"),
         *(f"the variable {name[:80]}" for name in variables),
-        *(f"the file {name}, which went with it from beside its scripts or libraries" for name in changed),
+        *(f"the file {name}, which lies outside its inputs" for name in changed),
     ] or other_needs
 
 
