@@ -110,6 +110,24 @@ async def test_a_script_has_the_limits_that_it_sets(tmp_path):
     assert printed == "".join(f"unlimited\n512\n1\n200000\n{rank} of 2 has {1 - rank}\n" for rank in range(2))
 
 
+async def test_a_step_in_the_background_is_waited_for_though_its_output_is_redirected(tmp_path):
+    script = "exec >/dev/null 2>&1; (sleep 1; echo a > a$PMI_RANK) & setsid sh -c 'sleep 2; echo b > b$PMI_RANK' &"
+    async with Rig(tmp_path) as rig:
+        spec = await rig.spec(2, "sh", "-c", script, after="cat a0 a1 b0 b1")
+        exited = await rig.launch(spec, await rig.add_nodes("a", "a")).report(Exited)
+        assert await rig.printed(exited) == "a\na\nb\nb\n" and not exited.remark
+
+
+async def test_an_idle_one_that_never_ends_is_killed_and_named_but_a_busy_one_gets_longer(tmp_path):
+    busy = "timeout 5 sh -c 'while :; do :; done'; echo whole > result"
+    script = f"exec >/dev/null 2>&1; if [ $PMI_RANK = 0 ]; then ({busy}) & else timeout 999 sleep 999 & fi"
+    async with Rig(tmp_path, timing=Timing(patience_s=3)) as rig:
+        spec = await rig.spec(2, "sh", "-c", script, after="cat result")
+        exited = await rig.launch(spec, await rig.add_nodes("a", "a")).report(Exited)
+        assert await rig.printed(exited) == "whole\n"
+        assert exited.remark.startswith("timeout still ran in the background")
+
+
 async def test_nodes_give_out_different_ids_and_a_helper_of_the_before_step_moves(tmp_path):
     """The nodes of a test share the host's ids, so it looks at the part that tells them apart."""
     show = "sh -c 'ionice -p $$ >/dev/null && echo $(($$ >> 22))'"

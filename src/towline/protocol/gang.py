@@ -57,6 +57,7 @@ class NodeState(Record):
     marked: bool = False  # parked, because a process here has written the restart marker
     leased: bool = True
     unreachable: list[int] = []
+    killed: list[str] = []  # names of what its ranks had left running at the job's end
 
 
 class Measure(Message):

@@ -30,6 +30,7 @@ from towline.pilot.image.capture import (
 from towline.pilot.image.copies import Copies
 from towline.pilot.image.frozen import FrozenImages, StoredPages
 from towline.pilot.image.isolation import Isolation
+from towline.pilot.image.leftovers import Leftovers
 from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.open_files import Identity, NodeFiles, OpenFiles, identity
 from towline.pilot.image.parking import Parked, park_all
@@ -44,6 +45,7 @@ from towline.pilot.image.tasks import to_the_end
 from towline.pilot.software import JobSoftware
 from towline.pilot.software.bundles import read_settings
 from towline.protocol.base import Digest
+from towline.protocol.deployment import Timing
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.spawned import is_spawned
 
@@ -70,6 +72,7 @@ class _Rank:
     pids: PidTable
     ids: owner.Owner = field(default_factory=owner.present)
     time: clocks.RankClocks = field(default_factory=clocks.RankClocks)
+    leftovers: Leftovers = field(default_factory=Leftovers)
     finishing: asyncio.Task[int] = field(init=False)
 
     @property
@@ -133,7 +136,7 @@ class Processes:
         self.left_behind: list[str] = []
         self._parked = Parked()
         self._frozen: FrozenImages | None = None
-        self._release_when_stored = self._are_dead = False
+        self._release_when_stored = self._are_dead = self._is_loading = False
         self._buffers = Buffers(self._threads)
 
     async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
@@ -203,6 +206,7 @@ class Processes:
         async def load_rank(rank: int, image: RankImage) -> None:
             ended: asyncio.Future[int] = asyncio.get_running_loop().create_future()
             entry = _Rank(0, ended, _identities(stdio[rank]), image.cpu_flags, PidTable(self._generation))
+            entry.leftovers = Leftovers(image.leftovers_waited_s)
             if image.processes:
                 entry.ids = image.owner or entry.ids
                 owner.publish(self._context.run_dir, rank, entry.ids)
@@ -215,10 +219,12 @@ class Processes:
                 self._patience.step_started()
             self._adopt(rank, entry, stdio[rank] if image.processes else None)
 
+        self._is_loading = True
         try:
             await together(load_rank(rank, image) for rank, image in images.items())
             self._names.check_names_are_free()
         finally:
+            self._is_loading = False
             restoration.writable.close()
             self._parked = Parked({p.pid: p for tree in restoration.trees for p in tree.everyone})
 
@@ -249,10 +255,39 @@ class Processes:
                 polls += 1
                 if polls == int(most_s / _LINGER_POLL_S):
                     self._context.fail(_STILL_IN_BACKGROUND.format(most_s))
+            if status == 0 and rank != -1:  # a helper of `before` runs beside the ranks
+                timing = home.deployment.timing if home else Timing()
+                await self._ranks[rank].leftovers.wait(lambda: self._left_by(rank), self._can_run, timing.patience_s)
             return status
         finally:
             for fd in read_ends:
                 os.close(fd)
+
+    def _left_by(self, rank: int) -> list[int] | None:
+        """The processes of a rank whose first has ended. None if one is just starting or ending, and may be missed."""
+        if self._are_dead:
+            return []
+        found, orphans = [], self._orphans()
+        try:
+            for pid in orphans:
+                with contextlib.suppress(PermissionError):  # it hides its memory, as agents for keys do
+                    its_rank = rank_of(pid)
+                    if its_rank is None and (not procfs.read(pid, "environ") or rank_of(pid) is not None):
+                        return None
+                    found += [pid] if its_rank == rank else []
+            for pid in found:
+                found += procfs.children(pid)
+        except (FileNotFoundError, ProcessLookupError):
+            return None
+        return found if orphans == self._orphans() else None
+
+    def _can_run(self) -> bool:
+        return not (self._is_loading or self._parked.remotes) and self._context.page.leased
+
+    def _judge(self, error: CannotCut) -> CannotCut:
+        """A job that only waits for its leftovers must not fail because no image can hold them."""
+        is_waiting = any(entry.leftovers.are_awaited for entry in self._ranks.values())
+        return CannotCut(str(error)) if is_waiting else self._patience.judge(error)
 
     def families(self) -> dict[int, list[int]]:
         tops = {rank: [pid] if pid and not self._ranks[rank].ending.done() else [] for rank, pid in self.pids().items()}
@@ -300,7 +335,7 @@ class Processes:
         except BaseException as error:
             context.page.hold_starts(False)
             if isinstance(error, CannotCut):
-                raise self._patience.judge(error) from None
+                raise self._judge(error) from None
             raise
         if saves_only_files:
             self._patience.succeeded()
@@ -329,9 +364,9 @@ class Processes:
         except BaseException as error:
             frozen.discard()
             if isinstance(error, CannotCut):
-                raise self._patience.judge(error) from None
+                raise self._judge(error) from None
             if isinstance(error, OSError):
-                raise self._patience.judge(CannotCut(f"a process could not be read ({error}). Try again")) from error
+                raise self._judge(CannotCut(f"a process could not be read ({error}). Try again")) from error
             raise
         now = clocks.read_host()  # last, so that no signal in an image comes from a timer that is still to run out
         for captured, time in zip(ranks, times, strict=True):

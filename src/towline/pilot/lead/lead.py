@@ -13,6 +13,7 @@ import msgspec
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks, Wakeup, cancel_all
 from towline.pilot.contracts import CannotCut
+from towline.pilot.image.leftovers import were_killed
 from towline.pilot.lead.checkpoints import Checkpoints
 from towline.pilot.lead.cutter import Cutter
 from towline.pilot.lead.gang import Gang
@@ -198,8 +199,10 @@ class Lead:
                 await asyncio.sleep(_FINAL_RETRY_S)
             else:
                 # A part may have found fault with the job only now, and the watchers may not have heard yet.
-                for state in await self._gang.ask_all(gang.Watch(since=-1, wait_s=0), NodeState):
+                for state in (states := await self._gang.ask_all(gang.Watch(since=-1, wait_s=0), NodeState)):
                     self._fail(state.failure)
+                if (killed := {name for state in states for name in state.killed}) and not self._failure:
+                    self._gang.own.files.add_remark(were_killed(killed))
                 return stored
 
     def _stall(self) -> str | None:

@@ -368,6 +368,7 @@ class NodeIncarnation:
         for begun in self._begun.values():
             await asyncio.wait([begun])
         await self._watchers.close()
+        self._update(killed=self._state.killed or self._rank_processes.leftover_names())
         await self._rank_processes.come_to_rest()
         await self._rank_processes.close()
 

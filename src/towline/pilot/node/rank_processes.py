@@ -18,7 +18,8 @@ from towline.pilot.fabric import Fabric, spawn_server
 from towline.pilot.fabric.environment import setup_for
 from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
 from towline.pilot.files import Workspace
-from towline.pilot.image import Processes, job_input, layout
+from towline.pilot.image import Processes, job_input, layout, procfs
+from towline.pilot.image.leftovers import may_be_step
 from towline.pilot.image.limits import lowered
 from towline.pilot.image.records import CannotRestore, NodeIsBusy
 from towline.pilot.node.cores import CoreClaim
@@ -240,6 +241,15 @@ class RankProcesses:
             with contextlib.suppress(CannotCut, TimeoutError):
                 async with asyncio.timeout(_REST_LIMIT_S):
                     await self.park()
+
+    def leftover_names(self) -> list[str]:
+        """Of the processes that may be steps, and that outlive their ranks. A helper of `before` is meant to."""
+        names = set()
+        for rank, pids in self.processes.families().items() if self._statuses else ():
+            for pid in filter(may_be_step, pids if rank != -1 else ()):
+                with contextlib.suppress(OSError):
+                    names.add(procfs.name(pid))
+        return sorted(names)
 
     def signal_ranks(self, number: int) -> None:
         """To each rank's process group, as mpiexec does."""
