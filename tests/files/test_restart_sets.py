@@ -838,6 +838,18 @@ def test_a_job_whose_pilots_all_end_before_its_marker_is_closed_says_so():
     assert len(scene.status(job).incarnations) <= 6
 
 
+def test_a_retry_that_was_asked_for_starts_from_the_set_that_was_on_its_way():
+    scene = Scene()
+    job = scene.submit(steps=5000, own_restarts=True, retries=1)
+    scene.until(lambda: scene.record(job).candidates, step_s=0.001)
+    for site in set("abc") - {scene.site_of(job)}:
+        scene.faults.strike("storage_full", site, 2)
+    first = next(each for each in scene.gangs[-1].hosted_launches.values() if 0 in each.ranks)
+    first.node.host.after(0.0, first.end_rank, 0, 75)
+    scene.until(lambda: scene.record(job).epoch == 2)
+    assert scene.record(job).retries_used == 1 and scene.record(job).run.resume
+
+
 @pytest.fixture
 def no_marker_comes(monkeypatch):
     monkeypatch.setattr(parts.Workspace, "whole_set", lambda _: asyncio.get_running_loop().create_future())

@@ -71,8 +71,8 @@ async def test_so_is_what_a_process_holds_back_that_writes_no_part_of_the_set(tm
 
 @known_issue("late-failure-leaves-torn-set")
 @in_a_loop
-async def test_a_marker_that_a_script_closes_for_a_failed_step_does_not_count_if_it_fails_later(tmp_path):
-    script = "sleep 1; { sh -c 'echo half; exit 1'; } > marker; sleep 5; exit 1"
+async def test_a_marker_that_a_script_closes_for_a_killed_step_does_not_count_if_it_fails_later(tmp_path):
+    script = "sleep 1; { sh -c 'echo half; kill -KILL $$'; } > marker; sleep 5; exit 1"
     async with Rig(tmp_path) as rig:
         nodes = await rig.add_nodes("a")
         run = rig.launch(await rig.spec(1, "sh", "-c", script, checkpoint="files", restart_marker="marker"), nodes)
@@ -85,7 +85,7 @@ async def test_a_marker_that_a_script_closes_for_a_failed_step_does_not_count_if
 @known_issue("whole-set-before-an-exit-is-dropped")
 @in_a_loop
 async def test_a_whole_marker_counts_although_its_rank_fails_just_after_it(tmp_path):
-    script = "sleep 1; echo whole > marker; sleep 0.5; exit 75"
+    script = "sleep 1; echo whole > marker; sleep 0.5; exit 3"
     async with Rig(tmp_path) as rig:
         nodes = await rig.add_nodes("a")
         run = rig.launch(await rig.spec(1, "sh", "-c", script, checkpoint="files", restart_marker="marker"), nodes)

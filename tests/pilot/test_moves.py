@@ -13,10 +13,12 @@ from towline.net.credentials import issue
 from towline.net.network import Network
 from towline.pilot.node.incarnation import MARKER_GAP_S
 from towline.protocol.base import Refusal
+from towline.protocol.deployment import Timing
 from towline.protocol.identity import Identity
 from towline.protocol.orders import Broken, CutFailed, CutStored, Exited, Stalled, Started, TakeCut, Unpark
 from towline.protocol.snapshot import Follow, Printed
 
+WITH_THREAD = "import threading, time; threading.Thread(target=time.sleep, args=[600], daemon=True).start()"
 COUNT = "for i in $(seq 60); do echo $PMI_RANK $i; echo $i >> log.$PMI_RANK; sleep 0.05; done"
 
 
@@ -110,6 +112,8 @@ async def test_a_restart_set_is_saved_only_when_whole(rig):
         "exec > marker; echo half; exit 1",
         "sh -c 'exec > marker; echo half; exit 1'; sleep 3; exit 1",
         "sh -c 'exec > marker; echo half; kill -SEGV $$'; sleep 3; exit 1",
+        "{ sh -c 'echo half; exit 1'; } > marker; sleep 3; exit 1",
+        f"{sys.executable} -c '{WITH_THREAD}; print(1); exit(1)' > marker; sleep 3; exit 1",
     ],
 )
 async def test_a_marker_that_a_rank_closes_as_it_fails_does_not_count(rig, fail):
@@ -119,6 +123,15 @@ async def test_a_marker_that_a_rank_closes_as_it_fails_does_not_count(rig, fail)
     await run.report(Started)
     nodes[0].order(TakeCut(incarnation=run.incarnation, cut=1))
     assert (await run.report(Exited)).failure and not run.reports(CutStored)
+
+
+@pytest.mark.parametrize("script", ["echo > marker; sleep 0.5; exit 75", "sh -c 'echo > marker; exit 85'; exit $?"])
+async def test_but_it_does_if_the_rank_only_asks_to_be_run_again(rig, tmp_path, script):
+    script = f"until [ -e {tmp_path}/go ]; do sleep 0.05; done; sleep 1; {script}"
+    spec = await rig.spec(1, "sh", "-c", script, checkpoint="files", restart_marker="marker", retries=1)
+    await (run := rig.launch(spec, await rig.add_nodes("a"))).report(Started)
+    (tmp_path / "go").touch()
+    assert (await rig.fetch(await run.cut()) / "marker").exists()
 
 
 async def step_is_ready(rig):
@@ -344,3 +357,31 @@ async def test_a_cut_does_not_build_on_one_that_is_out_of_reach(tmp_path, is_wip
         with pytest.raises(AssertionError, match="lost a part of an earlier cut"):
             await run.cut(**how)
         assert (await rig.fetch(await run.cut(**how)) / "data").stat().st_size == 9_000_000
+
+
+async def test_a_restart_set_waits_for_a_server_that_is_only_restarting(tmp_path):
+    (gates := tmp_path / "gates").mkdir()
+    async with Rig(tmp_path, stores=2, timing=Timing(lease_s=120)) as rig:
+        run = await started_with_data(rig, gates, "touch marker", checkpoint="files", restart_marker="marker")
+        await run.cut()
+        stores = (rig.home.path / "sites/a").glob("store-?")
+        fuller = max(stores, key=lambda path: sum(file.stat().st_size for file in path.rglob("chunks/**/*")))
+        rig.kill_daemons(name := f"store-a-{fuller.name[-1]}")
+        await asyncio.wait([cutting := asyncio.create_task(run.cut())], timeout=3 * MARKER_GAP_S)
+        rig.start_daemons(name)
+        assert (await rig.fetch(await cutting) / "data").stat().st_size == 9_000_000
+
+
+async def test_a_helper_that_no_image_can_hold_does_not_keep_the_after_step_from_being_saved(rig, tmp_path):
+    helper = "import socket, time; held = socket.create_server(('127.0.0.1', 0)); open('alive', 'w'); time.sleep(600)"
+    before = f'{sys.executable} -c "{helper}" >&- 2>&- & until [ -e alive ]; do sleep 0.1; done'
+    after = f"date +%s%N > ready; until [ -e {tmp_path}/go ]; do sleep 0.05; done"
+    spec = await rig.spec(1, "true", before=before, after=after, checkpoint="files", restart_marker="marker")
+    run = rig.launch(spec, nodes := await rig.add_nodes("a"))
+    begun = await step_is_ready(rig)
+    checkpoint = await run.cut()
+    await run.stop()
+    (tmp_path / "go").touch()
+    exited = await rig.launch(spec, nodes, checkpoint).report(Exited)
+    assert exited.failure is None and "`before` had left running was gone" in exited.remark
+    assert (await rig.fetch(exited) / "ready").read_text() == begun

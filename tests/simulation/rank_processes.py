@@ -100,6 +100,9 @@ class RankProcesses:
     async def freeze_helpers(self) -> None:
         """No simulated step leaves a process behind."""
 
+    async def freeze_after_step(self) -> Frozen:
+        return await self.freeze(stay_parked=False)
+
     async def come_to_rest(self) -> None:
         self._hosted.parked = True
 

@@ -75,6 +75,8 @@ class Markers:
         self._lingering: set[int] = set()
         self._finished: set[int] = set()  # files whose last change was a rename or a touch, which no failure makes
         self._closers: dict[int, int | None] = {}  # by rank: the thread that closed its last marker, unless it failed
+        self._abandoned: set[int] = set()  # unchanged since a process that had them open failed
+        self._past_writers: dict[int, int] = {}  # by marker: the last thread that closed it while another had it open
         self._touched: set[int] = set()  # markers whose time has been set since they were last closed
         self._waiter: asyncio.Future[None] | None = None
         self._parked = asyncio.Event()
@@ -93,6 +95,7 @@ class Markers:
     def _on_own_change(self, change: Change) -> None:
         self._shares.on_change(change)
         self.on_own_change(change)
+        self._abandoned.discard(change.id)
         is_touch = isinstance(change, Touched) and change.mtime_ns is not None
         if (is_touch or isinstance(change, Renamed)) and self._replica.is_file(change.id):
             self._finished.add(change.id)
@@ -133,7 +136,9 @@ class Markers:
         self._buffers.on_marker(rank, thread, flushed)
         if not await self._has_writers(file_id):
             await self._count_marker(file_id, rank, thread)
-        elif file_id not in self._lingering:
+            return
+        self._past_writers[file_id] = thread
+        if file_id not in self._lingering:
             self._lingering.add(file_id)
             self._tasks.start(self._await_last_writer(file_id, rank, thread))
 
@@ -158,11 +163,15 @@ class Markers:
             self._replica.drain()
             looks = 0 if await self._has_writers(file_id) else looks + 1
         self._lingering.remove(file_id)
+        del self._past_writers[file_id]
         if looks == 2:  # or it has been counted, and the next version may be under way
             await self._count_marker(file_id, rank, thread, is_closed=False)
 
     def on_failing(self, thread: int) -> None:
-        """The thread's process exits with an error."""
+        """The thread's process exits with an error. Its script may have yet to close a marker for it."""
+        with contextlib.suppress(OSError):  # it has been killed
+            self._abandoned |= self._open_for_writing(thread)
+        self._abandoned |= {file_id for file_id, writer in self._past_writers.items() if writer == thread}
         for rank, closer in self._closers.items():
             if closer and os.path.exists(f"/proc/{thread}/task/{closer}"):
                 self._closers[rank] = None
@@ -181,7 +190,7 @@ class Markers:
         self._replica.drain()
         if file_id not in self._shares.changed or not self._shares.on_closed(file_id, rank):
             return
-        self._closers[rank] = thread if is_closed else None
+        self._closers[rank] = thread if is_closed and file_id not in self._abandoned else None
         if file_id in self._finished:
             del self._closers[rank]
         still_open = self._open_in(thread) if self._is_strict and self._shares.changed else ()
@@ -274,6 +283,7 @@ class Markers:
         if self._versions:
             self._versions.forget(file_id)
         self._touched.discard(file_id)
+        self._abandoned.discard(file_id)
         self._finished.discard(file_id)
 
     def cut_status(self) -> str:

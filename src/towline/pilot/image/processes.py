@@ -134,6 +134,7 @@ class Processes:
         self._isolation = Isolation()
         self._ranks: dict[int, _Rank] = {}
         self.left_behind: list[str] = []
+        self.refused: set[int] = set()
         self._parked = Parked()
         self._frozen: FrozenImages | None = None
         self._release_when_stored = self._are_dead = self._is_loading = False
@@ -340,11 +341,12 @@ class Processes:
         if saves_only_files:
             self._patience.succeeded()
 
-    async def freeze(self, *, stay_parked: bool, only: int | None = None) -> Frozen:
+    async def freeze(self, *, stay_parked: bool, only: Collection[int] | None = None) -> Frozen:
         files = NodeFiles(self._roots, self._writable, self._context.data_dir)
-        entries = self._ranks if only is None else {only: self._ranks[only]}
+        entries = {rank: entry for rank, entry in self._ranks.items() if only is None or rank in only}
         families = self.families() if self._context.launch.spec.checkpoint == "files" else {}
-        if any(self._was_passed_over(pid) for rank in entries for pid in families.get(rank, ())):
+        self.refused = {rank for rank in entries if any(map(self._was_passed_over, families.get(rank, ())))}
+        if self.refused:
             raise CannotCut("one of its processes is linked statically")
         ranks = [self._empty_capture(rank, entry, files) for rank, entry in entries.items()]
         times = [entry.time for entry in entries.values()]
@@ -428,7 +430,11 @@ class Processes:
         async def describe(rank: CapturedRank) -> None:
             await self._run(node.read_ahead, parked.family(tops[rank.rank]))
             arguments = (rank, tops[rank.rank], self._ranks[rank.rank].pids, self._ranks[rank.rank].time, node)
-            await asyncio.wrap_future(self._describing.submit(capture_rank, *arguments))
+            try:
+                await asyncio.wrap_future(self._describing.submit(capture_rank, *arguments))
+            except CannotCut:
+                self.refused.add(rank.rank)
+                raise
             if then:
                 await then(rank)
 

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Se
 from concurrent.futures import Executor
 from typing import Any
 
+from towline.host.clock import now_s
 from towline.host.tasks import cancel_all, together
 from towline.net.link import Link
 from towline.pilot.contracts import CannotCut, Frozen, Part
@@ -74,7 +75,7 @@ class CountingWriter:
 class NodeCut:
     """One attempt. `imaged`: the processes' memory is part of it. `rank_processes` None: no process is left.
 
-    `with_helpers`: only the memory of what the `before` step has left running is.
+    `with_helpers`: that of what the `before` step has left running is, but only if an image can hold it.
     """
 
     def __init__(
@@ -93,6 +94,7 @@ class NodeCut:
         self._left_behind: list[str] = []
         self._fails_soon: asyncio.Future[bool] | None = None
         self.parked = True
+        self.is_restart_set = rank_processes is not None and not imaged
 
     async def park(self) -> gang.CutStatus:
         if self._rank_processes:
@@ -107,7 +109,10 @@ class NodeCut:
         for name, part in self._parts.items():
             self._frozen[name] = await part.freeze()
         if self._rank_processes and self._imaged:
-            self._frozen[IMAGES] = await self._rank_processes.processes.freeze(stay_parked=stay_parked)
+            if self._with_helpers:
+                self._frozen[IMAGES] = await self._rank_processes.freeze_after_step()
+            else:
+                self._frozen[IMAGES] = await self._rank_processes.processes.freeze(stay_parked=stay_parked)
             self._left_behind = self._rank_processes.processes.left_behind
         elif self._rank_processes and self._with_helpers and (helpers := await self._rank_processes.freeze_helpers()):
             self._frozen[HELPERS] = helpers
@@ -157,8 +162,9 @@ class NodeCuts:
         store: StoreClient,
         open_cut: Callable[[gang.Park], Awaitable[NodeCut]],
         dial_next_node: Callable[[Sequence[Endpoint]], Awaitable[Link]],
+        server_restart_s: float,
     ) -> None:
-        self._dial_next_node = dial_next_node
+        self._dial_next_node, self._server_restart_s = dial_next_node, server_restart_s
         self._incarnation, self._store, self._open_cut = incarnation, store, open_cut
         self._attempt = 0
         self._cut: NodeCut | None = None
@@ -231,11 +237,23 @@ class NodeCuts:
                 stored = await cut.store(site, counting)
             finally:
                 self._tried_bytes = counting.written_bytes
-        hashes = step.cut >= FINAL_CUT  # a move may be racing its pilot's end
-        if step.confirm_at and not await self._store.all_held(counting.only_named, step.confirm_at, hashes=hashes):
+        wait_s = self._server_restart_s if cut.is_restart_set else 0.0  # any other cut can be taken again at once
+        if step.confirm_at and not await self._are_held(counting.only_named, step, wait_s):
             raise CannotCut("the store has lost a part of an earlier cut, so everything is to be written again")
         self._sizes = counting.sizes
         return stored
+
+    async def _are_held(self, chunks: set[Digest], step: gang.Store, wait_s: float) -> bool:
+        hashes = step.cut >= FINAL_CUT  # a move may be racing its pilot's end
+        give_up_s = now_s() + wait_s
+        while not await self._store.all_held(chunks, step.confirm_at, hashes=hashes):
+            if now_s() >= give_up_s:
+                return False
+            if await self._store.all_answer(step.confirm_at):
+                give_up_s = 0.0  # the next answer is definite
+            else:
+                await asyncio.sleep(wait_s / 20)
+        return True
 
     async def close(self) -> None:
         async with self._changing:

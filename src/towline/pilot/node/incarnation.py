@@ -64,7 +64,8 @@ class NodeIncarnation:
         self._cleanup.callback(node_resources.software.use(launch.spec.bundle))
         run_dir = self._make_directory(node_resources.memory_dir)
         line = node_resources.peer_connections.open(launch, node)
-        self._cuts = NodeCuts(launch.incarnation, node_resources.store, self._open_cut, line.dial_next_node)
+        wait_s = node_resources.home.deployment.timing.lease_s / 2
+        self._cuts = NodeCuts(launch.incarnation, node_resources.store, self._open_cut, line.dial_next_node, wait_s)
         self._arrivals = Arrivals(node_resources.store)
         self._killing.callback(self._arrivals.stop_waiting)
         # A restore from the site's own storage yields to copies, which keep the scarcer links busy.

@@ -30,6 +30,7 @@ from towline.pilot.node.verdict import Ending, with_stderr
 from towline.pilot.software.bundles import read_settings
 from towline.protocol.base import Digest
 from towline.protocol.gang import Failure
+from towline.protocol.jobs import RUN_AGAIN_STATUSES
 from towline.protocol.snapshot import Phase
 from towline.protocol.spawned import name_of, root_rank_of
 
@@ -120,11 +121,20 @@ class RankProcesses:
         if not self.processes.families().get(-1):
             return None
         try:
-            return await self.processes.freeze(stay_parked=False, only=-1)
+            return await self.processes.freeze(stay_parked=False, only=[-1])
         except CannotCut as error:  # the job may not need it, and may have chosen such cuts for this very reason
             log.warning("a restart will lack what `before` has left running: %s", error)
             self._files.add_remark(_HELPERS_LOST, if_restarted=True)
             return None
+
+    async def freeze_after_step(self) -> Frozen:
+        """With `--checkpoint files`. If only the helpers stood in the last attempt's way, this one leaves them out."""
+        if self.processes.refused != {-1}:
+            return await self.processes.freeze(stay_parked=False)
+        others = {self._spec.ranks, *self.processes.families()} - {-1}
+        frozen = await self.processes.freeze(stay_parked=False, only=others)
+        self._files.add_remark(_HELPERS_LOST, if_restarted=True)
+        return frozen
 
     async def load_helpers(self, saved: Sequence[Digest]) -> None:
         """They stay parked."""
@@ -303,16 +313,17 @@ class RankProcesses:
     async def any_fails_at_marker(self) -> bool:
         """A program that fails closes its marker on the way out, half written. Its script may follow later."""
 
-        def has_failed() -> bool:
+        def failures() -> set[int]:
             ended = (status for status in self._statuses.values() if status.done() and not status.cancelled())
-            return self._fabric.aborted.done() or any(status.result() for status in ended)
+            aborts = {self._fabric.aborted.result()[1] or 1} if self._fabric.aborted.done() else set()
+            return aborts | {status.result() for status in ended if status.result()}
 
         if not self._files.may_marker_be_torn:
             return False
-        await self._changes.until(has_failed, _PROGRAMS_END_S)
+        await self._changes.until(failures, _PROGRAMS_END_S)
         if self._files.is_marker_in_doubt:
-            await self._changes.until(has_failed, _SCRIPTS_END_S)
-        return has_failed()
+            await self._changes.until(failures, _SCRIPTS_END_S)
+        return not failures().issubset(RUN_AGAIN_STATUSES)
 
     def resident_bytes(self) -> int:
         return sum(map(memory.resident_bytes, self.processes.pids().values()))
