@@ -10,6 +10,8 @@ Suspected bugs that had no case, and what became of each.
 | `most_nodes` does not lower the site's limit | [narrowed-pilots-hold-part-of-a-gang](bugs/narrowed-pilots-hold-part-of-a-gang.md) |
 | After a failover, completed jobs keep their slots and refuse `remove` | [remove-refuses-a-completed-job](bugs/remove-refuses-a-completed-job.md). The slots still wait for the lease. |
 | `rerun --failed A B`, where B needs A | [rerun-of-a-chain-fails-at-once](bugs/rerun-of-a-chain-fails-at-once.md) |
+| A restart set is dropped although the server is only restarting | [restarting-server-drops-restart-set](bugs/restarting-server-drops-restart-set.md) |
+| A helper with a socket keeps a plain `after` step from being saved | [helper-keeps-after-step-unsaved](bugs/helper-keeps-after-step-unsaved.md) |
 | `wall_limit_s = inf` | [inf-in-the-deployment-stops-pilots](bugs/inf-in-the-deployment-stops-pilots.md) |
 | With `patience_s = 4` pilots never join | [short-patience-ends-sound-pilots](bugs/short-patience-ends-sound-pilots.md) |
 | Two deployments with one `s3_url` | Earlier: [two-deployments-share-one-s3-url](bugs/two-deployments-share-one-s3-url.md) |
@@ -67,8 +69,6 @@ that stays booked; etcd 3.6, which was not to be had.
 
 Models that tried to break the fixes left these, from reading or from one sighting:
 
-- A restart set that fails the check of its reused chunks is dropped even if the server is only restarting.
 - The room that a refused cut needs is summed over its nodes, so data that they share counts several times, and a job may wait for more than it needs.
 - Small chunks that a move to a bucket had copied to `path/chunks` were still there 25 s after `remove`. The collection was not waited for.
 - `init` does not compare the paths of two agents, or of daemons of different sites or kinds.
-- A helper with a socket that `before` left running probably keeps a plain `after` step from being saved.

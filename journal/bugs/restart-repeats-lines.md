@@ -12,4 +12,20 @@ has no such fault, nor has a program that writes its marker before the next step
 
 The two programs were built. Their `strace` records up to the marker are equal byte for byte, and after a restart one prints `3 4` and the other `4`.
 
+Looking at the restarted run as well does not help. Left alone, this prints `1 2 3 4` if built with `-DTWICE=0`, and `1 2 3 3 4` with `-DTWICE=1`:
+
+```c
+int main(void) {
+    if (access("marker", F_OK)) {
+        write(1, "1 2 3 ", 6), close(creat("marker", 0644)), sleep(2);
+        if (!TWICE) return write(1, "4\n", 2), 0;
+    }
+    write(1, "3 ", 2), write(1, "4\n", 2);
+}
+```
+
+Both were killed in the `sleep` and started again. Their file calls and writes were equal in both runs, so any rule gives both the same output, and one of
+them a wrong one. They differ only in what the first run would have printed next, which may come long after its pilot has ended. Dropping the overlap would thus
+take a true line from a program that runs rightly today.
+
 **Test.** `tests/known_issues/test_programs.py`.
