@@ -165,3 +165,43 @@ async def test_a_reruns_lines_take_the_place_of_its_first_trys(top, again, user,
         await first.fetch()
         assert files_in(top / "run") == {"log": expected}
     assert ["lines of the job's earlier try stay" in note for note in second.notes] == [True] * bool(user)
+
+
+@pytest.mark.parametrize("may_go_on", [False, True])
+@pytest.mark.parametrize(("inputs", "expected"), [("inputs", "head 1 2"), ("another-deployments", "head 1 1 2")])
+async def test_a_rerun_takes_the_place_of_a_try_that_run_brought_back(top, may_go_on, inputs, expected):
+    first, second = await appending(top, "1", name=f"1 0.5 {inputs}"), await appending(top, *"12", name="3 0.7 inputs")
+    between = await played(top, "", "echo 1 > other", name="2")
+    await first.fetch(mirrors=True, may_go_on=may_go_on)
+    await between.fetch(mirrors=True)
+    await second.fetch(rerun_of={second.name: ["1"]})
+    assert files_in(top / "run") == {"log": expected, "other": "1"}
+
+
+@pytest.mark.parametrize("loss", ["rm log", "cp -p ../backup log"])
+@pytest.mark.parametrize("order", ["abc", "cba", "-ab"])
+async def test_a_table_that_is_lost_gets_the_lines_of_every_job_again(top, loss, order):
+    jobs = {name: await appending(top, name, name=name) for name in "abc"} | {"-": await played(top, "", "true")}
+    shell(top, "cp -p run/log backup")
+    for name in "ab":
+        await jobs[name].fetch()
+    shell(top / "run", loss)
+    for name in order * 2:
+        await jobs[name].fetch()
+    assert files_in(top / "run") == {"log": " ".join(["head", *order.strip("-")])}
+
+
+async def test_so_does_one_that_runs_in_several_directories_made(top):
+    jobs = [await appending(top, "done", setup="ln -s ../table log", directory=name, name=name) for name in "abc"]
+    for _ in range(2):
+        for job in jobs * 2:
+            await job.fetch()
+        assert files_in(top)["table"] == "done done done"
+        (top / "table").unlink()
+
+
+async def test_lines_that_were_edited_before_the_next_submission_do_not_come_again(top):
+    await (first := await appending(top, "a")).fetch()
+    await (await appending(top, "b", setup="sed -i s/^a/A/ log", name="2")).fetch()
+    await first.fetch()
+    assert files_in(top / "run") == {"log": "head A b"}

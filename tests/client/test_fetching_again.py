@@ -201,3 +201,37 @@ async def test_the_values_that_were_filled_in_for_an_earlier_job_are_replaced(to
         shell(job.directory, "mv ../was data || rm data")
         await job.fetch()
         assert files_in(job.directory) == {"data": value}
+
+
+@pytest.mark.parametrize("mirrors", [False, True])
+async def test_a_rerun_writes_the_target_that_its_first_try_wrote(top, mirrors):
+    setup = "echo start > ../r; ln ../r ../twin; ln -s ../r r"
+    first = await played(top, setup, "echo halfway > r", name="1 0.5 inputs")
+    second = await played(top, "", "echo the end > r", name="2 0.7 inputs")
+    await first.fetch(mirrors=mirrors)
+    await second.fetch(rerun_of={second.name: ["1"]})
+    assert files_in(top) == {"r": "the end", "twin": "the end", "run/r": "-> ../r"}
+
+
+@pytest.mark.parametrize("to", ["run", "elsewhere"])
+@pytest.mark.parametrize("then", ["ln -s old out; touch out/a.nc", "mkdir new; ln -s new out; touch out/a.nc"])
+async def test_a_pattern_loses_nothing_of_a_folder_that_the_job_moved(tmp_path, to, then):
+    for calls in [*range(0, 24, 2), 10**9]:
+        top = tmp_path / str(calls) / "top"
+        job = await played(top, "mkdir out; echo mine > out/notes", "echo 1 > out/log", f"mv out old; {then} old/x")
+        await job.fetch(0, top / to)
+        with killed_at(calls):
+            await job.fetch(1, top / to, include=["*.nc"])
+        await job.fetch(1, top / to, include=["*.nc"])
+        found = files_in(top / to)
+        assert (found.get("old/notes"), found.get("old/log"), found.get("old/x")) == ("mine", "1", None), calls
+
+
+async def test_a_result_that_was_overwritten_here_comes_again_and_an_edited_input_stays(top):
+    job = await played(top, "echo input > deck", "echo result | tee out touched")
+    shell(job.directory, "rm deck")
+    await job.fetch()
+    shell(job.directory, "echo mine | tee out deck; touch -d tomorrow touched")
+    for _ in range(2):
+        await job.fetch()
+        assert files_in(job.directory) == {"deck": "mine", "out": "result", "out.yours": "mine", "touched": "result"}

@@ -10,7 +10,7 @@ from blake3 import blake3
 
 from towline.client.fetching.contents import common_length
 from towline.client.fetching.ledger import VOID, Lines, Pending, Piece, Table, load_ledger, save_ledger
-from towline.client.fetching.plan import FileStep, Way
+from towline.client.fetching.plan import Adding, FileStep, Way
 from towline.client.fetching.record import state_folder
 from towline.client.fetching.transfer import changed_meanwhile, opened, opened_to_write, status_of
 from towline.protocol.base import Refusal
@@ -35,6 +35,8 @@ class Appends:
         if step.way is Way.APPEND and size is None and not adding.has_whole:
             raise changed_meanwhile(real)
         known = self._ledger.tables.get(adding.name)
+        if known and step.way is Way.APPEND and (size is None or self._was_put_back(adding, known, size)):
+            self._begin_again(adding, known)
         if end == adding.sent_bytes and not (known and self._job in known.jobs):
             return
         table = self._ledger.tables[adding.name] = known or Table(size or 0)
@@ -46,7 +48,11 @@ class Appends:
             self._notes.append(
                 f"{os.fsdecode(real)} has others' changes, so any lines of the job's earlier try stay in it"
             )
-        if not (adding.has_whole or adding.is_put_back):  # another append may have closed a pending one meanwhile
+        if (earlier := table.jobs.get(self._job)) and earlier.only_below is not None:
+            if adding.start > adding.sent_bytes:  # it has begun again since the plan, so the draft lacks lines
+                raise changed_meanwhile(real)
+            adding.lines = _lines_left(step, earlier, min(earlier.only_below, size or 0), table)
+        elif not (adding.has_whole or adding.is_put_back):  # another append may have closed a pending one meanwhile
             adding.lines = table.jobs.get(self._job, adding.lines)
         lines = table.jobs[self._job] = adding.lines
         table.unknown_bytes = min(table.unknown_bytes, size or 0)
@@ -55,11 +61,26 @@ class Appends:
         for other in table.jobs.values():
             if other.pending and other.pending.until is None:
                 other.pending.until = size or 0
-        if (hashed := lines.pieces[-1].end if lines.pieces else adding.start) < end:
-            lines.pieces.append(_piece(step.draft, hashed, end))
+        # Lines that come again keep their pieces, since other jobs' inputs may hold some of those.
+        again = earlier.pieces if earlier and earlier is not lines else []
+        for piece_end in [*(piece.end for piece in again), end]:
+            if (hashed := lines.pieces[-1].end if lines.pieces else adding.start) < piece_end <= end:
+                lines.pieces.append(_piece(step.draft, hashed, piece_end))
         lines.pending = Pending(end, adding.sent_bytes if size is None else size) if lines.end < end else None
         if lines.pending and (known or size not in (None, lines.end) or (size and not step.old)):
             self._at_risk.append(real)
+
+    def _was_put_back(self, adding: Adding, table: Table, size: int) -> bool:
+        """Whether the file is as it was submitted, though lines have been added to that very version."""
+        has_had_lines = any(lines.sent == adding.sent for lines in table.jobs.values())
+        has_had_own = self._job in table.jobs and table.jobs[self._job].end > size
+        return adding.is_put_back and size == adding.sent_bytes and (has_had_lines or has_had_own)
+
+    def _begin_again(self, adding: Adding, table: Table) -> None:
+        """The file starts from this job's input, so the other jobs' lines are due again, unless that has them."""
+        table.found, self._has_news = [], True
+        for job in table.jobs.keys() - {self._job, *adding.earlier_tries}:
+            table.jobs[job].only_below = adding.sent_bytes
 
     def _skip_what_is_there(self, step: FileStep, table: Table, lines: Lines, size: int) -> None:
         assert step.adding
@@ -93,7 +114,9 @@ class Appends:
         """`pieces` describe the lines, if the file was replaced."""
         assert step.adding
         if (table := self._ledger.tables.get(step.adding.name)) and self._job in table.jobs:
-            table.jobs[self._job] = Lines(step.file.size_bytes, step.adding.lines.pieces if pieces is None else pieces)
+            lines = Lines(step.file.size_bytes, step.adding.lines.pieces if pieces is None else pieces)
+            lines.sent = step.adding.sent if lines.end > step.adding.sent_bytes else None
+            table.jobs[self._job] = lines
 
     def save(self) -> None:
         with contextlib.suppress(OSError):  # the intentions and the files say the same
@@ -142,12 +165,34 @@ def _find_unrecorded(step: FileStep, lines: bytes, file: mmap.mmap, table: Table
         mtime_ns, wanted_ns = os.lstat(step.names[0]).st_mtime_ns, step.file.mtime_ns
         if all(mtime_ns != wanted_ns - wanted_ns % step_ns for step_ns in _TIME_STEPS_NS):
             return None
+    if found := _unclaimed(lines, file, start, until, table):
+        return found
+    is_start = 0 < until - start < len(lines) and not table.found and lines.startswith(file[start:until])
+    return (start, until) if is_start else None
+
+
+def _lines_left(step: FileStep, earlier: Lines, until: int, table: Table) -> Lines:
+    """Those of the job's `earlier` lines that came back with the input of a job that was submitted after them."""
+    assert step.adding
+    left = Lines(start := step.adding.sent_bytes)
+    if min(until, step.file.size_bytes) <= start:
+        return left
+    with _mapped(step.draft) as draft, _mapped(step.names[0]) as file:
+        for piece_end in [piece.end for piece in earlier.pieces] or [earlier.end]:
+            end = min(piece_end, step.file.size_bytes)
+            if end <= left.end or not (found := _unclaimed(draft[left.end : end], file, start, until, table)):
+                break
+            table.found.append(found)
+            left.end = end
+    return left
+
+
+def _unclaimed(lines: bytes, file: mmap.mmap, start: int, until: int, table: Table) -> tuple[int, int] | None:
     for at in _places_of(lines, file, start, until):
         is_free = all(end <= at or at + len(lines) <= begin for begin, end in table.found)
         if is_free and (at == start or file[at - 1 : at] == b"\n"):
             return at, at + len(lines)
-    is_start = 0 < until - start < len(lines) and not table.found and lines.startswith(file[start:until])
-    return (start, until) if is_start else None
+    return None
 
 
 def _places_of(lines: bytes, file: mmap.mmap, start: int, end: int) -> Iterator[int]:

@@ -1,9 +1,11 @@
 """Chooses entries by the user's patterns. A path is matched as the job would name it, which may be through links."""
 
+import os
 from collections import Counter, defaultdict, deque
 
+from towline.client.fetching.record import Record
 from towline.client.fetching.view import Items
-from towline.store.tree import Directory, Symlink, follow_links, is_within, parents_of
+from towline.store.tree import Directory, File, Symlink, follow_links, is_within, parents_of
 from towline.store.tree_patterns import Patterns
 
 _MOST_WAYS = 16  # through one link. Links to directories of links can give a file more paths than could be listed
@@ -38,13 +40,43 @@ def chosen(items: Items, root: bytes, patterns: Patterns) -> tuple[set[bytes], s
     return kept, seen
 
 
-def narrowed(sent: Items, wanted: Items, root: bytes, patterns: Patterns) -> Items:
+def narrowed(sent: Items, wanted: Items, record: Record, patterns: Patterns) -> Items:
     """The chosen part of `wanted`. A target that no link leads to, before or after the job, goes by its real path."""
+    root = record.directory
     (kept, seen), (kept_before, seen_before) = chosen(wanted, root, patterns), chosen(sent, root, patterns)
     kept |= kept_before - seen
     kept.update(path for path in wanted.keys() - seen - seen_before if patterns.choose(path[1:]))
+    while moved := _new_names(_displaced(kept, sent, wanted, record), sent, wanted, record) - kept:
+        kept |= moved
     kept.update([parent for path in kept for parent in parents_of(path)])
     return {path: item for path, item in wanted.items() if path in kept}
+
+
+def _displaced(kept: set[bytes], sent: Items, wanted: Items, record: Record) -> list[bytes]:
+    """What is here in the folders that give way to a chosen link or file. A killed fetch may have removed it."""
+    paths, was_killed = sent.keys() | record.written.keys(), bool(record.draft_directories)
+    folders = {top for each in set(map(os.path.dirname, paths)) for top in (each, *parents_of(each))}
+    replaced = {
+        real
+        for real in folders & kept & wanted.keys()
+        if not isinstance(wanted[real].entry, Directory) and (was_killed or not os.path.islink(real))
+    }
+    below = (path for path in paths if replaced and not replaced.isdisjoint(parents_of(path)))
+    return [path for path in below if was_killed or os.path.lexists(path)]
+
+
+def _new_names(paths: list[bytes], sent: Items, wanted: Items, record: Record) -> set[bytes]:
+    """Where the job has moved these: where the old path leads now, the same inode, or the file that was fetched."""
+    if not paths:
+        return set()
+    inodes = {sent[path].inode for path in paths if path in sent}
+    entries = (record.written[path].entry for path in paths if path in record.written)
+    fetched = {(os.path.basename(each.path), each.mtime_ns) for each in entries if isinstance(each, File)}
+    return {real for path in paths for real in _way_from(path, wanted) if real in wanted} | {
+        real
+        for real, item in wanted.items()
+        if item.inode in inodes or (os.path.basename(real), item.entry.mtime_ns) in fetched
+    }
 
 
 def _is_excluded(real: bytes, root: bytes, patterns: Patterns) -> bool:

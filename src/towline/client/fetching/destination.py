@@ -20,12 +20,14 @@ from towline.client.fetching.record import (
     Owner,
     Record,
     Written,
-    drop_record,
     has_record,
     is_as,
+    is_earlier_try,
     load_record,
+    retire_record,
     save_record,
     taking_turns,
+    written_by_runs,
 )
 from towline.client.fetching.transfer import LocalCopies, Transfer, naming
 from towline.client.fetching.view import View
@@ -112,18 +114,21 @@ async def write_job(
 def _plan(
     fetch: Fetch, job: str, view: View, record: Record, edited: set[bytes], diverged: set[bytes]
 ) -> tuple[Planner, Plan]:
-    root = record.directory
+    root, rerun_of = record.directory, fetch.rerun_of.get(job, ())
+    for real, written in written_by_runs(root).items() if rerun_of else ():
+        if is_earlier_try(written.job, job, rerun_of):
+            record.written.setdefault(real, written)
     updates = fetch.mirrors or view.is_submitted_directory
     try:
         if updates:
-            sent, wanted = view.for_update(record, job)
+            sent, wanted = view.for_update(record, job, rerun_of)
         else:
             others = {each for each in fetch.results if not is_within(root, each)}
             sent, wanted = {}, view.for_copy({root, *fetch.results, *_fetched_beside(root, view)}, others)
         if fetch.patterns:
-            wanted = narrowed(sent, wanted, root, fetch.patterns)
+            wanted = narrowed(sent, wanted, record, fetch.patterns)
         planner = Planner(root, wanted, sent, record, job, updates, fetch.mirrors, edited, diverged)
-        planner.rerun_of = fetch.rerun_of.get(job, ())
+        planner.rerun_of = rerun_of
         if updates:
             planner.root_modes, planner.nameless = view.root_modes, () if fetch.patterns else view.nameless
         # The bit would lend this user's group to a program that is, or may be a copy of, somebody else's.
@@ -192,7 +197,7 @@ async def _attempt(fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, v
         is_only_this_jobs = all(written.job == planner.job for written in record.written.values())
         if fetch.mirrors and is_only_this_jobs and not (fetch.may_go_on or record.appended or record.being_appended):
             # A later fetch of this job finds the files equal. To other jobs they are now the user's.
-            drop_record(planner.root)
+            retire_record(record)
         else:
             save_record(record)
 

@@ -37,6 +37,9 @@ class Lines(msgspec.Struct, array_like=True):
     end: int  # up to which size of the job's file its lines are here
     pieces: list[Piece] = []
     pending: Pending | None = None
+    sent: tuple[int, int] | None = None  # the size and time of the submitted file, once lines have been added
+    # Set if the file has begun again from some job's input, of this size. Only those bytes may still hold the lines.
+    only_below: int | None = None
 
 
 class Table(msgspec.Struct, array_like=True):

@@ -12,7 +12,7 @@ import msgspec
 from blake3 import blake3
 
 from towline.client.fetching.ledger import VOID, Ledgers, Lines, Pending, Piece
-from towline.client.fetching.record import Record, Written, is_as
+from towline.client.fetching.record import Record, Written, is_as, is_earlier_try
 from towline.client.fetching.view import NO_INODE, Item, Items, Source
 from towline.protocol.base import JobId, Refusal
 from towline.store.tree import Directory, Extent, File, Symlink, is_within, parents_of
@@ -37,6 +37,8 @@ class Adding:
     sent_bytes: int  # where the job's lines begin
     lines: Lines  # those that are here
     start: int  # from where the draft has them
+    sent: tuple[int, int] = (0, 0)  # as in `Lines`
+    earlier_tries: list[str] = field(default_factory=list)  # the jobs in the ledger of which this one is a rerun
     has_whole: bool = False  # no file is here, so the draft has all of the job's
     changes_mode: bool = False
     unproven: list[Piece] = field(default_factory=list)  # lines that are here, which this version may lack
@@ -157,12 +159,12 @@ class Planner:
 
         In the submitted directory a job that had seen the other's file might have added to it.
         """
-        if written.is_from_run or self.mirrors:
+        if self.mirrors:
             return False
-        return not self.updates or written.is_filled or self._repeats(written.job)
+        return self._repeats(written.job) or (not written.is_from_run and (not self.updates or written.is_filled))
 
     def _repeats(self, job: str) -> bool:
-        return job != self.job and job.partition(" ")[0] in self.rerun_of
+        return is_earlier_try(job, self.job, self.rerun_of)
 
     def known_within(self, directory: bytes) -> list[File | Symlink] | None:
         """What the directory holds, or None if any of that is the user's, so that nothing may take its place."""
@@ -270,7 +272,7 @@ class Planner:
         """Whether the job has done nothing there since the submission, or since it was last fetched to here."""
         real, status = item.entry.path, self._plan.found[item.entry.path]
         if last := self._last_fetched(real):
-            return last.entry == item.entry
+            return last.entry == item.entry and not (status and self._is_undone(item, last, status))
         if not status and any(map(self._last_fetched, parents_of(real))):  # it was a fetch that removed it
             return False
         if item.source is Source.GIVEN:
@@ -281,6 +283,14 @@ class Planner:
             written = self.record.written.get(real)
             return not (written and written.is_filled and self.known(real, status) is written.entry)
         return item.is_same(self.sent.get(real))
+
+    def _is_undone(self, item: Item, last: Written, status: os.stat_result) -> bool:
+        """Whether the job's work at the path has been overwritten here since it was fetched."""
+        real = item.entry.path
+        if item.was_only_appended_to:
+            return (lines := self._lines_in(real)) is not None and lines.only_below is not None
+        is_result = item.source is Source.OWN and not item.is_same(self.sent.get(real))
+        return is_result and not is_as(last.entry, last.mtime_ns, status, real)
 
     def _step(self, items: list[Item], way: Way, needed: list[Extent], old: File | None) -> FileStep:
         file, found = items[0].entry, self._plan.found
@@ -319,6 +329,8 @@ class Planner:
             status, last, sent = self._plan.found[real], self._last_fetched(real), self.sent.get(real)
             if not isinstance(known := self.known(real, status), File):
                 continue
+            if (written := self.record.written.get(real)) and written.origin >= 0 and self._repeats(written.job):
+                last = written
             if last and known is last.entry:
                 is_same_file = last.origin == inode if last.origin >= 0 else real in names
                 versions += [(known, last.origin)] * is_same_file
@@ -393,17 +405,21 @@ class Planner:
         names = [real, *self.names_of(real)] if (inode := _inode_of(status)) else [real]
         name, lines = next(((each, lines) for each in names if (lines := self._lines_in(each))), (real, None))
         adding = Adding(name, before.size_bytes, Lines(before.size_bytes), before.size_bytes)
+        adding.sent = before.size_bytes, before.mtime_ns
+        written, table = self.record.written.get(real), self._ledgers.table(name)
+        adding.earlier_tries = list(filter(self._repeats, table.jobs)) if table else []
         if not (status and inode):
             adding.has_whole = True
             self._step(items, Way.APPEND, file.extents, None).adding = adding
             return
         if self._is_put_back(real, last):
             lines, adding.is_put_back = None, True
+        if is_begun_again := bool(lines and lines.only_below is not None):
+            lines = None
         is_cut_back = lines and not VOID < (lines.pending or lines).end <= file.size_bytes
-        written, table = self.record.written.get(real), self._ledgers.table(name)
         is_first_trys = written and self._repeats(written.job) and self.known(real, status) is written.entry
         if not (lines or is_first_trys or adding.is_put_back):
-            adding.follows_a_try = bool(table and any(map(self._repeats, table.jobs)))
+            adding.follows_a_try = bool(adding.earlier_tries)
         if is_first_trys or is_cut_back or real in self.diverged or (last and last.is_rewritten):
             if step := self._plan_file(items) if may_replace else None:
                 step.adding = adding
@@ -416,7 +432,7 @@ class Planner:
                 for piece in lines.pieces
                 if extents_within(file, piece.start, piece.end) != extents_within(earlier, piece.start, piece.end)
             ]
-        elif not self.mirrors and real not in self.record.appended:
+        elif not (self.mirrors or is_begun_again) and real not in self.record.appended:
             adding.may_be_there = min(status.st_size, table.unknown_bytes if table else status.st_size) > adding.start
         adding.changes_mode = file.mode != earlier.mode
         known = self.known(real, status)

@@ -11,13 +11,14 @@ import os
 import random
 import stat
 import struct
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 from blake3 import blake3
 
+from towline.protocol.base import JobId
 from towline.protocol.versions import decode_versioned
 from towline.store.api import StoreError, invalid
 from towline.store.times import mtime_of
@@ -26,6 +27,7 @@ from towline.store.tree import File, Symlink
 RECORD_VERSION = 1
 _CHECKED_FOR_PRUNING = 8
 _LOCK_POLL_S = 0.02
+_RETIRED = ".runs"
 
 T = TypeVar("T")
 
@@ -113,6 +115,11 @@ def is_as(entry: File | Symlink, mtime_ns: int, status: os.stat_result, real: by
     if isinstance(entry, Symlink):
         return stat.S_ISLNK(status.st_mode) and os.readlink(real) == entry.target
     return stat.S_ISREG(status.st_mode) and (status.st_size, mtime_of(status)) == (entry.size_bytes, mtime_ns)
+
+
+def is_earlier_try(other: str, job: str, rerun_of: Sequence[JobId]) -> bool:
+    """Each is an id, a time and the inputs. The id alone may be that of another deployment's job."""
+    return other != job and other.partition(" ")[0] in rerun_of and other.split()[-1] == job.split()[-1]
 
 
 def state_folder() -> Path:
@@ -210,9 +217,19 @@ def save_record(record: Record) -> None:
         write_state(record.directory, "", record)
 
 
-def drop_record(directory: bytes) -> None:
+def retire_record(record: Record) -> None:
+    """Leaves the directory with no record. What was written is kept apart, for the fetch of a rerun."""
+    earlier = {real: each for real, each in written_by_runs(record.directory).items() if os.path.lexists(real)}
     with contextlib.suppress(OSError):
-        _file_of(directory).unlink()
+        _file_of(record.directory).unlink(missing_ok=True)
+        if record.written:
+            write_state(record.directory, _RETIRED, Record(RECORD_VERSION, record.directory, earlier | record.written))
+
+
+def written_by_runs(directory: bytes) -> dict[bytes, Written]:
+    with contextlib.suppress(OSError, StoreError):
+        return read_state(directory, _RETIRED, Record, RECORD_VERSION).written
+    return {}
 
 
 def prune_records() -> None:

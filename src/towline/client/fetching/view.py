@@ -11,12 +11,13 @@ import enum
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 import msgspec
 
-from towline.client.fetching.record import Record, is_as
+from towline.client.fetching.record import Record, is_as, is_earlier_try
+from towline.protocol.base import JobId
 from towline.store.tree import Directory, File, HardLink, Symlink, Tree, follow_links, is_within, parents_of
 from towline.store.tree_patterns import Patterns
 
@@ -111,9 +112,9 @@ class View:
         for path in self.after if self._targets else ():
             self._children[path.rpartition(b"/")[0]].append(path)
 
-    def for_update(self, record: Record, job: str) -> tuple[Items, Items]:
+    def for_update(self, record: Record, job: str, rerun_of: Sequence[JobId]) -> tuple[Items, Items]:
         """What the destination held at submission and what it is to hold, each with the targets that may be written."""
-        writable = {target for target in self._targets if self._may_write(target, record, job)}
+        writable = {target for target in self._targets if self._may_write(target, record, job, rerun_of)}
         sent, wanted = (
             {self._moved(path): item.at(self._moved(path)) for path, item in items.items() if self._is_inside(path)}
             | {path: item.at(path) for path, item in items.items() if self._target_of(path) in writable}
@@ -192,10 +193,11 @@ class View:
     def _is_as_sent(self, path: bytes) -> bool:
         return _is_here(self.before.get(path), path)
 
-    def _may_write(self, target: bytes, record: Record, job: str) -> bool:
+    def _may_write(self, target: bytes, record: Record, job: str, rerun_of: Sequence[JobId]) -> bool:
         """Whether a link's target may be written.
 
-        If anything but a fetch of this job has changed it here, only appending is allowed: that loses nothing.
+        If anything but a fetch of this job or of an earlier try has changed it here, only appending is allowed: that
+        loses nothing.
         """
         assert self._paths
         parent, item, written = os.path.dirname(target), self.after.get(target), record.written.get(target)
@@ -203,7 +205,7 @@ class View:
             return False
         if os.path.realpath(parent) != parent or not os.path.isdir(parent):
             return False
-        if written and written.job == job and not written.is_merged:
+        if written and (written.job == job or is_earlier_try(written.job, job, rerun_of)) and not written.is_merged:
             with contextlib.suppress(OSError):
                 if is_as(written.entry, written.mtime_ns, os.lstat(target), target):
                     return True
