@@ -235,3 +235,14 @@ async def test_a_result_that_was_overwritten_here_comes_again_and_an_edited_inpu
     for _ in range(2):
         await job.fetch()
         assert files_in(job.directory) == {"deck": "mine", "out": "result", "out.yours": "mine", "touched": "result"}
+
+
+async def test_the_mode_that_a_killed_fetch_set_does_not_pass_to_a_name_that_the_job_replaced(tmp_path):
+    for calls in range(16):
+        top = tmp_path / str(calls) / "top"
+        job = await played(top, "touch a; chmod 644 a; ln a b", "echo 1 > a", "sed -i s/1/22/ b; chmod 755 a")
+        await job.fetch(0)
+        with killed_at(calls):
+            await job.fetch()
+        await job.fetch()
+        assert (mode_of(top / "run/a"), mode_of(top / "run/b")) == (0o755, 0o644), calls

@@ -207,7 +207,12 @@ class Commit:
         written = self._record.written.get(step.names[0])
         earlier = written.entry if written and self._planner.known(step.names[0], status) is written.entry else None
         is_like = status and isinstance(earlier, File) and earlier.mode == step.file.mode
-        return status.st_mode & 0o777 | mode & ~0o777 if status and is_like else mode
+        if not (status and is_like):
+            return mode
+        # A fetch that was killed may have set it, for another name of the inode.
+        entries = (item.entry for item in map(self._planner.wanted.get, self._planner.names_of(step.names[0])) if item)
+        is_jobs = any(isinstance(each, File) and each.mode == stat.S_IMODE(status.st_mode) for each in entries)
+        return mode if is_jobs else status.st_mode & 0o777 | mode & ~0o777
 
     def _put_lines(self, step: FileStep) -> None:
         assert step.adding
