@@ -103,6 +103,9 @@ class RankProcesses:
     async def freeze_after_step(self) -> Frozen:
         return await self.freeze(stay_parked=False)
 
+    def leftover_names(self) -> list[str]:
+        return []
+
     async def come_to_rest(self) -> None:
         self._hosted.parked = True
 
