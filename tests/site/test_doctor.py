@@ -1,4 +1,5 @@
 import json
+import os
 import resource
 import tempfile
 
@@ -115,3 +116,14 @@ def test_a_submission_that_fails_once_is_no_refusal(describe, start_daemons, mon
     start_daemons(home)
     wait_for_agent(home)
     assert "no such account" in verdicts(examine(home))["here", "test pilot"][1]
+
+
+def test_its_test_data_does_not_stay_in_the_store(describe, start_daemons, monkeypatch):
+    monkeypatch.setattr("towline.doctor.host.IN_MEMORY", ())
+    monkeypatch.setattr("towline.doctor.routes._SEND_AT_MOST_BYTES", 1)
+    start_daemons(home := describe(LocalConfig()))
+    wait_for_agent(home)
+    assert "MB/s to disk" in verdicts(examine(home, pilot_wait_s=0))["here", "storage"][1]
+    store = home.path / home.deployment.sites["here"].stores[0].path
+    assert (store / "chunks").is_dir()
+    wait_until(lambda: not any(files for _, _, files in os.walk(store / "chunks")), 120)

@@ -13,9 +13,10 @@ from towline.host.home import Home
 from towline.host.services import Service, services
 from towline.net.leader import LeaderConnection, NoneLeads
 from towline.net.network import Network
-from towline.protocol.api import BeginUpload, GetSites, SiteStatus, UploadPlan
+from towline.protocol.api import BeginUpload, GetSites, SiteStatus, UploadPlan, Withdraw
 from towline.protocol.base import Endpoint, JobId, Refusal
 from towline.protocol.identity import Identity
+from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.site import SaveWork, Saving
 from towline.protocol.store import Hold
 from towline.store.admin import site_usage
@@ -40,10 +41,10 @@ async def check_routes(home: Home, identity: Identity, sites: Sequence[str]) -> 
     coordinators = [each for each in services(home.deployment) if each.kind == "coordinator"]
     findings += filter(None, await asyncio.gather(*(_knock(network, each) for each in coordinators)))
     with contextlib.closing(LeaderConnection(network, _ANSWER_WITHIN_S)) as leader:
-        plan = None
+        plan, key = None, secrets.token_hex(16)
         try:
             if identity.is_person:
-                plan = await leader.call(BeginUpload(key=secrets.token_hex(16)), UploadPlan)
+                plan = await leader.call(BeginUpload(key=key), UploadPlan)
             else:  # the one thing that an agent can ask with no effect. An earlier release hangs up on it
                 await leader.call(SaveWork(pilots=[], asked_for=[]), dict[JobId, Saving])
         except (OSError, Refusal) as error:
@@ -57,6 +58,9 @@ async def check_routes(home: Home, identity: Identity, sites: Sequence[str]) -> 
         for name in sites:
             if addresses.get(name):
                 findings.append(await _measure(network, name, plan))
+        if plan and plan.level > FIRST_LEVEL:
+            with contextlib.suppress(OSError, Refusal):
+                await leader.call(Withdraw(key=key, once=key), list[JobId])  # which frees the room of what was sent
         if plan:  # last, so that a site that has only just started has had time to report
             findings += _judge_sites(home, await leader.call(GetSites(), list[SiteStatus]), sites)
     return findings
@@ -104,7 +108,7 @@ def _judge_sites(home: Home, statuses: list[SiteStatus], sites: Sequence[str]) -
 
 
 async def _measure(network: Network, site: str, plan: UploadPlan | None) -> Finding:
-    """Sends data only under a hold, which needs a user's credential. What it sends is collected later."""
+    """Sends data only under a hold, which needs a user's credential."""
     fleet, store = Fleet(network), StoreClient(network)
     if plan:
         fleet.server_list.follow_coordinator(plan.stores)
