@@ -42,6 +42,18 @@ def test_every_checkpoint_is_on_its_run_even_that_of_a_move():
     assert sum(len(run.checkpoints_s) for run in timeline(scene).runs) == len(scene.record(job).checkpoints) > 1
 
 
+def test_a_retired_site_stays_on_the_chart_with_its_past_pilots():
+    scene = Scene()
+    scene.submit(steps=2)
+    scene.settle()
+    name = timeline(scene).pilots[0].site
+    scene.ask(api.Drain(site=name, draining=True))
+    scene.wait(100)
+    scene.deployment.sites[name].provider, scene.deployment.sites[name].agents = None, []
+    shown = timeline(scene)
+    assert name in {pilot.site for pilot in shown.pilots} <= shown.sites.keys()
+
+
 def test_an_outage_is_recorded_and_a_failover_is_none():
     scene = Scene(replicas=3)
     scene.submit(steps=2)

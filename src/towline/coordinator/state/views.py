@@ -162,11 +162,12 @@ class Views:
         spans = [msgspec.structs.replace(span, checkpoints_s=[]) if is_withheld(span.job) else span for span in spans]
         starts = [*(job.submitted_at for job in jobs.values()), *(pilot.requested_at for pilot in pilots)]
         origin = min(starts, default=context.unix_s)
+        sites = {n: s.node_limit * s.slots_per_node for n, s in context.deployment.sites.items() if s.agents}
         return Timeline(
             title=context.deployment.name,
             origin=origin,
             now_s=context.unix_s - origin,
-            sites={n: s.node_limit * s.slots_per_node for n, s in context.deployment.sites.items() if s.agents},
+            sites=sites | {pilot.site: 0 for pilot in pilots if pilot.site not in sites},
             pilots=[_pilot_span(pilot, origin, context.unix_s) for pilot in pilots],
             jobs=[_job_span(job, origin) for job in jobs.values()],
             runs=[_shifted(span, origin) for span in spans if span.job in jobs and shown(span.end_s)],
