@@ -221,6 +221,14 @@ def test_a_steps_bash_script_has_the_exported_functions(towline):
     return (towline.cwd / "factor").read_text() == "7\n"
 
 
+@known_issue("undated-old-log-passes-success-check")
+def test_an_old_log_that_is_unpacked_without_its_time_shows_no_success(towline):
+    subprocess.run("echo END | gzip > old.gz", shell=True, cwd=towline.cwd, check=True)
+    command = [towline.program, "run", "-n", "1", "--success-text", "END", "--success-file", "log"]
+    command += ["sh", "-c", "zcat old.gz > log"]
+    return subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"").returncode == 1
+
+
 @known_issue("looping-script-keeps-its-pipe")
 def test_a_here_document_for_a_function_of_a_dash_script_that_also_reads_reaches_the_job(towline):
     script = f"echo | read line; go() {{ {towline.program} submit -n 1 -- cat; }}\ngo <<END\ndeck\nEND\ntrue"

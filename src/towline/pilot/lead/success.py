@@ -16,10 +16,12 @@ from towline.pilot.lead.gang import Gang
 from towline.pilot.node.words import WordSearch
 from towline.protocol.gang import Failure, Search
 from towline.protocol.jobs import SuccessCheck
+from towline.protocol.orders import Launch
 from towline.store.api import Reader
 from towline.store.tree import Entry, File, HardLink, cut_extent, read_tree
 
 _READ_BYTES = 1 << 20
+_CLOCKS_DIFFER_NS = 600 * 10**9
 
 
 async def check_success(check: SuccessCheck, nodes: Gang) -> Failure | None:
@@ -41,7 +43,7 @@ async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
         return f"no file matches {pattern}"
     entries = (await read_tree(reader, nodes.launch.spec.inputs)).entries
     inputs = _input_files(entries, files.shown_path(bytes(files.cwd.resolve())))
-    originals, is_copy, is_written = Originals(nodes, text), False, False
+    originals, is_copy, is_old, is_written = Originals(nodes, text), False, False, False
     for path in paths:
         await files.materialize(path)
         inode, size_bytes = files.inode_at(path), path.stat().st_size
@@ -50,10 +52,14 @@ async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
         if not old and namesake and size_bytes > namesake.size_bytes and await _begins_with(path, namesake, reader):
             old = [(0, namesake.size_bytes)]  # a longer copy has taken the input's place
         is_written |= not old or sum(end - start for start, end in old) < size_bytes
-        if await asyncio.to_thread(_holds, path, old, text):
+        if inode and _is_dated_before(inode, nodes.launch, entries):
+            is_old |= await asyncio.to_thread(_holds, path, old, text)
+        elif await asyncio.to_thread(_holds, path, old, text):
             if await asyncio.to_thread(_holds, path, [*old, *await originals.copied_to(path)], text):
                 return None
             is_copy = True
+    if is_old:
+        return f"{text!r} is in {pattern} only in a file that is dated before the job, as one from an archive is"
     if is_copy:
         return f"{text!r} is in {pattern} only as part of a copy of a file that the job had read"
     if not is_written:
@@ -66,6 +72,15 @@ def _input_files(entries: list[Entry], directory: bytes) -> dict[bytes, File]:
     files = {entry.path: entry for entry in entries if isinstance(entry, File)}
     files |= {entry.path: files[entry.target] for entry in entries if isinstance(entry, HardLink)}
     return {os.path.join(directory, path): file for path, file in files.items()}
+
+
+def _is_dated_before(inode: Inode, launch: Launch, inputs: list[Entry]) -> bool:
+    """Whether the file's time is surely from before the job. After a restart only its inputs show how old that is."""
+    before_ns = min(int(launch.placed_at * 1e9), inode.mtime_set_ns) - _CLOCKS_DIFFER_NS
+    if launch.resume:
+        times_ns = (entry.mtime_ns for entry in inputs if isinstance(entry, File))
+        before_ns = max((each for each in times_ns if each <= before_ns), default=0)
+    return 0 < inode.mtime_ns <= before_ns
 
 
 def _kept_ranges(inode: Inode, inputs: list[Entry]) -> list[tuple[int, int]]:

@@ -1,0 +1,16 @@
+# An old log from an archive made a failed run `completed`
+
+Found by a model testing what programs see.
+
+**How it showed.** `--before 'tar xzf last.tgz'` unpacked the last segment's log, and the model stopped with status 0 before it opened its own.
+
+**Cause.** The check left out inputs and copies of files that were read. A member of a compressed archive is neither.
+
+**Fix.** A file does not count if its time was set to over ten minutes before the job was placed, by both the coordinator's clock and the node's. A job that has resumed does not know when it
+first began, so there the newest input's time is the bound.
+
+**Rejected.** Leaving out every file whose time was set: `mv $TMPDIR/log .` sets it too. The time of submission: a `rerun --from-checkpoint` is submitted after its log was begun.
+
+**Left.** [undated-old-log-passes-success-check](undated-old-log-passes-success-check.md).
+
+**Test.** `tests/cli/test_paths.py`, `test_an_old_log_from_an_archive_shows_no_success`.
