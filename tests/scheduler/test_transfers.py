@@ -328,3 +328,30 @@ def test_a_job_that_loses_one_worker_does_not_keep_the_aged_rest_where_fresh_one
     sites = [pool | {"uplink_bytes_s": 1e8}, traces.site("far", 1, slots=1)]
     (job,) = simulate(trace(sites, [member(1, 8, 700, state_bytes_per_rank=1e8)])).members
     assert len(job.interruptions) == 1
+
+
+@pytest.mark.parametrize(
+    ("free_gb", "has_checkpoint", "makes_way"), [(8, False, False), (12, False, True), (8, True, True)]
+)
+def test_a_job_makes_way_only_if_a_second_store_has_room_for_what_it_lacks(free_gb, has_checkpoint, makes_way):
+    bench, numbers = Bench(a=site(node_limit=1), b=site()), itertools.count(1)
+
+    def answer(order):
+        if isinstance(order, CutJob):
+            stored = events.CutStored(job=order.job, cut=(cut := next(numbers)), sites=["a"], size_bytes=10 * GB)
+            stored.written_bytes = 10 * GB if cut == 1 else GB
+            if order.stay_parked:  # the copy has begun to take the room
+                bench.scheduler.tell(bench.now_s, events.StorageChanged(site="b", quota_bytes=GB // 2))
+            return stored
+
+    bench.tell(bench.running("a", "only"))
+    bench.submit("low", 1, sites=["a"], checkpoint_every_s=1000)
+    bench.tell(events.JobStarted(job="low"))
+    bench.wait(2005 if has_checkpoint else 500, answer)
+    if has_checkpoint:
+        bench.tell(events.CutCommitted(job="low", cut=2, sites=["a", "b"]))
+    bench.tell(events.StorageChanged(site="b", quota_bytes=free_gb * GB))
+    bench.scheduler.tell(bench.now_s, events.JobSubmitted(job="high", user="ada", ranks=1, sites=["a"], priority=5))
+    orders = bench.wait(400, answer)
+    assert [order.stay_parked for order in only(CutJob, orders)] == [True]
+    assert bool(only(StopJob, orders)) == makes_way

@@ -77,6 +77,8 @@ class Cut:
     parked: bool = False
     is_guessed: bool = False  # `progress_s` is a guess, since an earlier leader asked for the cut
     request: int = 0
+    spare_bytes: dict[Site, float] = field(default_factory=dict)  # before its copy began to take any
+    written_bytes: float = 0.0  # by it and all the job's cuts before it
     number: int = 0  # once it is stored
     urgency: Urgency = Urgency.PERIODIC
     was_alone: bool = False  # no other transfer was using the storage when the cut began
@@ -166,6 +168,8 @@ class Cuts:
     checkpoint_sites: list[Site] = field(default_factory=list)
     last_cut_s: float = 0.0
     after_signal_s: float = -math.inf  # when the cut for its newest signal is due
+    written_bytes: float = 0.0  # by all its cuts
+    saved_bytes: float = 0.0  # of those, by the cuts up to its newest checkpoint
     saved_cut_s: float = -math.inf  # when the cut of its newest checkpoint was asked for
     interval_s: float = 0.0
     due_s: float = math.inf

@@ -82,4 +82,5 @@ def can_move(state: State, job: Job) -> bool:
     if job.phase != "running" or job.departure or job.claim or job.progress.stalled or job.gang is None:
         return False
     is_in_reach = all(site.reachable for site in job.gang.sites)
-    return job.cuts.are_possible and state.now_s >= job.cuts.no_cut_before_s and is_in_reach and state.can_count(job)
+    can_cut = job.cuts.are_possible and state.now_s >= job.cuts.no_cut_before_s
+    return can_cut and is_in_reach and state.can_leave_by_choice(job)

@@ -84,6 +84,23 @@ class State:
         stored_at = job.cuts.held.sites if job.cuts.held and job.phase != "running" else ()
         return sum(site in stored_at or site.takes_cuts for site in self.sites.values()) >= self.copies
 
+    def spare_bytes(self) -> dict[Site, float]:
+        return {site: site.storage.spare_bytes for site in self.sites.values()}
+
+    def would_fit(self, job: Job, spare_bytes: dict[Site, float], unwritten_bytes: float = 0.0) -> bool:
+        """Whether a running job's cut has room for its copies. If its own site has none, the write fails in time."""
+        cuts, size_bytes = job.cuts, job.measured.size_bytes
+        changed_bytes = min(size_bytes, cuts.written_bytes - cuts.saved_bytes + unwritten_bytes)
+        return self.copies <= sum(
+            (job.gang is not None and site is job.gang.main_site)
+            or max(room_bytes, 0.0) >= (changed_bytes if site in cuts.checkpoint_sites else size_bytes)
+            for site, room_bytes in spare_bytes.items()
+            if site.takes_cuts
+        )
+
+    def can_leave_by_choice(self, job: Job) -> bool:
+        return self.would_fit(job, self.spare_bytes(), job.measured.written_bytes)
+
     def set_pace(self, job: Job) -> None:
         """Notes how fast the job's run time now passes."""
         progress, cut = job.progress, job.cuts.writing

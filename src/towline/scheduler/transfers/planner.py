@@ -90,6 +90,7 @@ class Transfers:
         cut = cuts.writing or Cut(self._guessed_progress_s(job), [], state.now_s, is_guessed=True)
         job.measured.size_bytes = event.size_bytes or job.measured.size_bytes
         job.measured.written_bytes = event.size_bytes if event.written_bytes is None else event.written_bytes
+        cut.written_bytes = cuts.written_bytes = cuts.written_bytes + job.measured.written_bytes
         rates.wrote(state, job, cut, event)
         self.writes.end(job)
         cuts.failures, cuts.last_cut_s, cuts.replaced = 0, cut.asked_s, None
@@ -99,7 +100,11 @@ class Transfers:
             self.copies.go_on(job, cut)
         elif cut.sites:
             cuts.held = cut
-        if job.departure and job.departure.optional and not state.can_count(job):
+        if (
+            job.departure
+            and job.departure.optional
+            and not state.would_fit(job, cut.spare_bytes or state.spare_bytes())
+        ):
             state.call_off_departure(job)
         if job.phase != "running":
             job.progress.base_s = cuts.stored_s
@@ -129,6 +134,7 @@ class Transfers:
         if sites := [state.sites[name] for name in event.sites if name in state.sites]:
             progress_s = self._guessed_progress_s(job) if event.progress_s is None else event.progress_s
             job.cuts.held = Cut(progress_s, sites, state.now_s, is_guessed=event.progress_s is None, number=event.cut)
+            job.cuts.held.written_bytes = job.cuts.written_bytes = job.cuts.written_bytes + event.size_bytes
             job.cuts.held.was_interrupted = True  # the earlier leader may have begun to copy it
             job.measured.size_bytes = event.size_bytes or job.measured.size_bytes
             if job.phase != "running":
@@ -146,6 +152,7 @@ class Transfers:
             if cut.number == event.cut:
                 rates.copied(state, job, cut, holders)
             cuts.saved_s = max(cuts.saved_s, cut.progress_s)
+            cuts.saved_bytes = max(cuts.saved_bytes, cut.written_bytes)
             cuts.saved_cut_s = max(cuts.saved_cut_s, cut.asked_s)
             self._drop(job, cut)
         cuts.checkpoint_sites, job.wait.ready_s = holders, state.now_s

@@ -207,7 +207,7 @@ class Writes:
             self._copies.end(cuts.writing)
             self.end(job)
         cut = Cut(job.done_s(state.now_s), list(job.gang.sites), state.now_s, parked=job.departure is not None)
-        cut.request, cut.urgency = next(self._requests), urgency
+        cut.request, cut.urgency, cut.spare_bytes = next(self._requests), urgency, state.spare_bytes()
         cut.was_alone = not any(site.storage.writes or site.storage.incoming for site in cut.sites)
         if job.can_store_here:
             for site, ranks in job.gang.sites.items():
