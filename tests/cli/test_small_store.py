@@ -15,25 +15,24 @@ def start_with_a_small_site(towline):
     towline("up")
 
 
+def stored_mb(towline):
+    sites = json.loads(towline("sites", "--json").stdout)
+    return next(each for each in sites if each["name"] == "b")["stored_bytes"] >> 20
+
+
 def test_a_copy_that_cannot_fit_is_not_begun_and_is_made_once_it_fits(towline):
     start_with_a_small_site(towline)
-
-    def stored_mb():
-        return (
-            next(each for each in json.loads(towline("sites", "--json").stdout) if each["name"] == "b")["stored_bytes"]
-            >> 20
-        )
 
     def submit():
         towline("submit", "-n", 1, "--", "sh", "-c", "head -c 30M /dev/urandom > out")
 
     submit()
     towline("wait", 1)
-    wait_until(lambda: stored_mb() >= 30)
+    wait_until(lambda: stored_mb(towline) >= 30)
     submit()
     reason = wait_until(lambda: (text := towline("why", 2).stdout) and "not yet durable" in text and text)
     assert "the store at b is too full for its copy, which needs 31 MB" in reason
-    assert stored_mb() < 40
+    assert stored_mb(towline) < 40
     towline("run", "-n", 1, "--", "true")
     towline("remove", 1)
     towline("wait", 2)
@@ -54,3 +53,17 @@ def test_an_older_checkpoint_makes_room_for_it_although_the_newest_is_far_smalle
         towline("checkpoint", 1)
     (tmp_path / "go-2").touch()
     towline("wait", 1, "--timeout", "150s")
+
+
+def test_half_the_copy_of_a_cut_makes_way_for_other_jobs_and_a_cut_that_fits_counts_again(towline, tmp_path):
+    start_with_a_small_site(towline)
+    script = "head -c 70M /dev/urandom > big; touch $0/grown; until [ -e $0/go ]; do sleep 0.1; done; rm big; sleep 900"
+    options = ["--checkpoint-every", "3s", "--env", f"TOWLINE_WRITABLE={tmp_path}"]
+    towline("submit", "-n", 1, *options, "--", "sh", "-c", script, tmp_path)
+    wait_until((tmp_path / "grown").exists)
+    wait_until(lambda: "quota" in towline("why", 1).stdout)
+    wait_until(lambda: stored_mb(towline) < 20)
+    towline("submit", "-n", 1, "--", "sh", "-c", "head -c 10M /dev/urandom > out")
+    towline("wait", 2, "--timeout", "150s")
+    (tmp_path / "go").touch()
+    towline("checkpoint", 1)

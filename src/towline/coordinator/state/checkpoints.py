@@ -226,6 +226,7 @@ class Checkpoints:
                     candidate.copy_to,
                     lambda: context.touch(job.id),
                     urgency=candidate.urgency,
+                    is_cut=True,
                 )
             if (copying := progress.copying) is None:
                 continue

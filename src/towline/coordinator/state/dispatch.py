@@ -35,6 +35,9 @@ class Dispatch:
             cut.stay_parked, cut.urgency, cut.head_start_s = run.stay_parked, run.urgency, run.head_start_s
             if job.wanted_cut and not cut.copy_to:  # a user waits, so it is copied while it is written
                 cut.copy_to = self._replication.likely_targets(list(run.sites))
+            # A copy that runs beside the write could not be measured first.
+            early = (site for site in cut.copy_to[1:] if site in run.sites or not self._replication.is_crowded(site))
+            cut.copy_to = [*cut.copy_to[:1], *early]
             cut.next_nodes = self._early.next_nodes(job, run) if run.stay_parked else []
             context.order(lead_site, cut)
 

@@ -39,6 +39,7 @@ class Storage:
     needs_room: bool = False  # the next collection cannot wait
     keeps_caches: bool = True
     freeable_bytes: int = 0
+    crowded_until_s: float = float("-inf")  # until then it takes another site's cut only if all of that fits
 
     @property
     def problem(self) -> str | None:
@@ -73,6 +74,7 @@ class Copying:
     too_large_for: set[str] = field(default_factory=set)  # the sites that have not begun it, for want of room
     size_bytes: int | None = None  # known once a site has it whole
     afresh: bool = False  # for an output, which no later checkpoint will check again
+    is_cut: bool = False  # one that has yet to count
     durable: bool = False
     lost: str | None = None  # why it can never become durable
     may_return: bool = False  # once it is lost, it is looked for again
@@ -150,13 +152,14 @@ class Replication:
         urgent: bool = False,
         urgency: Urgency = Urgency.RESTART,
         afresh: bool = False,
+        is_cut: bool = False,
     ) -> Copying:
         """`on_change` is called when it becomes durable, lost or stuck. It must only take note."""
         sources = [site for site in sources if site in self.storage]
         copying = Copying(
             root, sources, self._targets(prefer, sources), on_change, urgent, urgency, Stopwatch(self._context)
         )
-        self.active[copying], copying.afresh = None, afresh
+        self.active[copying], copying.afresh, copying.is_cut = None, afresh, is_cut
         self._step(copying)
         return copying
 
@@ -201,11 +204,38 @@ class Replication:
                 return True
         return False
 
+    def withdraw_stuck_cuts(self, site: str) -> bool:
+        """For a full site: gives up its parts of other sites' cuts. Returns whether that may free something."""
+        context, was_crowded = self._context, self.is_crowded(site)
+        self._note_crowded(site)
+        cuts = (each for each in self.active if each.is_cut and self.turns_away(site, each.sources))
+        stuck = [each for each in cuts if site in each.failures and site not in each.withdrawn and each.done]
+        for copying in stuck:
+            copying.withdrawn[site] = context.now_s + context.timing.patience_s, 0
+            if site in copying.flying:
+                self._call_off(copying, site)
+        return bool(stuck) or not was_crowded
+
+    def is_crowded(self, site: str) -> bool:
+        return site in self.storage and self._context.now_s < self.storage[site].crowded_until_s
+
+    def _note_crowded(self, site: str) -> None:
+        context = self._context
+        self.storage[site].crowded_until_s = context.now_s + _FIRST_ABSENCE_PATIENCES * context.timing.patience_s
+
+    def turns_away(self, site: str, sources: Sequence[str]) -> bool:
+        """Whether the site wants all of a cut or none. If a source is in trouble, its part may be the only copy."""
+        storages = (self.storage.get(source) for source in sources)
+        is_sound = (each and each.has_all_servers and each.replaced_at_s is None for each in storages)
+        return self.is_crowded(site) and bool(sources) and site not in sources and all(is_sound)
+
     def _most_bytes(self, copying: Copying, site: str) -> int | None:
-        """The room that the site could make for an output of which it has no unique part. None: it is to try anyway."""
+        """The room that the site could make for a root of which it has no unique part. None: it is to try anyway."""
         storage = self.storage[site]
         is_second_copy = self.is_whole_in_reach(copying) or (len(copying.sources) == 1 and site not in copying.sources)
-        if not (copying.afresh and is_second_copy and storage.has_all_servers) or storage.usage.full:
+        must_fit = copying.afresh and is_second_copy and not storage.usage.full
+        must_fit |= copying.is_cut and self.turns_away(site, copying.sources)
+        if not (must_fit and storage.has_all_servers):
             return None
         return min(storage.usage.free_bytes + storage.freeable_bytes, 1 << 62)
 
@@ -213,8 +243,12 @@ class Replication:
         """Such a try writes next to nothing, so it is soon made again."""
         context = self._context
         copying.too_large_for.add(site)
+        if copying.is_cut:
+            self._note_crowded(site)
         if self.is_whole_in_reach(copying):
-            copying.withdrawn[site] = context.now_s + context.timing.patience_s, self.storage[site].usage.free_bytes
+            # A restart waits for a cut only for `patience_s`.
+            for_s = context.timing.lease_s / 4 if copying.is_cut else context.timing.patience_s
+            copying.withdrawn[site] = context.now_s + for_s, self.storage[site].usage.free_bytes
 
     def awaits_room_at(self, site: str) -> bool:
         """Whether an output has no other site to go to, and might fit at this one if enough were deleted."""
@@ -239,6 +273,7 @@ class Replication:
     def end(self, copying: Copying) -> None:
         """Until this is called, the root is safe from collection."""
         self.active.pop(copying, None)
+        self._context.garbage_marks += copying.is_cut and any(map(self.is_crowded, copying.tried_s))
         for site in list(copying.flying):
             self._call_off(copying, site)
 

@@ -135,7 +135,8 @@ class Retention:
             for root in counted:
                 note(root)
             for candidate in job.candidates:
-                note(candidate.root, candidate.sources)
+                if not replication.turns_away(site, candidate.sources):  # else only while it is being copied there
+                    note(candidate.root, candidate.sources)
             if job.ending and job.ending.root not in withdrawn:
                 note(job.ending.root, job.ending.sources)
             if (run := job.run) and not run.closed:
@@ -145,7 +146,8 @@ class Retention:
                 if site in run.sites and run.phase == "starting":
                     being_read.update([run.resume, *input_roots(tables.specs[job.id])])
                 note(run.resume)
-                note(run.stored_root, run.stored_sites)
+                if not replication.turns_away(site, run.stored_sites):
+                    note(run.stored_root, run.stored_sites)
         for root in [root for root in tables.copies if root not in live and root not in ended]:
             tables.copies.drop(root)
         copies = self._context.deployment.copies  # a stray part of a damaged root may be what its repair needs

@@ -10,7 +10,8 @@ that another root shares are never counted as freed. In order:
 2. Copies that are only a cache.
 3. Cuts that are stuck, and that a newer one has overtaken.
 4. The older checkpoint, while the newest is whole at enough sites and nobody reads the older.
-5. At a full site, the stuck second copy of an output that is whole elsewhere. It is tried again later.
+5. At a full site, its parts of other sites' cuts, and then of an output that is whole elsewhere. They are tried again
+   once they seem to fit.
 6. A cut that is stored and does not count is copied, so that the checkpoint before it becomes the older one.
 
 A job's newest checkpoint never goes, nor the last stored cut that its next builds on.
@@ -224,6 +225,7 @@ class Room:
         elif (
             self._drop_stuck_cuts(site)
             or self._drop_older_checkpoints(site, max(1, shortage_bytes))
+            or (storage.usage.full and self._replication.withdraw_stuck_cuts(site))
             or (storage.usage.full and self._replication.withdraw_stuck_output(site))
         ):
             room.is_exhausted = False
