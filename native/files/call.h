@@ -59,10 +59,12 @@ enum {
     REMOVED_MUCH,
     NO_ROOM,
     REMOVE_ELSEWHERE,
-    FAILING
+    FAILING,
+    WRITE_PROGRAM
 };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
-enum { RANK_GIVEN = 1, RANK_GIVEN_NO_FILE }; /* `to` of a request about a path; `from` is then the rank */
+/* `to` of a request about a path; `from` is then the rank. The last is for an open that would keep a file's content. */
+enum { RANK_GIVEN = 1, RANK_GIVEN_NO_FILE, RANK_GIVEN_REMOVES, RANK_GIVEN_MAY_READ };
 enum { LOCK_EXCLUSIVE = 1, LOCK_WHOLE_FILE = 2 };
 enum { SHARED_MAPPING, SPECIAL_FILE, NAMING_NAMELESS, TOO_MANY_FILES };
 struct request {
@@ -84,6 +86,7 @@ struct call {
     struct entry *wrote; /* the file that the call wrote to, and up to where */
     int64_t end;
     uint64_t signal_mask, closed_id; /* closed_id: the call has finished this file, and only the proxy is waited for */
+    uint64_t idle_program; /* the id of a file that the proxy has found not to be running */
     long result; /* of a call that has been made; or the number of a wait for a lock */
     int may_die; /* the call only extends a file, so the proxy can mend the log if the process dies in it */
     int is_unmapped; /* the call tries its paths unmapped, which is right if they turn out to end in a mount */
@@ -167,7 +170,7 @@ long run_removal(struct call *call, long (*handler)(struct call *));
 /* outside.c */
 long change_name_outside(struct call *call, int at, const char *path);
 long open_outside(struct call *call, const char *path, const struct stat *status);
-long on_opened(struct call *);
+long on_opened(struct call *), read_empty_outside(struct call *call, const struct stat *status);
 long open_elsewhere(struct call *call, const struct stat *directory, int64_t sought), try_elsewhere(struct call *call);
 int is_unlisted(const char *name);
 /* After a call has found nothing at an absolute path. */

@@ -38,7 +38,7 @@ static long perform_read(struct call *call, struct entry *entry, int fd) {
 static long on_read(struct call *call) {
     struct stat status;
     struct entry *entry = entry_of_fd(call->arg[0], &status);
-    if (!entry) return PASS;
+    if (!entry) return S_ISREG(status.st_mode) && !status.st_size ? read_empty_outside(call, &status) : PASS;
     int64_t version = entry->version;
     await_batch(entry);
     if (call->raced) hold(call, &entry->lock), version = entry->version;

@@ -30,7 +30,8 @@ enum {
     UNREAD = 256, /* the file is OUTSIDE, and only has its `id`: it has not been judged, nor counted in `files` */
     BROUGHT = 512, /* the file is OUTSIDE, and its size, time, mode and links are shown from this table */
     MAPPED_ELSEWHERE = 1024, /* a write of up to FLAG_BYTES travels with the log, and so shows there in its turn */
-    KEEPS_UNFETCHED = 2048 /* a longer one must not be overwritten until it has been fetched */
+    KEEPS_UNFETCHED = 2048, /* a longer one must not be overwritten until it has been fetched */
+    MAY_RUN = 4096 /* it is a program, and some node may be running it */
 };
 
 struct lock {

@@ -147,8 +147,13 @@ static long open_at(struct call *call, const char *path, int depth) {
     if (S_ISLNK(status.st_mode) && !(flags & O_NOFOLLOW) && (verdict = SYS(newfstatat, at, path, &status, 0)))
         return verdict == -ENOENT ? open_target(call, &place, depth) : verdict;
     if (!S_ISREG(status.st_mode)) return PASS;
+    struct entry *entry = entry_of(&status);
+    if (entry && entry->flags & MAY_RUN && flags & (O_ACCMODE | O_TRUNC) && call->idle_program != entry->id) {
+        if ((verdict = consent(call, (struct request){WRITE_PROGRAM, entry->id}, file_table->epoch))) return verdict;
+        call->idle_program = entry->id;
+    }
     if (flags & O_TRUNC) return change_by_path(call, RESIZED, at, path, 0, 0);
-    return entry_of(&status) ? perform(call) : open_outside(call, path, &status);
+    return entry ? perform(call) : open_outside(call, path, &status);
 }
 
 long on_open(struct call *call) {

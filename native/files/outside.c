@@ -6,6 +6,8 @@ long change_name_outside(struct call *call, int at, const char *path) {
     struct request request = {WRITE_OUTSIDE, .detail = OUTSIDE_NAME};
     if (call->number == SYS_mkdirat || call->number == SYS_symlinkat || call->number == SYS_mknodat)
         request.to = RANK_GIVEN_NO_FILE;
+    if (call->number == SYS_unlinkat) request.to = RANK_GIVEN_REMOVES;
+    if (call->number == SYS_openat && !(call->arg[2] & (O_TRUNC | O_EXCL))) request.to = RANK_GIVEN_MAY_READ;
     return consent_for_path(call, request, at, path) ?: PASS;
 }
 
@@ -33,6 +35,14 @@ long on_opened(struct call *call) {
     struct entry *entry = file_table_find(file_table, status.st_dev, status.st_ino);
     if (entry && !(entry->flags & UNREAD)) return call->result;
     return consent_for_path(call, (struct request){READ_OUTSIDE}, call->arg[0], path) == ASK ? ASK : call->result;
+}
+
+/* An open may have made this file in /dev/shm where it was meant to find another node's. */
+__attribute__((noinline)) long read_empty_outside(struct call *call, const struct stat *status) {
+    struct stat memory;
+    if (file_table->alone || !status->st_nlink || SYS(stat, "/dev/shm", &memory) || memory.st_dev != status->st_dev)
+        return PASS;
+    return consent_for_path(call, (struct request){READ_OUTSIDE}, call->arg[0], "") == ASK ? ASK : PASS;
 }
 
 static long report_not_found(struct call *call) {

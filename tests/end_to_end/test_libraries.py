@@ -9,6 +9,7 @@ import pytest
 
 from tests.end_to_end.test_installed_programs import HOST, build, lab, run, top, write
 from tests.programs.test_resolve import script
+from tests.support.lab import running_lab, site, trace
 from tests.support.scenario import LabJob
 
 __all__ = ["lab", "run", "top"]
@@ -259,6 +260,23 @@ def test_a_program_that_needs_a_newer_glibc_than_the_jobs_runs_on_the_sites(run,
     build_with_own_zlib(top, f"-Wl,--version-script,{top}/versions")
     script(top / "in/go", b"#!/bin/sh -e\ncp ./model $TMPDIR\n$TMPDIR/model\n")
     assert run("--", "./go") == "site mine\n"
+
+
+@pytest.mark.parametrize("slots", [1, 2])
+def test_a_running_programs_file_is_busy_on_every_node_also_after_a_move(top, slots):
+    main = 'int main() { creat("up", 0600); while (access("stop", 0)) usleep(9999); }'
+    build(top, "in/tool", f"#include <fcntl.h>\n#include <unistd.h>\n{main}")
+    wait = "until [ -e {} ]; do sleep 0.1; done".format
+    write = "cp go tool 2>&1 | grep -c busy"
+    other = f"{wait('up')}; {write}; {wait('$HURRY')}; {write}; touch stop; {wait('down')}; {write}"
+    script(
+        top / "in/go", f"#!/bin/sh\nif [ $PMI_RANK = 0 ]; then ./tool; touch down; else {other}; fi; true\n".encode()
+    )
+    (shared := top / "shared").mkdir()
+    with running_lab(top / "lab", trace(site("east", slots_per_node=slots)), shared=[str(shared)], stores=1) as lab:
+        job = LabJob(lab, top / "in", 2, ["./go"], shared / "hurry")
+        job.suffer(lab.kill)
+        assert job.finish(top / "out")[1] == "1\n1\n0\n"
 
 
 def test_a_program_in_tmpdir_keeps_its_folder_over_a_move(lab, top):

@@ -126,6 +126,7 @@ class SoughtInMemory(_Change):
     size_bytes: int = 0
     made_ns: int = 0
     written: bytes = b""  # with the empty path: a key of `written_outside.py`
+    program: tuple[int, int] | None = None  # or news for `running.py`, and a file's id
 
 
 class RemovedInMemory(_Change):

@@ -15,6 +15,7 @@ from towline.pilot.files.file_table import MAPPED
 from towline.pilot.files.processes import shared_mappings
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Handlers, Kind, Request
+from towline.pilot.files.running import Running
 from towline.pilot.files.tracer import Tracer
 from towline.pilot.files.unobserved import interpreter_of, is_code, reads_by_itself
 from towline.pilot.files.unwatched import Unwatched
@@ -32,10 +33,11 @@ class ContentRequests:
         content: Content,
         cuts: Cuts,
         tracer: Tracer,
+        running: Running,
         tasks: Tasks,
     ) -> None:
         self._replica, self._exchange, self._claims = replica, exchange, claims
-        self._content, self._cuts, self._tracer = content, cuts, tracer
+        self._content, self._cuts, self._tracer, self._running = content, cuts, tracer, running
         self._unwatched = Unwatched(replica, claims, content, tasks)
         self._header = replica.file_table.header
         self.handlers: Handlers = {
@@ -115,6 +117,7 @@ class ContentRequests:
         with contextlib.suppress(FileNotFoundError, NotADirectoryError):
             if (file_id := self._replica.id_of(os.stat(path))) is not None:
                 await self.bring(file_id, keep_current)
+                self._running.note_brought(file_id, path)
 
     async def bring(self, file_id: int, keep_current: bool) -> None:
         if keep_current:

@@ -17,7 +17,7 @@ from towline.pilot.files.written_outside import WrittenOutside
 from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 
 _MOST_TO_REMEMBER = MAX_FILES // 2
-_NO_FILE = 2  # RANK_GIVEN_NO_FILE in native/files/call.h
+_NO_FILE, _REMOVES, _MAY_READ = 2, 3, 4  # RANK_GIVEN_* in native/files/call.h
 _OUTSIDE_NAME, _OUTSIDE_PERHAPS, _OUTSIDE_NAMELESS = 1, 2, 3
 _SURVEYORS = {b"du", b"find", b"ls", b"rm"}  # they `stat` whatever a listing or a glob has given them
 _FORCE = re.compile(rb"-[a-zA-Z]*f[a-zA-Z]*|--force")
@@ -85,6 +85,10 @@ class OutsideRequests:
             return -error
         if certain:
             self._written.note(path)
+        if is_name and request.end == _MAY_READ:
+            self._memory.note_made_blank(path)
+        elif certain and request.end != _REMOVES:
+            self._memory.note_filled(path)
         if is_name:
             self._identities.note_changed(path)
             self._memory.note_changed(path)
@@ -97,6 +101,8 @@ class OutsideRequests:
     async def _read(self, request: Request) -> int:
         if is_shared_memory(real_path := request.real_path):
             self._outside.check_reader(real_path, _rank_of(request))
+            if not request.given_path:
+                await self._memory.on_empty_read(real_path)
         elif not self._outside.is_inside(real_path):
             if not self._outside.is_named(real_path):
                 with contextlib.suppress(OSError):  # removed meanwhile

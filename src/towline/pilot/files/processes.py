@@ -23,3 +23,11 @@ def shared_mappings(process: bytes, root: bytes) -> list[tuple[int, int, int, by
             if rights.endswith(b"s") and not path.startswith(root + b"/."):
                 found.append((int(start, 16), int(end, 16), int(inode), path))
     return found
+
+
+def runs_code_of(process: bytes, root: bytes, inode: int) -> bool:
+    """Whether it has an executable mapping of that file below `root`."""
+    with contextlib.suppress(OSError), open(process + b"/maps", "rb") as maps:
+        rows = (line.split(None, 5) for line in maps if root + b"/" in line)
+        return any(b"x" in row[1] and int(row[4]) == inode for row in rows)
+    return False

@@ -1,7 +1,8 @@
 """Notices that a rank misses a file in /dev/shm which a rank on another node has made.
 
 On one machine it would have found the file. A rank that goes on to make its own, as `cp` does after a look, has missed
-nothing, so it is given some time for that. No cut is taken meanwhile.
+nothing, so it is given some time for that. No cut is taken meanwhile. An open that creates the file, but would not
+have emptied it, misses it too: that counts once the rank reads its blank one.
 
 A process that lists /dev/shm is shown such files too, by way of empty ones of their size in the run directory. If
 it removes one, the maker's node removes the real file and says so, so that only one of several ranks succeeds.
@@ -42,6 +43,7 @@ class SharedMemory:
         self._tested: set[str] = set()  # those of `_shown` that a process has then found by name
         self._sought: set[bytes] = set()
         self._missed: set[bytes] = set()
+        self._blank: dict[bytes, None] = {}  # made by an open that would have kept the content, and never written
         self._own: dict[bytes, int] = {}  # when this node's ranks last made or removed each name
         self._only_hidden: set[bytes] = set()  # those of `_own` where that was the removal of a stand-in
         self._removing: list[tuple[bytes, int]] = []  # paths and threads, until the other nodes have answered
@@ -76,12 +78,30 @@ class SharedMemory:
     def note_changed(self, path: bytes, time_ns: int = 0) -> None:
         if self._outside.is_one_ranks(path):
             self._own[path] = time_ns or time.time_ns()
-            self._missed.discard(path)
+            if path not in self._blank:
+                self._missed.discard(path)
             self._only_hidden.add(path) if time_ns else self._only_hidden.discard(path)
             self.list_again(path)
             if len(self._own) > _MOST_NAMES:
                 del self._own[oldest := next(iter(self._own))]
                 self._only_hidden.discard(oldest)
+
+    def note_made_blank(self, path: bytes) -> None:
+        if self._outside.is_one_ranks(path) and (path not in self._own or path in self._blank):
+            if path not in self._blank:  # a look that came before has missed nothing
+                self._missed.discard(path)
+            self._blank[path] = None
+            if len(self._blank) > _MOST_NAMES:
+                del self._blank[next(iter(self._blank))]
+
+    def note_filled(self, path: bytes) -> None:
+        if path in self._blank:
+            del self._blank[path]
+            self._missed.discard(path)
+
+    async def on_empty_read(self, path: bytes) -> None:
+        if path in self._blank and path not in self._missed:
+            await self._seek(path)
 
     def list_again(self, path: bytes) -> None:
         self._unlisted_mark(path).unlink(missing_ok=True)
@@ -100,8 +120,10 @@ class SharedMemory:
 
     async def on_not_found(self, path: bytes) -> None:
         """Returns once every other node has said whether it has the file."""
-        if not self._outside.is_one_ranks(path) or path in self._own:
-            return
+        if self._outside.is_one_ranks(path) and path not in self._own:
+            await self._seek(path)
+
+    async def _seek(self, path: bytes) -> None:
         self._sought.add(path)
         self._exchange.flush(SoughtInMemory(0, path))
         await self._exchange.settle()
@@ -197,10 +219,16 @@ class SharedMemory:
         if path == SHARED_MEMORY_DIR:
             self._exchange.flush(*self._answers())
         elif not change.is_answer and os.path.lexists(path) and self._objects.has_made(None, path):
-            self._exchange.flush(SoughtInMemory(0, path, is_answer=True))
-        elif change.is_answer and path in self._sought and path not in self._missed and path not in self._own:
+            answer = SoughtInMemory(0, path, is_answer=True)
+            with contextlib.suppress(OSError):  # removed meanwhile
+                answer.size_bytes = os.lstat(path).st_size
+            self._exchange.flush(answer)
+        elif change.is_answer and path in self._sought and path not in self._missed and self._lacks(change):
             self._missed.add(path)
             self._tasks.start(self._fail_unless_made(path))
+
+    def _lacks(self, answer: SoughtInMemory) -> bool:
+        return answer.size_bytes > 0 if answer.path in self._blank else answer.path not in self._own
 
     async def _fail_unless_made(self, path: bytes) -> None:
         await asyncio.sleep(PATIENCE_S)

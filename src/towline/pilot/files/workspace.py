@@ -58,6 +58,7 @@ from towline.pilot.files.raw_paths import Finder, RawPaths
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
 from towline.pilot.files.room import Room
+from towline.pilot.files.running import Running
 from towline.pilot.files.shared_memory import SharedMemory
 from towline.pilot.files.snapshot import Earlier, OutsideFacts, SavedFiles, get_inputs, get_saved, is_input
 from towline.pilot.files.state_signs import Sign, StateSigns
@@ -112,10 +113,14 @@ class Workspace:
         self.add_glibcs([SYSTEMS_LOADER])
 
         self._tracer = tracer = Tracer(context.run_dir, self._raw_paths, self._on_error)
-        self._content_requests = ContentRequests(replica, exchange, self._claims, content, cuts, tracer, tasks)
+        self._running = Running(replica, exchange)
+        self._content_requests = ContentRequests(
+            replica, exchange, self._claims, content, cuts, tracer, self._running, tasks
+        )
         self._mending = Mending(replica, exchange)
         handlers = {
             **self._mending.handlers,
+            **self._running.handlers,
             **Room(replica, cuts, self._unlinked).handlers,
             **self._content_requests.handlers,
             **TurnRequests(file_table, self._token, self._locks, self._deadlocks, self._markers).handlers,
@@ -417,6 +422,8 @@ class Workspace:
             self._outside.on_semaphore(change.path, origin)
         elif isinstance(change, SoughtInMemory) and change.written:
             self._written.add([change.written])
+        elif isinstance(change, SoughtInMemory) and change.program:
+            self._running.on_news(*change.program)
         elif isinstance(change, SoughtInMemory):
             self._shared_memory.on_change(change)
         elif isinstance(change, RemovedInMemory):

@@ -1,0 +1,65 @@
+"""Keeps a program's file from being written while it runs on any node, as Linux does on one.
+
+The kernel cannot, since the job's programs start as arguments of a loader. So a process asks before it opens a file
+for writing that some node has prepared to run.
+"""
+
+import asyncio
+import enum
+import errno
+
+from towline.pilot.files.changes import SoughtInMemory
+from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.file_table import MAY_RUN
+from towline.pilot.files.processes import processes_in, runs_code_of
+from towline.pilot.files.replica import Replica
+from towline.pilot.files.requests import Handlers, Kind, Request
+from towline.pilot.files.unobserved import interpreter_of, is_code
+
+
+class _News(enum.IntEnum):
+    STARTS, IS_IT_RUNNING, IT_RUNS = 1, 2, 3
+
+
+class Running:
+    def __init__(self, replica: Replica, exchange: Exchange) -> None:
+        self._replica, self._exchange = replica, exchange
+        self._asking = asyncio.Lock()
+        self._runs_elsewhere: set[int] = set()  # by the answers since this node last asked
+        self.handlers: Handlers = {Kind.WRITE_PROGRAM: self._may_write}
+
+    def note_brought(self, file_id: int, path: bytes) -> None:
+        """For a file that a loader or a restore is about to map."""
+        if self._is_unmarked(file_id) and is_code(path) and interpreter_of(path):
+            self._replica.entry(file_id).flags |= MAY_RUN
+            self._tell(_News.STARTS, file_id)
+
+    def on_news(self, news: int, file_id: int) -> None:
+        if news == _News.STARTS and self._is_unmarked(file_id):
+            self._replica.entry(file_id).flags |= MAY_RUN
+        elif news == _News.IS_IT_RUNNING and self._runs_here(file_id):
+            self._tell(_News.IT_RUNS, file_id)
+        elif news == _News.IT_RUNS and self._asking.locked():
+            self._runs_elsewhere.add(file_id)
+
+    async def _may_write(self, request: Request) -> int:
+        async with self._asking:
+            if self._runs_here(request.file_id):
+                return -errno.ETXTBSY
+            self._runs_elsewhere.clear()
+            self._tell(_News.IS_IT_RUNNING, request.file_id)
+            await self._exchange.settle()
+            is_busy = request.file_id in self._runs_elsewhere
+        return -errno.ETXTBSY if is_busy else int(self._replica.file_table.header.epoch)
+
+    def _tell(self, news: _News, file_id: int) -> None:
+        self._exchange.flush(SoughtInMemory(0, b"", program=(news, file_id)))
+
+    def _is_unmarked(self, file_id: int) -> bool:
+        return file_id in self._replica.slots and not self._replica.entry(file_id).flags & MAY_RUN
+
+    def _runs_here(self, file_id: int) -> bool:
+        if file_id not in self._replica.slots:
+            return False
+        root, inode = bytes(self._replica.root), self._replica.entry(file_id).inode
+        return any(runs_code_of(process, root, inode) for process in processes_in(root))
