@@ -13,7 +13,11 @@ that is known to belong with the rank's state. A rank that is flushed when it is
 | gfortran | `INQUIRE` and `FLUSH` for each open descriptor, which never meets the unit that is being closed. The library's calls that take locks are counted, and nothing is flushed while the thread holds another. |
 | Python | The collector's list gives the file objects, once for each file. What a signal handler raises meanwhile is raised again in the program. |
 
-Tried in a lab with a killed pilot: two Fortran ranks on libgfortran 12 and 16, and Python 3.13. Each series was that of an uninterrupted run.
+Tried in a lab with a killed pilot: two Fortran ranks on libgfortran 12 and 16, with MPICH and Open MPI, and Python 3.13, also with a marker from h5py. Each series was that of an
+uninterrupted run.
+
+**The price**, by reading. A rank that runs ahead and closes another file before the capture may be flushed there, so that [a row comes twice](restart-repeats-lines.md).
+One that closes a file in the middle of a row writes that row in two pieces. With `--restart-files`, only the set's own files cause a flush.
 
 **Open** for C++ streams, HDF5 and other runtimes, and for what a process buffers after its last such close. The job's `reason` names the files that
 may be affected, also where the program had flushed them, since nothing outside a runtime shows that its buffer is empty. It says nothing of stdout, which every rank has open.
