@@ -27,6 +27,10 @@ Suspected bugs that had no case, and what became of each.
 | A refused output drops other jobs' older checkpoints | [refused-output-drops-checkpoints-in-vain](bugs/refused-output-drops-checkpoints-in-vain.md) |
 | SIGILL at a site that lacks an instruction | [older-site-fails-job-with-sigill](bugs/older-site-fails-job-with-sigill.md) |
 | A job that the scheduler takes for `starting` is stopped with no cut | [unreported-start-is-stopped-unsaved](bugs/unreported-start-is-stopped-unsaved.md) |
+| An overdrawn site whose agent restarts, and a budget just above what is spent | [edited-budget-leaves-no-time-for-a-cut](bugs/edited-budget-leaves-no-time-for-a-cut.md) |
+| An exit status of 132 is taken for SIGILL | In part: [exit-132-passes-for-sigill](bugs/exit-132-passes-for-sigill.md) |
+| A pilot is refused around `down` at a `local` site | [down-refusal-blames-the-sites-size](bugs/down-refusal-blames-the-sites-size.md) |
+| Agents, or daemons of different sites or kinds, with one `path` | [two-sites-share-a-path](bugs/two-sites-share-a-path.md) |
 
 ## Tried, and holding
 
@@ -56,11 +60,7 @@ Suspected bugs that had no case, and what became of each.
 | A new leader's scheduler is not told of released pilots, so it may exceed `max_pilots` | The agent counts every pilot until the queue has let go of it, and holds the submission back. |
 | A site whose provider was removed keeps using its pilots | No job is placed at a site without a provider, and its agent does not start. Its pilots end after `orphan_s`. |
 | A site is taken for full only after four times `patience_s`, however short its waits | Meant: a pool that grants within a second would count as full after any hiccup. The manual now says so. |
-| The time to save jobs at an overdrawn site may not outlast a restart of its agent | Likely. Each lease extends the proxies' paid time by only a part of a lease, so they end unsaved if the agent is away just then. |
-| A budget that is set just above what is spent may stop jobs with no cut | Likely, if less than a lease of it is left. The budget can then still be kept, and comes first. |
 | A command keeps a narrow baseline after a site's `cpu_flags` are corrected, even from a run that failed | It does, since the bits would change. Other `--site` options start it afresh. |
-| An exit status of 132 is taken for SIGILL | It is, since a wrapping shell reports the signal so. Such a job runs once more for each older site, and then fails. |
-| After `down` and `up` at a `local` site, one pilot is refused since the site "has only 2 nodes" | A refusal is tried again after a pause. The cause was not looked for. |
 
 ## Not tried
 
@@ -71,4 +71,3 @@ Models that tried to break the fixes left these, from reading or from one sighti
 
 - The room that a refused cut needs is summed over its nodes, so data that they share counts several times, and a job may wait for more than it needs.
 - Small chunks that a move to a bucket had copied to `path/chunks` were still there 25 s after `remove`. The collection was not waited for.
-- `init` does not compare the paths of two agents, or of daemons of different sites or kinds.

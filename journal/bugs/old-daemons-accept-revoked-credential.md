@@ -21,3 +21,5 @@ etcd admits only coordinators' credentials. Upgrading ends it for all others, an
 
 **Test.** `test_etcd_refuses_a_former_replica_...` in `tests/coordinator/etcd/test_etcd.py`. For what is open, `tests/known_issues/test_deployments.py` has one with that release's
 daemons, and one of the authority's list.
+
+A second model read `7f5d46f`'s check again, and found no way either: of the list it uses only the signature, the number and the serial numbers.

@@ -13,7 +13,9 @@ from tests.support.lab import wait_until
 from towline.embedded import describe_local
 from towline.host.home import Home
 from towline.host.supervisor import running_pid
+from towline.net import credentials
 from towline.protocol.deployment import Timing
+from towline.protocol.identity import Identity
 from towline.site.saved_state import load_saved_state
 
 
@@ -211,3 +213,22 @@ def test_a_restore_does_not_hand_out_again_what_was_spent_since_the_backup(towli
 
     wait_until(lambda: "has spent its budget" in ((now := status())["reason"] or "") or now["incarnations"])
     assert not status()["incarnations"]
+
+
+@pytest.mark.parametrize("target", ["the earlier export", "a new folder"])
+def test_a_home_from_a_backup_does_not_put_a_revoked_credential_back_unnoticed(towline, tmp_path, target):
+    towline("init")
+    backup, site = shutil.copytree(towline.home, tmp_path / "backup"), tmp_path / "site"
+    home, store = Home(towline.home), Identity("store", "0", "local")
+    credentials.revoke(home, [home.credential(store)])
+    towline("export", "local", site)
+    if target == "the earlier export":
+        towline("export", "local", site, TOWLINE_HOME=str(backup))
+        assert not credentials.is_revoked(Home(site), store)
+    else:
+        towline("export", "local", tmp_path / "new", TOWLINE_HOME=str(backup))
+        shutil.copytree(tmp_path / "new", towline.home, dirs_exist_ok=True)
+        assert "the credential of store-local-0 is revoked" in towline("up").stderr
+        towline("down")
+        towline("init")
+        assert not credentials.is_revoked(home, store)

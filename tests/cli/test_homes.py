@@ -1,5 +1,6 @@
 """Starting a deployment on one machine: in a race, in an open folder, slowly, and on a Python that lacks some calls."""
 
+import asyncio
 import concurrent.futures
 import fcntl
 import math
@@ -20,8 +21,12 @@ from towline.embedded import describe_local
 from towline.host import supervisor
 from towline.host.home import Home
 from towline.host.services import services
+from towline.host.stopping import starts_forbidden
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
+from towline.protocol.providers import PilotRequest
+from towline.site.providers.base import QueueRefusal, Site
+from towline.site.providers.local import LocalProvider
 
 
 def test_first_submissions_at_once_all_succeed(towline):
@@ -192,3 +197,20 @@ def test_init_refuses_a_file_whose_daemons_could_not_start(tmp_path, message):
     home.save(home.deployment)
     with pytest.raises(Refusal, match=message):
         initialise(Home(tmp_path), [])
+
+
+@pytest.mark.parametrize("kind", ["agent", "store"])
+def test_up_refuses_daemons_of_two_sites_that_would_share_a_folder(towline, kind):
+    home = describe_local(towline.home, "ab")
+    first, second = (getattr(site, f"{kind}s")[0] for site in home.deployment.sites.values())
+    second.path = first.path
+    home.save(home.deployment)
+    towline("init")  # each site may yet get a home of its own
+    assert f"{kind}-a-0 and {kind}-b-0 are on one host and share the `path`" in towline("up", status=1).stderr
+
+
+def test_a_request_that_down_refuses_does_not_blame_the_sites_size(tmp_path):
+    home = describe_local(tmp_path)
+    home.make_private("run")
+    with starts_forbidden(home), pytest.raises(QueueRefusal, match="`towline down` is stopping"):
+        asyncio.run(LocalProvider(Site(home, "local")).submit(PilotRequest(id="successor", nodes=2)))

@@ -1,11 +1,16 @@
 """Pilots and jobs are billed for as long as they are really there, and no job uses pilots up in vain."""
 
+import copy
+import math
+
 import pytest
 from msgspec.structs import replace
 
 from tests.simulation.users import User, Wish
 from tests.support.scene import Scene
 from towline.coordinator.state import roomless
+from towline.coordinator.state.core import Coordinator
+from towline.coordinator.state.tables import encode
 from towline.protocol import api
 
 
@@ -142,3 +147,34 @@ def test_nor_is_one_that_two_terms_pass_over_before_the_agent_is_heard():
     scene.wait(60)
     (billed,) = scene.ask(api.GetAccounts())
     assert billed.slot_hours * 3600 / 2 < scene.kernel.now_s and scene.status(job).state == "running"
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_a_pilot_from_before_an_edit_of_its_provider_sets_no_ceiling_on_memory(is_edited):
+    scene = Scene("ab", compute="b")
+    scene.until_checkpoints(scene.submit(steps=10_000), 1)
+    records = dict(scene.control.records)
+    (name,) = scene.replicas[0].state.tables.pilots
+    pilot = copy.deepcopy(scene.replicas[0].state.tables.pilots[name])
+    pilot.news.nodes[0].memory_bytes = 1 << 30
+    records[f"{scene.replicas[0].state.tables.pilots.name}/{name}"] = encode(pilot)
+    if is_edited:
+        scene.deployment.sites["b"].provider.poll_s += 1
+    context = Coordinator(scene.deployment, 9, records, 0.0, scene.replicas[0].state.context.unix_s).context
+    assert context.scheduler.state.sites["b"].node_memory_bytes == (math.inf if is_edited else 1 << 30)
+
+
+@pytest.mark.parametrize("shortened_by", ["its estimate", "the queue"])
+def test_while_no_cut_can_count_a_job_that_loses_its_pilot_runs_on_the_next(shortened_by, monkeypatch):
+    scene = Scene("ab", compute="a", wall_limit_s=43200.0, notice_s=20.0, node_limit=1)
+    queue, submit = scene.queues["a"], scene.queues["a"].submit
+    job = scene.submit(steps=10_000, checkpoint_every_s=1e6)
+    scene.until(lambda: scene.record(job).run and scene.record(job).run.phase == "running")
+    if shortened_by == "the queue":
+        monkeypatch.setattr(queue, "submit", lambda request: submit(replace(request, wall_s=7200.0)))
+    scene.replicas[0].state.context.scheduler.state.jobs[job].spec.time_s = 3600.0
+    scene.faults.strike("storage_down", "b", 1000)
+    scene.wait(15)
+    queue.preempt(queue.running[0], "preempted", 20.0)
+    scene.wait(200)
+    assert [each.request.id for each in queue.allocations] == ["t1-2"] and scene.record(job).epoch == 2

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from cryptography import x509
 
+from tests.cli.test_processors import start_with_an_older_site
 from tests.known_issues.runner import known_issue
 from tests.support.command import Command
 from tests.support.lab import wait_until
@@ -78,3 +79,11 @@ def test_the_list_that_etcd_reads_names_a_coordinators_credential_that_the_home_
     home.credential(holder).write_bytes(own)
     credentials.revoke(home, [home.credential(holder)])
     return serial in decode_list(list_file(home).read_bytes(), home.authority.read_bytes())[1]
+
+
+@known_issue("exit-132-passes-for-sigill")
+def test_a_job_that_exits_with_the_status_of_sigill_runs_once(towline):
+    start_with_an_older_site(towline)
+    towline("submit", "-n", 1, "--", "sh", "-c", "exit 132")
+    towline("wait", 1, status=1)
+    return "may lack an instruction" not in towline("history", 1).stdout

@@ -14,6 +14,8 @@ from towline import deploy
 from towline.cli.common import connect, note, site_names
 from towline.client.session import default_home
 from towline.deploy import keep_revoking
+from towline.deploy.description import shared_paths
+from towline.deploy.holders import revoked_among
 from towline.deploy.leftovers import settle_pilots, vacate_local_pilots
 from towline.host import supervisor
 from towline.host.disk import replace_file
@@ -140,6 +142,13 @@ def up(sites: tuple[str, ...], foreground: bool, resume: bool) -> None:
     if supervisor.running_pid(home):
         return note("the daemons already run. After an edit, restart them: towline down, then towline up")
     supervisor.refuse_second_host(home)
+    if problem := next(shared_paths(home, chosen, all_are_here=True), None):
+        raise Refusal(f"{home.file}: {problem}")
+    for daemon in revoked_among(home, chosen):
+        note(
+            f"the credential of {daemon.name} is revoked, so no daemon will answer it. Where `towline init` ran: "
+            f"`towline revoke`, and then `towline export {daemon.site} DIR`"
+        )
     if foreground:
         os.execv(sys.executable, supervisor.command(home, chosen))
     deploy.start_services(home, chosen, lambda late: note(f"waiting for {late.name}, which is slow to start"))

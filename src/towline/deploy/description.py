@@ -3,14 +3,14 @@
 import asyncio
 import getpass
 import os
-from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from towline.embedded import describe_local
 from towline.host.disk import replace_file
 from towline.host.home import Home
-from towline.net.credentials import issue_all
+from towline.host.services import Service, services
+from towline.net.credentials import daemon_identities, issue_all, replace_revoked
 from towline.net.sockets import UNIX, is_local
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import DEPLOYMENT_VERSION
@@ -128,6 +128,7 @@ def initialise(home: Home, plans: Sequence[SitePlan]) -> None:
     if problem := next(_start_problems(home), None):
         raise Refusal(f"{home.file}: {problem}")
     issue_all(home, getpass.getuser())
+    replace_revoked(home, daemon_identities(home.deployment))
 
 
 def _start_problems(home: Home) -> Iterator[str]:
@@ -138,13 +139,25 @@ def _start_problems(home: Home) -> Iterator[str]:
     for name, site in deployment.sites.items():
         if site.agents and not site.provider:
             yield f"the site {name} has no provider, so take out its `agents` too"
-        coordinators = [(each.address, each.path) for each in deployment.coordinators if each.site == name]
-        stores = [(each.address, each.path) for each in site.stores]
-        for kind, daemons in (("stores", stores), ("coordinators", coordinators)):
-            places = Counter((_host_of(address), home.resolve(path)) for address, path in daemons)
-            for (_, path), count in places.items():
-                if count > 1:
-                    yield f"two {kind} of {name} are on one host and share the `path` {path.name}: give each its own"
+    yield from shared_paths(home, services(deployment), all_are_here=False)
+
+
+def shared_paths(home: Home, daemons: Sequence[Service], *, all_are_here: bool) -> Iterator[str]:
+    """Daemons that would use each other's files. Those of different kinds have none in common.
+
+    A standby agent may share the acting one's. Hosts of two sites may have the same name.
+    """
+    deployment, owners = home.deployment, dict[tuple[object, ...], Service]()
+    for daemon in [each for each in daemons if each.kind != "gateway"]:
+        if daemon.kind == "coordinator":
+            path = deployment.coordinators[daemon.index].path
+        else:
+            site = deployment.sites[daemon.site]
+            path = site.stores[daemon.index].path if daemon.kind == "store" else site.agents[daemon.index].path
+        host = None if all_are_here else (daemon.site, _host_of(daemon.address))
+        other = owners.setdefault((daemon.kind, host, home.resolve(path)), daemon)
+        if other != daemon and (daemon.kind != "agent" or other.site != daemon.site):
+            yield f"{other.name} and {daemon.name} are on one host and share the `path` {path}: give each its own"
 
 
 def _host_of(address: str) -> str:

@@ -1,5 +1,6 @@
 """Hands credentials out, in homes for sites and people, and revokes them."""
 
+import contextlib
 import getpass
 from collections.abc import Sequence
 from pathlib import Path
@@ -42,11 +43,21 @@ def _export(home: Home, identities: Sequence[Identity], directory: Path) -> None
     if strays := sorted(keys.difference(map(copy.credential, own))):
         names = ", ".join(file.name for file in strays)
         raise Refusal(f"{copy.credentials} has keys that must not be handed on with it ({names}): name a new directory")
+    with contextlib.suppress(OSError, ValueError):  # this home may be from a backup that is older than the copy
+        revocations_of(home).learn(list_file(copy).read_bytes())
+    credentials.replace_revoked(home, identities)
     copy.path.mkdir(mode=0o700, parents=True, exist_ok=True)
     copy.credentials.mkdir(mode=0o700, exist_ok=True)
     revoked = [list_file(home)] if list_file(home).exists() else []
     for source in (home.file, home.authority, *revoked, *map(home.credential, identities)):
         replace_file(copy.path / source.relative_to(home.path), source.read_bytes())
+
+
+def revoked_among(home: Home, daemons: Sequence[Service]) -> list[Service]:
+    with contextlib.suppress(OSError, ValueError, Refusal):  # a daemon says better what is wrong with its files
+        if revocations_of(home).serials:
+            return [each for each in daemons if credentials.is_revoked(home, each.identity)]
+    return []
 
 
 def holders_named(home: Home, name: str) -> list[Identity]:

@@ -133,6 +133,14 @@ def is_revoked(home: Home, identity: Identity) -> bool:
     return revocations_of(home).is_revoked(identity, _read(home.credential(identity))[1])
 
 
+def replace_revoked(home: Home, identities: Iterable[Identity]) -> None:
+    """A home from a backup may hold credentials that were revoked since. Each new one gets its successor's number."""
+    for identity in identities if revocations_of(home).serials else ():
+        with contextlib.suppress(ValueError):  # whoever uses a damaged file is told so
+            if is_revoked(home, identity):
+                issue(home, identity, _hosts(home.deployment, identity))
+
+
 def has_unknown_successor(home: Home, identity: Identity) -> bool:
     """Whether the home's credential is revoked already, and is from a release that drew serial numbers at random."""
     return is_revoked(home, identity) and is_random(identity, _read(home.credential(identity))[1])

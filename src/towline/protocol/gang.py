@@ -48,6 +48,7 @@ class Watch(Message):
 class Failure(Record):
     text: str
     exit_status: int = 1
+    is_abort: bool = False  # the status was given to MPI_Abort, so it stands for no signal
 
 
 class NodeState(Record):

@@ -176,6 +176,7 @@ class Exited(Message):
     failure: str | None = None  # names the rank and the status, and ends with the last of its stderr
     exit_status: int = 0
     remark: str = ""  # what the job's owner must know, however it has ended
+    is_abort: bool = False  # `exit_status` was given to MPI_Abort, so it stands for no signal
 
 
 class Halted(Message):

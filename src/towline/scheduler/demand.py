@@ -23,6 +23,7 @@ class Need:
     missing_slots: float = 0.0  # slots that a waiting job lacks, since some that are free are of no use to it
     lacking: list[Job] = field(default_factory=list)  # those jobs, one of each shape
     least_life_s: float = math.inf  # the least time that a pilot must have left for some waiting job to use it
+    takes_fresh: bool = False  # some waiting job would use a fresh pilot that has less
     backlog: bool = False  # more jobs wait than there is room for
     gang_nodes: Counter[int] = field(default_factory=Counter)  # gang size in nodes -> slots in such gangs
 
@@ -121,6 +122,7 @@ class Demand:
             need = self.needs[site]
             if self._state.uncounted_since_s < math.inf and not job.gang and job.cuts.held:
                 need.least_life_s = min(need.least_life_s, uncounted.least_life_s(job, site))
+                need.takes_fresh = True
             if (shape, site) not in self._measured and not job.gang and not job.cuts.held:
                 self._measured.add((shape, site))
                 need.least_life_s = min(need.least_life_s, costs.least_life_s(job, site, self._state.timing))

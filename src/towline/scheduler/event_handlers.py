@@ -43,7 +43,7 @@ class EventHandlers:
     def _enter_for_site(self, site: Site, event: events.Event) -> None:
         match event:
             case events.PilotChanged():
-                self._pilot_changed(site, event.news, outdated=event.outdated)
+                self._pilot_changed(site, event.news, outdated=event.outdated, predates_edit=event.predates_edit)
                 if event.charged_slot_s is not None:
                     excess_slot_s = self._state.released.get(event.news.id, 0.0) - event.charged_slot_s
                     site.spent_slot_s -= excess_slot_s
@@ -249,7 +249,7 @@ class EventHandlers:
                 del state.users[job.user.name]
             state.changed = state.has_slots_to_refill = True
 
-    def _pilot_changed(self, site: Site, news: PilotNews, *, outdated: bool) -> None:
+    def _pilot_changed(self, site: Site, news: PilotNews, *, outdated: bool, predates_edit: bool) -> None:
         state = self._state
         if news.most_nodes and news.most_nodes < site.config.max_nodes_per_pilot:
             site.narrow_pilots(news.most_nodes)
@@ -268,7 +268,7 @@ class EventHandlers:
             self._pilot_ended(pilot, news)
         elif news.state == "running" and news.nodes:
             if not pilot.nodes:
-                self._pilot_started(pilot, news)
+                self._pilot_started(pilot, news, predates_edit)
                 pilot.is_outdated = outdated
                 pilot.retiring |= outdated and was_queued
                 if was_queued and outdated:
@@ -287,7 +287,7 @@ class EventHandlers:
             if news.warned and not pilot.warned:
                 self._pilot_warned(pilot)
 
-    def _pilot_started(self, pilot: Pilot, news: PilotNews) -> None:
+    def _pilot_started(self, pilot: Pilot, news: PilotNews, predates_edit: bool) -> None:
         site, now_s = pilot.site, self._state.now_s
         pilot.started_s, pilot.idle_since_s = now_s - news.age_s, now_s
         pilot.launched_s = min(pilot.launched_s, pilot.started_s)
@@ -302,7 +302,10 @@ class EventHandlers:
             self._learn_processors(site, flags)
         if memory_bytes := max(node.memory_bytes or 0 for node in news.nodes):
             site.seen_memory_bytes = max(site.seen_memory_bytes, memory_bytes)
-            self._learn_memory(site, memory_bytes)
+            if predates_edit and site.node_memory_bytes == math.inf:
+                site.had_memory_bytes = max(site.had_memory_bytes, memory_bytes)
+            else:
+                self._learn_memory(site, memory_bytes)
         pilot.node_count = len(pilot.nodes)
         pilot.slots = pilot.free_slots = sum(node.slots for node in news.nodes)
         del site.queued[pilot.id]

@@ -9,7 +9,7 @@ A queue that proves not to enforce that limit is asked for no more than fits und
 import itertools
 import math
 
-from towline.scheduler import costs, sizing
+from towline.scheduler import costs, sizing, uncounted
 from towline.scheduler.demand import Demand, Need
 from towline.scheduler.fit import ranks_on_empty
 from towline.scheduler.instructions import RequestPilot
@@ -140,9 +140,10 @@ class Provisioning:
         chosen = []
         for pilot in idle:
             idle_s = state.now_s - pilot.idle_since_s
+            is_fresh_enough = need.takes_fresh and uncounted.is_fresh(state, pilot)
             if not site.open:
                 why = "its site takes no more jobs"
-            elif pilot.deadline_s - state.now_s < need.least_life_s < math.inf:
+            elif pilot.deadline_s - state.now_s < need.least_life_s < math.inf and not is_fresh_enough:
                 why = "it has too little time left for any waiting job"
             elif pilot in in_the_way or (out_of_requests and pilot.node_count < site.config.max_nodes_per_pilot):
                 why = "a larger pilot is needed in its place"

@@ -89,6 +89,8 @@ def wall_time_s(state: State, site: Site) -> float | None:
     limit_s = site.config.wall_limit_s
     if limit_s is None or state.now_s - site.wasted_at_s < DAY_S:
         return limit_s
+    if state.uncounted_since_s < math.inf and any(job.cuts.held or job.departure for job in state.jobs.values()):
+        return limit_s  # only a longer run is of use: see `uncounted.py`
     longest_s = work_slot_s = gathering_s = 0.0
     for job in state.jobs.values():
         if job.spec.time_s is None or job.left_s(state.now_s) == math.inf:

@@ -8,7 +8,7 @@ import math
 
 from towline.scheduler import costs
 from towline.scheduler.jobs import Gang, Job
-from towline.scheduler.sites import Site
+from towline.scheduler.sites import Pilot, Site
 from towline.scheduler.state import State
 
 LONGER = 1.15  # a new run must promise this many times the work that it gives up
@@ -19,14 +19,20 @@ def is_worth_rerunning(state: State, job: Job, gang: Gang | None) -> bool:
     """Whether a new run is worth the job's held cut: on this gang, or with None on the best gang that could come."""
     if gang is None:
         return any(is_worth_asking(state, job, site) for site in job.per_node)
-    if gang.deadline_s - state.now_s < least_life_s(job, gang.main_site):
+    is_short = gang.deadline_s - state.now_s < least_life_s(job, gang.main_site)
+    if is_short and not all(is_fresh(state, pilot) for pilot in gang.pilots):
         return False
     losses_per_s = sum(pilot.site.losses.per_s for pilot in gang.pilots)
     return _pays(state, job, _run_s(losses_per_s, gang.deadline_s - state.now_s), gang.main_site)
 
 
+def is_fresh(state: State, pilot: Pilot) -> bool:
+    """By its own life, since a queue may grant less than the site's wall limit, however often it is asked."""
+    return pilot.deadline_s - state.now_s >= FRESH * (pilot.deadline_s - pilot.started_s)
+
+
 def least_life_s(job: Job, site: Site) -> float:
-    """The least time that a pilot must have left for the job to give up its held cut and run there.
+    """The least time that a pilot, unless fresh, must have left for the job to give up its held cut and run there.
 
     On an aged pilot the new run would soon end, and its cut would have to be given up too.
     """

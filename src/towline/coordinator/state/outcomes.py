@@ -57,6 +57,7 @@ class Outcomes:
             failure=None if report.failure is None else _shortened(report.failure),
             exit_status=report.exit_status,
             remark=_shortened(report.remark),
+            is_abort=report.is_abort,
             exited_at=self._context.unix_s,
         )
         stalled = self._runs.active[job.id].stalled if run.is_live else None
@@ -130,6 +131,7 @@ class Outcomes:
     def _judge_failure(self, job: Job, run: Run, ending: Ending, failure: str) -> None:
         retries = self._context.tables.specs[job.id].retries
         is_excused = run.disturbed and job.excuses < MAX_EXCUSES
+        may_be_sigill = ending.exit_status == ILLEGAL_INSTRUCTION and not ending.is_abort
         if job.halting:
             if is_excused or job.retries_used < retries:  # the job would have run again, so it has not failed for good
                 ending.failure, ending.halted = None, True
@@ -137,7 +139,7 @@ class Outcomes:
             job.excuses += 1
             self.drop_ending(job)
             self._context.narrate(job, "excused", f"a pilot was lost as it failed, so it runs again: {failure}")
-        elif ending.exit_status == ILLEGAL_INSTRUCTION and (site := self._context.scheduler.older_site(job.id)):
+        elif may_be_sigill and (site := self._context.scheduler.older_site(job.id)):
             run.lacking_site = site  # the job keeps off it from now on, so this ends when no older site is left
             self.drop_ending(job)
             self._context.narrate(job, "excused", f"{site} may lack an instruction, so it runs elsewhere: {failure}")

@@ -3,11 +3,13 @@
 from collections.abc import Callable
 
 import msgspec
+from blake3 import blake3
 
 from towline.coordinator.state.clock_steps import StepsForward
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Pilot
 from towline.protocol.base import Endpoint, PilotId
+from towline.protocol.deployment import SiteConfig
 from towline.protocol.levels import LEVEL
 from towline.protocol.site import PilotNews, ReleasePilot, RequestPilot, SiteHello
 from towline.scheduler.events import PilotChanged
@@ -25,6 +27,7 @@ class Pilots:
         self._missing_s = missing_s  # the pilots that their agent's hello left out
         # By site. An earlier release's agent may not say if it saw a pilot run, so an older end is taken as dated.
         self._trusted_until_at: dict[str, float] = {}
+        self._settings = {name: _fingerprint(site) for name, site in context.deployment.sites.items()}
         self._steps = StepsForward(context)
         self._listed_s: dict[PilotId, float] = {}  # since when their agents have called the unseen pilots running
         for pilot in self._pilots.values():
@@ -63,6 +66,7 @@ class Pilots:
     def request(self, site: str, name: PilotId, nodes: int, wall_s: float | None) -> None:
         news = PilotNews(id=name, state="queued", node_count=nodes)
         pilot = Pilot(site=site, news=news, requested_at=self._context.unix_s, wall_s=wall_s)
+        pilot.settings = self._settings[site]
         self._pilots.put(name, pilot)
         self._send_order(pilot)
 
@@ -147,7 +151,8 @@ class Pilots:
 
     def _tell_scheduler(self, site: str, news: PilotNews) -> None:
         outdated = any(node.level < LEVEL for node in news.nodes)
-        self._context.tell(PilotChanged(site=site, news=news, outdated=outdated))
+        predates_edit = self._pilots[news.id].settings not in ("", self._settings[site])
+        self._context.tell(PilotChanged(site=site, news=news, outdated=outdated, predates_edit=predates_edit))
 
     def _lose(self, pilot: Pilot, why: str) -> None:
         self._end(pilot, msgspec.structs.replace(pilot.news, state="ended", end="lost", age_s=0.0, detail=why))
@@ -230,6 +235,11 @@ class Pilots:
         charged_until_at = max(unix_s, seen_at)
         launched_ago_s = pilot.launched_at and max(0.0, charged_until_at - pilot.launched_at)
         return msgspec.structs.replace(pilot.news, age_s=age_s, ends_in_s=ends_in_s, launched_ago_s=launched_ago_s)
+
+
+def _fingerprint(site: SiteConfig) -> str:
+    """Of the settings that decide what a pilot's nodes are like."""
+    return blake3(msgspec.msgpack.encode((site.provider, site.slots_per_node))).hexdigest(8)
 
 
 def _endpoints(news: PilotNews) -> list[Endpoint]:

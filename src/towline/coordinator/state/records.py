@@ -139,6 +139,7 @@ class Ending(Record):
     exited_at: float
     halted: bool = False  # the program was stopped short, and these are its files as they stood
     remark: str = ""  # as in `Exited`
+    is_abort: bool = False  # likewise
     is_missing: bool = False  # the stores have once said that they have no whole copy
 
 
@@ -275,6 +276,7 @@ class Pilot(Record, omit_defaults=True):
     launched_at: float | None = None  # since when the site charges for it, if that is before `started_at`
     unchecked_s: float = 0.0  # the gaps between terms since its proxies last gave their age: outages, or clock steps
     seen_at: float | None = None  # when it last surely lived, while no leader has had word of it since
+    settings: str = ""  # a fingerprint of those of its site, when it was requested
 
     def granted_slot_s(self, until_at: float) -> float:
         since_at = min(filter(None, (self.launched_at, self.started_at)), default=until_at)

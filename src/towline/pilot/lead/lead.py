@@ -126,6 +126,7 @@ class Lead:
                 sites=sites,
                 failure=self._failure.text if self._failure else None,
                 exit_status=self._failure.exit_status if self._failure else 0,
+                is_abort=bool(self._failure and self._failure.is_abort),
                 remark=self._gang.own.files.remark,
             )
         )

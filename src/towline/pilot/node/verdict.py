@@ -71,4 +71,4 @@ def judge(ending: Ending, *, warned: bool, oom_killed: bool, stderr: str) -> Fai
     if ending.lowered_limits:
         text += f" (its node allows less than the submitter had: {', '.join(ending.lowered_limits)})"
     status = ending.shell_status if ending.abort_code is None else ending.abort_code % 256
-    return Failure(text=with_stderr(text, stderr), exit_status=status or 1)
+    return Failure(text=with_stderr(text, stderr), exit_status=status or 1, is_abort=ending.abort_code is not None)

@@ -109,11 +109,11 @@ class LocalProvider:
         if request.id in self._pilots:
             return
         limit = self._site.config.node_limit
-        if request.nodes + sum(proxy.alive for each in self._pilots.values() for proxy in each.proxies) > limit:
-            raise QueueRefusal(f"{self._site.name} has only {limit} node{'s' * (limit != 1)}")
         with starts_allowed(self._site.home) as is_allowed:
             if not is_allowed:
                 raise QueueRefusal("`towline down` is stopping the daemons of its host")
+            if request.nodes + sum(proxy.alive for each in self._pilots.values() for proxy in each.proxies) > limit:
+                raise QueueRefusal(f"{self._site.name} has only {limit} node{'s' * (limit != 1)}")
             self._start(request)
 
     def _start(self, request: PilotRequest) -> None:
