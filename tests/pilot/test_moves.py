@@ -323,6 +323,18 @@ async def test_the_output_does_not_build_on_a_cut_that_the_store_has_lost(rig, t
     assert (await rig.printed(exited)).split() == list(map(str, range(1, 400_001)))
 
 
+async def test_a_move_with_time_to_spare_does_not_build_on_a_cut_that_was_damaged_in_silence(rig, tmp_path):
+    (gates := tmp_path / "gates").mkdir()
+    run = await started_with_data(rig, gates, ":")
+    await run.cut()
+    await run.cut(stay_parked=True, hash_within_s=900)
+    await damage_store(rig)
+    with pytest.raises(AssertionError, match="lost a part of an earlier cut"):
+        await run.cut(stay_parked=True, hash_within_s=900)
+    again = await run.cut(stay_parked=True, hash_within_s=900)
+    assert (await rig.fetch(again) / "data").stat().st_size == 9_000_000
+
+
 async def test_a_restart_set_that_builds_on_a_lost_cut_does_not_pass_for_a_whole_one(rig, tmp_path):
     (gates := tmp_path / "gates").mkdir()
     step = f"echo > marker; echo >> $0/sets; sleep {MARKER_GAP_S}"
