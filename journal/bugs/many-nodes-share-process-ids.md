@@ -12,4 +12,7 @@ What is left of [ranks-share-pid-and-temp-file](ranks-share-pid-and-temp-file.md
 and the kernel's takes 22. Ranges smaller than a generation wrap, sooner or later, onto a process that lives. Refusing such jobs would turn away the many
 that name no file after an id. Both were only reasoned through.
 
+**Tried.** Giving out the generations of live processes before two nodes share one. The test's 300 nodes then differ, but 88 of them give a new process the id of a restored one that had the
+same id from its kernel. That only moves the collision, so it was undone.
+
 **Test.** `tests/known_issues/test_nodes.py`.

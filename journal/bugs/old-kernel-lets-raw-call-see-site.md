@@ -8,4 +8,7 @@ file. An inline call with a made-up process id finds nobody. A raw mapping can k
 Killing such looks in every job was built, and makes the test pass. It was undone: the filter cannot see the path, so it would also kill a tool that rightly reads the
 site's files, and any site's program that runs on a C library of its own.
 
+Tracing each of the job's programs that has the bytes of a `syscall` was built too, and gave a raw `stat` the job's file. But
+[nearly every large program has those bytes](raw-call-at-loaders-offset-sees-site.md), so it was undone.
+
 **Test.** `tests/known_issues/test_nodes.py`.

@@ -19,6 +19,10 @@ The second was then built, by giving the filter no call site. On 32 shared cores
 | 20 starts of Python with three extension modules | 1.1 s | 1.8 s |
 | Failures of 100 `dlopen`s under a timer of 0.5 ms | 0 | 82 |
 
-That breaks ordinary programs, so it was undone. The others were only reasoned through.
+That breaks ordinary programs, so it was undone.
+
+The third was built too: a program of the job's with the bytes of a `syscall` was traced, as a Go program is. Started from a script, the test's program then found its input.
+It was undone, since tracing stops a process twice at every call. Of 146 dynamically linked programs of over 1 MiB on a Debian 12 machine, 140 have those bytes in their code, and 5
+have them at one of the loader's offsets. It also missed libraries, a rank's first process and any restored one.
 
 **Test.** `tests/known_issues/test_programs.py`.
