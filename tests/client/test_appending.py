@@ -205,3 +205,16 @@ async def test_lines_that_were_edited_before_the_next_submission_do_not_come_aga
     await (await appending(top, "b", setup="sed -i s/^a/A/ log", name="2")).fetch()
     await first.fetch()
     assert files_in(top / "run") == {"log": "head A b"}
+
+
+@pytest.mark.parametrize("script", ["echo broken > state", "echo broken > new; mv new state", "echo row >> state"])
+@pytest.mark.parametrize("user", ["", "mine"])
+async def test_a_rerun_takes_back_what_only_its_first_try_changed(top, script, user):
+    setup, appended = "[ -e state ] || echo sound > state", "state" * (">>" in script)
+    first = await played(top, setup, script, appended=appended, name="1 0.5 inputs")
+    second = await played(top, setup, "echo 2 > out", name="2 0.7 inputs")
+    await first.fetch()
+    shell(top, f"echo {user} > run/state" * bool(user))
+    for _ in range(2):
+        await second.fetch(rerun_of={second.name: ["1"]})
+        assert files_in(top / "run") == {"state": user or "sound", "out": "2"}

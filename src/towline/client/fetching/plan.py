@@ -279,9 +279,11 @@ class Planner:
             is_newer = bool(status and status.st_mtime_ns > item.entry.mtime_ns)
             self._plan.outdated += [real] * (is_newer and isinstance(item.entry, File))
             return status is None or is_newer
+        written = self.record.written.get(real)
         if item.source is Source.FILLED:  # what lies here is the template, unless another job's values were fetched
-            written = self.record.written.get(real)
             return not (written and written.is_filled and self.known(real, status) is written.entry)
+        if written and self._repeats(written.job) and self.known(real, status) is written.entry:
+            return False  # an earlier try's change goes, though this one has left the input alone
         return item.is_same(self.sent.get(real))
 
     def _is_undone(self, item: Item, last: Written, status: os.stat_result) -> bool:
