@@ -69,5 +69,5 @@ that stays booked; etcd 3.6, which was not to be had.
 
 Models that tried to break the fixes left these, from reading or from one sighting:
 
-- The room that a refused cut needs is summed over its nodes, so data that they share counts several times, and a job may wait for more than it needs.
-- Small chunks that a move to a bucket had copied to `path/chunks` were still there 25 s after `remove`. The collection was not waited for.
+- The room that a refused cut needs is summed over its nodes, so data that they share counts several times, and a job may wait for more than it needs. [Reproduced](bugs/roomless-job-asks-for-too-much.md).
+- Small chunks that a move to a bucket had copied to `path/chunks` were still there 25 s after `remove`. [Reproduced](bugs/new-bucket-leaves-old-files.md).
