@@ -120,6 +120,13 @@ def test_a_call_returns_what_it_would_at_home_after_the_programs_error_handler(t
     assert towline("run", "-n", 1, "--", "./model").stdout == expected
 
 
+@pytest.mark.parametrize("name", ["mpich", "intel", "own"])
+def test_a_double_neighbours_blocks_take_the_rooms_that_they_would_at_home(towline, name):
+    mpi = STOCK.get(name, OWN)
+    mpi.build("neighbours.c", towline.cwd)
+    assert towline("run", "-n", 2, "--", "./model").stdout == mpi.run(towline.cwd, 2, "./model")[0]
+
+
 VERSION = """
 #include <mpi.h>
 #include <stdio.h>

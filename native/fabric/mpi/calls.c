@@ -47,9 +47,11 @@ REDUCES(Reduce_scatter_block)
 COUNTED(Alltoallw)
 COUNTED(Neighbor_allgather)
 COUNTED(Neighbor_allgatherv)
+#ifdef FOR_OPEN_MPI /* see mpich/neighbours.c */
 COUNTED(Neighbor_alltoall)
 COUNTED(Neighbor_alltoallv)
 COUNTED(Neighbor_alltoallw)
+#endif
 BLOCKS(Comm_dup)
 BLOCKS(Comm_split)
 BLOCKS(Comm_create)

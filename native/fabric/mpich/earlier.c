@@ -40,7 +40,6 @@ bool rejects_aliases(void) {
 
 /* With no dimension left, they make one communicator for the first rank, and none for the others. */
 static int part_of_grid(handle grid, const int *keeps, handle *part) {
-    enum { MPI_CART = 2 };
     int topology = 0, dimensions = 0;
     if ((origin() == EARLIER || origin() == INTEL) && grid != MPI_COMM_NULL) LIBRARY(MPI_Topo_test, grid, &topology);
     if (topology == MPI_CART) LIBRARY(MPI_Cartdim_get, grid, &dimensions);

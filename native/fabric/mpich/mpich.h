@@ -4,6 +4,7 @@
 #include "fabric/mpi/library.h"
 
 enum { MPIX_STREAM_NULL = 0x3c000000, MPI_ANY_SOURCE = -2, MPI_COMM_TYPE_HW_UNGUIDED = 3 };
+enum { MPI_GRAPH = 1, MPI_CART, MPI_DIST_GRAPH };
 
 /* pmi.c */
 void slab_is_done(void);

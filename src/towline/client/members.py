@@ -168,6 +168,7 @@ def _member(
         mpi=mpi,
         built_with=resolver.built_with(),
         mpi_version=resolver.mpi_version(),
+        neighbour_order=resolver.neighbour_order(),
         input_path=str(directory),
         name=fill(job.name, values) or os.path.basename(programs[0].argv[0]),
         member=number,

@@ -41,7 +41,10 @@ _PRINT_VERSION = """
 import ctypes, sys
 version, subversion = ctypes.c_int(), ctypes.c_int()
 ctypes.CDLL(sys.argv[1]).MPI_Get_version(ctypes.byref(version), ctypes.byref(subversion))
-print(f"version {version.value}.{subversion.value}")
+print(f"version {version.value}.{subversion.value}", flush=True)
+text = ctypes.create_string_buffer(1 << 16)
+ctypes.CDLL(sys.argv[1]).MPI_Get_library_version(text, ctypes.byref(version))
+sys.stdout.buffer.write(text.value)
 """
 
 
@@ -92,9 +95,25 @@ class MpiChoice:
 
     def standard_version(self, library_path: LibraryPath) -> str:
         """What MPI_Get_version gives at home, as in "4.0". Empty if that is not known, or is as under Towline."""
+        found = re.search(rb"(?m)^version ([1-9]\.\d)$", self._stated_versions(library_path))
+        return found[1].decode() if found else ""
+
+    def neighbour_order(self, library_path: LibraryPath) -> str:
+        """In which order a neighbourhood all-to-all posts its receives at home. Empty as for `standard_version`.
+
+        With "plain_backward", the `v` and `w` forms go forward.
+        """
+        if self.built_with(library_path) == "intel":
+            return "forward"
+        if not (found := re.search(rb"(?m)^MPICH Version:\s+(\d+)\.(\d+)", self._stated_versions(library_path))):
+            return ""
+        release = int(found[1]), int(found[2])
+        return "forward" if release < (3, 4) else "plain_backward" if release < (4, 1) else "backward"
+
+    def _stated_versions(self, library_path: LibraryPath) -> bytes:
         library = self._own_mpich(library_path)
         is_other = self.built_with(library_path) != "same"
-        return _ask_version(library.path, library_path.directories) if library and is_other else ""
+        return _ask_version(library.path, library_path.directories) if library and is_other else b""
 
     def built_with(self, library_path: LibraryPath) -> BuiltWith:
         if not (library := self._own_mpich(library_path)):
@@ -147,15 +166,14 @@ def _kind_of(binary: Binary) -> Mpi:
 
 
 @functools.lru_cache(maxsize=64)
-def _ask_version(library: str, directories: tuple[str, ...]) -> str:
-    """The standard allows that call before MPI_Init."""
+def _ask_version(library: str, directories: tuple[str, ...]) -> bytes:
+    """The standard allows those calls before MPI_Init."""
     command = [sys.executable, "-I", "-S", "-c", _PRINT_VERSION, library]
     env = os.environ | {"LD_LIBRARY_PATH": ":".join(filter(None, (*directories, os.environ.get("LD_LIBRARY_PATH"))))}
     try:
-        printed = subprocess.run(command, env=env, input=b"", capture_output=True, timeout=_ASKING_LIMIT_S).stdout
+        return subprocess.run(command, env=env, input=b"", capture_output=True, timeout=_ASKING_LIMIT_S).stdout
     except (OSError, subprocess.TimeoutExpired):
-        return ""
-    return found[1].decode() if (found := re.search(rb"(?m)^version ([1-9]\.\d)$", printed)) else ""
+        return b""
 
 
 @functools.lru_cache(maxsize=64)

@@ -108,6 +108,9 @@ class Resolver:
     def built_with(self) -> BuiltWith:
         return self._bundle.mpi.built_with(self._bundle.library_path)
 
+    def neighbour_order(self) -> str:
+        return self._bundle.mpi.neighbour_order(self._bundle.library_path)
+
     def mpi_version(self) -> str:
         return self._bundle.mpi.standard_version(self._bundle.library_path)
 

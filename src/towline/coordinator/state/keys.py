@@ -91,7 +91,8 @@ def _differing(spec: JobSpec, other: JobSpec) -> list[str]:
 def _comparable(spec: JobSpec) -> JobSpec:
     """As it was submitted, less what an id stands for. A bundle lists the submitter's directories, which change."""
     spec = replace(spec, inputs=spec.submitted_inputs or spec.inputs, submitted_inputs=None, bundle=None)
-    spec.built_with = spec.mpi_version = ""  # they follow from the software, and older clients do not send them
+    # These follow from the software, and older clients do not send them.
+    spec.built_with = spec.mpi_version = spec.neighbour_order = ""
     spec.beside_ids, spec.former_content_ids = [], []
     if spec.content_id:
         spec.software_id = ""

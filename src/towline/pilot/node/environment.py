@@ -66,6 +66,8 @@ def build_environment(
         env["TOWLINE_BUILT_WITH"] = spec.built_with
     if spec.mpi_version:
         env["TOWLINE_MPI_VERSION"] = spec.mpi_version
+    if spec.neighbour_order:
+        env["TOWLINE_NEIGHBOUR_ORDER"] = spec.neighbour_order
     preloads = _search_path(*(path for setup in setups for path in setup.preload), env.get("LD_PRELOAD"))
     libraries = _search_path(
         *(path for setup in setups for path in setup.library_dirs),
