@@ -51,6 +51,18 @@ async def test_lanes_that_break_stall_or_corrupt_lose_nothing(tmp_path, programs
         assert len(mesh.relays) > 15
 
 
+async def test_a_new_lane_is_dialled_if_all_hang_at_once(tmp_path, programs, stop):
+    mesh = Mesh(tmp_path, spec_of(2, programs / "chatter", env=stop), [("a", [0]), ("b", [1])])
+    mesh.silence_s = 1e6
+    async with mesh:
+        await until(lambda: len(mesh.relays) >= 4)
+        await mesh.rounds(20)
+        for relay in mesh.relays:
+            relay.flowing.clear()
+        await mesh.rounds(5)
+        await mesh.finish()
+
+
 async def test_a_site_that_is_cut_off_is_reported_and_the_job_goes_on_afterwards(tmp_path, programs, stop):
     async with Mesh(tmp_path, spec_of(4, programs / "chatter", env=stop), TWO_SITES) as mesh:
         await mesh.rounds(3)

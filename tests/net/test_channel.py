@@ -85,3 +85,61 @@ async def test_altered_and_malformed_frames_never_reach_the_handler():
             await asyncio.get_running_loop().sock_sendall(near.sock, frame)
         await server.wait_closed()
     assert got == [b"hi"]
+
+
+class Gateway:
+    """Passes bytes between the links `near` and `far`, each `piece_bytes` after `pause_s`, until it hangs."""
+
+    def __init__(self, pause_s=0.0, piece_bytes=16 << 10):
+        (self.near, first), (second, self.far) = link_pair(), link_pair()
+        self.near.silence_s = self.far.silence_s = 1e6
+        self.near.dial_again, self.has_other_way, self.dials = self._dial_again, True, asyncio.Queue()
+        self._ends, self._pause_s, self._piece_bytes = (first.sock, second.sock), pause_s, piece_bytes
+        self._pumps = [asyncio.create_task(self._pump(*ends)) for ends in (self._ends, self._ends[::-1])]
+
+    def hang(self):
+        for pump in self._pumps:
+            pump.cancel()
+
+    async def _pump(self, source, sink):
+        loop = asyncio.get_running_loop()
+        while data := await loop.sock_recv(source, self._piece_bytes):
+            await loop.sock_sendall(sink, data)
+            await asyncio.sleep(self._pause_s)
+
+    async def _dial_again(self):
+        self.dials.put_nowait(None)
+        if not self.has_other_way:
+            raise ConnectionError("no gateway answers")
+        near, far = link_pair()
+        far.close()
+        return near
+
+    async def __aenter__(self):
+        self._channels = Channel(self.near), Channel(self.far, Echo, lambda *_: None)
+        for _ in range(2):  # the second follows the first ping
+            await self._channels[0].call(Echo(data=b""))
+        return self._channels[0]
+
+    async def __aexit__(self, *_):
+        self.hang()
+        await asyncio.wait(self._pumps)
+        for each in (*self._channels, *self._ends):
+            each.close()
+
+
+async def test_a_silent_channel_is_left_as_soon_as_its_peer_answers_another_way():
+    async with (gateway := Gateway()) as channel:
+        gateway.has_other_way = False
+        gateway.hang()
+        for _ in range(2):
+            await asyncio.wait_for(gateway.dials.get(), 60)
+        assert channel.is_open
+        gateway.has_other_way = True
+        with pytest.raises(ConnectionError, match="a gateway on its way hangs"):
+            await channel.call(Echo(data=b""))
+
+
+async def test_a_ping_behind_a_long_message_on_a_slow_link_does_not_end_the_channel():
+    async with Gateway(pause_s=0.05) as channel:
+        await channel.call(Echo(data=bytes(1 << 20)))

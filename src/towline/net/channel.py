@@ -3,6 +3,10 @@
 Each frame (frames.py) holds a sealed Envelope. Messages reach the handler in the order in which they were sent;
 if the handler is a coroutine function, its runs start in that order and then overlap. A frame that is too long,
 altered or not of an accepted type closes the channel, and so does a peer that says nothing for `silence_s`.
+
+A gateway that hangs looks like a busy peer. So a caller whose link has `dial_again` pings every second, and leaves a
+channel that stays silent while the peer answers a new handshake. Those pings have the number `_PROMPT`. A peer that
+repeats it in its pong also speaks while a long message is arriving. Any other peer keeps all of `silence_s`.
 """
 
 import asyncio
@@ -10,6 +14,7 @@ import functools
 import inspect
 import itertools
 import logging
+import math
 from collections.abc import Awaitable, Callable
 from typing import Any, Literal, TypeVar, cast, overload
 
@@ -29,6 +34,8 @@ _HANDLER_WEIGHT_BYTES = 8 << 10
 _DRAIN_ABOVE_BYTES = 4 << 20
 _FIRST_BUFFER_BYTES = 16 << 10
 _TICKS_OF_SILENCE = 4
+_PROMPT = 1
+_PING_EVERY_S, _PROMPT_S = 1.0, 0.25
 _UNDECODABLE = (msgspec.DecodeError, UnicodeError, RecursionError)
 
 Kind = Literal["note", "call", "reply", "refusal", "ping", "pong"]
@@ -77,6 +84,9 @@ class Channel(asyncio.BufferedProtocol):
         self._silent_ticks, self._spoke = 0, False
         self._timer = self._loop.call_later(self._tick_s, self._tick)
         self._attaching = self._loop.create_task(self._attach())
+        self._has_heard = self._peer_is_prompt = False
+        self._pong_due_s = math.inf
+        self._watching = self._loop.create_task(self._leave_if_hung(link.dial_again)) if link.dial_again else None
 
     @property
     def is_open(self) -> bool:
@@ -126,6 +136,8 @@ class Channel(asyncio.BufferedProtocol):
         """What was sent before still leaves, if the peer takes it soon."""
         if not self._timer.cancelled():
             self._timer.cancel()
+            if self._watching:
+                self._watching.cancel()
             if self.is_open:
                 self.closed.set_result(reason)
             self._writable.set()
@@ -162,6 +174,25 @@ class Channel(asyncio.BufferedProtocol):
             self._write("ping" if self._silent_ticks > 1 else "pong", 0, None)
         self._spoke = False
 
+    async def _leave_if_hung(self, dial_again: Callable[[], Awaitable[Link]]) -> None:
+        def is_silent() -> bool:
+            return self._peer_is_prompt and not self._has_heard and self._handled_bytes <= _MAX_HANDLED_BYTES
+
+        while self.is_open:
+            self._has_heard = False
+            self._write("ping", _PROMPT, None)
+            await asyncio.sleep(_PING_EVERY_S)
+            if not is_silent():
+                continue
+            try:
+                (await dial_again()).close()
+            except OSError:
+                continue
+            await asyncio.sleep(_PROMPT_S)  # a peer that was only busy has answered both by then
+            if is_silent():
+                log.warning("%s answers a new connection, but not this one", self.peer)
+                self.close("a gateway on its way hangs")
+
     def _write(self, kind: Kind, number: int, body: object) -> None:
         if not self.is_open:
             return
@@ -177,14 +208,21 @@ class Channel(asyncio.BufferedProtocol):
         elif not self._transport.is_closing():
             self._transport.write(frame)
 
+    def _pong(self, number: int) -> None:
+        self._write("pong", number, None)
+        if number == _PROMPT:
+            self._pong_due_s = self._loop.time() + _PROMPT_S
+
     def _receive(self, plain: bytes) -> None:
         envelope: Envelope = decoder_of(Envelope).decode(plain)
         if envelope.kind in ("reply", "refusal"):
             if (answer := self._calls.get(envelope.number)) and not answer.done():
                 answer.set_result(envelope)
         elif envelope.kind == "ping":
-            self._write("pong", 0, None)
-        elif envelope.kind != "pong":
+            self._pong(envelope.number)
+        elif envelope.kind == "pong":
+            self._peer_is_prompt |= envelope.number == _PROMPT
+        else:
             if self._handler is None:
                 raise ConnectionError("it sent a request where none is taken")
             message = decoder_of(self._accepts).decode(envelope.body)
@@ -256,7 +294,7 @@ class Channel(asyncio.BufferedProtocol):
         return memoryview(self._buffer)[self._filled :]
 
     def buffer_updated(self, nbytes: int) -> None:
-        self._silent_ticks = 0
+        self._silent_ticks, self._has_heard = 0, True
         self._filled += nbytes
         view, start, needed = memoryview(self._buffer), 0, 0
         try:
@@ -269,6 +307,8 @@ class Channel(asyncio.BufferedProtocol):
         except (ConnectionError, *_UNDECODABLE) as error:
             log.warning("closing the connection to %s: %s", self.peer, error)
             return self.close(str(error))
+        if self._loop.time() > self._pong_due_s:
+            self._pong(_PROMPT)
         if needed >= len(self._buffer):
             self._buffer = bytearray(needed + _FIRST_BUFFER_BYTES)
         elif not start:

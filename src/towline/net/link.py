@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from cryptography.exceptions import InvalidTag
@@ -27,6 +28,7 @@ class Link:
     send_key: bytes = field(repr=False)
     receive_key: bytes = field(repr=False)
     silence_s: float = 10.0  # how long the deployment's timing lets a peer say nothing
+    dial_again: Callable[[], Awaitable["Link"]] | None = None  # given if ranks may wait for this link: see channel.py
 
     def close(self) -> None:
         self.sock.close()

@@ -64,7 +64,10 @@ class Line:
             except OSError as error:
                 log.warning("node %d does not answer on the faster network: %s", node, error)
                 self._off_fast_network.add(node)
-        return await self._dial(other.endpoint, node, purpose, via)
+        link = await self._dial(other.endpoint, node, purpose, via)
+        if own.endpoint.site != other.endpoint.site:
+            link.dial_again = lambda: self._network.dial(other.endpoint, role="proxy")
+        return link
 
     async def dial_next_node(self, next_nodes: Sequence[Endpoint]) -> Link:
         return await self._dial(next_nodes[self._node], self._node, PREFETCH_PURPOSE, None)

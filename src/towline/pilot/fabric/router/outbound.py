@@ -17,6 +17,7 @@ from towline.protocol.spawned import root_rank_of
 _SEND_AT_BYTES = 64 << 10
 _TICK_S = 0.02
 _UNREACHABLE_S = 1.0
+_RENEW_EVERY_S = 5.0  # at most, since the lane's packets go twice
 _SPREAD_AFTER_PACKETS = 32  # a stream that is used this much gets a lane through a second gateway...
 _SPREAD_FULLY_BYTES = 2 << 20  # ...and one with this much in flight through all, so that it can avoid a slow one
 _BYTES_PER_LANE = 4 << 20  # in flight: a TCP stream's largest buffer. More lanes than needed would idle and go cold
@@ -38,6 +39,7 @@ class Outbound(Loop[control.ToOutbound]):
         self._last_pairs: dict[int, tuple[int, int]] = {}  # of ranks, by node
         self._settling: int | None = None
         self._unreachable: list[int] = []
+        self._renews_after_s: dict[int, float] = {}  # by node
         for node in routes.early_nodes if plane < routes.early_planes else ():
             self._widen(node, 1)
 
@@ -120,9 +122,18 @@ class Outbound(Loop[control.ToOutbound]):
         stuck = sorted(node for node in self._busy if now_s - self._senders[node].progress_at_s > _UNREACHABLE_S)
         for node in stuck:
             self._widen(node, min(2, self._gateways))
+            self._renew_a_lane(node, now_s)
         if stuck != self._unreachable:
             self._unreachable = stuck
             self._proxy.send(control.Unreachable(nodes=stuck))
+
+    def _renew_a_lane(self, node: int, now_s: float) -> None:
+        """A dial avoids a gateway that is away, so all lanes can come to share another. If that hangs, one must go."""
+        wires = [wire for wire, (_, opened) in self._lanes.items() if opened.node == node]
+        if len(wires) == self._lane_counts[node] > 1 and now_s >= self._renews_after_s.get(node, 0.0):
+            wire = min(wires, key=lambda wire: self._lanes[wire][0].load_bytes)
+            self._renews_after_s[node] = now_s + _RENEW_EVERY_S
+            self._close(wire)
 
     def _obey(self, order: control.ToOutbound, fds: list[int]) -> None:
         if isinstance(order, control.Settle):
