@@ -75,6 +75,11 @@ async def test_a_block_may_be_shorter_than_its_room(tmp_path, habits, name, case
     assert await passes(tmp_path, habits(name, case))
 
 
+@pytest.mark.parametrize("layout", [LAYOUT, [("a", [0, 1, 2, 3])]], ids=["two sites", "one node"])
+async def test_under_intel_mpi_all_ranks_may_send_long_messages_before_they_receive(tmp_path, habits, layout):
+    assert await passes(tmp_path, habits("intel", "long_sends_first"), layout)
+
+
 async def test_what_only_mpich_does(tmp_path, habits):
     cases = "first_time", "odd_reductions", "self_during_idup", "wrong_lengths", "world_hook"
     assert await passes(tmp_path, habits("mpich", *cases))

@@ -6,6 +6,7 @@ static struct queue posted[2], unexpected[2]; /* indexed by whether they are tag
 static struct queue withdrawn;
 static size_t small_offers;
 static bool has_matched; /* since the last review of who is held back */
+static int idle_reviews; /* of long offers, since the last match */
 
 static struct queue *posted_like(const struct op *op) {
     return op->flags & IS_PARCEL ? &peers[op->peer].posted_parcels : &posted[!!(op->flags & FI_TAGGED)];
@@ -58,6 +59,7 @@ static void match(struct op *message, const struct op *receive) {
     message->context = receive->context;
     message->flags |= receive->flags | FI_COMPLETION;
     message->matched = has_matched = true;
+    idle_reviews = 0;
     peer->unmatched--;
     if (message->kind == EAGER) owe(message->peer, &peer->owed, message->size + OVERHEAD_BYTES);
     if (message->kind == UNTAGGED) owe(message->peer, &peer->bulk_owed, message->size + OVERHEAD_BYTES);
@@ -108,10 +110,26 @@ static void relieve(void) {
     }
 }
 
+/* On one node Intel MPI buffers long messages too. This process does so once it has long polled and matched nothing. */
+static void review_long_offers(void) {
+    static int64_t reviewed_ns;
+    if ((uint64_t)(now_ns() - reviewed_ns) < (uint64_t)limits.stuck_ns / REVIEWS_PER_RELIEF) return;
+    reviewed_ns = now_ns();
+    if (++idle_reviews < REVIEWS_PER_RELIEF) return;
+    int64_t left = affordable_long_buffer();
+    for (struct op *message = unexpected[true].head; message; message = message->next) left -= message->room;
+    for (struct op *message = unexpected[true].head; message; message = message->next) {
+        if (message->kind != OFFER || is_small_offer(message) || (int64_t)message->size > left) continue;
+        left -= message->size;
+        buffer_offer(message);
+    }
+}
+
 /* Under MPICH a small send never blocks, and some programs send more than any window before they receive. A sender
  * counts as stuck while this process polls and gets no nearer to the end of what that sender has sent. */
 void messages_relieve(void) {
     static int64_t reviewed_ns;
+    if (unexpected[true].head && long_buffer_bytes()) review_long_offers();
     if (!small_offers) return flood_has_ended();
     int64_t review_ns = limits.stuck_ns / REVIEWS_PER_RELIEF;
     if ((uint64_t)(now_ns() - reviewed_ns) < (uint64_t)review_ns) return; /* a move changes the clock */

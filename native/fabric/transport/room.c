@@ -20,13 +20,24 @@ static bool has_lost_patience;
 
 void flood_has_ended(void) { refusals = 0; }
 
-/* A relief may cost four times its size, and leaves as much again. See pilot/fabric/environment.py for the settings. */
-int64_t affordable_relief(int64_t wanted_bytes) {
-    enum { SHARE = 8, NODE_RESERVE_SHARE = 100 };
+static int64_t spare_bytes(void) {
+    enum { NODE_RESERVE_SHARE = 100 };
     int64_t rank_room = setting("TOWLINE_FLOOD_BYTES", INT64_MAX) - bytes_in("/proc/self/status", "RssAnon:");
     int64_t node_bytes = bytes_in("/proc/meminfo", "MemTotal:");
     int64_t node_room = bytes_in("/proc/meminfo", "MemAvailable:") - node_bytes / NODE_RESERVE_SHARE;
-    int64_t bytes = MIN(rank_room, node_bytes ? node_room / MAX(ranks_on_node, 1) : INT64_MAX) / SHARE;
+    return MIN(rank_room, node_bytes ? node_room / MAX(ranks_on_node, 1) : INT64_MAX);
+}
+
+int64_t long_buffer_bytes(void) {
+    static int64_t bytes = -1;
+    return bytes >= 0 ? bytes : (bytes = setting("TOWLINE_LONG_BUFFER_BYTES", 0));
+}
+
+int64_t affordable_long_buffer(void) { return MIN(long_buffer_bytes(), spare_bytes() / 4); }
+
+/* A relief may cost four times its size, and leaves as much again. See pilot/fabric/environment.py for the settings. */
+int64_t affordable_relief(int64_t wanted_bytes) {
+    int64_t bytes = spare_bytes() / 8;
     has_lost_patience |= refusals >= setting("TOWLINE_FLOOD_PATIENCE", 0);
     if (has_lost_patience) return wanted_bytes;
     refusals = bytes < limits.small_bytes ? refusals + 1 : 0;

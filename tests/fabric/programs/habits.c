@@ -377,6 +377,19 @@ static void eager_callbacks(void) {
     if (me % 2) on_free(MPI_COMM_SELF, fail);
 }
 
+/* Intel MPI buffers these on one node. */
+static void long_sends_first(void) {
+    for (int round = 0; round < 2; round++) {
+        for (int i = 0; i < LARGE; i++) mine[i] = i + me + round;
+        for (int tag = 0; tag <= 6 * round; tag++) MPI_Send(mine, LARGE, MPI_INT, right, tag, WORLD);
+        if (round) MPI_Barrier(WORLD);
+        for (int tag = 6 * round; tag >= 0; tag--) {
+            MPI_Recv(memset(theirs, 0, sizeof theirs), LARGE, MPI_INT, left, tag, WORLD, MPI_STATUS_IGNORE);
+            for (int i = 0; i < LARGE; i++) CHECK(theirs[i] == i + left + round);
+        }
+    }
+}
+
 /* The root never sends the signal to stop. */
 static void unanswered(void) {
     static int stop;
@@ -443,6 +456,7 @@ int main(int count, char **words) {
         CASE(eager_callbacks);
         CASE(self_hook);
         CASE(world_hook);
+        CASE(long_sends_first);
         CASE(unanswered);
         CASE(unreceived);
         CASE(first_time);

@@ -64,6 +64,8 @@ def build_environment(
         env["TOWLINE_MEMBER"] = str(spec.member)
     if spec.built_with:
         env["TOWLINE_BUILT_WITH"] = spec.built_with
+    if spec.built_with == "intel":
+        env["TOWLINE_LONG_BUFFER_BYTES"] = str(128 << 20)  # on one node its sends end unreceived, up to nearly this
     if spec.mpi_version:
         env["TOWLINE_MPI_VERSION"] = spec.mpi_version
     if spec.neighbour_order:
