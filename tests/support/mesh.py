@@ -20,6 +20,7 @@ from towline.pilot.image import Processes
 from towline.pilot.node.environment import build_environment
 from towline.pilot.page import NodePage
 from towline.protocol.base import Endpoint, Incarnation
+from towline.protocol.deployment import Timing
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.levels import LEVEL
@@ -27,7 +28,10 @@ from towline.protocol.orders import Assignment, Launch
 
 PATIENCE_S = 60
 _HOME = SimpleNamespace(
-    path=None, deployment=SimpleNamespace(sites=defaultdict(lambda: SimpleNamespace(gateways=range(4), provider=None)))
+    path=None,
+    deployment=SimpleNamespace(
+        sites=defaultdict(lambda: SimpleNamespace(gateways=range(4), provider=None)), timing=Timing()
+    ),
 )
 
 
