@@ -451,9 +451,9 @@ class _Obliging(int):
 def file_request():
     """Whatever is raised here gives the process EIO."""
     loop, part = asyncio.new_event_loop(), _Obliging()
-    content = ContentRequests(*[part] * 7)
+    content = ContentRequests(*[part] * 8)
     content._unwatched = part
-    handlers = {**content.handlers, **TurnRequests(*[part] * 5).handlers, **OutsideRequests(*[part] * 5).handlers}
+    handlers = {**content.handlers, **TurnRequests(*[part] * 5).handlers, **OutsideRequests(*[part] * 6).handlers}
     server = file_requests.Requests(part, part, part, part, handlers, part)
     server._socket.close()
     part.path = lambda _: b"name"
