@@ -114,6 +114,30 @@ def test_a_delete_callback_of_the_world_opens_a_file_under_intel_mpi(towline):
     return runs_right(towline, "-n", 1, "./model")
 
 
+@known_issue("intel-runs-out-of-communicators")
+def test_a_program_of_intel_mpi_holds_three_thousand_communicators(towline):
+    MPIS["intel"].build(PROGRAMS / "many_communicators.c", towline.cwd)
+    return runs_right(towline, "-n", 1, "./model")
+
+
+@known_issue("external32-swaps-complex-parts")
+def test_a_complex_number_is_packed_as_under_intel_mpi(towline):
+    MPIS["intel"].build(PROGRAMS / "external_complex.c", towline.cwd)
+    return runs_right(towline, "-n", 1, "./model")
+
+
+@known_issue("scatter-with-room-aborts")
+def test_a_scatter_and_an_uneven_alltoall_may_have_spare_room(towline):
+    MPIS["intel"].build(PROGRAMS / "spare_room.c", towline.cwd)
+    return runs_right(towline, "-n", 4, "./model")
+
+
+@known_issue("intel-long-send-needs-spare-memory")
+def test_ranks_with_little_memory_send_long_messages_first_under_intel_mpi(towline):
+    MPIS["intel"].build(PROGRAMS / "long_sends.c", towline.cwd)
+    return runs_right(towline, "-n", 2, "--memory-per-rank", "200MB", "./model")
+
+
 @known_issue("intel-aliased-collective-is-accepted")
 def test_a_sum_whose_input_is_its_output_is_an_error_under_intel_mpi(towline):
     MPIS["intel"].build(PROGRAMS / "same_buffer.c", towline.cwd)
