@@ -12,4 +12,4 @@ first fetch, and bring back rows that the user had edited. A file that is merely
 
 **First try.** Lines that came again were recorded as one piece. After a second deletion the random test got those twice that another job's input held.
 
-**Test.** `tests/client/test_appending.py`, `test_a_table_that_is_lost_...` and the next two; `test_jobs_that_share_a_table_...` in `test_fetching_at_random.py`.
+**Test.** `tests/client/test_appending.py`, `test_a_table_that_is_lost_...` and the next three; `test_jobs_that_share_a_table_...` in `test_fetching_at_random.py`.

@@ -6,7 +6,7 @@ Found by a model testing the clients.
 
 **Cause.** The search for `source NAME` stopped at the space in the folder, and knew no variables.
 
-**Fix.** It follows a computed folder, a variable that is given the name, a loop over a pattern that matches it, and `eval` or `source` of what `cat`, `grep` or `sed` prints.
+**Fix.** It follows a computed folder, a variable that is given the name, a loop over a pattern that matches it, and `eval` or `source` of what `cat` or `grep -v` prints.
 
 **Rejected.** Taking every file that the job is seen to run for code: that includes a namelist with an executable mode, whose cells may hold spaces. Asking the reader of shell
 scripts: it follows only files that exist, and a template's target need not.

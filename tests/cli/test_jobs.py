@@ -178,6 +178,18 @@ prepare() {{ until grep -qs 'waiting for the end\\|submitted job' ../said; do sl
     assert towline("logs", 1).stdout == "late\n"
 
 
+def test_a_subshell_that_has_merely_inherited_a_pipes_other_end_is_no_producer(towline):
+    script = f"""
+mkfifo ../control
+{towline.program} run -n 1 touch result < ../control 2> ../said &
+exec 3> ../control
+until [ -e result ] || grep -qs 'waiting for the end' ../said; do sleep 0.1; done | cat
+exec 3>&-; wait
+"""
+    subprocess.run(["bash", "-c", script], cwd=towline.cwd, env=towline.env, check=True)
+    assert "waiting for the end" not in (towline.cwd.parent / "said").read_text()
+
+
 def test_run_needs_no_open_standard_stream(towline):
     script = f"{towline.program} run -n 1 sh -c 'echo 1 | tee out' <&- >&-"
     said = subprocess.run(["sh", "-c", script], cwd=towline.cwd, env=towline.env, capture_output=True, text=True)

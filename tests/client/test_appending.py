@@ -191,7 +191,17 @@ async def test_a_table_that_is_lost_gets_the_lines_of_every_job_again(top, loss,
     assert files_in(top / "run") == {"log": " ".join(["head", *order.strip("-")])}
 
 
-async def test_so_does_one_that_runs_in_several_directories_made(top):
+@pytest.mark.parametrize("rows", ["abc", "xxx"])
+async def test_a_table_that_was_only_away_for_one_fetch_gets_no_line_twice(top, rows):
+    jobs = [await appending(top, row, name=str(number)) for number, row in enumerate(rows)]
+    for user, fetched in (("true", jobs), ("mv log ../away", jobs[:1]), ("mv ../away log", jobs * 2)):
+        shell(top / "run", user)
+        for job in fetched:
+            await job.fetch()
+    assert files_in(top / "run") == {"log": " ".join(["head", *rows])}
+
+
+async def test_a_lost_table_that_runs_in_several_directories_made_gets_all_lines_again(top):
     jobs = [await appending(top, "done", setup="ln -s ../table log", directory=name, name=name) for name in "abc"]
     for _ in range(2):
         for job in jobs * 2:

@@ -303,6 +303,11 @@ def test_a_cell_never_becomes_code_in_a_template(tmp_path, template, start, comm
         ("for f in *.sh; do . ./$f; done; for g in *.env; do cat $g; done", False),
         ("for f in conf.d/*; do . $f; done", False),
         ("f=p.env; grep . $f", False),
+        ("for f in *.sh; do . ./$f; done; for f in *.env; do cat $f; done", False),
+        ("for f in *.env; do cat $f; done; for f in *.sh; do . ./$f; done", False),
+        ("f=p.env; cat $f; f=other.sh; . ./$f", False),
+        ("f=p.env; [ -f my.env ] && f=my.env; . ./$f", True),
+        ("eval $(grep nx= p.env)", False),
     ],
 )
 def test_a_template_is_code_if_a_script_sources_it_in_any_usual_way(tmp_path, line, is_code):

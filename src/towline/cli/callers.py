@@ -12,6 +12,7 @@ from pathlib import Path
 
 from towline.programs.shell_text import COMMAND_START, SHELL, code_lines, read_script
 
+_FIRST_PRIVATE = 10  # a shell keeps its own descriptors from this number on
 _MAY_READ = re.compile(rf"{COMMAND_START}((read|mapfile|readarray|select|source)\b|\.[ \t])")
 # A here-document on that very command, and its text up to the first expansion.
 _HERE_DOCUMENT = re.compile(
@@ -63,7 +64,7 @@ def is_output_of(process: Path) -> bool:
     with contextlib.suppress(OSError):
         if os.readlink(process / "fd/1") == os.readlink("/proc/self/fd/0"):
             return True
-        if re.fullmatch(SHELL, _program(process)) and _has_stdin(process, stat.S_IWUSR):
+        if re.fullmatch(SHELL, _program(process)) and _has_stdin(process, stat.S_IWUSR, _FIRST_PRIVATE):
             return not _is_above(process) and not _has_stdin(process, stat.S_IRUSR)
     return False
 
@@ -75,10 +76,10 @@ def _is_above(process: Path) -> bool:
     return each == process
 
 
-def _has_stdin(process: Path, access: int) -> bool:
+def _has_stdin(process: Path, access: int, first: int = 0) -> bool:
     """A shell that redirects a builtin's input keeps its own under another number meanwhile."""
     own = os.fstat(0)
-    for descriptor in (process / "fd").iterdir():
+    for descriptor in (each for each in (process / "fd").iterdir() if int(each.name) >= first):
         with contextlib.suppress(OSError):
             if descriptor.lstat().st_mode & access and os.path.samestat(own, descriptor.stat()):
                 return True
@@ -94,7 +95,11 @@ def _is_wrapper(process: Path, below: list[Path]) -> bool:
 
 def _private_descriptors(shell: Path) -> list[Path]:
     """The readable ones that are out of a script's reach: the script itself, and what a redirection has put aside."""
-    return [each for each in (shell / "fd").iterdir() if int(each.name) > 9 and each.lstat().st_mode & stat.S_IRUSR]
+    return [
+        each
+        for each in (shell / "fd").iterdir()
+        if int(each.name) >= _FIRST_PRIVATE and each.lstat().st_mode & stat.S_IRUSR
+    ]
 
 
 def _has_redirected(shell: Path) -> bool:

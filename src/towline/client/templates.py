@@ -17,6 +17,7 @@ _SCRIPT_NAME = re.compile(
     r"\.((ba|t?c|k|z)?sh|fish|py|pl|rb|js|jl|R|r|lua|tcl|m|ncl|awk|sed|gp|slurm|sbatch|pbs)(\.|$)"
 )
 _FOLDER = r"""['"]?(?:\$\((?:[^()\n]|\([^()\n]*\))*\)|`[^`\n]*`)?\S*/"""  # also as in "$(dirname "$0")"/
+_BINDING = re.compile(r"\b(?:(?P<assigned>\w+)=|for[ \t]+(?P<looping>\w+)[ \t]+in[ \t])")
 _WORD_END = r"""(?=$|[\s;&|)}`'"])"""
 
 
@@ -76,13 +77,27 @@ def _runs(caller: str, name: str) -> bool:
 def _sources(caller: str, name: str) -> bool:
     """Whether a shell reads the file as commands: by its name, through a variable, or through a command's output."""
     base = re.escape(os.path.basename(name))
-    variables = re.findall(rf"""\b(\w+)=['"]?(?:\$\{{\w+:?-)?(?:{_FOLDER})?{base}{_WORD_END}""", caller, re.MULTILINE)
-    for variable, patterns in re.findall(r"\bfor[ \t]+(\w+)[ \t]+in[ \t]([^;\n]*)", caller):
-        variables += [variable] * any(fnmatch.fnmatch(name, os.path.normpath(each)) for each in patterns.split())
-    names = "|".join([base, *(rf"\$\{{?{variable}" for variable in variables)])
-    file = rf"""['"]?(?:{_FOLDER})?['"]?(?:{names}){_WORD_END}"""
-    output_of = r"""(?:(?:\.|source)[ \t]+<\(|eval[ \t]+"?(?:\$\(|`))(?:(?:cat|grep|sed)\b[^)`\n]*[ \t<]|<[ \t]*)"""
-    return bool(re.search(rf"{COMMAND_START}(?:(?:\.|source)[ \t]+|{output_of}){file}", caller, re.MULTILINE))
+    for found in _BINDING.finditer(caller):
+        variable, value = found["assigned"] or found["looping"], caller[found.end() : found.end() + 1000]
+        if found["assigned"]:
+            is_meant = bool(re.match(rf"""['"]?(?:\$\{{\w+:?-)?(?:{_FOLDER})?{base}{_WORD_END}""", value))
+        else:
+            patterns = re.split(r"[;\n]", value)[0].split()
+            is_meant = any(fnmatch.fnmatch(name, os.path.normpath(each)) for each in patterns)
+        if is_meant:
+            rebound = rf"\bfor[ \t]+{variable}[ \t]|(?:^|;[ \t]*){variable}="  # on no condition, by the look of it
+            reach = re.split(rebound, caller[found.end() :], maxsplit=1, flags=re.MULTILINE)[0]
+            if _is_sourced(rf"\$\{{?{variable}", reach):
+                return True
+    return _is_sourced(base, caller)
+
+
+def _is_sourced(pattern: str, text: str) -> bool:
+    """A `grep` that picks some lines is no sign, since scripts read single numbers from a namelist that way."""
+    file = rf"""['"]?(?:{_FOLDER})?['"]?{pattern}{_WORD_END}"""
+    whole = r"(?:(?:cat|grep[ \t]+-\w*v)\w*\b[^)`|\n]*[ \t<]|<[ \t]*)"
+    output_of = rf"""(?:(?:\.|source)[ \t]+<\(|eval[ \t]+"?(?:\$\(|`)){whole}"""
+    return bool(re.search(rf"{COMMAND_START}(?:(?:\.|source)[ \t]+|{output_of}){file}", text, re.MULTILINE))
 
 
 def _text_of_script(path: Path) -> str:

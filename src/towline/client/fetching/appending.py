@@ -51,7 +51,10 @@ class Appends:
         if (earlier := table.jobs.get(self._job)) and earlier.only_below is not None:
             if adding.start > adding.sent_bytes:  # it has begun again since the plan, so the draft lacks lines
                 raise changed_meanwhile(real)
-            adding.lines = _lines_left(step, earlier, min(earlier.only_below, size or 0), table)
+            until = min(earlier.only_below, size or 0)
+            if size and _unexplained_bytes(table, size - until) >= earlier.end - adding.sent_bytes:
+                until = size  # the file that was missing may have come back
+            adding.lines = _lines_left(step, earlier, until, table)
         elif not (adding.has_whole or adding.is_put_back):  # another append may have closed a pending one meanwhile
             adding.lines = table.jobs.get(self._job, adding.lines)
         lines = table.jobs[self._job] = adding.lines
@@ -169,6 +172,14 @@ def _find_unrecorded(step: FileStep, lines: bytes, file: mmap.mmap, table: Table
         return found
     is_start = 0 < until - start < len(lines) and not table.found and lines.startswith(file[start:until])
     return (start, until) if is_start else None
+
+
+def _unexplained_bytes(table: Table, grown_bytes: int) -> int:
+    """How much of what the file has gained since it began again is surely not from a fetch."""
+    fetched = [lines for lines in table.jobs.values() if lines.only_below is None]
+    if any(lines.pending for lines in fetched):
+        return 0
+    return grown_bytes - sum(lines.end - lines.sent[0] for lines in fetched if lines.sent)
 
 
 def _lines_left(step: FileStep, earlier: Lines, until: int, table: Table) -> Lines:
