@@ -7,7 +7,7 @@ Found by a model testing the clients.
 **Cause.** A repeat was told by what is sent. With this machine as the only site, scripts and named files stay where they are.
 
 **Fix.** Under a key, the hashes of the user's scripts, of the Python modules that these import and of the files that the commands name go into `beside_ids`, up to 500 for a member.
-Files below `TOWLINE_WRITABLE` are left out, since the job itself changes them.
+Files below `TOWLINE_WRITABLE` are left out, since the job itself changes them. So are those of over 256 MiB: a tester's file of 20 GB held the first try up for 46 s.
 
 **Rejected.** Adding them to `content_id`: every key from before the upgrade would then be refused.
 

@@ -7,7 +7,8 @@ Found by a model testing what programs see.
 **Cause.** The check left out inputs and copies of files that were read. A member of a compressed archive is neither.
 
 **Fix.** A file does not count if its time was set to over ten minutes before the job was placed, by both the coordinator's clock and the node's. A job that has resumed does not know when it
-first began, so there the newest input's time is the bound.
+first began, so there the newest input's time is the bound. The time must have been set within 3 s of the file's making: the first try also failed a true log
+after `touch -r`, which a tester found.
 
 **Rejected.** Leaving out every file whose time was set: `mv $TMPDIR/log .` sets it too. The time of submission: a `rerun --from-checkpoint` is submitted after its log was begun.
 

@@ -30,6 +30,7 @@ from towline.protocol.software import SYSTEM_PATH
 from towline.store.tree_in import Filled
 
 _NOT_STORED = "0" * 64
+_MOST_STAYING_BYTES = 256 << 20  # of a file that is read only to tell a repeat
 _OF_LOGIN_SHELLS = ("module", "ml", "source")
 
 
@@ -212,7 +213,8 @@ def _outside_inputs(code: set[Path], texts: Sequence[str], directory: Path, env:
     files = (each for each in (*code, *named) if os.path.isfile(each) and each.parts[1] not in ("dev", "proc", "sys"))
     others = [str(directory), *map(os.path.realpath, filter(None, env.get("TOWLINE_WRITABLE", "").split(":")))]
     own = {Path(each) for each in map(os.path.realpath, files) if not SYSTEM_PATH.match(each)}
-    outside = frozenset(each for each in own if not any(map(each.is_relative_to, others)))
+    small = (each for each in own if each.stat().st_size <= _MOST_STAYING_BYTES)
+    outside = frozenset(each for each in small if not any(map(each.is_relative_to, others)))
     return outside.union(*(imports_beside(each) for each in outside if each.suffix == ".py"))
 
 

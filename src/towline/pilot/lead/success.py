@@ -22,6 +22,7 @@ from towline.store.tree import Entry, File, HardLink, cut_extent, read_tree
 
 _READ_BYTES = 1 << 20
 _CLOCKS_DIFFER_NS = 600 * 10**9
+_UNPACKING_NS = 3 * 10**9  # a file that is dated later than this after it was made is a model's own, as by `touch -r`
 
 
 async def check_success(check: SuccessCheck, nodes: Gang) -> Failure | None:
@@ -80,7 +81,7 @@ def _is_dated_before(inode: Inode, launch: Launch, inputs: list[Entry]) -> bool:
     if launch.resume:
         times_ns = (entry.mtime_ns for entry in inputs if isinstance(entry, File))
         before_ns = max((each for each in times_ns if each <= before_ns), default=0)
-    return 0 < inode.mtime_ns <= before_ns
+    return 0 < inode.mtime_ns <= before_ns and inode.mtime_set_ns - inode.btime_ns < _UNPACKING_NS
 
 
 def _kept_ranges(inode: Inode, inputs: list[Entry]) -> list[tuple[int, int]]:
