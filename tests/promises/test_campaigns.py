@@ -40,7 +40,8 @@ def test_a_model_that_no_two_runs_repeat_gives_one_true_run_through_edits_of_the
         campaign.tally(record)["processes restored"] and campaign.tally(record)["directories fetched into repeatedly"]
     )
 
-    first, *_, last = record.all("fetched")
+    first, *others = record.all("fetched")
+    last = next(each for each in reversed(others) if each.job != first.job)  # a job can be fetched twice
     first.drawn, first.orders["order.drawn.0"] = last.drawn, last.orders["order.drawn.0"]
     assert "what it printed and wrote is not what one run drew" in [breach.text for breach in judge(record)]
 
