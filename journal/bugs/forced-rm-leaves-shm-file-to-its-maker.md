@@ -8,13 +8,15 @@ What was left of [rm-removes-shm-file-on-each-node](rm-removes-shm-file-on-each-
 
 | Before or in the `rm -f` | Now |
 |---|---|
-| It also names a file of its own node | It tidies up, and other nodes notice nothing. |
+| It also names a file of its own node, or that node has made one whose name has the same first word | It tidies up, and other nodes notice nothing. |
 | A `stat` of the name, other than by `ls`, `du`, `find` or `rm` | The maker's node removes the file, as for `rm`. |
 | Only a listing | The name leaves every node's listings. The maker can still use the file, and lists it again by writing it anew. |
 
 Both marks are in a cut. Earlier releases ignore the new message, so no version changes.
 
-**Cost.** A round trip for such an `rm -f`. A loop that tests and removes each name of a glob now takes other nodes' files, as on one machine.
+**Cost.** A round trip for such an `rm -f`.
+
+At first a loop that tested and removed each name of a glob took the file of a slower node, as a model that tried to break the fix found. Hence the rule on like names.
 
 **Open** where the maker tests the name after an `rm -f` of the first or last kind. That is also what `cp` does with a staged file, so the two scripts make the same calls, and
 either answer breaks one of them. The data is kept.

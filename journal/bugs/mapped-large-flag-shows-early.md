@@ -24,4 +24,4 @@ Holding the bytes back at the reader would stall the mapping for as long as the 
 | 10,000, in random order | 2.3 s | 4.4 s |
 | 100 to one place | 0.07 s | 4.7 s |
 
-A process that an earlier release started does not ask.
+The cost lasts until the next move, even if the file is unmapped: no node learns of that. A process that an earlier release started does not ask.

@@ -4,12 +4,16 @@ Found by a model testing programs. After `exec >log 2>&1; gzip result &` the job
 
 **Cause.** Only the pipes of its output [said when a rank had ended](background-step-is-killed-half-way.md). MPICH's `mpiexec` also waits for what has inherited its other descriptors.
 
-**Fix** (`pilot/image/leftovers.py`). A rank, or the `after` step, then waits for its orphans too: for `patience_s`, and up to 40 times that while they compute. Time in which they are
+**Fix** (`pilot/image/leftovers.py`). A rank, or the `after` step, then waits for its orphans too: for `patience_s`, and up to 10 times that while they compute. Time in which they are
 parked or have no lease does not count, and an image keeps the time so far, so that moves cannot make the wait endless. What is killed at the job's end is named in `reason`.
-An obstacle to a cut fails no job during that wait, since a short job would have ended by then.
+A refused cut ends the wait, and fails no job.
 
-**Cost.** A job that leaves a monitor running ends 90 s later, or an hour later if the monitor is busy.
+**First try.** It waited in every job, for up to an hour. A model that tried to break it found that a monitor then failed a finished job at `--max-time`, and that with no image the wait began
+again on each pilot. So there is no wait with `--max-time`, with `--checkpoint files` or after two restarts from one point, nor under Open MPI, whose launcher has none. That model also found
+that a step which sets its title was missed. An orphan of no known rank now counts, unless `before` ran on its node.
 
-**Open** for a step that outlasts the wait. Waiting for ever, as that `mpiexec` does, would hang every job that leaves a monitor running, and those complete today, as under Open MPI.
+**Cost.** A job that leaves a monitor running ends 90 s later, or 15 minutes later if the monitor is busy.
+
+**Open** for a step that outlasts the wait, or gets none. Waiting for ever, as that `mpiexec` does, would hang every job that leaves a monitor running, and those complete today, as under Open MPI.
 
 **Tests.** `tests/image/test_scripts.py`; `tests/known_issues/test_nodes.py` for what is open.

@@ -16,6 +16,9 @@ one that the job built there, or moved there from its directory.
 The notes ride on a message that earlier releases ignore, since a new kind would need a new protocol level. An answer about a program there is no longer kept for
 later starts, as the job may replace the file.
 
+At first any attempt to change a path was noted. A model that tried to break that found that `mv FILE DIR/`, and `touch`, made a site's programs the job's. Now only a
+new name or an emptied file counts.
+
 **Cost.** Each start of a site's program there asks the proxy, and the first on a node takes a round trip. A site's program that the job copies there is now the job's, as in `$TMPDIR`.
 
 **Open** for a program whose writing left no note: that of another job, of a static tool, or of an incarnation that was lost before its next cut.

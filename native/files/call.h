@@ -63,8 +63,8 @@ enum {
     WRITE_PROGRAM
 };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
-/* `to` of a request about a path; `from` is then the rank. The last is for an open that would keep a file's content. */
-enum { RANK_GIVEN = 1, RANK_GIVEN_NO_FILE, RANK_GIVEN_REMOVES, RANK_GIVEN_MAY_READ };
+/* `to` of a request about a path; `from` is then the rank. MAY_READ is for an open that would keep a file's content. */
+enum { RANK_GIVEN = 1, RANK_GIVEN_NO_FILE, RANK_GIVEN_REMOVES, RANK_GIVEN_MAY_READ, RANK_GIVEN_RESIZES };
 enum { LOCK_EXCLUSIVE = 1, LOCK_WHOLE_FILE = 2 };
 enum { SHARED_MAPPING, SPECIAL_FILE, NAMING_NAMELESS, TOO_MANY_FILES };
 struct request {

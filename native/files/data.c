@@ -236,7 +236,7 @@ long change_by_path(struct call *call, int kind, int at, const char *path, int f
     struct entry *entry = entry_of(&status);
     if (entry) return change(call, entry, &status, kind, at, path, flags, size);
     if (!S_ISREG(status.st_mode) || kind == TOUCHED) return PASS;
-    return consent_for_path(call, (struct request){WRITE_OUTSIDE}, at, path) ?: PASS;
+    return consent_for_path(call, (struct request){WRITE_OUTSIDE, .to = RANK_GIVEN_RESIZES}, at, path) ?: PASS;
 }
 
 long on_resize(struct call *call) {

@@ -335,12 +335,13 @@ async def show_other_nodes_file(job, rank, monkeypatch):
 
 async def test_all_nodes_know_what_the_job_has_written_in_a_named_directory_also_after_a_move(job, tmp_path):
     (place := tmp_path / "named").mkdir()
-    (place / "sites").touch()
+    (place / "sw").mkdir()
+    (place / "sw/sites").touch(), (place / "tool").touch()
     settings = {"env": {"TOWLINE_WRITABLE": str(place)}, "delay_s": 0.1}
     *_, c = await job.start(3, **settings)
-    await c.shell(f"cd {place}; mkdir made; : <> sites; echo > made/tool; echo > tool")
+    await c.shell(f"cd {place}; mkdir made; touch x sw/sites; mv x sw/; echo > made/tool; echo > tool")
     for _ in range(2):
-        written = [await job.spaces[1].has_written(bytes(place / name)) for name in ("tool", "made/tool", "sites")]
+        written = [await job.spaces[1].has_written(bytes(place / name)) for name in ("tool", "made/tool", "sw/sites")]
         assert written == [True, True, False]
         await job.start(2, await job.cut(), **settings)
 

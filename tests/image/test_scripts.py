@@ -128,6 +128,15 @@ async def test_an_idle_one_that_never_ends_is_killed_and_named_but_a_busy_one_ge
         assert exited.remark.startswith("timeout still ran in the background")
 
 
+@pytest.mark.parametrize("options", [{"max_time_s": 9999}, {"checkpoint": "files", "restart_marker": "m"}])
+async def test_a_monitor_is_only_named_where_a_wait_could_harm_a_finished_job(tmp_path, options):
+    script = """perl -e '$0 = "monitor"; mkdir "up"; sleep' >&- 2>&- & until [ -e up ]; do sleep 0.1; done"""
+    async with Rig(tmp_path, timing=Timing(patience_s=9999)) as rig:
+        spec = await rig.spec(1, "sh", "-c", script, **options)
+        exited = await rig.launch(spec, await rig.add_nodes("a")).report(Exited)
+        assert "monitor still ran in the background" in exited.remark
+
+
 async def test_nodes_give_out_different_ids_and_a_helper_of_the_before_step_moves(tmp_path):
     """The nodes of a test share the host's ids, so it looks at the part that tells them apart."""
     show = "sh -c 'ionice -p $$ >/dev/null && echo $(($$ >> 22))'"

@@ -138,6 +138,9 @@ class Ranks(Protocol):
     def pids(self) -> Mapping[int, int]:
         """Of the live ranks."""
 
+    def leftovers(self) -> list[int]:
+        """All of its processes but the helpers of `before`."""
+
     def families(self) -> Mapping[int, Sequence[int]]:
         """All of each rank's processes, parents first."""
 

@@ -17,7 +17,7 @@ from towline.pilot.files.written_outside import WrittenOutside
 from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 
 _MOST_TO_REMEMBER = MAX_FILES // 2
-_NO_FILE, _REMOVES, _MAY_READ = 2, 3, 4  # RANK_GIVEN_* in native/files/call.h
+_NO_FILE, _REMOVES, _MAY_READ, _RESIZES = 2, 3, 4, 5  # RANK_GIVEN_* in native/files/call.h
 _OUTSIDE_NAME, _OUTSIDE_PERHAPS, _OUTSIDE_NAMELESS = 1, 2, 3
 _SURVEYORS = {b"du", b"find", b"ls", b"rm"}  # they `stat` whatever a listing or a glob has given them
 _FORCE = re.compile(rb"-[a-zA-Z]*f[a-zA-Z]*|--force")
@@ -83,7 +83,7 @@ class OutsideRequests:
         rank, is_file = _rank_of(request), request.end != _NO_FILE
         if error := self._outside.judge(path, certain=certain, rank=rank, is_file=is_file, thread=request.thread):
             return -error
-        if certain:
+        if request.end == _RESIZES or (is_name and request.end != _REMOVES):  # `touch` only opens a file
             self._written.note(path)
         if is_name and request.end == _MAY_READ:
             self._memory.note_made_blank(path)

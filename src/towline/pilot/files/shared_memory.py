@@ -9,12 +9,13 @@ it removes one, the maker's node removes the real file and says so, so that only
 
 `rm -f` cannot fail, so a script either relies on what it has seen before, or tidies up as if it had its node to itself.
 After a test of the name, it is like `rm`. Otherwise the name leaves all listings, but its maker can still use the file.
-If it names a file of its own node too, it tidies up, and the other nodes notice nothing.
+If it names a file of its own node too, or that has had one of a like name, it tidies up, and no other node notices.
 """
 
 import asyncio
 import contextlib
 import os
+import re
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -30,6 +31,11 @@ PATIENCE_S = 60.0
 _MOST_NAMES = 10_000
 _ELSEWHERE, _UNLISTED = "elsewhere", "unlisted"  # in native/files/outside.c
 _NO_NODE = -1
+
+
+def _stem(path: bytes) -> list[bytes]:
+    """The first word of its name, by which a glob would find it among its like."""
+    return re.findall(rb"[a-zA-Z]+", os.path.basename(path))[:1]
 
 
 class SharedMemory:
@@ -156,7 +162,7 @@ class SharedMemory:
         """As `remove_elsewhere`, for an `rm -f` with these arguments."""
         others = {os.path.join(SHARED_MEMORY_DIR, word) for word in words} - {path}
         own = (self._own.keys() - self._only_hidden) | {made for _, made in self._objects.made()}
-        if not own.isdisjoint(others):
+        if not own.isdisjoint(others) or _stem(path) in map(_stem, own - {path}):
             return True
         if self._stand_in(path).name in self._tested or path in self._removers:
             return await self.remove_elsewhere(path, thread)

@@ -35,8 +35,8 @@ class WrittenOutside:
                 del self.keys[self._latest.popleft()]
 
     def note(self, real_path: bytes) -> None:
-        """A process on this node is about to make, replace or write the path."""
-        if self._outside.is_below_named(real_path) and not self._is_noted(real_path):
+        """A process on this node is about to make, replace or empty the path. `mv` tries that on a folder, in vain."""
+        if self._outside.is_below_named(real_path) and not (self._is_noted(real_path) or os.path.isdir(real_path)):
             self.add([key := _key_of(real_path)])
             self._exchange.flush(SoughtInMemory(0, b"", written=key))
 

@@ -11,13 +11,21 @@ import re
 from collections.abc import Callable, Iterable
 
 from towline.pilot.image import procfs
+from towline.protocol.orders import Launch
 
 _FOLLOWS = re.compile(rb"\0(-\w*[fF]|--follow)")
 _POLL_S, _SEARCH_S = 0.05, 1.0
 _MOST_NAMES = 5
-_MOST_PATIENCES = 40
+_MOST_PATIENCES, _MOST_REPEATS = 10, 1
 _BUSY_SHARE = 0.05  # of one core
 _CPU_FIELDS = (14, 15, 16, 17)  # of /proc/PID/stat: its own times, and those of the children that it has reaped
+
+
+def may_wait(launch: Launch) -> bool:
+    """Not where waiting for a monitor could fail a finished job, or have it run again. Open MPI's launcher does not."""
+    spec = launch.spec
+    is_safe = spec.max_time_s is None and spec.checkpoint == "process" and launch.repeats <= _MOST_REPEATS
+    return is_safe and not spec.mpi.startswith("openmpi")
 
 
 def may_be_step(pid: int) -> bool:
@@ -49,13 +57,13 @@ class Leftovers:
 
     def __init__(self, waited_s: float = 0.0) -> None:
         self.waited_s = waited_s  # over all incarnations
-        self.are_awaited = False
+        self.are_awaited = False  # clearing it ends the wait
 
     async def wait(self, find: Callable[[], list[int] | None], can_run: Callable[[], bool], patience_s: float) -> None:
         """`find` gives their ids, or None if it cannot tell just now. Only the time in which they `can_run` counts."""
         self.are_awaited, since_s = True, self.waited_s
         used_s = last_cpu_s = 0.0
-        while (pids := find()) is None or any(map(may_be_step, pids)):
+        while self.are_awaited and ((pids := find()) is None or any(map(may_be_step, pids))):
             if pids:
                 cpu_s = _cpu_s(pids)
                 used_s, last_cpu_s = used_s + max(cpu_s - (last_cpu_s or cpu_s), 0), cpu_s

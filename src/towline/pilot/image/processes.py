@@ -30,7 +30,7 @@ from towline.pilot.image.capture import (
 from towline.pilot.image.copies import Copies
 from towline.pilot.image.frozen import FrozenImages, StoredPages
 from towline.pilot.image.isolation import Isolation
-from towline.pilot.image.leftovers import Leftovers
+from towline.pilot.image.leftovers import Leftovers, may_wait
 from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.open_files import Identity, NodeFiles, OpenFiles, identity
 from towline.pilot.image.parking import Parked, park_all
@@ -256,7 +256,9 @@ class Processes:
                 polls += 1
                 if polls == int(most_s / _LINGER_POLL_S):
                     self._context.fail(_STILL_IN_BACKGROUND.format(most_s))
-            if status == 0 and rank != -1:  # a helper of `before` runs beside the ranks
+            if (
+                status == 0 and rank != -1 and may_wait(self._context.launch)
+            ):  # a helper of `before` runs beside the ranks
                 timing = home.deployment.timing if home else Timing()
                 await self._ranks[rank].leftovers.wait(lambda: self._left_by(rank), self._can_run, timing.patience_s)
             return status
@@ -275,19 +277,31 @@ class Processes:
                     its_rank = rank_of(pid)
                     if its_rank is None and (not procfs.read(pid, "environ") or rank_of(pid) is not None):
                         return None
-                    found += [pid] if its_rank == rank else []
+                    found += [pid] if its_rank == rank or (its_rank is None and not self._may_have_helpers) else []
             for pid in found:
                 found += procfs.children(pid)
         except (FileNotFoundError, ProcessLookupError):
             return None
         return found if orphans == self._orphans() else None
 
+    @property
+    def _may_have_helpers(self) -> bool:
+        return bool(self._context.launch.spec.before) and self._context.node == 0
+
+    def leftovers(self) -> list[int]:
+        families = self.families()
+        helpers = families.pop(-1, [])
+        orphans = [] if self._may_have_helpers else self._orphans()  # a process's title overwrites its rank's variable
+        return [pid for pids in (*families.values(), orphans) for pid in pids if pid not in helpers]
+
     def _can_run(self) -> bool:
         return not (self._is_loading or self._parked.remotes) and self._context.page.leased
 
     def _judge(self, error: CannotCut) -> CannotCut:
-        """A job that only waits for its leftovers must not fail because no image can hold them."""
+        """A job that only waits for its leftovers must not fail or run again for want of a cut. The wait ends."""
         is_waiting = any(entry.leftovers.are_awaited for entry in self._ranks.values())
+        for entry in self._ranks.values():
+            entry.leftovers.are_awaited = False
         return CannotCut(str(error)) if is_waiting else self._patience.judge(error)
 
     def families(self) -> dict[int, list[int]]:

@@ -255,10 +255,9 @@ class RankProcesses:
     def leftover_names(self) -> list[str]:
         """Of the processes that may be steps, and that outlive their ranks. A helper of `before` is meant to."""
         names = set()
-        for rank, pids in self.processes.families().items() if self._statuses else ():
-            for pid in filter(may_be_step, pids if rank != -1 else ()):
-                with contextlib.suppress(OSError):
-                    names.add(procfs.name(pid))
+        for pid in filter(may_be_step, self.processes.leftovers() if self._statuses else ()):
+            with contextlib.suppress(OSError):
+                names.add(procfs.name(pid))
         return sorted(names)
 
     def signal_ranks(self, number: int) -> None:
