@@ -173,5 +173,58 @@ A model that had written none of the changes, the second reader, read every line
 | `promises/disks.py`, a second look only for chunks that moved | Stricter. As before, it would take a chunk whose pack was lost, and that was repaired during the look, for one that moved. |
 | `promises/steering_rules.py`, no excuse for a `checkpoint` that reports success | Stricter, and no excuse grew. |
 
-Three later edits have had no second reader. The two tests of steps in `pilot/test_moves.py` no longer use `TOWLINE_WRITABLE` as a gate, and `after` is cut twice, since the first
-cut is now the ranks' last set. The mock of `site/test_ec2.py` that grants one instance takes a lock: under load it had granted two. A stub in `files/test_catching_up.py` answers `EndCut` with a number.
+### The last edits before 56bc6a6
+
+The reader of the next section judged these.
+
+| Edit | Verdict |
+|---|---|
+| `pilot/test_moves.py`, a step goes on where it was: no `TOWLINE_WRITABLE`, and `after` is cut twice | **Weaker**, on purpose: a job with that variable gets no image of a step, and the first cut is the ranks' last set. Both are listed under `step-with-socket-begins-again`. A time stamp shows a second start as surely as the old count. |
+| The same file, a step that no image can hold | Stricter: a second obstacle. |
+| The test of `step-with-socket-begins-again` went from `after` to `before` | The old shape still shows, and **has a test again**. |
+| `site/test_ec2.py`, a lock in the mock | The old mock was wrong: it could grant two instances where the test needs one. As strict. |
+| `files/test_catching_up.py`, a stub answers `EndCut` with a number | No check changed. |
+| `promises/checker.py`, `notes.py` | Stricter: one more set of rules, and a comment. |
+| `promises/steering_rules.py`, the excuse of a failure ends at the answer | Stricter: its span can only shrink. |
+| `coordinator/test_whose_records.py`, a second restore | Stricter: more of the message. |
+
+## Since 56bc6a6
+
+A model that had written none of the changes read every line that an existing test, stub or checker lost or changed. It also ran old forms on the new code, and new forms on broken builds.
+
+| Test | What changed | Was the old one wrong? | Verdict |
+|---|---|---|---|
+| `simulation/checker.py`, `untidy` | Destroyed last files are treated as a missing checkpoint is. | In part. | **Weaker**, by need, with one new rule. See [below](#garbage-beside-missing-last-files). |
+| `files/test_restart_sets.py`, no other buffer is switched off | A child writes the marker. | It forbade the flush that mends `restart-loses-buffered-records`. | As strict on its rule: it fails with either gfortran's or Python's buffer switched off. **Weaker**, by need, in that a process that closes a file may now have half a row captured. That had no test, and has a failing one under `restart-repeats-lines`. |
+| `scheduler/test_stalls.py`, the last of a budget | Exactly 2 nodes, not 5. A budget of 0 is tried too. | Yes: the launch of a fifth node closed the site. | As strict: the same scene, and a lower count. |
+| `site/test_budget.py`, a pilot that starts while no agent runs (a known issue before) | It no longer needs the second request to be made. | It could not be set up any more. | Was weaker without need: no case made that request, and all passed with no reserve for waiting requests. **Strict again:** a second test starts such a pilot, and fails without the reserve. |
+| `promises/test_campaigns.py`, the doctored record | It takes the numbers of another job, not of the last fetch. | Yes: two fetches of one job left the record true. | As strict: the seed, the faults and both judgements are the same. |
+| `files/test_refusals.py`, what a job has written in a named directory (new) | It lost the open of a site's file that writes nothing. | No. | Was weaker without need. **Strict again.** |
+| `cli/test_keys.py` | A message's words. | It follows the code. | As strict. |
+| `pilot/test_moves.py`, `upgrade/` | More failing markers, and one more release. | No. | Stricter. |
+| `simulation/agents.py`, `rank_processes.py`, `support/mesh.py`, `fuzz/decoders.py`, `cli/test_processors.py`, `test_small_store.py` | New arguments, stubs and shared set-ups. | They follow the code. | No check changed. Random seeds meet no sightings and no leftover process. |
+
+### Garbage beside missing last files
+
+The old rule called the surviving chunks of such files garbage, though the job gets its files from them when an unmounted disk returns. That was wrong.
+But the new rule also excuses every older chunk once their manifest is gone, and that is the open bug [missing-last-files-keep-garbage](bugs/missing-last-files-keep-garbage.md).
+So random seeds no longer report that bug, nor another leak that it covers.
+
+| Trial | Result |
+|---|---|
+| The old rule, on 200 seeds from 920000 | 920135 and 920145 fail, so it cannot come back. |
+| Only the files' own chunks are excused | 920135 still fails. |
+| A build that keeps every root that ever counted | Caught on seeds 1, 2 and 920145, and missed on 920135. |
+| A build that does not keep such files marked as missing | The new rule catches it on both of those seeds. |
+
+### Known issues that were narrowed or removed
+
+Each old test was run unchanged on the new code, and each narrower one was seen to fail.
+
+| Issue | Its old test |
+|---|---|
+| `state-like-series-loses-records`, `restart-loses-buffered-records`, `late-failure-leaves-torn-set`, `unpacked-program-gets-sites-libraries` | Passes. |
+| `whole-set-before-an-exit-is-dropped` | Passes, but only because its status, 75, is one of the two that are now spared. |
+| `mapped-large-flag-shows-early`, `dead-agent-drops-a-cut-in-a-sound-store` | Passes, and its successor is stricter. |
+| `move-builds-on-a-damaged-cut`; `unwatched-pilot-overruns-budget`, an unreported end | Only renamed, and still fails. The overrun by a long `setup` has no test. |
+| `missing-last-files-keep-garbage` | Its seed no longer meets the bug, even under the old rule. The scene that replaces it does. |

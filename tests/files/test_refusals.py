@@ -339,7 +339,7 @@ async def test_all_nodes_know_what_the_job_has_written_in_a_named_directory_also
     (place / "sw/sites").touch(), (place / "tool").touch()
     settings = {"env": {"TOWLINE_WRITABLE": str(place)}, "delay_s": 0.1}
     *_, c = await job.start(3, **settings)
-    await c.shell(f"cd {place}; mkdir made; touch x sw/sites; mv x sw/; echo > made/tool; echo > tool")
+    await c.shell(f"cd {place}; mkdir made; : <> sw/sites; touch x sw/sites; mv x sw/; echo > made/tool; echo > tool")
     for _ in range(2):
         written = [await job.spaces[1].has_written(bytes(place / name)) for name in ("tool", "made/tool", "sw/sites")]
         assert written == [True, True, False]

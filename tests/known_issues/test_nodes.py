@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 from tests.files.nodes import running_job
-from tests.files.test_restart_sets import Watched, copies_after, series_at_marker
+from tests.files.test_restart_sets import Watched, copies_after, python, series_at_marker
 from tests.files.test_unobserved import build_with_path
 from tests.image.node import Job
 from tests.image.test_parking import hidden_pause_lasts
@@ -67,6 +67,15 @@ async def test_so_is_what_a_process_holds_back_that_writes_no_part_of_the_set(tm
     async with running_job(tmp_path) as job:
         write = "(log := open('series', 'a')).write('record'); os.system('echo > done')"
         return await series_at_marker(job, write) == "record"
+
+
+@known_issue("restart-repeats-lines")
+@in_a_loop
+async def test_half_a_row_from_after_the_state_stays_out_of_the_capture_although_another_file_is_closed(tmp_path):
+    source = "import os; print('row', flush=True); open('state', 'w').close(); "
+    source += "print('half', end=''); open('plot', 'w').close(); os.system('echo > done')"
+    async with running_job(tmp_path) as job:
+        return await series_at_marker(job, python(source)) == "row\n"
 
 
 @known_issue("late-failure-leaves-torn-set")
@@ -146,6 +155,22 @@ async def test_a_step_that_no_image_can_hold_is_not_repeated(tmp_path):
             await asyncio.sleep(0.05)
         await run.cut()
         return run.reports(CutStored)[-1].of_step
+
+
+@known_issue("step-with-socket-begins-again")
+@in_a_loop
+async def test_nor_is_such_an_after_step_once_the_ranks_last_set_is_saved(tmp_path):
+    code = "import socket, time; held = socket.create_server(('127.0.0.1', 0)); open('ready', 'w'); time.sleep(8)"
+    options = {"checkpoint": "files", "restart_marker": "marker", "after": f'{sys.executable} -c "{code}"'}
+    async with Rig(tmp_path) as rig:
+        nodes = await rig.add_nodes("a")
+        run = rig.launch(await rig.spec(1, "sh", "-c", "echo > marker; sleep 1", **options), nodes)
+        while not any(tmp_path.rglob("ready")):
+            await asyncio.sleep(0.05)
+        await run.cut()
+        nodes[0].order(TakeCut(incarnation=run.incarnation, cut=2))
+        await run.report(Exited)
+        return any(report.of_step for report in run.reports(CutStored))
 
 
 @known_issue("restart-drops-helper-with-socket")
