@@ -1,6 +1,6 @@
 # After a restore, the backup's pilots were billed twice, and until the loss was accepted
 
-Left by the model that fixed [restore-refills-the-budget](restore-refills-the-budget.md). The model that fixed this one found the second part.
+Left by the model that fixed [restore-refills-the-budget](restore-refills-the-budget.md). The second part is also [restore-bills-the-backups-age](restore-bills-the-backups-age.md).
 
 **Cause.** The agent's sum includes running pilots, and was taken as that of the ended ones. The backup's pilots were then billed again when they were found gone. They were also taken to have lived
 until the last commit of the term before, which was the halted one. So a backup of a week ago would bill a week.

@@ -231,3 +231,14 @@ def test_a_budget_too_small_for_all_jobs_at_once_runs_them_in_turn():
     assert "of its budget left, too few" in scene.status(wide).reason and not scene.queues["b"].allocations
     scene.users.append(user := User(scene, "second", [Wish(2, 2)] * 4))
     scene.until(lambda: [scene.record(job).outcome for job in user.jobs] == ["completed"] * 4)
+
+
+def test_a_site_that_was_silent_for_a_while_on_one_connection_is_billed_on():
+    scene = Scene("ab", compute="b")
+    scene.until_checkpoints(scene.submit(steps=10_000), 1)
+    state = scene.replicas[0].state
+    state._agents.sites["b"].heard_s -= 2 * scene.deployment.timing.lease_s
+    state._tick()
+    scene.wait(400)
+    (billed,) = scene.ask(api.GetAccounts())
+    assert billed.slot_hours * 3600 / 2 > 400

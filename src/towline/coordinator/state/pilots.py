@@ -28,6 +28,7 @@ class Pilots:
         # By site. An earlier release's agent may not say if it saw a pilot run, so an older end is taken as dated.
         self._trusted_until_at: dict[str, float] = {}
         self._settings = {name: _fingerprint(site) for name, site in context.deployment.sites.items()}
+        self._silent_sites: set[str] = set()
         self._steps = StepsForward(context)
         self._listed_s: dict[PilotId, float] = {}  # since when their agents have called the unseen pilots running
         for pilot in self._pilots.values():
@@ -126,11 +127,21 @@ class Pilots:
                 self._note_seen(pilot, context.unix_s - silent_for_s)
                 context.unseen_pilots[name] += context.timing.orphan_s
 
+    def _note_return(self, site: str) -> None:
+        """An agent that has kept its connection sends no hello, and no news of pilots that still run."""
+        for name, pilot in self._pilots.items():
+            if pilot.site == site and name in self._context.unseen_pilots and name not in self._missing_s:
+                self._listed_s.setdefault(name, self._context.now_s)
+
     def tick(self, silent_for_s: Callable[[str], float]) -> None:
         context = self._context
         for site, config in context.deployment.sites.items():
             if config.agents and silent_for_s(site) > context.timing.lease_s:
                 self._note_silence(site, silent_for_s(site))
+                self._silent_sites.add(site)
+            elif site in self._silent_sites:
+                self._note_return(site)
+                self._silent_sites.remove(site)
         for name, ordered_s in list(self._ordered_s.items()):
             if context.now_s >= ordered_s + context.repeat_s:
                 self._send_order(self._pilots[name])
