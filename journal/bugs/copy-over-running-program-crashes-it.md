@@ -7,6 +7,6 @@ Found by a model testing programs. Each rank staged the executable and ran it, a
 **Fix.** A node tells the others of each program that it brings for a start or a restore. An open of such a file for writing asks all nodes, and gives `ETXTBSY` if a process has it
 mapped as code (`pilot/files/running.py`). The news rides on a message that earlier releases ignore.
 
-**Cost.** A round trip for each such open.
+**Cost.** A round trip for each such open, if another node has started that file. At first every such open took one, in turn, and a model that tried to break the fix found a farm 29 times slower.
 
 **Test.** `tests/end_to_end/test_libraries.py`, `test_a_running_programs_file_is_busy_on_every_node_also_after_a_move`.

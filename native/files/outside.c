@@ -7,7 +7,8 @@ long change_name_outside(struct call *call, int at, const char *path) {
     if (call->number == SYS_mkdirat || call->number == SYS_symlinkat || call->number == SYS_mknodat)
         request.to = RANK_GIVEN_NO_FILE;
     if (call->number == SYS_unlinkat) request.to = RANK_GIVEN_REMOVES;
-    if (call->number == SYS_openat && !(call->arg[2] & (O_TRUNC | O_EXCL))) request.to = RANK_GIVEN_MAY_READ;
+    if (call->number == SYS_openat && !(call->arg[2] & (O_TRUNC | O_EXCL | O_WRONLY)))
+        request.to = RANK_GIVEN_MAY_READ;
     return consent_for_path(call, request, at, path) ?: PASS;
 }
 

@@ -50,8 +50,8 @@ def test_a_rank_that_creates_and_then_reads_another_nodes_file_fails_the_job(tmp
 
 
 def test_one_that_fills_it_or_only_locks_it_does_not(tmp_path):
-    use = "cd /dev/shm; cat <> table; echo 7 >> table; flock lock cat table; : > other; cat other"
-    assert printed_in_turns(tmp_path, f"{use}; echo > lock; echo > other", use) == ["7", "7"]
+    use = "cd /dev/shm; cat <> table; echo 7 >> table; flock lock cat table; : > other; : >> log; cat other log"
+    assert printed_in_turns(tmp_path, f"{use}; echo > lock; echo > other; echo > log", use) == ["7", "7"]
 
 
 def test_a_guarded_loop_that_tidies_up_leaves_another_nodes_file(tmp_path):

@@ -441,6 +441,7 @@ class Workspace:
         self._claims.forget(file_id)
         self._content.forget(file_id)
         self._locks.forget(file_id)
+        self._running.forget(file_id)
         self._markers.forget(file_id)
 
     def _on_error(self, error: BaseException) -> None:
