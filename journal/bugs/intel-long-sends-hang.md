@@ -5,8 +5,10 @@ with 64 MB, and hung with 128 MB. Towline hung from 1 MB on, and MPICH's own lau
 
 **Cause.** A message beyond the window waits for its receive, and only those of up to 64 KB were ever relieved.
 
-**Fix.** A rank of such a program that has polled for a second and matched nothing buffers long messages too (`native/fabric/transport/receiving.c`).
+**Fix.** A rank of such a program that has been in `MPI_Send` for a second buffers the long messages of others that are too (`native/fabric/transport/receiving.c`).
 It holds at most 128 MB in all, and a quarter of its spare memory.
+
+My first fix did so in any wait, which [failed right programs](intel-long-buffer-runs-out-of-memory.md).
 
 **Rejected.** Counting 64 MB as small. That relief grows without bound, so a right program with a slow receiver could run out of memory.
 

@@ -132,10 +132,10 @@ def test_a_scatter_and_an_uneven_alltoall_may_have_spare_room(towline):
     return runs_right(towline, "-n", 4, "./model")
 
 
-@known_issue("intel-long-send-needs-spare-memory")
-def test_ranks_with_little_memory_send_long_messages_first_under_intel_mpi(towline):
+@known_issue("intel-long-send-waits-for-receive")
+def test_a_long_send_ends_before_a_barrier_that_precedes_its_receive_under_intel_mpi(towline):
     MPIS["intel"].build(PROGRAMS / "long_sends.c", towline.cwd)
-    return runs_right(towline, "-n", 2, "--memory-per-rank", "200MB", "./model")
+    return runs_right(towline, "-n", 2, "./model")
 
 
 @known_issue("intel-aliased-collective-is-accepted")

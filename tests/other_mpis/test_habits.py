@@ -80,6 +80,10 @@ async def test_under_intel_mpi_all_ranks_may_send_long_messages_before_they_rece
     assert await passes(tmp_path, habits("intel", "long_sends_first"), layout)
 
 
+async def test_a_long_message_is_not_buffered_for_a_rank_that_is_only_late(tmp_path, habits):
+    assert await passes(tmp_path, habits("intel", "long_sends_wait"))
+
+
 async def test_what_only_mpich_does(tmp_path, habits):
     cases = "first_time", "odd_reductions", "self_during_idup", "wrong_lengths", "world_hook"
     assert await passes(tmp_path, habits("mpich", *cases))

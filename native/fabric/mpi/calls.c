@@ -26,7 +26,15 @@ void *profilers_function(const char *name) {
 #define COUNTED(name) \
     BLOCKS(name) \
     IF_WIDE_COUNTS(BLOCKS(name##_c))
-COUNTED(Send)
+#define SENDS_AS(name) \
+    EXPORT int name(ARGS(long)) { \
+        sending_to = ABOUT_TO_SEND; \
+        int error = WHILE_BLOCKING(HIDDEN(name)(ARGS())); \
+        sending_to = NOT_SENDING; \
+        return error; \
+    }
+BOTH_NAMES(SENDS_AS, Send)
+IF_WIDE_COUNTS(BOTH_NAMES(SENDS_AS, Send_c))
 COUNTED(Ssend)
 COUNTED(Rsend)
 COUNTED(Recv)

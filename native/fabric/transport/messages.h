@@ -42,6 +42,7 @@ struct frame {
     uint16_t kind;
     uint8_t has_data;
     uint8_t is_parcel : 1, is_lent : 1; /* the ticket of a lent OFFER has the address above its own bits */
+    uint8_t blocks_sender : 1;
 };
 _Static_assert(sizeof(struct frame) == 40, "checkpoints hold frames");
 

@@ -110,7 +110,8 @@ static void relieve(void) {
     }
 }
 
-/* On one node Intel MPI buffers long messages too. This process does so once it has long polled and matched nothing. */
+/* On one node Intel MPI buffers long messages too. That costs memory, so it is done only where calls of MPI_Send may
+ * wait for each other in a circle. In each circle, some rank's two neighbours are both above it or both below. */
 static void review_long_offers(void) {
     static int64_t reviewed_ns;
     if ((uint64_t)(now_ns() - reviewed_ns) < (uint64_t)limits.stuck_ns / REVIEWS_PER_RELIEF) return;
@@ -120,6 +121,7 @@ static void review_long_offers(void) {
     for (struct op *message = unexpected[true].head; message; message = message->next) left -= message->room;
     for (struct op *message = unexpected[true].head; message; message = message->next) {
         if (message->kind != OFFER || is_small_offer(message) || (int64_t)message->size > left) continue;
+        if (!message->blocks_sender || (message->peer > own_id()) != (sending_to > own_id())) continue;
         left -= message->size;
         buffer_offer(message);
     }
@@ -129,7 +131,7 @@ static void review_long_offers(void) {
  * counts as stuck while this process polls and gets no nearer to the end of what that sender has sent. */
 void messages_relieve(void) {
     static int64_t reviewed_ns;
-    if (unexpected[true].head && long_buffer_bytes()) review_long_offers();
+    if (sending_to >= 0 && unexpected[true].head && long_buffer_bytes()) review_long_offers();
     if (!small_offers) return flood_has_ended();
     int64_t review_ns = limits.stuck_ns / REVIEWS_PER_RELIEF;
     if ((uint64_t)(now_ns() - reviewed_ns) < (uint64_t)review_ns) return; /* a move changes the clock */
@@ -163,6 +165,7 @@ static struct op *message_begins(int index, const struct frame *frame) {
         message->lent_at = (char *)(frame->ticket >> LENT_TICKET_BITS);
         message->ticket %= 1 << LENT_TICKET_BITS;
     }
+    message->blocks_sender = frame->blocks_sender;
     peers[index].unmatched++;
     count_offer(message, 1);
     bool widened = frame->kind == OFFER && !frame->is_lent && widen_window(index, frame->size);

@@ -4,6 +4,7 @@
 enum { PIECES_PER_BULK_WINDOW = 8 };
 static int first_busy = -1; /* the peers for which something waits to be written */
 static size_t queued_copies;
+__thread int sending_to = NOT_SENDING;
 
 static void mark_busy(int index) {
     struct peer *peer = &peers[index];
@@ -68,6 +69,7 @@ static bool start_frame(int index) {
             frame.length = op->size;
         } else if (op->flags & FI_COMPLETION) {
             op->kind = OFFER;
+            frame.blocks_sender = op->blocks_sender;
             frame.ticket = ticket_for(op);
             frame.is_lent =
                 op->lent_at && (uintptr_t)op->lent_at < MAX_MESSAGE_BYTES && frame.ticket < 1 << LENT_TICKET_BITS;
@@ -142,6 +144,8 @@ void send_later(struct op *op) {
 void send_now(const struct op *given, enum kind kind, bool copies_bytes) {
     struct op *op = op_copy(given);
     op->kind = kind;
+    op->blocks_sender = sending_to == ABOUT_TO_SEND;
+    if (op->blocks_sender) sending_to = op->peer;
     if (copies_bytes) {
         op_own_buffer(op);
         if (op->size) memcpy(op->buffer, given->buffer, op->size);

@@ -15,12 +15,16 @@ struct op {
     size_t room, size;
     int peer;
     int kind, error;
-    bool owns_buffer, matched;
+    bool owns_buffer, matched, blocks_sender;
     size_t moved;
     uint64_t ticket; /* the op at the other end */
     char *lent_at; /* where its sender keeps the bytes, if they may be read from there */
     struct op *next;
 };
+
+/* The peer that this thread's MPI_Send goes to. */
+enum { NOT_SENDING = -1, ABOUT_TO_SEND = -2 };
+extern __thread int sending_to;
 
 /* The proxy fails a job if one of its processes exits between these two. They may be called again, and nest. */
 void transport_open(void);

@@ -382,12 +382,28 @@ static void long_sends_first(void) {
     for (int round = 0; round < 2; round++) {
         for (int i = 0; i < LARGE; i++) mine[i] = i + me + round;
         for (int tag = 0; tag <= 6 * round; tag++) MPI_Send(mine, LARGE, MPI_INT, right, tag, WORLD);
-        if (round) MPI_Barrier(WORLD);
-        for (int tag = 6 * round; tag >= 0; tag--) {
+        for (int tag = 0; tag <= 6 * round; tag++) {
             MPI_Recv(memset(theirs, 0, sizeof theirs), LARGE, MPI_INT, left, tag, WORLD, MPI_STATUS_IGNORE);
             for (int i = 0; i < LARGE; i++) CHECK(theirs[i] == i + left + round);
         }
     }
+}
+
+/* Nobody is in a deadlock, so rank 0 spends no memory on what it has not asked for while it waits for a late rank. */
+static void long_sends_wait(void) {
+    MPI_Request request;
+    int is_sent;
+    if (me == 1) MPI_Isend(mine, LARGE, MPI_INT, 0, 0, WORLD, &request);
+    if (me == 0) MPI_Send(mine, LARGE, MPI_INT, 2, 0, WORLD);
+    if (me == 2) {
+        nanosleep(&(struct timespec){3}, NULL);
+        MPI_Recv(theirs, LARGE, MPI_INT, 0, 0, WORLD, MPI_STATUS_IGNORE);
+    }
+    MPI_Barrier(WORLD);
+    if (me == 1) CHECK(!MPI_Test(&request, &is_sent, MPI_STATUS_IGNORE) && !is_sent);
+    MPI_Barrier(WORLD);
+    if (me == 0) MPI_Recv(theirs, LARGE, MPI_INT, 1, 0, WORLD, MPI_STATUS_IGNORE);
+    if (me == 1) MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
 
 /* The root never sends the signal to stop. */
@@ -457,6 +473,7 @@ int main(int count, char **words) {
         CASE(self_hook);
         CASE(world_hook);
         CASE(long_sends_first);
+        CASE(long_sends_wait);
         CASE(unanswered);
         CASE(unreceived);
         CASE(first_time);
