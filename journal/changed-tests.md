@@ -226,5 +226,5 @@ Each old test was run unchanged on the new code, and each narrower one was seen 
 | `state-like-series-loses-records`, `restart-loses-buffered-records`, `late-failure-leaves-torn-set`, `unpacked-program-gets-sites-libraries` | Passes. |
 | `whole-set-before-an-exit-is-dropped` | Passes, but only because its status, 75, is one of the two that are now spared. |
 | `mapped-large-flag-shows-early`, `dead-agent-drops-a-cut-in-a-sound-store` | Passes, and its successor is stricter. |
-| `move-builds-on-a-damaged-cut`; `unwatched-pilot-overruns-budget`, an unreported end | Only renamed, and still fails. The overrun by a long `setup` has no test. |
+| `unwatched-pilot-overruns-budget`, an unreported end | Only renamed, and still fails. The overrun by a long `setup` has no test. |
 | `missing-last-files-keep-garbage` | Its seed no longer meets the bug, even under the old rule. The scene that replaces it does. |

@@ -2,14 +2,14 @@
 
 What is left of [move-builds-on-a-dead-servers-cut](move-builds-on-a-dead-servers-cut.md), named by the model that found it.
 
-**Cause.** A move asked only whether the chunks that it reuses are there. The copy found the damage once the ranks had stopped, and the job restarted from its newest checkpoint.
+**Open.** A move asks only whether the chunks that it reuses are there. The copy finds the damage once the ranks have stopped, and the job restarts from its newest checkpoint.
 
-**Fixed where there is time.** The scheduler gives each move a quarter of the time that its pilots have left, and at most `10 × patience_s`. Until then the stores hash those chunks,
-[as for an output](last-files-build-on-a-lost-cut.md), and a damaged one has the cut written again, whole. When that time is up, the cut is reported as it is.
+Hashing them is built, and [outputs use it](last-files-build-on-a-lost-cut.md). It is off for moves: each would read all that the job has stored
+while its ranks stand still, and one that races a notice could miss its end with no fault at all.
 
-**Cost.** Such a move stands still while its site reads what the cut reuses. A job that changes all its state pays nothing.
+**Tried and undone.** A move hashed them for up to a quarter of the time that its pilots had left, and wrote a damaged cut again. That found the damage, but held back
+the report of a written cut, so [a plain preemption lost it](notice-during-move-hashing-loses-work.md).
 
-**Open** for a move that races a short notice, a crowd of others or a budget. Reading there could make it, or another job, miss the pilot's end with no fault at all.
-Also open on S3, whose chunks are not read for this.
+**Not tried.** Report the cut first, and hold back only the stop while it is hashed. That needs a second report from the pilot, and each move would still stand still for the reading.
 
-**Tests.** `test_a_move_with_time_to_spare_...` in `tests/pilot/test_moves.py`, and for what is open `tests/known_issues/test_nodes.py`.
+**Test.** `tests/known_issues/test_nodes.py`.

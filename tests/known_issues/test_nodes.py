@@ -251,7 +251,7 @@ async def test_a_hand_written_wait_that_begins_as_a_cut_does_outlasts_it(tmp_pat
 
 @known_issue("move-builds-on-a-damaged-cut")
 @in_a_loop
-async def test_a_move_with_no_time_to_spare_does_not_name_a_chunk_that_was_damaged_in_silence(tmp_path):
+async def test_a_move_does_not_name_a_chunk_that_was_damaged_in_silence(tmp_path):
     (gates := tmp_path / "gates").mkdir()
     async with Rig(tmp_path) as rig:
         await (run := await started_with_data(rig, gates, ":")).cut()

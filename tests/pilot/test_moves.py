@@ -4,10 +4,13 @@ import asyncio
 import os
 import shutil
 import sys
+from pathlib import Path
 
+import msgspec
 import pytest
 
 from tests.support.rig import Rig
+from tests.support.scheduling import Bench, only, site
 from towline.net.channel import Channel
 from towline.net.credentials import issue
 from towline.net.network import Network
@@ -17,6 +20,8 @@ from towline.protocol.deployment import Timing
 from towline.protocol.identity import Identity
 from towline.protocol.orders import Broken, CutFailed, CutStored, Exited, Stalled, Started, TakeCut, Unpark
 from towline.protocol.snapshot import Follow, Printed
+from towline.scheduler import events
+from towline.scheduler.instructions import CutJob
 
 WITH_THREAD = "import threading, time; threading.Thread(target=time.sleep, args=[600], daemon=True).start()"
 COUNT = "for i in $(seq 60); do echo $PMI_RANK $i; echo $i >> log.$PMI_RANK; sleep 0.05; done"
@@ -323,16 +328,24 @@ async def test_the_output_does_not_build_on_a_cut_that_the_store_has_lost(rig, t
     assert (await rig.printed(exited)).split() == list(map(str, range(1, 400_001)))
 
 
-async def test_a_move_with_time_to_spare_does_not_build_on_a_cut_that_was_damaged_in_silence(rig, tmp_path):
+async def test_a_move_reports_its_cut_without_waiting_for_the_store_to_read_what_it_reuses(rig, tmp_path):
+    """Even with time to spare, since the pilot may be killed at any moment."""
+    bench = Bench(a=site(), b=site())
+    bench.tell(bench.running("a", "1"))
+    bench.submit("1", 1, state_bytes=9_000_000)
+    bench.tell(events.JobStarted(job="1"))
+    [order] = only(CutJob, bench.tell(bench.running("a", "1", ends_in_s=120, warned=True)))
+    options = {name: value for name, value in msgspec.structs.asdict(order).items() if hasattr(TakeCut, name)}
+
+    def read_bytes():
+        [store] = [process for name, process in rig.daemons.items() if "store" in name]
+        return int(Path(f"/proc/{store.pid}/io").read_text().split()[1])
+
     (gates := tmp_path / "gates").mkdir()
-    run = await started_with_data(rig, gates, ":")
-    await run.cut()
-    await run.cut(stay_parked=True, hash_within_s=900)
-    await damage_store(rig)
-    with pytest.raises(AssertionError, match="lost a part of an earlier cut"):
-        await run.cut(stay_parked=True, hash_within_s=900)
-    again = await run.cut(stay_parked=True, hash_within_s=900)
-    assert (await rig.fetch(again) / "data").stat().st_size == 9_000_000
+    await (run := await started_with_data(rig, gates, ":")).cut()
+    before_bytes = read_bytes()
+    await run.cut(**options | {"copy_to": [], "head_start_s": 0.0})
+    assert order.stay_parked and read_bytes() - before_bytes < 4_000_000
 
 
 async def test_a_restart_set_that_builds_on_a_lost_cut_does_not_pass_for_a_whole_one(rig, tmp_path):

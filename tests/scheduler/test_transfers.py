@@ -355,11 +355,3 @@ def test_a_job_makes_way_only_if_a_second_store_has_room_for_what_it_lacks(free_
     orders = bench.wait(400, answer)
     assert [order.stay_parked for order in only(CutJob, orders)] == [True]
     assert bool(only(StopJob, orders)) == makes_way
-
-
-@pytest.mark.parametrize(("notice_s", "hashes"), [(3, False), (120, True)])
-def test_a_move_hashes_what_it_reuses_only_in_a_quarter_of_the_time_that_it_can_spare(notice_s, hashes):
-    bench = slow_links()
-    assert not any(order.hash_within_s for order in only(CutJob, store_cuts(bench, 2000)))
-    [order] = only(CutJob, bench.tell(bench.running("a", "1", ends_in_s=notice_s, warned=True)))
-    assert (order.hash_within_s > 0) == hashes and order.hash_within_s <= notice_s / 4

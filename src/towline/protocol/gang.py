@@ -143,7 +143,6 @@ class Store(Message):
     next_nodes: list[Endpoint] = field(default=[], name="heirs")
     urgency: Urgency = Urgency.PERIODIC
     confirm_at: list[str] = []  # if given, it is refused unless these sites still hold what it names of earlier cuts
-    hash_within_s: float = 0.0  # those sites also hash it, for no longer than this from now
 
 
 class Coming(Message):
@@ -160,7 +159,6 @@ class NodeStored(Record):
     size_bytes: int  # the size of all the data in this node's share of the cut
     written_bytes: int
     left_behind: list[str] = []  # as in `CutStored`
-    hashed_s: float = 0.0  # after the write
 
 
 class EndCut(Message):

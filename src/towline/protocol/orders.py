@@ -82,7 +82,6 @@ class TakeCut(Message):
     next_nodes: list[Endpoint] = field(default=[], name="heirs")
     urgency: Urgency = Urgency.PERIODIC
     head_start_s: float = 0.0  # for a move: the ranks first run on for so long, while their present state is copied
-    hash_within_s: float = 0.0  # for a move: until so long after this order, the chunks that it reuses may be hashed
 
 
 class Unpark(Message):

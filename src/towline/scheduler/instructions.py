@@ -64,7 +64,6 @@ class CutJob(Record):
     urgency: Urgency = Urgency.PERIODIC  # of the write, and of the copy
     request: int = 0  # the answer repeats it
     head_start_s: float = 0.0  # as in TakeCut
-    hash_within_s: float = 0.0  # likewise
 
 
 class CopyCut(Record):

@@ -59,7 +59,7 @@ class Checkpoints:
     def ask(self, job: Job, order: CutJob) -> None:
         if (run := job.run) and run.is_live:
             self._order_cut(job, run, order.copy_to, order.urgency, stay_parked=order.stay_parked)
-            run.head_start_s, run.hash_within_s = order.head_start_s, order.hash_within_s
+            run.head_start_s = order.head_start_s
             self._asked[job.id] = _Request(job.epoch, run.asked_cut, order.request)
 
     def ask_for_user(self, job: Job) -> None:
@@ -70,7 +70,7 @@ class Checkpoints:
     def _order_cut(self, job: Job, run: Run, copy_to: list[str], urgency: Urgency, *, stay_parked: bool) -> None:
         run.asked_cut += 1
         run.copy_to, run.urgency, run.whole = copy_to, urgency, run.troubled_cut > 0
-        run.head_start_s = run.hash_within_s = 0.0
+        run.head_start_s = 0.0
         run.stay_parked = stay_parked or job.held_by is not None or job.halting is not None
         self._context.save(job)
         self._runs.send_soon(job)

@@ -33,7 +33,6 @@ class Dispatch:
         if run.asked_cut > run.answered_cut:
             cut = TakeCut(incarnation=incarnation, cut=run.asked_cut, copy_to=run.copy_to, whole=run.whole)
             cut.stay_parked, cut.urgency, cut.head_start_s = run.stay_parked, run.urgency, run.head_start_s
-            cut.hash_within_s, run.hash_within_s = run.hash_within_s, 0.0  # a repeat may come with no time to spare
             if job.wanted_cut and not cut.copy_to:  # a user waits, so it is copied while it is written
                 cut.copy_to = self._replication.likely_targets(list(run.sites))
             # A copy that runs beside the write could not be measured first.

@@ -23,7 +23,6 @@ class Checkpoints:
         self._cutter, self._patience_s = cutter, patience_s
         self._changes, self._report = changes, report
         self._ordered: TakeCut | None = None
-        self._ordered_s = 0.0
         self._answered = -1
         self._answer: Report | None = None
         self._unparked = -1
@@ -36,7 +35,7 @@ class Checkpoints:
         elif order.cut == self._answered and self._answer:
             self._report(self._answer)
         elif self._ordered is None or order.cut > self._ordered.cut:
-            self._ordered, self._ordered_s = order, now_s()
+            self._ordered = order
             if order.whole:
                 self._cutter.start_afresh()
         self._changes.notify()
@@ -179,13 +178,7 @@ class Checkpoints:
         self._changes.notify()
         try:
             written = await self._cutter.store(
-                capture,
-                order.cut,
-                order.copy_to,
-                order.next_nodes,
-                order.urgency,
-                may_be_last=order.stay_parked,
-                hash_within_s=max(0.0, self._ordered_s + order.hash_within_s - started_s),
+                capture, order.cut, order.copy_to, order.next_nodes, order.urgency, may_be_last=order.stay_parked
             )
         finally:
             self._is_writing = False
@@ -197,7 +190,7 @@ class Checkpoints:
             size_bytes=written.size_bytes,
             written_bytes=written.written_bytes,
             pause_s=capture.pause_s,
-            store_s=max(0.0, now_s() - started_s - written.hashed_s),  # the scheduler learns write rates from it
+            store_s=now_s() - started_s,
             ordered_cut=ordered_cut,
             left_behind=written.left_behind,
             of_step=capture.phase != "ranks",

@@ -50,7 +50,6 @@ class Written:
     size_bytes: int  # all that it reaches
     written_bytes: int  # of that, what is new
     left_behind: list[str]
-    hashed_s: float
 
 
 class Cutter:
@@ -169,7 +168,6 @@ class Cutter:
         urgency: Urgency = Urgency.RESTART,
         *,
         may_be_last: bool = False,
-        hash_within_s: float = 0.0,
     ) -> Written:
         """Raises CannotCut with the ranks running. `may_be_last`: they may be stopped as soon as it is stored."""
         try:
@@ -180,7 +178,6 @@ class Cutter:
                     copy_to=list(copy_to),
                     next_nodes=list(next_nodes),
                     urgency=urgency,
-                    hash_within_s=hash_within_s,
                 )
                 request.confirm_at = self._where_to_confirm(capture, may_be_last or not copy_to)
                 return await self._write(capture, request)
@@ -227,8 +224,7 @@ class Cutter:
         if len(self._written_at) > len(sites):  # so that later cuts do not depend on a site that they no longer use
             self.start_afresh()
         stored = Stored(root=root, sites=sorted(self._written_at))
-        left_behind = max((node.left_behind for node in nodes), key=len)
-        return Written(stored, size_bytes, written_bytes, left_behind, max(node.hashed_s for node in nodes))
+        return Written(stored, size_bytes, written_bytes, max((node.left_behind for node in nodes), key=len))
 
     async def end(self) -> int:
         """Returns the bytes that the nodes have tried to write."""

@@ -229,7 +229,7 @@ class NodeCuts:
                 return await self._write(cut, step)
 
     async def _write(self, cut: NodeCut, step: gang.Store) -> gang.NodeStored:
-        site, hash_until_s = site_to_write(self._store, step.copy_to), now_s() + step.hash_within_s
+        site = site_to_write(self._store, step.copy_to)
         writer = self._store.writer(site, Hold.of_cut(self._incarnation, step.cut), step.copy_to, step.urgency)
         with contextlib.closing(Announcer(site, lambda: self._dial_next_node(step.next_nodes))) as announcer:
             counting = CountingWriter(writer, self._sizes, announcer if step.next_nodes else None)
@@ -238,19 +238,13 @@ class NodeCuts:
             finally:
                 self._tried_bytes = counting.written_bytes
         wait_s = self._server_restart_s if cut.is_restart_set else 0.0  # any other cut can be taken again at once
-        is_sound = not step.confirm_at or await self._are_held(counting.only_named, step, wait_s)
-        if is_sound and step.confirm_at and (written_s := now_s()) < hash_until_s:
-            with contextlib.suppress(TimeoutError):  # the pilot's end is the greater danger
-                async with asyncio.timeout(hash_until_s - written_s):
-                    is_sound = await self._are_held(counting.only_named, step, wait_s, hashes=True)
-            stored.hashed_s = now_s() - written_s
-        if not is_sound:
+        if step.confirm_at and not await self._are_held(counting.only_named, step, wait_s):
             raise CannotCut("the store has lost a part of an earlier cut, so everything is to be written again")
         self._sizes = counting.sizes
         return stored
 
-    async def _are_held(self, chunks: set[Digest], step: gang.Store, wait_s: float, *, hashes: bool = False) -> bool:
-        hashes |= step.cut >= FINAL_CUT
+    async def _are_held(self, chunks: set[Digest], step: gang.Store, wait_s: float) -> bool:
+        hashes = step.cut >= FINAL_CUT  # a move may be racing its pilot's end
         give_up_s = now_s() + wait_s
         while not await self._store.all_held(chunks, step.confirm_at, hashes=hashes):
             if now_s() >= give_up_s:

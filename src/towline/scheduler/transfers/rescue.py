@@ -16,8 +16,6 @@ AMPLE_WRITES = 20  # a cut is a rescue if its deadline is nearer than this many 
 AMPLE_ROUNDS = 2  # plus this many times the writes of all the site's jobs, which may share that deadline
 FOLLOWING_MARGIN = 2  # a rescue waits behind copies only if it has this many times the time that it needs
 LEAST_SHARE = 0.25  # the least share of the storage that such a rescue is expected to get
-HASHING_SHARE = 0.25  # of the time left. After that, a cut that proves damaged must still be written again, whole
-LONGEST_HASHING_PATIENCES = 10
 HOPELESS = 2  # a cut is hopeless if it needs this many times the time that is left
 
 
@@ -48,20 +46,6 @@ def can_follow_copies(state: State, job: Job) -> bool:
     share = max(1 - copies_bytes_s / storage.bytes_s, LEAST_SHARE)
     takes_s = max((_rescues_s(state, site) + _write_s(job, site)) / share, costs.store_s(job, job.gang.sites))
     return FOLLOWING_MARGIN * takes_s < job.gang.deadline_s - state.now_s
-
-
-def time_to_hash_s(state: State, job: Job) -> float:
-    """For how long a move may look for silent damage in what its cut reuses. Never at the cost of another's rescue."""
-    assert job.gang
-    time_s = LONGEST_HASHING_PATIENCES * state.timing.patience_s
-    for site in job.gang.sites:
-        leaving = [other for other in state.departing if other in site.jobs]
-        deadline_s = min((other.gang.deadline_s for other in leaving if other.gang), default=job.gang.deadline_s)
-        spare_s = HASHING_SHARE * (deadline_s - state.now_s - site.storage.round_s)
-        if site.over_budget or spare_s <= sum(other.bytes_at(site) for other in leaving) / site.storage.bytes_s:
-            return 0.0
-        time_s = min(time_s, spare_s)
-    return time_s
 
 
 def _write_s(job: Job, site: Site) -> float:

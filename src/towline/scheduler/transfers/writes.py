@@ -223,7 +223,6 @@ class Writes:
         names = [site.name for site in copy_to]
         order = CutJob(job=job.id, copy_to=names, stay_parked=cut.parked, why=why, urgency=urgency, request=cut.request)
         order.head_start_s = _head_start_s(state, job, cut)
-        order.hash_within_s = rescue.time_to_hash_s(state, job) if cut.parked else 0.0
         state.instructions.append(order)
 
     def end(self, job: Job) -> None:
