@@ -355,3 +355,31 @@ def test_a_job_makes_way_only_if_a_second_store_has_room_for_what_it_lacks(free_
     orders = bench.wait(400, answer)
     assert [order.stay_parked for order in only(CutJob, orders)] == [True]
     assert bool(only(StopJob, orders)) == makes_way
+
+
+@pytest.mark.parametrize(("written_gb", "makes_way"), [([1], True), ([10, 1], True), ([10, 10], False)])
+def test_a_job_whose_last_cut_was_whole_tries_twice_to_make_way_near_a_quota(written_gb, makes_way):
+    bench, writes = Bench(a=site(node_limit=1), b=site()), enumerate([10, *written_gb, *[10] * 20], 1)
+    stored = []
+
+    def answer(order):
+        if isinstance(order, CutJob):
+            cut, gb = next(writes)
+            stored.append(events.CutStored(job="low", cut=cut, sites=["a"], size_bytes=10 * GB, written_bytes=gb * GB))
+            return stored[-1]
+
+    def count_after(seconds):
+        """Older checkpoints make room for each copy."""
+        bench.wait(seconds, answer)
+        bench.scheduler.tell(bench.now_s, events.CutCommitted(job="low", cut=stored[-1].cut, sites=["a", "b"]))
+        bench.scheduler.tell(bench.now_s, events.StorageChanged(site="b", quota_bytes=8 * GB))
+
+    bench.tell(bench.running("a", "only"))
+    bench.submit("low", 1, sites=["a"], checkpoint_every_s=HOUR_S)
+    bench.tell(events.JobStarted(job="low"))
+    count_after(HOUR_S + 5)
+    bench.scheduler.tell(bench.now_s, events.JobSubmitted(job="high", user="ada", ranks=1, sites=["a"], priority=5))
+    for _ in range(6):
+        count_after(400)
+    assert [order.stay_parked for order in only(CutJob, bench.orders)] == [False] + [True] * len(written_gb)
+    assert bool(only(StopJob, bench.orders)) == makes_way

@@ -176,6 +176,7 @@ class Cuts:
     no_cut_before_s: float = -math.inf
     no_copy_before_s: float = -math.inf
     failures: int = 0  # in a row
+    tries_without_room: int = 0  # departures that were called off for it, since a cut last had room
     are_possible: bool = True
 
     @property

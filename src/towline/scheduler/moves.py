@@ -226,9 +226,9 @@ def likely_stay_s(job: Job, now_s: float) -> float:
 
 def give_up_slow_spans(state: State) -> None:
     for job in list(state.placed):
-        if not (job.gang and len(job.gang.sites) > 1 and job.measured.profile and queue.can_move(state, job)):
+        if not (job.gang and len(job.gang.sites) > 1 and job.measured.profile):
             continue
-        if is_regretted(job, job.gang.sites, state.now_s):
+        if queue.can_move(state, job, optional=False) and is_regretted(job, job.gang.sites, state.now_s):
             state.depart(job, "it proved to run too slowly across these sites")
 
 

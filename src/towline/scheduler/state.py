@@ -12,6 +12,7 @@ from towline.scheduler.jobs import Claim, Departure, Gang, Job, User
 from towline.scheduler.sites import GUESSED_RTT_S, Link, Pilot, Site
 
 RELEASED_IDS_KEPT = 20_000
+TRIES_WITHOUT_ROOM = 2  # the first may write much at once. If it counts, the second shows how fast the state changes
 
 
 class State:
@@ -98,8 +99,10 @@ class State:
             if site.takes_cuts
         )
 
-    def can_leave_by_choice(self, job: Job) -> bool:
-        return self.would_fit(job, self.spare_bytes(), job.measured.written_bytes)
+    def can_leave_by_choice(self, job: Job, optional: bool) -> bool:
+        """An optional departure is tried, and judged by its real cut. Otherwise that is taken to be like the last."""
+        may_try = optional and job.cuts.tries_without_room < TRIES_WITHOUT_ROOM
+        return self.would_fit(job, self.spare_bytes(), 0.0 if may_try else job.measured.written_bytes)
 
     def set_pace(self, job: Job) -> None:
         """Notes how fast the job's run time now passes."""

@@ -100,11 +100,10 @@ class Transfers:
             self.copies.go_on(job, cut)
         elif cut.sites:
             cuts.held = cut
-        if (
-            job.departure
-            and job.departure.optional
-            and not state.would_fit(job, cut.spare_bytes or state.spare_bytes())
-        ):
+        if state.would_fit(job, cut.spare_bytes or state.spare_bytes()):
+            cuts.tries_without_room = 0
+        elif job.departure and job.departure.optional:
+            cuts.tries_without_room += 1
             state.call_off_departure(job)
         if job.phase != "running":
             job.progress.base_s = cuts.stored_s
