@@ -242,3 +242,15 @@ def test_a_site_that_was_silent_for_a_while_on_one_connection_is_billed_on():
     scene.wait(400)
     (billed,) = scene.ask(api.GetAccounts())
     assert billed.slot_hours * 3600 / 2 > 400
+
+
+def test_a_pilot_that_an_agent_lists_again_after_its_end_stays_billed():
+    scene = Scene("ab", compute="b", budget_slot_hours=BUDGET_SLOT_S / 3600)
+    scene.submit(ranks=2, steps=10_000)
+    spent, agent = scene.slot_s_granted("b", 60), scene.agents["b"][0]
+    memory = agent.saved[-1]
+    spent += scene.slot_s_granted("b", 200)
+    agent.host.crash()
+    agent.start(memory)
+    assert spent + scene.slot_s_granted("b", 200) <= BUDGET_SLOT_S
+    assert any("came back" in pilot.reason for pilot in scene.ask(api.GetPilots(include_ended=True)))

@@ -48,7 +48,7 @@ class EventHandlers:
                     excess_slot_s = self._state.released.get(event.news.id, 0.0) - event.charged_slot_s
                     site.spent_slot_s -= excess_slot_s
                     if event.news.id in self._state.released:
-                        self._state.released[event.news.id] = event.charged_slot_s
+                        self._state.released[event.news.id] = 0.0  # settled: if it comes back, that is billed on top
                     lease_slot_s = self._state.timing.lease_s * site.config.slots_per_node * event.news.node_count
                     site.over_budget &= excess_slot_s < lease_slot_s  # else it is judged afresh
             case events.SiteChanged():

@@ -37,7 +37,7 @@ class State:
         self.users: dict[str, User] = {}
         self.recent_slots: dict[str, float] = {}  # a moving average for each user, also after their last job
         self.pilots: dict[PilotId, Pilot] = {}
-        # Late news of these must not bring them back. Each has the slot-seconds that were counted for it.
+        # Late news of these must not bring them back. Each has the slot-seconds that were guessed for it.
         self.released: dict[PilotId, float] = {}
         self.placed: dict[Job, None] = {}
         self.claiming: dict[Job, None] = {}
