@@ -200,8 +200,10 @@ A model that had written none of the changes read every line that an existing te
 | `site/test_budget.py`, a pilot that starts while no agent runs (a known issue before) | It no longer needs the second request to be made. | It could not be set up any more. | Was weaker without need: no case made that request, and all passed with no reserve for waiting requests. **Strict again:** a second test starts such a pilot, and fails without the reserve. |
 | `promises/test_campaigns.py`, the doctored record | It takes the numbers of another job, not of the last fetch. | Yes: two fetches of one job left the record true. | As strict: the seed, the faults and both judgements are the same. |
 | `files/test_refusals.py`, what a job has written in a named directory (new) | It lost the open of a site's file that writes nothing. | No. | Was weaker without need. **Strict again.** |
+| `fabric/programs/habits.c`, long sends first (new) | No barrier before the receives, which are now in order. | No, but buffering in any wait made a right program run out of memory. | **Weaker**, by need. The barrier's shape is a known issue with a test. |
+| `pilot/test_moves.py`, `scheduler/test_transfers.py`, a move hashes what it reuses (both new) | Deleted. | That fix was undone. | The known issue's test is back word for word. |
 | `cli/test_keys.py` | A message's words. | It follows the code. | As strict. |
-| `pilot/test_moves.py`, `upgrade/` | More failing markers, and one more release. | No. | Stricter. |
+| `pilot/test_moves.py`, `end_to_end/test_shared_memory.py`, `upgrade/` | More failing markers, one more open, and one more release. | No. | Stricter. |
 | `simulation/agents.py`, `rank_processes.py`, `support/mesh.py`, `fuzz/decoders.py`, `cli/test_processors.py`, `test_small_store.py` | New arguments, stubs and shared set-ups. | They follow the code. | No check changed. Random seeds meet no sightings and no leftover process. |
 
 ### Garbage beside missing last files

@@ -138,6 +138,12 @@ def test_a_long_send_ends_before_a_barrier_that_precedes_its_receive_under_intel
     return runs_right(towline, "-n", 2, "./model")
 
 
+@known_issue("intel-long-send-waits-for-receive")
+def test_ranks_with_little_memory_send_long_messages_first_under_intel_mpi(towline):
+    MPIS["intel"].build(PROGRAMS / "crossed_sends.c", towline.cwd)
+    return runs_right(towline, "-n", 2, "--memory-per-rank", "200MB", "./model")
+
+
 @known_issue("intel-aliased-collective-is-accepted")
 def test_a_sum_whose_input_is_its_output_is_an_error_under_intel_mpi(towline):
     MPIS["intel"].build(PROGRAMS / "same_buffer.c", towline.cwd)
