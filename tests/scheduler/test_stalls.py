@@ -310,3 +310,11 @@ def test_a_job_whose_start_breaks_off_tries_the_other_nodes_in_turn(places):
         tried += only(PlaceJob, bench.tell(events.JobStopping(job="1"), events.JobVacated(job="1")) + bench.wait(30))
     first, second, *others = [(order.shares[0].pilot, order.shares[0].node) for order in tried]
     assert first != second and others == [first, second]
+
+
+@pytest.mark.parametrize(("pool_nodes", "is_asked"), [(8, False), (2, True)])
+def test_no_workers_are_bought_for_a_spanning_job_whose_part_the_budget_cannot_pay(pool_nodes, is_asked):
+    pool = site(kind="on_demand", node_limit=8, budget_slot_hours=1000 / 3600)
+    bench = Bench(a=site(node_limit=8), pool=pool)
+    orders = bench.submit("1", (8 + pool_nodes) * pool.slots_per_node)
+    assert any(order.site == "pool" for order in only(RequestPilot, orders)) == is_asked

@@ -57,7 +57,8 @@ def _can_pay_for_no_job(state: State, site: Site) -> bool:
         return False
     is_too_little = site.over_budget
     for job in (job for user in state.users.values() for job in user.seekers if site in job.per_node):
-        if job.spec.ranks <= nodes * job.per_node[site] or (must_span(job) and not site.over_budget):
+        others = job.per_node.keys() - {site} if must_span(job) and not site.over_budget else ()
+        if job.spec.ranks <= nodes * job.per_node[site] + sum(each.node_limit * job.per_node[each] for each in others):
             return False
         is_too_little = True
     return is_too_little
