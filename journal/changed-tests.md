@@ -195,7 +195,7 @@ A model that had written none of the changes read every line that an existing te
 | Test | What changed | Was the old one wrong? | Verdict |
 |---|---|---|---|
 | `simulation/checker.py`, `untidy` | Destroyed last files are treated as a missing checkpoint is. | In part. | **Weaker**, by need, with one new rule. See [below](#garbage-beside-missing-last-files). |
-| `files/test_restart_sets.py`, no other buffer is switched off | A child writes the marker. | It forbade the flush that mends `restart-loses-buffered-records`. | As strict on its rule: it fails with either gfortran's or Python's buffer switched off. **Weaker**, by need, in that a process that closes a file may now have half a row captured. That had no test, and has a failing one under `restart-repeats-lines`. |
+| `files/test_restart_sets.py`, no other buffer is switched off | A child wrote the marker, until the flush of Fortran and Python was undone. | No. | As strict: it is back word for word. |
 | `scheduler/test_stalls.py`, the last of a budget | Exactly 2 nodes, not 5. A budget of 0 is tried too. | Yes: the launch of a fifth node closed the site. | As strict: the same scene, and a lower count. |
 | `site/test_budget.py`, a pilot that starts while no agent runs (a known issue before) | It no longer needs the second request to be made. | It could not be set up any more. | Was weaker without need: no case made that request, and all passed with no reserve for waiting requests. **Strict again:** a second test starts such a pilot, and fails without the reserve. |
 | `promises/test_campaigns.py`, the doctored record | It takes the numbers of another job, not of the last fetch. | Yes: two fetches of one job left the record true. | As strict: the seed, the faults and both judgements are the same. |

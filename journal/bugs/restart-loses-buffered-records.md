@@ -4,30 +4,33 @@ Found by a model testing real programs. After a hold, steps 481 to 500 of a Fort
 
 **Cause.** They were in libgfortran's buffer at the marker. The capture has no memory, and the restart begins after those steps. A kill under `mpiexec` loses them too.
 
-**Fixed** for stdio, gfortran and Python, in each process that closes a marker or a file of its share (`pilot/files/buffers.py`). That is the one moment
-that is known to belong with the rank's state. A rank that is flushed when it is stopped may be a step further on.
+**Fixed** for stdio in the process that closes a marker, which is told to flush first (`native/files/streams.c`). `fflush(NULL)` would wait for a thread that reads
+stdin, and in a forked child would write the parent's lines twice. The test is `test_what_stdio_holds_is_written_before_a_marker_counts` in `tests/files/test_restart_sets.py`.
 
-| Runtime | How |
-|---|---|
-| stdio | Each stream that no thread is using. `fflush(NULL)` would wait for one that reads stdin, and a forked child would write its parent's lines twice. |
-| gfortran | `INQUIRE` and `FLUSH` for each open descriptor, which never meets the unit that is being closed. The library's calls that take locks are counted, and nothing is flushed while the thread holds another. |
-| Python | The collector's list gives the file objects, once for each file. What a signal handler raises meanwhile is raised again in the program. |
-
-Tried in a lab with a killed pilot: two Fortran ranks on libgfortran 12 and 16, with MPICH and Open MPI, and Python 3.13, also with a marker from h5py. Each series was that of an
-uninterrupted run.
-
-**The price**, by reading. A rank that runs ahead and closes another file before the capture may be flushed there, so that [a row comes twice](restart-repeats-lines.md).
-One that closes a file in the middle of a row writes that row in two pieces. With `--restart-files`, only the set's own files cause a flush.
-
-**Open** for C++ streams, HDF5 and other runtimes, and for what a process buffers after its last such close. The job's `reason` names the files that
-may be affected, also where the program had flushed them, since nothing outside a runtime shows that its buffer is empty. It says nothing of stdout, which every rank has open.
+**Open** for all other buffers, but no longer silent for files. After a restart the job's `reason` names the outputs that were open at the marker
+(`test_a_restart_names_the_open_files_whose_buffers_may_be_lost`). It does so also where they had been flushed, since nothing outside a runtime shows that its
+buffer is empty. It says nothing of stdout, or of an input to which nothing had been appended yet.
 
 | Try | Result |
 |---|---|
 | Switching buffers off, by `GFORTRAN_FORMATTED_BUFFER_SIZE=1` and `PYTHONUNBUFFERED=1` | Built, and it mended the case, at 2 µs a line. It was undone, since sound programs then [mixed their rows](python-lines-are-torn-in-a-shared-file.md) or [had half a row captured](restart-tears-rows-of-a-flushed-series.md). |
-| libgfortran's flush of all units | Not built. It would wait for the lock that `CLOSE` holds, and it leaves out the units of `NEWUNIT`. |
-| Wrapping Fortran's statements by a preloaded symbol | Not built. It would also catch the private copies of libgfortran in Python wheels, in every job. |
-| A list of C++ streams | Not built. They have no lock, so a flush could race another thread's write. |
+| Calling libgfortran's flush at the marker | Not built. `close` holds its unit's lock, so it would deadlock, and other ranks are stopped at any instruction. |
 | Adding the file's next write to the capture | Not built. It would cut a record in two, and may not come before the next set. |
 
-**Tests.** `tests/files/test_restart_sets.py`, from `test_what_stdio_holds_is_written_before_a_marker_counts` on, and `tests/known_issues/test_nodes.py`.
+## The flush that was built and undone
+
+Each process that closed a marker or a likely restart file flushed stdio, gfortran and Python. For gfortran it called `INQUIRE` and `FLUSH` for each descriptor,
+and counted the library's locks so as not to wait for its own. For Python it searched the collector's list for file objects. In a lab with a killed pilot that
+mended the case, on libgfortran 12 and 16 and on Python 3.13. Models that tried to break it then found six bugs, of which five needed no fault:
+
+- [marker-flush-keeps-python-objects-alive](marker-flush-keeps-python-objects-alive.md)
+- [marker-flush-runs-python-out-of-memory](marker-flush-runs-python-out-of-memory.md)
+- [close-of-any-file-tears-shared-rows](close-of-any-file-tears-shared-rows.md)
+- [restart-doubles-rows-of-a-rank-ahead](restart-doubles-rows-of-a-rank-ahead.md)
+- [marker-flush-deadlocks-fortran-threads](marker-flush-deadlocks-fortran-threads.md)
+- [derived-type-write-hangs-fortran-exit](derived-type-write-hangs-fortran-exit.md)
+
+A narrower version passed the first five cases. The sixth showed that counting another library's locks is not sound, and a hang or a wrong byte with no fault is
+worse than this bug. So all of it was taken out.
+
+**Test.** `tests/known_issues/test_nodes.py`.

@@ -132,8 +132,6 @@ long run(struct call *call, long (*handler)(struct call *)) {
         if (result == WAIT && interruptions != shim_interruptions()) return -EINTR;
         if (result == WAIT)
             call->waits++, sleep_ns(wait_ns = wait_ns < LONGEST_WAIT_NS ? 2 * wait_ns : wait_ns);
-        else if (result == FLUSH)
-            flush_streams(call);
         else if (result != ASK && result != AGAIN)
             return result;
     }

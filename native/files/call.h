@@ -26,7 +26,6 @@ enum {
     PASS = -5000, /* not about the job's files: make the call as it is */
     ASK, /* send `request` to the proxy, then try again */
     AGAIN,
-    FLUSH, /* flush the process's buffers, which may wait for its other threads, then try again */
     NEEDS_MAPPING, /* a call that `is_unmapped` has done nothing, since its path may lead elsewhere once mapped */
     WAIT /* sleep a little, then try again */
 };
@@ -95,9 +94,7 @@ struct call {
     int cancels; /* the call is a cancellation point of POSIX threads */
     int is_short; /* a write to one of the job's files has ended early */
     int is_disk_full; /* the proxy can free no room */
-    int needs_no_flush; /* of the process's buffers, should the file that is closed belong to a restart set */
-    int64_t flushed; /* a bit for each descriptor whose buffer has been */
-    void *caller;
+    int needs_no_flush; /* of stdio, should the file that is closed be a restart marker */
     int ring, raced, thread, waits, appended;
 };
 
@@ -152,17 +149,13 @@ long run_protect(struct call *), run_remap(struct call *);
 /* write_runs.c */
 void forget_descriptors(void), note_own_pid(void);
 uint64_t descriptor_generation(void); /* grows with each forget_descriptors, and so at a restore */
+void note_forked(void), flush_streams(void);
 int has_own_memory(void); /* false in a child of vfork */
 /* Under a lock, with signals blocked: the next write to `fd` may go on from `call->end`. `descriptors` is what
  * descriptor_changes gave before `fd` was seen to be that file. */
 void begin_write_run(struct call *call, struct entry *entry, int fd, int appends, uint64_t descriptors);
 uint64_t descriptor_changes(void);
 long run_write(struct call *call);
-/* streams.c, fortran_units.c and python_files.c. The last two functions return whether they found the buffer. */
-void note_forked(void), flush_streams(struct call *call), count_fortran_locks(void);
-struct link_map *library_of(void *code);
-int may_flush_units(struct call *call), may_flush_python(void *caller);
-int flush_unit(int fd), flush_python_file(int fd);
 /* names.c */
 long on_open(struct call *), on_make(struct call *), on_link(struct call *), on_unlink(struct call *);
 long on_rename(struct call *), on_execute(struct call *);

@@ -278,11 +278,12 @@ long on_sync(struct call *call) {
 
 long report_closed(struct call *call) {
     int may_flush = !call->needs_no_flush && shim_level() >= 4;
-    struct request request = {CLOSED, call->closed_id, may_flush, call->flushed, shim_rank()};
+    struct request request = {CLOSED, call->closed_id, may_flush, .detail = shim_rank()};
     long verdict = consent(call, request, file_table->epoch);
     if (verdict != -EAGAIN) return verdict == ASK ? ASK : call->result;
+    flush_streams();
     call->needs_no_flush = 1;
-    return FLUSH;
+    return AGAIN;
 }
 
 /* Reports that a written file is closed. Used only while the proxy waits for restart markers. */

@@ -360,7 +360,6 @@ __attribute__((used, noinline)) static long from_libc(long a, long b, long c, lo
     struct stat status;
     struct timeval *times = (void *)b;
     if (code & VERSIONED) call = (struct call){call.number, {b, c, d, e}};
-    call.caller = (void *)caller;
     call.was_tried_unmapped = code & TRIED_UNMAPPED;
     switch (code) {
     case SYSCALL: call = (struct call){a, {b, c, d, e, f, g}}; break;
@@ -489,6 +488,5 @@ __attribute__((constructor)) EXPORT void files_start(int count, char **arguments
     pthread_atfork(0, 0, note_own_pid);
     pthread_atfork(0, 0, note_forked);
     patch_libc();
-    if (file_table->watching && shim_level() >= 4) count_fortran_locks();
     SYS(setrlimit, RLIMIT_CORE, &(struct rlimit){0}); /* the kernel would write a core file unseen */
 }

@@ -1,9 +1,7 @@
 """With `--checkpoint files`, only what the job has declared makes a restart set whole."""
 
 import asyncio
-import os
 import random
-import signal
 import subprocess
 import sys
 
@@ -97,17 +95,8 @@ libc.fopen.restype = ctypes.c_void_p
 libc.fputs(b'record\\n', stream := ctypes.c_void_p(libc.fopen(b'series', b'a')))
 """
 FORTRAN = """
-character(2) word
-open(9, file='given'); open(10, file='series'); open(12, file='late', asynchronous='yes')
-read(9, '(a)', advance='no') word; write(10, '(a, i1)', advance='no') word, mark()
-write(12, *, asynchronous='yes') 1; i = mark()
-read(9, '(a)') word; read(9, *) j; i = mark(); read(9, *) k
-write(10, '(a, 2i1)') word, j, k
-open(11, file='done'); write(11, *) 1; open(11, file='other')
-open(13, file='done'); write(13, *) 1
-end
-function mark()
-open(11, file='done'); write(11, *) 1; close(11); mark = 1
+open(10, file='series'); write(10, '(a)', advance='no') 'half'
+open(11, file='done'); write(11, *) 1; close(11)
 end
 """
 
@@ -135,79 +124,22 @@ async def test_but_not_by_a_forked_child_since_its_parent_will(job):
     assert (job.spaces[0].cwd / "series").read_text() == "record\n"
 
 
-def fortran(tmp_path, source):
-    """Returns the code that runs it."""
-    (tmp_path / "model.f90").write_text(source)
-    subprocess.run(["gfortran", "-fopenmp", "model.f90", "-o", "model"], cwd=tmp_path, check=True)
-    return f"subprocess.run('{tmp_path}/model', check=True, timeout=120); None"
-
-
-def python(source):
-    return f"subprocess.run({[sys.executable, '-c', source]}, stdout=open('series', 'w'), check=True); None"
-
-
 async def test_no_other_buffer_is_switched_off_since_rows_would_be_written_in_pieces(job, tmp_path):
-    source = "open(newunit=n, file='series'); write(n, '(a)', advance='no') 'half'; call system('echo > done'); end"
-    for write in (fortran(tmp_path, source), python("import os; print('half', end=''); os.system('echo > done')")):
-        assert await series_at_marker(job, write) == ""
+    (source := tmp_path / "model.f90").write_text(FORTRAN)
+    subprocess.run(["gfortran", source, "-o", tmp_path / "model"], check=True)
+    python = [sys.executable, "-c", "print('half', end=''); open('done', 'w').write('1')"]
+    for write in (f"subprocess.run('{tmp_path}/model')", f"subprocess.run({python}, stdout=open('series', 'w'))"):
+        assert await series_at_marker(job, f"{write}; None") == ""
 
 
-@pytest.mark.parametrize(
-    "mark",
-    [
-        "open(11, file='done'); write(11, *) 1; close(11)",
-        "call rename('draft', 'done')",
-        "open(11, file='state'); write(11, *) 1; close(11); write(log, *) 'next'; call system('echo > done')",
-        "!$omp parallel\n!$omp single\nopen(11, file='done'); close(11)\n!$omp end single\n!$omp end parallel",
-    ],
-    ids=["closed", "renamed", "by another process", "by a thread"],
-)
-async def test_what_fortran_holds_from_before_its_state_is_in_the_capture(job, tmp_path, mark):
-    source = "open(12, file='draft'); close(12); open(newunit=log, file='series'); write(log, '(a)') 'record'"
-    assert await series_at_marker(job, fortran(tmp_path, f"{source}\n{mark}\nend")) == "record\n"
-
-
-async def test_fortran_goes_on_unharmed_wherever_it_closes_a_file(job, watched, tmp_path):
-    (job.inputs / "given").write_text("abcd\n1 2\n3\n")
+async def test_closing_any_other_file_flushes_nothing(watched):
     (rank,) = await watched.start(1, restart_marker="done")
-    await rank(fortran(tmp_path, FORTRAN))
-    assert await rank.shell("cat series") == "ab1cd13\n" and len(watched.verdicts) == 5
+    await rank(STDIO + "Path('snapshot').write_text('1')")
+    assert await rank("Path('series').read_text()") == ""
 
 
-@pytest.mark.parametrize(
-    "source",
-    [
-        "print('record'); open('done', 'w').write('1')",
-        "log = open('series', 'ab'); open('t', 'w').close(); log.write(b'record\\n'); os.rename('t', 'done')",
-        "print('record'); threading.Thread(target=lambda: open('done', 'w').close()).start()",
-        "print('record'); open('state', 'w').close(); print('next'); os.system('echo > done')",
-        "log = open('series', 'a'); open('t', 'w').close(); log.close(); log = open('series', 'a')\n"
-        "print('record', file=log); open('done', 'w').close()",
-    ],
-    ids=["closed", "renamed", "by a thread", "by another process", "opened again"],
-)
-async def test_so_is_what_python_holds(job, source):
-    assert await series_at_marker(job, python(f"import os, threading; {source}")) == "record\n"
-
-
-async def test_a_file_that_is_closed_at_each_step_brings_no_later_row_into_the_capture(job):
-    source = "import os\nfor step in range(4):\n print(step); open(f'plot.{step}', 'w').close()\n"
-    source += " if step == 2: open('state', 'w').close()\nos.system('echo > done')"
-    assert await series_at_marker(job, python(source)) == "0\n1\n2\n"
-
-
-async def test_what_a_signal_handler_raises_during_a_flush_reaches_the_program(watched):
-    (rank,) = await watched.start(1, restart_marker="done")
-    buffers = watched.job.spaces[0]._markers._buffers
-    pid = await rank("int(open('/proc/self/stat').read().split()[0])")
-    await rank("import signal, sys, time; signal.signal(signal.SIGALRM, lambda *_: sys.exit(7)); None")
-    buffers.is_due = lambda *_: os.kill(pid, signal.SIGALRM) or True
-    await rank("try: open('done', 'w').close(); [0 for _ in range(99)]\nexcept SystemExit as error: code = error.code")
-    assert await rank("code") == 7
-
-
-@pytest.mark.parametrize(("node", "restarts", "is_told"), [(1, True, True), (0, True, False), (1, False, False)])
-async def test_a_restart_names_the_open_files_that_could_not_be_flushed(job, watched, node, restarts, is_told):
+@pytest.mark.parametrize(("node", "restarts", "is_told"), [(1, True, True), (0, True, True), (1, False, False)])
+async def test_a_restart_names_the_open_files_whose_buffers_may_be_lost(job, watched, node, restarts, is_told):
     (job.inputs / "given").write_text("1")
     ranks = await watched.start(2, restart_marker="done")
     await ranks[node]("given = open('given', 'r+'); log = open('series.1', 'w'); log.write('record')")
@@ -836,18 +768,6 @@ def test_a_job_whose_pilots_all_end_before_its_marker_is_closed_says_so():
 
     scene.until(names_the_marker, step_s=0.1)
     assert len(scene.status(job).incarnations) <= 6
-
-
-def test_a_retry_that_was_asked_for_starts_from_the_set_that_was_on_its_way():
-    scene = Scene()
-    job = scene.submit(steps=5000, own_restarts=True, retries=1)
-    scene.until(lambda: scene.record(job).candidates, step_s=0.001)
-    for site in set("abc") - {scene.site_of(job)}:
-        scene.faults.strike("storage_full", site, 2)
-    first = next(each for each in scene.gangs[-1].hosted_launches.values() if 0 in each.ranks)
-    first.node.host.after(0.0, first.end_rank, 0, 75)
-    scene.until(lambda: scene.record(job).epoch == 2)
-    assert scene.record(job).retries_used == 1 and scene.record(job).run.resume
 
 
 @pytest.fixture

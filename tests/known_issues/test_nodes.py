@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 from tests.files.nodes import running_job
-from tests.files.test_restart_sets import Watched, copies_after, python, series_at_marker
+from tests.files.test_restart_sets import FORTRAN, Watched, copies_after, series_at_marker
 from tests.files.test_unobserved import build_with_path
 from tests.image.node import Job
 from tests.image.test_parking import hidden_pause_lasts
@@ -54,6 +54,23 @@ async def test_so_does_one_whose_records_shift_at_each_set(tmp_path):
 
 @known_issue("restart-loses-buffered-records")
 @in_a_loop
+async def test_what_a_python_file_holds_back_is_in_the_capture_at_a_marker(tmp_path):
+    async with running_job(tmp_path) as job:
+        write = "(log := open('series', 'a')).write('record'); Path('done').write_text('1')"
+        return await series_at_marker(job, write) == "record"
+
+
+@known_issue("restart-loses-buffered-records")
+@in_a_loop
+async def test_so_is_a_line_that_fortran_holds_back(tmp_path):
+    (source := tmp_path / "model.f90").write_text(FORTRAN.replace(", advance='no'", ""))
+    subprocess.run(["gfortran", source, "-o", tmp_path / "model"], check=True)
+    async with running_job(tmp_path) as job:
+        return await series_at_marker(job, f"subprocess.run('{tmp_path}/model'); None") == "half\n"
+
+
+@known_issue("restart-loses-buffered-records")
+@in_a_loop
 async def test_what_an_ofstream_holds_back_is_in_the_capture_at_a_marker(tmp_path):
     source = '#include <fstream>\nint main() { std::ofstream log("series"); log << "record"; std::ofstream("done"); }'
     subprocess.run(["g++", "-xc++", "-", "-o", tmp_path / "model"], input=source, text=True, check=True)
@@ -67,15 +84,6 @@ async def test_so_is_what_a_process_holds_back_that_writes_no_part_of_the_set(tm
     async with running_job(tmp_path) as job:
         write = "(log := open('series', 'a')).write('record'); os.system('echo > done')"
         return await series_at_marker(job, write) == "record"
-
-
-@known_issue("restart-repeats-lines")
-@in_a_loop
-async def test_half_a_row_from_after_the_state_stays_out_of_the_capture_although_another_file_is_closed(tmp_path):
-    source = "import os; print('row', flush=True); open('state', 'w').close(); "
-    source += "print('half', end=''); open('plot', 'w').close(); os.system('echo > done')"
-    async with running_job(tmp_path) as job:
-        return await series_at_marker(job, python(source)) == "row\n"
 
 
 @known_issue("late-failure-leaves-torn-set")
@@ -94,7 +102,7 @@ async def test_a_marker_that_a_script_closes_for_a_killed_step_does_not_count_if
 @known_issue("whole-set-before-an-exit-is-dropped")
 @in_a_loop
 async def test_a_whole_marker_counts_although_its_rank_fails_just_after_it(tmp_path):
-    script = "sleep 1; echo whole > marker; sleep 0.5; exit 3"
+    script = "sleep 1; echo whole > marker; sleep 0.5; exit 75"
     async with Rig(tmp_path) as rig:
         nodes = await rig.add_nodes("a")
         run = rig.launch(await rig.spec(1, "sh", "-c", script, checkpoint="files", restart_marker="marker"), nodes)

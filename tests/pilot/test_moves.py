@@ -115,6 +115,7 @@ async def test_a_restart_set_is_saved_only_when_whole(rig):
     "fail",
     [
         "exec > marker; echo half; exit 1",
+        "sh -c 'exec > marker; echo half; kill -KILL $$'; sleep 3; exit 85",
         "sh -c 'exec > marker; echo half; exit 1'; sleep 3; exit 1",
         "sh -c 'exec > marker; echo half; kill -SEGV $$'; sleep 3; exit 1",
         "{ sh -c 'echo half; exit 1'; } > marker; sleep 3; exit 1",
@@ -128,15 +129,6 @@ async def test_a_marker_that_a_rank_closes_as_it_fails_does_not_count(rig, fail)
     await run.report(Started)
     nodes[0].order(TakeCut(incarnation=run.incarnation, cut=1))
     assert (await run.report(Exited)).failure and not run.reports(CutStored)
-
-
-@pytest.mark.parametrize("script", ["echo > marker; sleep 0.5; exit 75", "sh -c 'echo > marker; exit 85'; exit $?"])
-async def test_but_it_does_if_the_rank_only_asks_to_be_run_again(rig, tmp_path, script):
-    script = f"until [ -e {tmp_path}/go ]; do sleep 0.05; done; sleep 1; {script}"
-    spec = await rig.spec(1, "sh", "-c", script, checkpoint="files", restart_marker="marker", retries=1)
-    await (run := rig.launch(spec, await rig.add_nodes("a"))).report(Started)
-    (tmp_path / "go").touch()
-    assert (await rig.fetch(await run.cut()) / "marker").exists()
 
 
 async def step_is_ready(rig):

@@ -17,7 +17,6 @@ BuiltWith = Literal["", "same", "earlier", "intel"]
 ENDED: frozenset[JobState] = frozenset({"completed", "failed", "cancelled"})
 BEING_SAVED = "; its work is being saved"  # how the reason of a held or ending job ends while nothing holds that up
 WRITABLE_VARIABLE = "TOWLINE_WRITABLE"  # names the directories outside its own that a job may change
-RUN_AGAIN_STATUSES = (75, 85)  # by which a program asks for a restart: EX_TEMPFAIL, and ERESTART as under HTCondor
 
 
 class Program(Record):

@@ -21,7 +21,6 @@ from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.runs import Runs
 from towline.coordinator.state.saves import holds_all_work
 from towline.protocol.base import Digest, JobId
-from towline.protocol.jobs import RUN_AGAIN_STATUSES
 from towline.protocol.orders import CANNOT_STORE, Broken, CutStored, Exited, Halted, Stalled
 from towline.scheduler import events
 
@@ -62,12 +61,7 @@ class Outcomes:
         )
         stalled = self._runs.active[job.id].stalled if run.is_live else None
         run.disturbed |= stalled is not None and not stalled.startswith(CANNOT_STORE)
-        spec = self._context.tables.specs[job.id]
-        asks_for_restart = spec.restart_marker and report.exit_status in RUN_AGAIN_STATUSES
-        if asks_for_restart and job.retries_used < spec.retries and job.halting is None:
-            self._checkpoints.save_newest(job)
-        else:
-            self._checkpoints.drop_candidates(job)
+        self._checkpoints.drop_candidates(job)
         self._context.save(job)
         self._runs.stop(job, "the program ended" if report.failure is None else "the program failed")
 

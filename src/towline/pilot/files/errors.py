@@ -37,8 +37,9 @@ def may_lack_records(paths: Collection[bytes]) -> str:
     """The paths are without their numbers."""
     names = ", ".join(readable(path).replace("\0", "*") for path in sorted(paths)[:3]) + " and more" * (len(paths) > 3)
     return (
-        f"the job restarted from a set at whose marker it had {names} open, where Towline could not flush for it."
-        " Unless the program flushes there before each marker, records from just before the restart may be missing."
+        f"the job restarted from a set at whose marker it had {names} open."
+        " Records from just before the restart may be missing there, unless the program flushes before each marker or"
+        " the marker's own process writes them with C's stdio."
     )
 
 

@@ -10,7 +10,7 @@ import fcntl
 import os
 import stat
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -18,14 +18,15 @@ import msgspec
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks
 from towline.pilot.contracts import NodeContext
-from towline.pilot.files.buffers import Buffers
 from towline.pilot.files.changes import Change, Marked, Renamed, Touched
 from towline.pilot.files.disk import is_in_use
 from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.linked_names import LinkedNames
+from towline.pilot.files.model import OUTPUT_TOPS
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.restart_sets import Harm, Rule, Shares, without_numbers
+from towline.pilot.files.snapshot import is_input
 from towline.pilot.files.versions import Numbered, Overwritten, RanksAhead, Replaced, Versions
 from towline.pilot.image import procfs
 from towline.pilot.image.pids import rank_of
@@ -65,9 +66,8 @@ class Markers:
         all_mark = self.rule.writers == context.launch.spec.ranks
         self._versions = Versions(self.rule, replica.model) if self._is_strict and not all_mark else None
         self._ahead = RanksAhead(self.rule, context.launch.spec.ranks)
-        self._buffers = Buffers(self.rule, replica)
         self.unflushed: set[bytes] = set()  # at the last cut, on any node: paths without their numbers
-        self.on_whole_set = [self._buffers.on_whole_set]  # when it becomes known on this node
+        self.on_whole_set: list[Callable[[], None]] = []  # when it becomes known on this node
         self.on_own_change: Callable[[Change], None] = lambda change: None
         self._everywhere: Counter[int] = Counter()  # finished shares, by rank
         self._ordered = exchange.nodes > 1 and self.rule.writers > 1
@@ -85,7 +85,6 @@ class Markers:
     async def whole_set(self) -> None:
         if not self._replica.file_table.header.watching:
             self._require_leases()
-            self._buffers.start()
             self._replica.drain()  # what the `before` step wrote is no share
             self._replica.on_own_change = self._on_own_change
             self._replica.file_table.header.watching = True
@@ -115,12 +114,11 @@ class Markers:
                     " is closed. Set the site's node_path to a local disk, or use --checkpoint process."
                 )
 
-    def needs_flush(self, file_id: int, rank: int) -> bool:
+    def is_written_marker(self, file_id: int) -> bool:
         is_written = file_id in self._shares.changed or file_id in self._touched
-        is_rank = 0 <= rank < self._context.launch.spec.ranks
-        return is_written and is_rank and self._buffers.is_due(self._replica.model.path(file_id), rank)
+        return is_written and self.rule.is_marker(self._replica.model.path(file_id))
 
-    async def on_closed(self, file_id: int, rank: int, thread: int, flushed: int) -> None:
+    async def on_closed(self, file_id: int, rank: int, thread: int) -> None:
         """A process has closed a descriptor through which it could write the file, or has renamed the file."""
         if file_id in self._touched:  # as `touch` does to a marker that exists
             self._touched.remove(file_id)
@@ -133,7 +131,6 @@ class Markers:
             if hold:
                 await hold
             return
-        self._buffers.on_marker(rank, thread, flushed)
         if not await self._has_writers(file_id):
             await self._count_marker(file_id, rank, thread)
             return
@@ -236,6 +233,13 @@ class Markers:
                         writers[file_id].add(rank)
         return writers
 
+    def _open_outputs(self, open_files: Iterable[int]) -> set[bytes]:
+        """A buffer may hold a part of these. Fortran opens inputs for writing too."""
+        model = self._replica.model
+        inodes = (model.inodes[file_id] for file_id in open_files if file_id in model.inodes)
+        paths = (model.path(inode.id) for inode in inodes if inode.changed_ns or not is_input(inode.id))
+        return {without_numbers(path) for path in paths if path.startswith(OUTPUT_TOPS) and not self.rule.names(path)}
+
     def on_marked(self, marked: Marked, origin: int) -> None:
         """In the hub's order."""
         if origin != self._exchange.node:
@@ -291,7 +295,7 @@ class Markers:
         self._replica.drain()
         shares, writers = self._shares, self._writers()
         status = _CutStatus(dict(shares.finished), shares.obstacle(), shares.harms, [], [])
-        status.unflushed = set(map(without_numbers, self._buffers.unflushed(writers)))
+        status.unflushed = self._open_outputs(writers)
         if versions := self._versions:
             status.replaced, status.numbered = versions.replaced(), versions.numbered()
             status.overwritten = versions.overwritten(lambda file_id: writers.get(file_id, ()))

@@ -48,7 +48,7 @@ class TurnRequests:
         return int(self._header.epoch)
 
     async def _report_closed(self, request: Request) -> int:
-        if request.start and self._markers.needs_flush(request.file_id, rank=request.detail):
+        if request.start and self._markers.is_written_marker(request.file_id):
             return -errno.EAGAIN  # the process flushes its streams, and asks again
-        await self._markers.on_closed(request.file_id, rank=request.detail, thread=request.thread, flushed=request.end)
+        await self._markers.on_closed(request.file_id, rank=request.detail, thread=request.thread)
         return int(self._header.epoch)

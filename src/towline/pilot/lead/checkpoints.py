@@ -26,7 +26,7 @@ class Checkpoints:
         self._answered = -1
         self._answer: Report | None = None
         self._unparked = -1
-        self._is_writing = self._has_set = False
+        self._is_writing = False
         self._trials_s: list[float] = []
 
     def order(self, order: TakeCut | Unpark) -> None:
@@ -130,8 +130,6 @@ class Checkpoints:
         held: Capture | None = None
         ordered_cut, cutter = 0, self._cutter
         while True:
-            self._has_set = held is not None
-            self._changes.notify()
             await self._changes.until(lambda: marked() or ((held or cutter.may_cut_step) and self._waiting()))  # noqa: B023
             if (order := self._waiting()) and (held or not marked()):
                 try:
@@ -143,17 +141,12 @@ class Checkpoints:
                 held = None
                 continue
             ordered_cut, served = self._ordered.cut if self._ordered else 0, marked()
-            self._has_set = True
             try:
                 held = await self._cutter.capture()
             except CannotCut as error:
                 log.warning("a restart set was passed over: %s", error)
                 held = None
             await self._changes.until(lambda: not served & marked(), self._patience_s)  # noqa: B023
-
-    async def finish_set(self) -> None:
-        """Waits for a while, if a restart set has been captured for an order and is not yet stored."""
-        await self._changes.until(lambda: not (self._has_set and self._waiting()), self._patience_s)
 
     async def _cut_step(self, order: TakeCut) -> CutStored | None:
         """None if no step runs any more, or another order has come.

@@ -24,7 +24,7 @@ from towline.pilot.node.incarnation import NodeIncarnation
 from towline.protocol import gang
 from towline.protocol.base import Refusal
 from towline.protocol.gang import Failure, NodeState
-from towline.protocol.jobs import RUN_AGAIN_STATUSES, Stored
+from towline.protocol.jobs import Stored
 from towline.protocol.orders import (
     CANNOT_STORE,
     Exited,
@@ -112,8 +112,6 @@ class Lead:
             # The node is about to name the job's fault, or has told its agent why it is broken. A report from here
             # could overtake that one, and would blame a restore for what may be an outage.
             await self._changes.until(lambda: self._failure)
-        if self._failure and self._failure.exit_status in RUN_AGAIN_STATUSES and self._spec.retries:
-            await self._checkpoints.finish_set()
         await self._while_running.close()
         stored = await self._store_output()
         root, sites = (stored.root, stored.sites) if stored else (None, [])

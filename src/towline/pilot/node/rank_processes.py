@@ -30,7 +30,6 @@ from towline.pilot.node.verdict import Ending, with_stderr
 from towline.pilot.software.bundles import read_settings
 from towline.protocol.base import Digest
 from towline.protocol.gang import Failure
-from towline.protocol.jobs import RUN_AGAIN_STATUSES
 from towline.protocol.snapshot import Phase
 from towline.protocol.spawned import name_of, root_rank_of
 
@@ -312,17 +311,16 @@ class RankProcesses:
     async def any_fails_at_marker(self) -> bool:
         """A program that fails closes its marker on the way out, half written. Its script may follow later."""
 
-        def failures() -> set[int]:
+        def has_failed() -> bool:
             ended = (status for status in self._statuses.values() if status.done() and not status.cancelled())
-            aborts = {self._fabric.aborted.result()[1] or 1} if self._fabric.aborted.done() else set()
-            return aborts | {status.result() for status in ended if status.result()}
+            return self._fabric.aborted.done() or any(status.result() for status in ended)
 
         if not self._files.may_marker_be_torn:
             return False
-        await self._changes.until(failures, _PROGRAMS_END_S)
+        await self._changes.until(has_failed, _PROGRAMS_END_S)
         if self._files.is_marker_in_doubt:
-            await self._changes.until(failures, _SCRIPTS_END_S)
-        return not failures().issubset(RUN_AGAIN_STATUSES)
+            await self._changes.until(has_failed, _SCRIPTS_END_S)
+        return has_failed()
 
     def resident_bytes(self) -> int:
         return sum(map(memory.resident_bytes, self.processes.pids().values()))
