@@ -127,6 +127,14 @@ async def test_nor_does_an_unread_state_that_shrinks_only_across_a_restart(tmp_p
         return await copies_after(watched, runs, "echo {} > state") == []
 
 
+@known_issue("slowly-changing-state-gets-needless-copy")
+@in_a_loop
+async def test_nor_does_a_lattice_whose_one_flipped_cell_flips_back_after_the_restart(tmp_path):
+    async with watched_job(tmp_path) as watched:
+        runs = ("aaaa", "baaa", "bbaa"), ("abaa", "abba")
+        return await copies_after(watched, runs, "echo {} > state", "cat state") == []
+
+
 @known_issue("rank-ahead-passes-for-early-start")
 @in_a_loop
 async def test_no_set_counts_while_a_rank_is_always_ahead_in_a_file_with_no_number(tmp_path):
