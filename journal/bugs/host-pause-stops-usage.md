@@ -5,3 +5,5 @@ Found by a model that tried to break the fix of [site-outage-spends-the-budget](
 **Cause.** A silent site's pilots were marked as unseen until its agent greeted the coordinator again. An agent whose connection outlasts the silence sends no new greeting.
 
 **Fix.** The mark also goes when the agent speaks on its old connection.
+
+**Test.** `tests/site/test_budget.py`, `test_a_site_that_was_silent_...`.

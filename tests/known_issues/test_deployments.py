@@ -1,6 +1,7 @@
 """What jobs of one deployment share, and what they keep from its past."""
 
 import contextlib
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -87,3 +88,14 @@ def test_a_job_that_exits_with_the_status_of_sigill_runs_once(towline):
     towline("submit", "-n", 1, "--", "sh", "-c", "exit 132")
     towline("wait", 1, status=1)
     return "may lack an instruction" not in towline("history", 1).stdout
+
+
+@known_issue("restored-home-exports-revoked-credential")
+def test_a_home_from_a_backup_exports_no_revoked_credential_to_a_new_folder(towline, tmp_path):
+    towline("init")
+    backup = shutil.copytree(towline.home, tmp_path / "backup")
+    home, store = Home(towline.home), Identity("store", "0", "local")
+    credentials.revoke(home, [home.credential(store)])
+    towline("export", "local", tmp_path / "new", TOWLINE_HOME=str(backup))
+    shutil.copytree(tmp_path / "new", towline.home, dirs_exist_ok=True)
+    return not credentials.is_revoked(home, store)
