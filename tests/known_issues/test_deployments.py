@@ -15,6 +15,7 @@ from tests.support.scenario import compile_into
 from tests.upgrade.test_from_release import Job, install_release, write_trace
 from towline import lab as labs
 from towline.embedded import describe_local
+from towline.host.home import Home
 from towline.net import credentials
 from towline.net.revocation import decode_list, list_file
 from towline.protocol.identity import Identity
