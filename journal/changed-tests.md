@@ -195,7 +195,7 @@ A model that had written none of the changes read every line that an existing te
 | Test | What changed | Was the old one wrong? | Verdict |
 |---|---|---|---|
 | `simulation/checker.py`, `untidy` | Destroyed last files are treated as a missing checkpoint is. | In part. | **Weaker**, by need, with one new rule. See [below](#garbage-beside-missing-last-files). |
-| `files/test_restart_sets.py`, no other buffer is switched off | A child wrote the marker, until the flush of Fortran and Python was undone. | No. | As strict: it is back word for word. |
+| `files/test_restart_sets.py`, no other buffer is switched off | A child wrote the marker, while Fortran and Python were flushed. | No. | Was weaker: it let half a row be captured. That flush was undone, with its new tests, and this one is **back word for word**. |
 | `scheduler/test_stalls.py`, the last of a budget | Exactly 2 nodes, not 5. A budget of 0 is tried too. | Yes: the launch of a fifth node closed the site. | As strict: the same scene, and a lower count. |
 | `site/test_budget.py`, a pilot that starts while no agent runs (a known issue before) | It no longer needs the second request to be made. | It could not be set up any more. | Was weaker without need: no case made that request, and all passed with no reserve for waiting requests. **Strict again:** a second test starts such a pilot, and fails without the reserve. |
 | `promises/test_campaigns.py`, the doctored record | It takes the numbers of another job, not of the last fetch. | Yes: two fetches of one job left the record true. | As strict: the seed, the faults and both judgements are the same. |
@@ -204,7 +204,7 @@ A model that had written none of the changes read every line that an existing te
 | `pilot/test_moves.py`, `scheduler/test_transfers.py`, a move hashes what it reuses (both new) | Deleted. | That fix was undone. | The known issue's test is back word for word. |
 | `cli/test_keys.py` | A message's words. | It follows the code. | As strict. |
 | `pilot/test_moves.py`, `end_to_end/test_shared_memory.py`, `upgrade/` | More failing markers, one more open, and one more release. | No. | Stricter. |
-| `simulation/agents.py`, `rank_processes.py`, `support/mesh.py`, `fuzz/decoders.py`, `cli/test_processors.py`, `test_small_store.py` | New arguments, stubs and shared set-ups. | They follow the code. | No check changed. Random seeds meet no sightings and no leftover process. |
+| `simulation/agents.py`, `rank_processes.py`, `support/mesh.py`, `fuzz/decoders.py`, `fuzz/native/frames.c`, `cli/test_processors.py`, `test_small_store.py` | New arguments, stubs and shared set-ups. | They follow the code. | No check changed. Random seeds meet no sightings and no leftover process, and no long message is buffered in the fuzzer. |
 
 ### Garbage beside missing last files
 
@@ -225,8 +225,8 @@ Each old test was run unchanged on the new code, and each narrower one was seen 
 
 | Issue | Its old test |
 |---|---|
-| `state-like-series-loses-records`, `restart-loses-buffered-records`, `late-failure-leaves-torn-set`, `unpacked-program-gets-sites-libraries` | Passes. |
-| `whole-set-before-an-exit-is-dropped` | Passes, but only because its status, 75, is one of the two that are now spared. |
+| `state-like-series-loses-records`, `late-failure-leaves-torn-set`, `unpacked-program-gets-sites-libraries` | Passes. |
+| `restart-loses-buffered-records`, `whole-set-before-an-exit-is-dropped` | Back word for word, since their fixes were undone. |
 | `mapped-large-flag-shows-early`, `dead-agent-drops-a-cut-in-a-sound-store` | Passes, and its successor is stricter. |
 | `unwatched-pilot-overruns-budget`, an unreported end | Only renamed, and still fails. The overrun by a long `setup` has no test. |
 | `missing-last-files-keep-garbage` | Its seed no longer meets the bug, even under the old rule. The scene that replaces it does. |

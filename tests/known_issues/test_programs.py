@@ -182,6 +182,11 @@ def test_a_rank_that_appends_to_another_nodes_file_in_shared_memory_sees_it_all_
     return printed_in_turns(tmp_path, "echo 0 > /dev/shm/f", "echo 1 >> /dev/shm/f; cat /dev/shm/f") != ["1"]
 
 
+@known_issue("shm-file-opened-by-fortran-is-empty")
+def test_so_does_one_that_opens_it_and_only_asks_for_its_size(tmp_path):
+    return printed_in_turns(tmp_path, "echo 0 > /dev/shm/f", "stat -c %s - <> /dev/shm/f") != ["0"]
+
+
 @known_issue("stop-file-is-never-seen")
 def test_a_stop_file_in_the_input_directory_reaches_the_job(two_sites, tmp_path):
     lab = two_sites()

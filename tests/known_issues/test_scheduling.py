@@ -6,6 +6,7 @@ import msgspec
 
 from tests.known_issues.runner import known_issue
 from tests.scheduler.test_excess import found
+from tests.site.test_budget import keeps_budget_with_a_late_pilot
 from tests.support import traces
 from tests.support.scene import Scene
 from tests.support.scheduling import Bench, only, site
@@ -47,3 +48,8 @@ def test_a_job_beyond_a_lowered_limit_is_cut_though_a_second_whole_cut_would_not
         events.StorageChanged(site="b", quota_bytes=8 * 10**9),
     )
     return any(order.stay_parked for order in only(CutJob, orders + bench.wait(60)))
+
+
+@known_issue("unwatched-pilot-overruns-budget")
+def test_a_pilot_with_a_long_setup_that_starts_while_no_agent_runs_keeps_to_the_budget():
+    return keeps_budget_with_a_late_pilot(240, setup_s=40)

@@ -127,8 +127,7 @@ def test_a_pilot_that_starts_while_no_agent_runs_keeps_to_the_budget(alone_s):
     assert spent + scene.slot_s_granted("b", 250) <= 400
 
 
-@pytest.mark.parametrize("left_slot_s", [130, 270])
-def test_so_does_one_that_was_requested_while_much_was_left(left_slot_s):
+def keeps_budget_with_a_late_pilot(left_slot_s, setup_s=0):
     scene = Scene("ab", compute="b", budget_slot_hours=800 / 3600, max_nodes_per_pilot=1)
     scene.submit(ranks=2, steps=10_000)
     spent, queue, waiting = scene.slot_s_granted("b", 60), scene.queues["b"], []
@@ -136,10 +135,16 @@ def test_so_does_one_that_was_requested_while_much_was_left(left_slot_s):
     scene.users.append(User(scene, "second", [Wish(2, 10_000)]))
     spent += scene.slot_s_granted("b", int(800 - left_slot_s - spent) // 2)
     scene.agents["b"][0].host.crash()
+    spent += scene.slot_s_granted("b", setup_s) + 2 * setup_s  # its slots are paid for before its proxy runs
     for allocation in waiting:
         start(allocation)
     assert len(queue.running) == 2
-    assert spent + scene.slot_s_granted("b", 200) <= 800
+    return spent + scene.slot_s_granted("b", 200) <= 800
+
+
+@pytest.mark.parametrize("left_slot_s", [130, 270])
+def test_so_does_one_that_was_requested_while_much_was_left(left_slot_s):
+    assert keeps_budget_with_a_late_pilot(left_slot_s)
 
 
 def test_what_a_pilot_spends_while_its_agent_and_the_coordinator_are_both_down_is_counted():
