@@ -71,3 +71,12 @@ Models that tried to break the fixes left these, from reading or from one sighti
 
 - The room that a refused cut needs is summed over its nodes, so data that they share counts several times, and a job may wait for more than it needs. [Reproduced](bugs/roomless-job-asks-for-too-much.md).
 - Small chunks that a move to a bucket had copied to `path/chunks` were still there 25 s after `remove`. [Reproduced](bugs/new-bucket-leaves-old-files.md).
+- Revoking a `local` site's agent loses its jobs' unsaved work. `down` warns, with the wrong cause.
+- A drain while the other site's store was full lost 19.5 s of work.
+- While no cut can count, unused pilots are still requested and released: five in 35 s, at a wall limit of 25 s.
+- A site that its budget has closed does not open again for a spanning job that it could afford.
+- With wall limits under about 17 minutes, the agent's reserve for waiting requests may end a budget's pilots early.
+- Under Intel MPI, 15 of 7,500 lines of a random test of collectives differed from its launcher's. Under Open MPI that test stopped near an `MPI_Ialltoallv` on `MPI_COMM_SELF`, and stock stopped earlier.
+- An abstract socket that serves as a lock has one winner on each node, and `script` cannot make a pseudo-terminal.
+- A template that is piped into `run` stays unfilled, and a job file's `stdin` wins over `< FILE` with no note.
+- The trial cut may fail a short job whose `before` helper holds a socket, while another node waits for a monitor.
