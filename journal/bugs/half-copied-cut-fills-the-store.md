@@ -16,3 +16,5 @@ is under way, gets no copy while a cut is being written, and begins one only if 
 **Cost.** The store still fills once, for a few probes. A move to a crowded site is copied only after it is written.
 
 **Test.** `test_half_the_copy_of_a_cut_...` in `tests/cli/test_small_store.py`.
+
+**A cost that a tester found.** While the site counts as crowded, the nodes begin a copy to a third site, and the coordinator still makes its own to the crowded one.
