@@ -1,4 +1,4 @@
-"""Each line under "Known issues" in the README has a test here, until its fix brings a proper one."""
+"""Each line of docs/known-issues.md has a test here, until its fix brings a proper one."""
 
 import functools
 

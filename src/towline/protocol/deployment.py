@@ -128,6 +128,7 @@ class Deployment(Config):
     links: list[LinkConfig] = []
     timing: Timing = msgspec.field(default_factory=Timing)
     shares: dict[str, Annotated[float, msgspec.Meta(ge=1e-6, le=1e6)]] = {}  # users' weights in fair share, if not 1
+    users_trust_each_other: bool = False  # jobs of several users may run without a fence between them
 
     def __post_init__(self) -> None:
         if problem := next(self._problems(), None):

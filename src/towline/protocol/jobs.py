@@ -92,6 +92,10 @@ class JobSpec(Record):
     before: str | None = None  # shell commands, run once per job in the working directory
     after: str | None = None
     success: SuccessCheck | None = None
+    linger_s: float | None = None  # how long a step's background processes are waited for. None: as its launcher does
+    site_software: list[str] = []  # directories whose programs are each site's own, and get that site's libraries
+    allows_raw_calls: bool = False  # it may run where system calls that bypass the C library cannot be followed
+    standard_external32: bool = False  # it wants the standard's layout, though its own MPI has another
     project: str = ""
     needs: list[JobId] = []  # the jobs that it waits for, including those in `input_from`
     input_from: list[InputFrom] = []

@@ -53,6 +53,7 @@ class Launch(Message):
     early: str = ""  # the name of the EarlyLaunch whose work it takes over
     signals: Signal | None = None  # an order of its own could come before the lead is there, or after a short job's end
     placed_at: float = 0.0  # the time that filled templates get, on every node
+    is_fenced: bool = False  # the deployment has other users, whose data its processes must not be able to read
 
 
 class EarlyLaunch(Message):

@@ -34,6 +34,8 @@ class NodeInfo(Record):
     cores: int = 0  # the physical cores that the proxy may use
     fast_address: str | None = None  # a second place where the proxy listens, on a network that only nodes share
     works_in_memory: bool = False  # its `node_path` is RAM
+    can_fence: bool = False  # it can take a launch that `is_fenced`
+    follows_raw_calls: bool = True  # its kernel lets the proxy see system calls that bypass the C library
 
 
 class PilotNews(Record):
