@@ -18,8 +18,6 @@ from towline.client.members import expand
 from towline.client.upload import Submission
 from towline.net.leader import LeaderConnection
 from towline.protocol import api
-from towline.protocol.jobs import StoryLine
-from towline.protocol.levels import FIRST_LEVEL
 from towline.store.client import StoreClient
 
 
@@ -179,36 +177,6 @@ def test_an_interrupted_submission_frees_its_key_unless_another_has_been_given_i
         assert {each.state for each in client.wait(first)} == {"cancelled"}
         client.remove(first)
     wait_until(lambda: client.status(client.submit(job)[0]).state == "running", what="the job to run")
-
-
-def test_why_names_the_older_side_though_its_coordinator_promises_a_start(client, monkeypatch):
-    refusal = "pilot t1-1 runs a newer release of Towline than the coordinator; upgrade that too"
-    answers = {
-        api.Explain: "It should start in about 1 s.",
-        api.GetStory: [StoryLine(at=0, kind="stopped", text=refusal)],
-    }
-    monkeypatch.setattr(client, "_call", lambda request, _: answers[type(request)])
-    assert client.why("1").endswith(f"its last launch was refused: {refusal}")
-    answers[api.GetStory].append(StoryLine(at=1, kind="placed", text="placed"))
-    assert client.why("1") == answers[api.Explain]
-
-
-def test_what_an_older_coordinator_might_ignore_is_refused(towline, client, monkeypatch):
-    call = LeaderConnection.call
-
-    async def state_no_level(connection, request, reply=None):
-        answer = await call(connection, request, reply)
-        if isinstance(answer, api.UploadPlan):
-            answer.level = FIRST_LEVEL
-        return answer
-
-    monkeypatch.setattr(LeaderConnection, "call", state_no_level)
-    for fields, option in [({"needs": ["1"]}, "--needs"), ({"max_time": "2s"}, "--max-time")]:
-        with pytest.raises(Refusal, match=f"older release .* might ignore {option}"):
-            client.submit(job_of(towline, **fields))
-    with pytest.raises(Refusal, match=r"older release .* options of `rerun`"):
-        client.rerun(["1"], max_time_s=5)
-    assert client.submit(job_of(towline)) == ["2"]
 
 
 def test_requests_that_come_again_after_later_ones_change_nothing(towline, client, monkeypatch):

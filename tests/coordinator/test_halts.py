@@ -10,7 +10,6 @@ from towline.coordinator.state import runs
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.protocol import api
 from towline.protocol.base import Refusal
-from towline.protocol.levels import FIRST_LEVEL
 from towline.store.server.roots import Roots
 
 
@@ -198,17 +197,6 @@ def test_a_job_that_is_ending_is_still_being_saved():
     assert scene.ask(api.Cancel(ids=[job]))[0].saving
     scene.until(lambda: scene.record(job).outcome)
     assert scene.status(job).failed_saves > asked.failed_saves
-
-
-def test_a_proxy_of_the_first_release_is_asked_for_a_cut_and_not_to_halt(monkeypatch):
-    monkeypatch.setattr(runs, "LEVEL", FIRST_LEVEL)
-    scene = Scene()
-    job, steps = some_way_past_a_checkpoint(scene)
-    scene.users[0].cancel(job)
-    scene.settle()
-    status = scene.status(job)
-    assert (status.state, status.partial, status.reason) == ("cancelled", False, "cancelled by user0")
-    assert steps_in(scene, status.snapshot.root) == scene.gangs[-1].steps >= steps
 
 
 def test_a_failed_job_keeps_its_newest_checkpoint_beside_its_last_files():

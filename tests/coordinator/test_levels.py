@@ -1,11 +1,10 @@
-"""Jobs and pilots of different releases."""
+"""Jobs that an earlier release launched or accepted."""
 
 import pytest
 from msgspec.structs import replace
 
-from tests.simulation import nodes
 from tests.support.scene import Scene
-from towline.coordinator.state import launches, runs, submissions
+from towline.coordinator.state import runs, submissions
 from towline.pilot.node.incarnation import NodeIncarnation
 from towline.pilot.page import NodePage
 from towline.protocol import api
@@ -40,29 +39,6 @@ def test_a_job_keeps_the_level_of_its_first_launch(monkeypatch):
 def test_the_level_is_the_second_word_of_the_page_that_ranks_read(tmp_path):
     NodePage(tmp_path, 7)
     assert memoryview((tmp_path / "node.page").read_bytes()).cast("q")[1] == 7
-
-
-def test_pilots_of_an_older_release_get_no_job(monkeypatch):
-    scene = Scene()
-    with monkeypatch.context() as older:
-        older.setattr(nodes, "LEVEL", FIRST_LEVEL)
-        job = scene.submit()
-        scene.until(lambda: "older release" in scene.ask(api.Explain(id=job)), step_s=0.5)
-        scene.wait(20)
-        assert scene.record(job).run is None
-    scene.settle()
-    assert scene.status(job).state == "completed"
-
-
-def test_pilots_take_no_job_from_an_older_coordinator(monkeypatch):
-    scene = Scene()
-    with monkeypatch.context() as older:
-        older.setattr(launches, "LEVEL", FIRST_LEVEL)
-        job = scene.submit()
-        scene.until(lambda: "newer release" in (scene.status(job).reason or ""), step_s=0.1)
-        assert "started" not in scene.story(job)
-    scene.settle()
-    assert scene.status(job).state == "completed"
 
 
 @pytest.mark.parametrize(("level", "message"), [(FIRST_LEVEL, "cannot be compared"), (1, "the input files")])

@@ -77,22 +77,3 @@ def test_requests_beyond_a_lowered_limit_are_cancelled(limit):
     queued = [PilotNews(id=f"q{nodes}", state="queued", node_count=nodes, age_s=100 / nodes) for nodes in (1, 2)]
     orders = bench.tell(*(events.PilotChanged(site="a", news=news) for news in queued), *waiting(8))
     assert released(orders) == {"q2": limit}
-
-
-@pytest.mark.parametrize("node_limit", [1, 2, 3])
-def test_an_older_releases_pilots_count_against_the_limit_while_their_jobs_run_on(node_limit):
-    bench = Bench(a=site(kind="on_demand", slots_per_node=2, node_limit=node_limit))
-    old = bench.running("a", "old")
-    old.outdated = True
-    orders = bench.tell(old, *found("1", "old"), *waiting(9)) + bench.wait(60, obey)
-    assert len(only(RequestPilot, orders)) == node_limit - 1 and not only(PlaceJob | StopJob | ReleasePilot, orders)
-    assert len(only(PlaceJob, bench.grant(orders))) == 2 * (node_limit - 1)
-    orders = bench.tell(events.JobEnded(job="1"), events.JobVacated(job="1"))
-    assert released(orders) == {"old": "it runs an older release of Towline"} and len(only(RequestPilot, orders)) == 1
-
-
-def test_the_free_slots_of_an_older_releases_pilot_keep_no_job_waiting():
-    bench = Bench(a=site(kind="on_demand", slots_per_node=2, node_limit=2))
-    old = bench.running("a", "old")
-    old.outdated = True
-    assert only(PlaceJob, bench.grant(bench.tell(old, *found("1", "old"), *waiting(1))))

@@ -212,7 +212,7 @@ class Rig:
         incarnation = Incarnation(job, next(self._epochs))
         sites = [self.network.identity.site]
         launch = Launch(incarnation=incarnation, user="ada", spec=spec, nodes=places, input_sites=sites, resume=resume)
-        launch.level = launch.coordinator_level = LEVEL
+        launch.level = LEVEL
         return launch
 
     async def _snapshot(self, stored):

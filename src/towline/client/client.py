@@ -15,7 +15,6 @@ from towline.client.job import Job
 from towline.client.members import Member, expand
 from towline.client.names import find_ids, find_jobs, listed, read_words
 from towline.client.output import Line, Restart
-from towline.client.releases import require_level, with_refused_launch
 from towline.client.session import Session, default_home, find_person
 from towline.host.home import Home
 from towline.host.tasks import batches
@@ -110,8 +109,7 @@ class Client:
         if named := listed(ids):
             return self._call(api.GetJobs(ids=named), list[JobStatus])
         jobs, after = list[JobStatus](), 0
-        # An older coordinator knows no pages, and gives all the jobs each time.
-        while page := [job for job in self._call(api.GetJobs(after=after), list[JobStatus]) if int(job.id) > after]:
+        while page := self._call(api.GetJobs(after=after), list[JobStatus]):
             jobs, after = jobs + page, max(int(job.id) for job in page)
         return jobs
 
@@ -295,9 +293,6 @@ class Client:
             return []
         request = api.Rerun(key=_once(), ids=named, from_checkpoint=from_checkpoint)
         request.max_time_s, request.memory_per_rank_bytes = max_time_s, memory_per_rank_bytes
-        if from_checkpoint or max_time_s or memory_per_rank_bytes:
-            plan = self._call(api.BeginUpload(key=request.key), api.UploadPlan)
-            require_level(plan, ["the options of `rerun`"])
         return self._call(request, list[JobId])
 
     def remove(self, ids: Sequence[JobId], *, by_id: bool = False) -> None:
@@ -316,7 +311,7 @@ class Client:
         return self._call(api.GetStory(id=str(job)), list[StoryLine])
 
     def why(self, job: JobId) -> str:
-        return with_refused_launch(self._call(api.Explain(id=str(job)), str), self.story(job))
+        return self._call(api.Explain(id=str(job)), str)
 
     def usage(self, since: datetime.date | None = None) -> list[api.SlotHours]:
         """Slot-hours by user, project and site, counted from the UTC day `since`."""

@@ -15,7 +15,6 @@ import msgspec
 
 from towline.client.members import Member
 from towline.client.names import find_jobs, read_words
-from towline.client.releases import newer_options, require_level
 from towline.client.session import Session
 from towline.programs.environment import lasting_settings
 from towline.programs.neighbours import oldest_in
@@ -23,7 +22,6 @@ from towline.programs.text_inputs import holds_private_key, text_inputs
 from towline.protocol.api import BeginUpload, Submit, UploadPlan, Withdraw, roots_of
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
-from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.settings import SETTINGS_FILE
 from towline.protocol.software import COPIES, KEYS_PATH
 from towline.protocol.store import Hold
@@ -73,7 +71,6 @@ class Submission:
             specs = await _store(_Discarding(), members, scans, progress, with_bundles=False)
             return await session.leader.call(Submit(key=key, specs=specs, uploaded_to="", repeat=True), list[JobId])
         self._plan = plan = await session.leader.call(BeginUpload(key=key, sites=members[0].spec.sites), UploadPlan)
-        require_level(plan, [option for member in members for option in newer_options(member.spec)])
         session.store.follow_coordinator(plan.stores)
         problems = []
         for site in await session.store.answering_first(plan.sites):
@@ -95,8 +92,6 @@ class Submission:
         if self._plan is None:
             return
         advice = "the job may start all the same: look in `towline status`, and cancel it"
-        if self._plan.level == FIRST_LEVEL:
-            raise Refusal(f"the coordinator is of an older release, so {advice}", "older_release")
         try:
             await self._session.leader.call(Withdraw(key=self._key, once=self._once), list[JobId])
         except ConnectionError as error:

@@ -11,12 +11,11 @@ from towline.doctor.finding import Finding
 from towline.doctor.host import is_here
 from towline.host.home import Home
 from towline.host.services import Service, services
-from towline.net.leader import LeaderConnection, NoneLeads
+from towline.net.leader import LeaderConnection
 from towline.net.network import Network
 from towline.protocol.api import BeginUpload, GetSites, SiteStatus, UploadPlan, Withdraw
 from towline.protocol.base import Endpoint, JobId, Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.site import SaveWork, Saving
 from towline.protocol.store import Hold
 from towline.store.admin import site_usage
@@ -45,12 +44,11 @@ async def check_routes(home: Home, identity: Identity, sites: Sequence[str]) -> 
         try:
             if identity.is_person:
                 plan = await leader.call(BeginUpload(key=key), UploadPlan)
-            else:  # the one thing that an agent can ask with no effect. An earlier release hangs up on it
+            else:  # the one thing that an agent can ask with no effect
                 await leader.call(SaveWork(pilots=[], asked_for=[]), dict[JobId, Saving])
         except (OSError, Refusal) as error:
-            if identity.is_person or isinstance(error, NoneLeads | Refusal):
-                remedy = "run `towline up` at each site; three replicas need all three for their first start"
-                findings.append(Finding("", "leader", "fail", str(error), "" if isinstance(error, Refusal) else remedy))
+            remedy = "run `towline up` at each site; three replicas need all three for their first start"
+            findings.append(Finding("", "leader", "fail", str(error), "" if isinstance(error, Refusal) else remedy))
         # A user's deployment.toml need not list the store servers of today.
         addresses = (plan and plan.stores) or home.deployment.store_addresses
         stores = [Service("store", name, *server) for name in sites for server in enumerate(addresses.get(name, []))]
@@ -58,10 +56,10 @@ async def check_routes(home: Home, identity: Identity, sites: Sequence[str]) -> 
         for name in sites:
             if addresses.get(name):
                 findings.append(await _measure(network, name, plan))
-        if plan and plan.level > FIRST_LEVEL:
+        if plan:
             with contextlib.suppress(OSError, Refusal):
                 await leader.call(Withdraw(key=key, once=key), list[JobId])  # which frees the room of what was sent
-        if plan:  # last, so that a site that has only just started has had time to report
+            # Last, so that a site that has only just started has had time to report.
             findings += _judge_sites(home, await leader.call(GetSites(), list[SiteStatus]), sites)
     return findings
 

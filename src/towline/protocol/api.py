@@ -9,7 +9,6 @@ from typing import Literal
 
 from towline.protocol.base import Digest, JobId, Message, PilotId, Record
 from towline.protocol.jobs import JobSpec, JobState, JobStatus
-from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.site import LimitsCheck, NodeInfo
 
 MAX_JOBS_PER_REQUEST = 5_000  # jobs that one request may create or change, so that one commit can hold them
@@ -25,7 +24,6 @@ class BeginUpload(Message):
 class UploadPlan(Record):
     hold: str  # write under this hold, so that nothing is collected before Submit
     sites: list[str]  # stores, best first; write to any one
-    level: int = FIRST_LEVEL  # of the coordinator's release, stated from 2 on
     stores: dict[str, list[str]] = {}  # the servers' addresses, which may be newer than the caller's file
 
 

@@ -12,4 +12,3 @@ job agree to speak as the release that first launched it did.
 
 FIRST_LEVEL = 0
 LEVEL = 5  # of this release
-PILOT_IS_NEWER = "runs a newer release of Towline than the coordinator"  # why it refuses a launch

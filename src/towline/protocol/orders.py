@@ -49,7 +49,6 @@ class Launch(Message):
     cpu_flags: list[str] = []  # the job's baseline, fixed at its first launch; empty: this node's own
     repeats: int = 0  # how many earlier incarnations started from the same point
     level: int = FIRST_LEVEL  # the job's, fixed at its first launch
-    coordinator_level: int = FIRST_LEVEL
     early: str = ""  # the name of the EarlyLaunch whose work it takes over
     signals: Signal | None = None  # an order of its own could come before the lead is there, or after a short job's end
     placed_at: float = 0.0  # the time that filled templates get, on every node

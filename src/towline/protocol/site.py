@@ -76,8 +76,8 @@ class SiteHello(Message):
     address: str = ""  # at which it listens
     spent_slot_s: float = 0.0  # of the last SiteLease that it has had
     spent_until_at: float = 0.0  # likewise
-    # Since pilots last ran before this agent began: see `host/sightings.py`. None from an earlier release.
-    seen_ago_s: dict[PilotId, float] | None = None
+    # Since pilots last ran before this agent began: see `host/sightings.py`.
+    seen_ago_s: dict[PilotId, float] = {}
 
 
 class Welcome(Record):

@@ -43,7 +43,7 @@ class EventHandlers:
     def _enter_for_site(self, site: Site, event: events.Event) -> None:
         match event:
             case events.PilotChanged():
-                self._pilot_changed(site, event.news, outdated=event.outdated, predates_edit=event.predates_edit)
+                self._pilot_changed(site, event.news, predates_edit=event.predates_edit)
                 if event.charged_slot_s is not None:
                     excess_slot_s = self._state.released.get(event.news.id, 0.0) - event.charged_slot_s
                     site.spent_slot_s -= excess_slot_s
@@ -249,7 +249,7 @@ class EventHandlers:
                 del state.users[job.user.name]
             state.changed = state.has_slots_to_refill = True
 
-    def _pilot_changed(self, site: Site, news: PilotNews, *, outdated: bool, predates_edit: bool) -> None:
+    def _pilot_changed(self, site: Site, news: PilotNews, *, predates_edit: bool) -> None:
         state = self._state
         if news.most_nodes and news.most_nodes < site.config.max_nodes_per_pilot:
             site.narrow_pilots(news.most_nodes)
@@ -269,12 +269,7 @@ class EventHandlers:
         elif news.state == "running" and news.nodes:
             if not pilot.nodes:
                 self._pilot_started(pilot, news, predates_edit)
-                pilot.is_outdated = outdated
-                pilot.retiring |= outdated and was_queued
-                if was_queued and outdated:
-                    self._refused(site, "its pilots run an older release of Towline; upgrade the site")
-                else:
-                    site.refusals, site.retry_at_s = 0, -math.inf
+                site.refusals, site.retry_at_s = 0, -math.inf
                 if was_queued and site.node_limit:
                     self._check_node_limit(pilot)
             if news.ends_in_s is not None:

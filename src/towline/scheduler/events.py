@@ -184,7 +184,6 @@ class PilotChanged(Record):
 
     site: str
     news: PilotNews
-    outdated: bool = False  # it runs an older release: its jobs run on, and it takes no others
     predates_edit: bool = False  # it was requested under other settings, so newer pilots may have more memory
     charged_slot_s: float | None = None  # of a pilot that has ended, which may have been long before this news
 

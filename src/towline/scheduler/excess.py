@@ -55,7 +55,6 @@ def _retire_pilots(state: State, site: Site) -> None:
 
     nodes_left, pilots_left = site.config.node_limit, site.config.max_pilots
     staying = [pilot for pilot in site.running.values() if not pilot.retiring and pilot.deadline_s > state.now_s]
-    staying = [pilot for pilot in staying if pilot.usable_slots]
     for pilot in sorted(staying, key=worth, reverse=True):
         if pilot.node_count > nodes_left:
             pilot.retire_beyond("node_limit")

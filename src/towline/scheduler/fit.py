@@ -142,7 +142,6 @@ class Room:
         for pilot in pilots.values():
             if (
                 pilot.retiring
-                or pilot.is_outdated
                 or pilot in self._avoid
                 or pilot.deadline_s < least_deadline_s
                 or pilot in self._state.silent

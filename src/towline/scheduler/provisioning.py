@@ -95,10 +95,9 @@ class Provisioning:
             self.request(site, 1, sizing.wall_time_s(state, site)).is_probe = True
 
     def release_retired(self, site: Site) -> None:
-        for pilot in [p for p in site.with_room.values() if (p.retiring or p.is_outdated) and not p.gangs]:
+        for pilot in [p for p in site.with_room.values() if p.retiring and not p.gangs]:
             has_notice = pilot.warned and self._state.now_s < pilot.deadline_s  # the wall limit brings a signal too
             why = "it was given notice" if has_notice else "it is near its wall limit"
-            why = "it runs an older release of Towline" if pilot.is_outdated else why
             why = "it fell silent" if pilot in self._state.silent else why
             self._state.release(pilot, f"it would exceed the site's {pilot.exceeds}" if pilot.exceeds else why)
 
@@ -129,7 +128,7 @@ class Provisioning:
     def _idle_to_release(self, site: Site, need: Need) -> list[tuple[Pilot, str]]:
         state = self._state
         idle = sorted((p for p in site.with_room.values() if not p.gangs), key=lambda p: (p.deadline_s, -p.slots))
-        surplus = sum(p.usable_slots for p in site.running.values() if not p.retiring) - site.wanted_slots
+        surplus = sum(p.slots for p in site.running.values() if not p.retiring) - site.wanted_slots
         if idle and not site.on_demand:  # a job that is costly to move does not take its successor early
             dear = [job for job in site.jobs if costs.usual_move_s(job) > state.timing.idle_pilot_s]
             for job in dear:
@@ -176,7 +175,7 @@ class Provisioning:
     def _adjust_queue(self, site: Site, need: Need, leaving: list[Pilot]) -> None:
         config = site.config
         staying = [p for p in site.running.values() if not p.retiring and p not in leaving]
-        held = sum(math.ceil(pilot.node_count * pilot.usable_slots / (pilot.slots or 1)) for pilot in staying)
+        held = sum(pilot.node_count for pilot in staying)
         room = max(site.nodes_to_spare + sum(pilot.node_count for pilot in leaving if not pilot.retiring), 0)
         wanted = math.ceil(site.wanted_slots / config.slots_per_node - 1e-6)
         short = min(max(wanted - held, math.ceil(need.missing_slots / config.slots_per_node), 0), room)

@@ -57,7 +57,6 @@ class Pilot:
     warned: bool = False
     silent_since_s: float = math.inf  # since when one of its proxies has been silent
     retiring: bool = False  # it takes no more jobs
-    is_outdated: bool = False  # of an older release: it takes no more jobs either, but stays for those that it has
     exceeds: str = ""  # the site's limit that has no room for it
     was_used: bool = False
     idle_since_s: float = 0.0
@@ -66,10 +65,6 @@ class Pilot:
     @property
     def charged_slots(self) -> int:
         return self.slots or self.node_count * self.site.config.slots_per_node * (self.launched_s < math.inf)
-
-    @property
-    def usable_slots(self) -> int:
-        return self.slots - self.free_slots * self.is_outdated
 
     def retire_beyond(self, limit: str) -> None:
         self.exceeds, self.retiring = limit, True

@@ -5,7 +5,6 @@ from towline.coordinator.state.early_launches import EarlyLaunches
 from towline.coordinator.state.launches import launch_of, signal_order
 from towline.coordinator.state.records import Job, Run
 from towline.coordinator.state.replication import Replication
-from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.orders import Halt, Launch, Stop, TakeCut, Unpark
 
 
@@ -24,7 +23,7 @@ class Dispatch:
             launch = self._launch(job, run)
             for site in run.sites:
                 context.order(site, launch)
-        if job.halting and run.pilot_level > FIRST_LEVEL:
+        if job.halting:
             return context.order(lead_site, Halt(incarnation=incarnation))
         if len(job.signals) > run.signalled:
             context.order(lead_site, signal_order(job, incarnation))

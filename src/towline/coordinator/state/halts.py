@@ -3,8 +3,7 @@
 - The decision is stored first. From then on the job is never placed again, and uses no retry.
 - Its lead kills the ranks and stores the files and output as they stand. They count like any output, and the same
   commit ends the job. If the program has exited by itself meanwhile, that exit counts instead.
-- A lead of the first release knows no such order, so it is asked for a cut. With no ranks left to ask, a cut that is
-  stored already is given time to count.
+- With no ranks left to ask, a cut that is stored already is given time to count.
 - The wait ends after `patience_s` of trouble in which no data has moved. It never ends for an exit whose output is in
   reach, unless its user removes it. `Outcomes.end` then says what is not saved, and keeps whatever has been stored.
 """
@@ -16,9 +15,7 @@ from towline.coordinator.state.context import Context, Stopwatch
 from towline.coordinator.state.outcomes import Outcomes
 from towline.coordinator.state.records import Halting, Job, Outcome
 from towline.coordinator.state.runs import Runs
-from towline.coordinator.state.saves import Saves
 from towline.protocol.base import JobId
-from towline.protocol.levels import FIRST_LEVEL
 from towline.scheduler import events
 
 MOST_PATIENCES = 10  # for a lead that stores nothing, although nothing is known to be wrong
@@ -33,11 +30,9 @@ class _Wait:
 
 
 class Halts:
-    def __init__(
-        self, context: Context, runs: Runs, checkpoints: Checkpoints, saves: Saves, outcomes: Outcomes
-    ) -> None:
+    def __init__(self, context: Context, runs: Runs, checkpoints: Checkpoints, outcomes: Outcomes) -> None:
         self._context, self._runs, self._checkpoints = context, runs, checkpoints
-        self._saves, self._outcomes = saves, outcomes
+        self._outcomes = outcomes
         self._waits: dict[JobId, _Wait] = {}
 
     def begin(self, job: Job, outcome: Outcome, reason: str) -> None:
@@ -50,9 +45,7 @@ class Halts:
         context.promise(job.id)
         context.narrate(job, "ending", f"{reason}; its work is saved first")
         context.tell(events.JobEnded(job=job.id))
-        if self._is_saved_by_a_cut(job):
-            self._saves.want(job)
-        elif job.holds_slots:
+        if job.holds_slots:
             self._runs.send_soon(job)
 
     def awaits_only_a_copy(self, job: Job) -> bool:
@@ -71,11 +64,7 @@ class Halts:
 
     def advance(self, job: Job) -> None:
         if job.outcome is None and (halting := job.halting):
-            if self._is_saved_by_a_cut(job) and job.wanted_cut:
-                self._saves.pursue(job)
-            elif self._is_saved_by_a_cut(job):
-                self._runs.stop(job, halting.reason)
-            elif not (job.run and job.run.is_live):
+            if not (job.run and job.run.is_live):
                 self._checkpoints.save_newest(job)
             if not self._may_yet_be_saved(job):
                 self._outcomes.end(job, halting.outcome, halting.reason)
@@ -83,9 +72,6 @@ class Halts:
                 self._outcomes.end(job, halting.outcome, halting.reason, unsaved=why)
         if job.outcome:
             self._waits.pop(job.id, None)
-
-    def _is_saved_by_a_cut(self, job: Job) -> bool:
-        return job.run is not None and job.run.is_live and job.run.pilot_level == FIRST_LEVEL
 
     def _may_yet_be_saved(self, job: Job) -> bool:
         """Ranks may run before the report of their start has come. Stopped ones may yet report a cut or an exit."""
@@ -97,14 +83,11 @@ class Halts:
         context, patience_s = self._context, self._context.timing.patience_s
         if job.ending:
             return self._outcomes.overdue(job)
-        awaits_lead = job.run is not None and job.run.is_live
-        if not awaits_lead or (self._is_saved_by_a_cut(job) and self._saves.is_being_copied(job)):
+        if not (job.run and job.run.is_live):
             self._waits.pop(job.id, None)
             return self._checkpoints.stuck_for_long(job)
         wait = self._waits.setdefault(job.id, _Wait(Stopwatch(context), Stopwatch(context)))
         trouble = self._runs.hindrance(job)
-        if self._is_saved_by_a_cut(job):
-            trouble = trouble or self._runs.active[job.id].cut_problem
         if wait.troubled.unbroken(holds=trouble is not None) > patience_s:
             return trouble
         if wait.idle.look(holds=True) > MOST_PATIENCES * patience_s:

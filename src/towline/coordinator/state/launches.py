@@ -6,7 +6,6 @@ from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.tables import Tables
 from towline.protocol.base import Incarnation
-from towline.protocol.levels import LEVEL
 from towline.protocol.orders import Assignment, Launch, Signal
 from towline.scheduler.events import Share
 
@@ -45,6 +44,5 @@ def launch_of(
         input_sites=replication.stored(spec.inputs).sites,
         cpu_flags=job.cpu_flags,
         level=job.level,
-        coordinator_level=LEVEL,
         signals=signal_order(job, incarnation) if job.signals else None,
     )

@@ -100,7 +100,7 @@ class Lifecycle:
         self.outcomes = Outcomes(context, replication, self.runs, self.checkpoints)
         self.dependencies = Dependencies(context, replication, retention, self.outcomes)
         self._saves = Saves(context, self.runs, self.checkpoints)
-        self.halts = Halts(context, self.runs, self.checkpoints, self._saves, self.outcomes)
+        self.halts = Halts(context, self.runs, self.checkpoints, self.outcomes)
         self.controls = Controls(context, self.runs, self._saves, self.halts)
         self.signals = Signals(context, self.runs)
         self.blocked: dict[JobId, str] = {}  # as the scheduler has been told

@@ -10,7 +10,6 @@ from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Pilot
 from towline.protocol.base import Endpoint, PilotId
 from towline.protocol.deployment import SiteConfig
-from towline.protocol.levels import LEVEL
 from towline.protocol.site import PilotNews, ReleasePilot, RequestPilot, SiteHello
 from towline.scheduler.events import PilotChanged
 
@@ -25,8 +24,6 @@ class Pilots:
         self._pilots = context.tables.pilots
         self._ordered_s: dict[PilotId, float] = {}  # the pilots with an order outstanding
         self._missing_s = missing_s  # the pilots that their agent's hello left out
-        # By site. An earlier release's agent may not say if it saw a pilot run, so an older end is taken as dated.
-        self._trusted_until_at: dict[str, float] = {}
         self._settings = {name: _fingerprint(site) for name, site in context.deployment.sites.items()}
         self._silent_sites: set[str] = set()
         self._steps = StepsForward(context)
@@ -48,8 +45,7 @@ class Pilots:
     def note_sightings(self, site: str, hello: SiteHello, *, is_restored: bool) -> None:
         """What the agent knows of the pilots that no leader has seen for a while. Call it before `greet`."""
         context = self._context
-        seen_at = {name: context.unix_s - ago_s for name, ago_s in (hello.seen_ago_s or {}).items()}
-        self._trusted_until_at[site] = context.unix_s - context.timing.lease_s if hello.seen_ago_s is None else 0.0
+        seen_at = {name: context.unix_s - ago_s for name, ago_s in hello.seen_ago_s.items()}
         for news in hello.pilots if is_restored else ():
             if news.state == "running":
                 seen_at[news.id] = max(seen_at.get(news.id, 0.0), hello.spent_until_at)
@@ -161,9 +157,8 @@ class Pilots:
                 self._lose(self._pilots[name], "the site's agent no longer knows it")
 
     def _tell_scheduler(self, site: str, news: PilotNews) -> None:
-        outdated = any(node.level < LEVEL for node in news.nodes)
         predates_edit = self._pilots[news.id].settings not in ("", self._settings[site])
-        self._context.tell(PilotChanged(site=site, news=news, outdated=outdated, predates_edit=predates_edit))
+        self._context.tell(PilotChanged(site=site, news=news, predates_edit=predates_edit))
 
     def _lose(self, pilot: Pilot, why: str) -> None:
         self._end(pilot, msgspec.structs.replace(pilot.news, state="ended", end="lost", age_s=0.0, detail=why))
@@ -218,7 +213,7 @@ class Pilots:
         """The news may be late. An agent that was down knows only when it found the pilot gone."""
         context, lease_s = self._context, self._context.timing.lease_s
         ended_at, seen_at = context.unix_s - news.age_s, context.unseen_pilots.pop(news.id, None)
-        if seen_at is not None and news.end != "expired" and ended_at > self._trusted_until_at.get(pilot.site, 0.0):
+        if seen_at is not None and news.end != "expired":
             if news.seen_ago_s is not None:
                 seen_at = max(seen_at, context.unix_s - news.seen_ago_s + lease_s)
             ended_at = min(ended_at, seen_at)

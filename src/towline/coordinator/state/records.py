@@ -50,7 +50,6 @@ class Run(Record, omit_defaults=True):
     resume: Digest | None = None
     early: str = ""  # the name of the early launch that it takes over
     on_loan: bool = False  # it was placed in slots that were reserved for another job
-    pilot_level: int = FIRST_LEVEL  # the least that its proxies have
     started_at: float | None = None
     end: str = ""  # why it was stopped
     broken: bool = False  # a proxy or an agent said that it could not go on

@@ -11,7 +11,7 @@ MOST_REMEMBERED = 10_000  # a copy lives only until its silent connection is dro
 
 
 class Repeats:
-    """A request with an empty `once`, from an older client, is always new."""
+    """A request with an empty `once` is always new."""
 
     def __init__(self, context: Context) -> None:
         self._tables = tables = context.tables

@@ -15,7 +15,6 @@ from towline.coordinator.state.records import Job, Pin, Upload
 from towline.coordinator.state.replication import Replication
 from towline.protocol.base import Digest, Incarnation, Refusal
 from towline.protocol.jobs import JobSpec, Stored
-from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.store import Hold, Keep
 
 UPLOAD_S = 24 * 3600.0
@@ -78,9 +77,6 @@ class Retention:
     def give_up_idle_uploads(self, site: str) -> bool:
         """For a site that is short of room. A client that was killed never withdraws its upload."""
         context = self._context
-        usages = (each.usage for each in self._replication.storage.values())
-        if any(usage.servers_up and usage.level == FIRST_LEVEL for usage in usages):  # it does not say what is in use
-            return False
         idle = [
             name
             for name, upload in self._tables.uploads.items()

@@ -101,7 +101,7 @@ class Runs:
         resume, job.wanted_cut = job.kept[-1] if job.kept else None, 0
         epoch, step = next_epoch(context.tables, job), job.run.step if job.run else "ranks"
         run = job.run = Run(incarnation=Incarnation(job.id, epoch), nodes=nodes, placed_at=context.unix_s)
-        run.resume, run.pilot_level, run.on_loan = resume.root if resume else None, LEVEL, order.on_loan
+        run.resume, run.on_loan = resume.root if resume else None, order.on_loan
         run.step = step
         run.early = self.early.conclude(job, run)
         status = IncarnationStatus(epoch=job.epoch, sites=run.sites, resumed_from=resume.number if resume else None)

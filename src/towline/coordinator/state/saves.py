@@ -1,7 +1,7 @@
 """Getting a checkpoint that holds all of a job's work up to a request.
 
 The request is noted as the number of a cut. Any cut that was captured after that one was ordered will do, whoever
-orders it. A held job's ranks are left parked by it, and so are those of a job that is ending.
+orders it. A held job's ranks are left parked by it.
 """
 
 from towline.coordinator.state.checkpoints import Checkpoints
@@ -36,9 +36,6 @@ class Saves:
         elif (job.holds_slots or job.candidates) and run.counted_cut < run.asked_cut:
             job.wanted_cut = run.asked_cut  # the cut that it is parked or stopped with
         self._context.save(job)
-
-    def is_being_copied(self, job: Job) -> bool:
-        return bool(self._fitting(job))
 
     def _fitting(self, job: Job) -> list[Candidate]:
         return [candidate for candidate in job.candidates if candidate.answers(job.wanted_cut)]

@@ -17,7 +17,6 @@ from towline.coordinator.state.records import Job, Run
 from towline.coordinator.state.runs import Runs
 from towline.protocol.api import SendSignal
 from towline.protocol.base import JobId, Refusal
-from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.orders import NO_SIGNAL, Signalled
 from towline.scheduler import events
 
@@ -78,7 +77,7 @@ class Signals:
             self._context.narrate(job, "not signalled", f"{signal.Signals(number).name} is not passed on: {why}")
 
     def _has_processes(self, job: Job) -> bool:
-        if job.outcome or job.halting or job.ending or job.run is None or job.run.pilot_level == FIRST_LEVEL:
+        if job.outcome or job.halting or job.ending or job.run is None:
             return False
         if job.run.step != "ranks":
             return False

@@ -23,7 +23,6 @@ from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.job_names import is_given_id
 from towline.protocol.jobs import JobStatus, Program
-from towline.protocol.levels import LEVEL
 
 
 @dataclass
@@ -232,7 +231,7 @@ class UserRequests:
             return not storage[site].reachable, storage[site].usage.full, site not in request.sites
 
         addresses = self.context.deployment.store_addresses
-        return api.UploadPlan(hold=name, sites=sorted(storage, key=rank), level=LEVEL, stores=addresses)
+        return api.UploadPlan(hold=name, sites=sorted(storage, key=rank), stores=addresses)
 
     def _drain(self, who: Identity, request: api.Drain) -> None:
         if who.role != "admin":

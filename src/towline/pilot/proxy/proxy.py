@@ -16,7 +16,6 @@ from towline.pilot.proxy.early_launches import EarlyLaunches, GivenUp
 from towline.pilot.proxy.hosted_launch import HostedLaunch
 from towline.pilot.proxy.uplink import Uplink
 from towline.protocol.base import Incarnation, PilotId, Refusal
-from towline.protocol.levels import LEVEL, PILOT_IS_NEWER
 from towline.protocol.looking import ListFiles, ReadFile
 from towline.protocol.orders import Broken, EarlyLaunch, Gone, Launch, Report, Stop
 from towline.protocol.pilot import Join, NodeOrders, NodeReports, Release, Warned
@@ -125,9 +124,6 @@ class Proxy:
         if incarnation in self._reports:
             return self._uplink.send(NodeReports(reports=list(self._reports[incarnation].values())))
         self._reports[incarnation] = {}
-        if launch.coordinator_level < LEVEL:
-            reason = f"pilot {self._pilot} {PILOT_IS_NEWER}; upgrade that too"
-            return self._report(Broken(incarnation=incarnation, reason=reason, cause="pilot"))
         if (node := self._place_in(launch)) is None:  # a new agent mistook this proxy for the pilot's earlier one
             reason = f"the queue has started pilot {self._pilot} afresh"
             return self._report(Broken(incarnation=incarnation, reason=reason, cause="pilot"))
