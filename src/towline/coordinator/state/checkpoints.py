@@ -119,11 +119,7 @@ class Checkpoints:
             context.narrate(
                 job, "large file", f"its checkpoints leave out {files}, so it can resume only where that is"
             )
-        ordered_cut = report.ordered_cut
-        if ordered_cut is None and context.tables.specs[job.id].restart_marker:
-            ordered_cut = run.stored_cut  # an older lead does not say, but it keeps no capture past an answer
         run.stored_cut, run.stored_root, run.stored_sites = report.cut, report.root, report.sites
-        run.has_saved_step |= report.of_step
         for candidate in list(job.candidates):
             if not candidate.copy_to or self._progress_of(job, candidate).overdue:
                 self._drop(job, candidate, superseded=True)
@@ -141,7 +137,6 @@ class Checkpoints:
             urgency=run.urgency,
             written_bytes=report.written_bytes,
             pause_s=report.pause_s,
-            ordered_cut=ordered_cut,
         )
         job.candidates.append(candidate)
         context.save(job)
@@ -159,7 +154,6 @@ class Checkpoints:
                     size_bytes=report.size_bytes,
                     written_bytes=report.written_bytes,
                     request=request.id,
-                    is_stale=not candidate.answers(candidate.cut),
                 )
             )
             candidate.progress_s = context.scheduler.cut_progress_s(job.id, candidate.cut)
@@ -303,7 +297,7 @@ class Checkpoints:
         job.strikes = job.excuses = job.setbacks = 0
         roomless.note_checkpoint(job, run, candidate.cut)
         run.counted_cut = candidate.cut
-        if candidate.answers(job.wanted_cut):
+        if job.wanted_cut <= candidate.cut:
             job.wanted_cut = 0
         run.counted_at = [*run.counted_at[1 - MAX_HISTORY :], context.unix_s]
         if candidate.cut >= run.troubled_cut:

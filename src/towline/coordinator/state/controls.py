@@ -28,7 +28,7 @@ class Controls:
             self._context.promise(job.id)
             self._context.narrate(job, "held", f"held by {user}")
             is_starting = job.run is not None and job.run.phase == "starting"
-            if not (is_starting and self._context.tables.specs[job.id].restart_marker):  # its first set is far off
+            if not (is_starting and self._context.tables.specs[job.id].checkpoint == "files"):  # no work is lost yet
                 self._saves.want(job)
 
     def release(self, job: Job, user: str) -> None:

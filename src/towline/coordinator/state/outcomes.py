@@ -15,7 +15,7 @@ import signal
 
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.markers import missing_marker
+from towline.coordinator.state.long_steps import outlasts_its_pilots
 from towline.coordinator.state.records import Ending, Job, Outcome, Run
 from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.runs import Runs
@@ -120,7 +120,7 @@ class Outcomes:
         if job.ending and job.ending.failure is not None:
             self._judge_failure(job, run, job.ending, job.ending.failure)
             return None
-        return missing_marker(self._context, job, run)
+        return outlasts_its_pilots(self._context, job, run)
 
     def _judge_failure(self, job: Job, run: Run, ending: Ending, failure: str) -> None:
         retries = self._context.tables.specs[job.id].retries
@@ -236,7 +236,7 @@ class Outcomes:
     def end(self, job: Job, outcome: Outcome, reason: str | None, *, unsaved: str | None = None) -> None:
         """The first outcome stands. `unsaved`: why the wait for its work has been given up.
 
-        Unless it completed, the job keeps its newest checkpoint: the files as they stood may hold half a restart set.
+        Unless it completed, the job keeps its newest checkpoint: the files as they stood may be half written.
         """
         if job.outcome is not None:
             return

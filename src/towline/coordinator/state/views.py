@@ -61,11 +61,8 @@ class Views:
         setbacks = None
         if job.setbacks >= SETBACKS_WORTH_TELLING:
             setbacks = f"it has restarted {job.setbacks} times with no checkpoint between, last because {job.setback}"
-            if marker := self._tables.specs[job.id].restart_marker:
-                setbacks += (
-                    f". A checkpoint needs a file that matches the restart marker {marker} to be written and closed"
-                    " within one pilot's time. If the program keeps it open, use --checkpoint process"
-                )
+            if self._tables.specs[job.id].checkpoint == "files":
+                setbacks += ". With --checkpoint files, a step that is lost runs again from its start"
         if active.run.phase == "starting":
             return "starting", setbacks
         trouble = self._replication.short_of_room.get(job.id) or lifecycle.checkpoints.trouble(job)
