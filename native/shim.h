@@ -6,6 +6,8 @@
 #include <stddef.h>
 #include <stdint.h>
 
+#include "levels.h"
+
 #define EXPORT __attribute__((visibility("default")))
 
 /* The file `node.page` in the run directory, shared by the proxy and all ranks of one incarnation on one
@@ -24,8 +26,8 @@ _Static_assert(offsetof(struct node_page, level) == 8, "pilot/page.py has the sa
 /* False in a process that was not started by a proxy: the libraries then only pass calls through. */
 int shim_active(void);
 int shim_rank(void);
-/* The job's protocol level (protocol/levels.py). The job's other processes may run the C of that release, so use
- * nothing newer between processes. It is 0 for the first release, and where the shim is not active. */
+/* The job's protocol level (protocol/levels.py). The job's other processes may run the C of that release, so test
+ * it against a SINCE_ name before using anything newer. It is 0 where the shim is not active. */
 int shim_level(void);
 /* A path to this incarnation's sockets and shared pages. After a restore it leads to the new incarnation's. */
 const char *shim_run_dir(void);

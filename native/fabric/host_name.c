@@ -15,10 +15,10 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
-/* In a job of level 0 only the MPI library sees the rank's own host name. Other callers see the node's name. */
+/* Below SINCE_HOST_NAMES only the MPI library sees the rank's own host name. Other callers see the node's name. */
 static bool sees_own_name(void *caller) {
     Dl_info library;
-    return shim_level() >= 1 || (dladdr(caller, &library) && strstr(library.dli_fname, "/libmpi.so"));
+    return shim_level() >= SINCE_HOST_NAMES || (dladdr(caller, &library) && strstr(library.dli_fname, "/libmpi.so"));
 }
 
 static void rename_host(struct utsname *system) {
@@ -30,7 +30,7 @@ static void rename_host(struct utsname *system) {
 
 EXPORT int uname(struct utsname *system) {
     if (NEXT(uname)(system)) return -1;
-    if (shim_level() >= 1) rename_host(system);
+    if (shim_level() >= SINCE_HOST_NAMES) rename_host(system);
     return 0;
 }
 
@@ -60,7 +60,7 @@ static long open_name_as_file(int flags) {
 }
 
 bool host_name_call(long number, const long *arguments, long *result) {
-    if ((number != SYS_uname && number != SYS_openat) || shim_level() < 1) return false;
+    if ((number != SYS_uname && number != SYS_openat) || shim_level() < SINCE_HOST_NAMES) return false;
     if (number == SYS_uname) {
         *result = SYS(uname, arguments[0]);
         if (!*result) rename_host((struct utsname *)arguments[0]);
@@ -82,8 +82,8 @@ static const char *where_is(const char *name, char address[ADDRESS_BYTES]) {
     char path[128];
     unsigned rank, spawned;
     int end = 0;
-    if (!name || shim_level() < 1 || sscanf(name, "rank-%9u%n-%9u%n", &rank, &end, &spawned, &end) < 1 || name[end])
-        return name;
+    if (!name || shim_level() < SINCE_HOST_NAMES) return name;
+    if (sscanf(name, "rank-%9u%n-%9u%n", &rank, &end, &spawned, &end) < 1 || name[end]) return name;
     snprintf(path, sizeof path, "%s/addresses", shim_run_dir());
     shim_enter();
     long fd = SYS(open, path, O_RDONLY | O_CLOEXEC);

@@ -121,7 +121,7 @@ long run(struct call *call, long (*handler)(struct call *)) {
         shim_enter();
         call->thread = 0; /* a restore changes it */
         long result = handler(call);
-        if (result == -ENOSPC && call->held[0] && !call->is_disk_full && shim_level() >= 2)
+        if (result == -ENOSPC && call->held[0] && !call->is_disk_full && shim_level() >= SINCE_ROOM_REQUESTS)
             result = need(call, (struct request){NO_ROOM, .detail = call->number == SYS_fallocate});
         release(call);
         if (call->ring && send_to_proxy(&(struct request){RING}, 0, 0)) file_table->doorbell = DOORBELL_ALWAYS;

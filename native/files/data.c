@@ -277,7 +277,7 @@ long on_sync(struct call *call) {
 }
 
 long report_closed(struct call *call) {
-    int may_flush = !call->needs_no_flush && shim_level() >= 4;
+    int may_flush = !call->needs_no_flush && shim_level() >= SINCE_FLUSH_AT_CLOSE;
     struct request request = {CLOSED, call->closed_id, may_flush, .detail = shim_rank()};
     long verdict = consent(call, request, file_table->epoch);
     if (verdict != -EAGAIN) return verdict == ASK ? ASK : call->result;

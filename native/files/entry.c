@@ -177,9 +177,9 @@ static long report_failing(struct call *call) { return consent(call, (struct req
 static long before_exit(int status) {
     struct stat threads;
     shim_before_exit();
-    if (!file_table->watching || shim_level() < 2 || !has_own_memory()) return PASS;
+    if (!file_table->watching || shim_level() < SINCE_REPORTS_AT_EXIT || !has_own_memory()) return PASS;
     if (!SYS(stat, "/proc/self/task", &threads) && threads.st_nlink == 3) close_before_exit();
-    if (status & 0xff && shim_level() >= 4) run(&(struct call){0}, report_failing);
+    if (status & 0xff) run(&(struct call){0}, report_failing);
     return PASS;
 }
 

@@ -5,7 +5,8 @@
 long identify(struct call *call, int at, const char *path, const struct stat *status, struct entry **found) {
     int is_link = S_ISLNK(status->st_mode);
     *found = 0;
-    if (shim_level() < 2 || !(is_link || S_ISREG(status->st_mode) || S_ISDIR(status->st_mode))) return 0;
+    if (shim_level() < SINCE_OUTSIDE_IDENTITIES) return 0;
+    if (!(is_link || S_ISREG(status->st_mode) || S_ISDIR(status->st_mode))) return 0;
     struct entry *entry = file_table_find(file_table, status->st_dev, status->st_ino);
     if (entry && !(entry->flags & OUTSIDE)) return AGAIN; /* the job has made it just now */
     if (entry && entry->id) *found = entry;

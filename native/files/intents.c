@@ -25,7 +25,7 @@ void intend_naming(struct record what, const char *first, const char *second) {
 
 long hold_names(struct call *call) {
     hold(call, &file_table->names);
-    return file_table->names.torn && shim_level() >= 2 ? need(call, (struct request){MEND}) : 0;
+    return file_table->names.torn && shim_level() >= SINCE_MENDED_NAMES ? need(call, (struct request){MEND}) : 0;
 }
 
 static long await_mending(struct call *call) {
@@ -34,5 +34,5 @@ static long await_mending(struct call *call) {
 
 /* The parent may now tell another rank that the child's work is there. */
 EXPORT void files_on_child_end(void) {
-    if (file_table && shim_level() >= 2) run(&(struct call){0}, await_mending);
+    if (file_table && shim_level() >= SINCE_MENDED_NAMES) run(&(struct call){0}, await_mending);
 }

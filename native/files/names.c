@@ -61,7 +61,7 @@ static uint64_t id_for(struct place *place) {
     if (file_table->token == EXCLUSIVE_TOKEN) return fresh_id();
     uint64_t seed = hash_name(file_table->token_grants, "") ^ place->parent->id;
     /* The first release did not mix the seed, so "a" and "b" in directories with neighbouring ids got the same id. */
-    if (shim_level() > 0) seed = hash_name(seed, "");
+    if (shim_level() >= SINCE_MIXED_FILE_IDS) seed = hash_name(seed, "");
     return hash_name(seed, place->name) >> 1;
 }
 
@@ -70,7 +70,8 @@ static long create(struct call *call, struct place *place, uint64_t id, const ch
     if (file_table->files >= MAX_FILES)
         return need(call, (struct request){UNSUPPORTED, place->parent->id, .detail = TOO_MANY_FILES});
     uint64_t descriptors = descriptor_changes();
-    int afresh = call->number == SYS_openat && call->arg[2] & (O_TRUNC | O_EXCL) && shim_level() >= 2 ? AFRESH : 0;
+    int is_afresh = call->number == SYS_openat && call->arg[2] & (O_TRUNC | O_EXCL);
+    int afresh = is_afresh && shim_level() >= SINCE_AFRESH_CREATIONS ? AFRESH : 0;
     intend_naming((struct record){CREATED, .id = id, .a = place->parent->id, .b = afresh}, place->name, "");
     long result = perform(call);
     if (result < 0) return result;
@@ -101,8 +102,8 @@ static long open_nameless(struct call *call) {
     char path[32];
     struct place place;
     struct stat *folder = &place.status;
-    if (shim_level() >= 2 && !call->result && !SYS(newfstatat, call->arg[0], call->arg[1], folder, 0) &&
-        !entry_of(folder)) {
+    if (shim_level() >= SINCE_CHECKED_OUTSIDE_WRITES && !call->result &&
+        !SYS(newfstatat, call->arg[0], call->arg[1], folder, 0) && !entry_of(folder)) {
         struct request request = {WRITE_OUTSIDE, .detail = OUTSIDE_NAMELESS};
         long refusal = consent_for_path(call, request, call->arg[0], (char *)call->arg[1]);
         if (refusal) return refusal;
@@ -244,7 +245,8 @@ __attribute__((noinline)) static long not_found(struct call *call, int at, const
     char parent[PATH_MAX + 1];
     struct stat status;
     const char *rest = path + strnlen(path, PATH_MAX - 1);
-    if (shim_level() < 2 || !*path || !SYS(newfstatat, at, path, &status, AT_SYMLINK_NOFOLLOW)) return -ENOENT;
+    if (shim_level() < SINCE_LOGGED_MISSES) return -ENOENT;
+    if (!*path || !SYS(newfstatat, at, path, &status, AT_SYMLINK_NOFOLLOW)) return -ENOENT;
     for (long error = -ENOENT; error; error = SYS(newfstatat, at, parent, &status, 0)) {
         if (rest == path) return -ENOENT;
         for (rest--; rest > path && rest[-1] != '/';) rest--;
@@ -303,7 +305,7 @@ static long report_removed(struct call *call) {
 /* The program may count on the room of a large file that it has removed or replaced. */
 long run_removal(struct call *call, long (*handler)(struct call *)) {
     long result = run(call, handler);
-    if (call->removed_bytes >= MUCH_BYTES && shim_level() >= 2) run(call, report_removed);
+    if (call->removed_bytes >= MUCH_BYTES && shim_level() >= SINCE_ROOM_REQUESTS) run(call, report_removed);
     return result;
 }
 
@@ -325,6 +327,6 @@ long on_execute(struct call *call) {
     if (SYS(newfstatat, at, path, &status, AT_EMPTY_PATH)) return PASS;
     for (char **env = (char **)call->arg[relative + 2]; env && *env; env++)
         preloaded |= !strncmp(*env, "LD_PRELOAD=", 11) && strstr(*env, "libtowline-files.so");
-    if (preloaded && shim_level() >= 1 && needs_nothing(at, path, &status)) return PASS;
+    if (preloaded && shim_level() >= SINCE_UNASKED_EXECUTION && needs_nothing(at, path, &status)) return PASS;
     return consent_for_path(call, (struct request){EXECUTE, .detail = preloaded}, at, path) ?: PASS;
 }

@@ -52,7 +52,8 @@ static long report_not_found(struct call *call) {
 }
 
 void note_not_found(const char *path) {
-    if (file_table->alone || shim_level() < 2 || strncmp(path, "/dev/shm/", strlen("/dev/shm/"))) return;
+    if (file_table->alone || shim_level() < SINCE_SHM_ACROSS_NODES) return;
+    if (strncmp(path, "/dev/shm/", strlen("/dev/shm/"))) return;
     run(&(struct call){0, {(long)path}}, report_not_found);
 }
 
@@ -70,7 +71,7 @@ int is_unlisted(const char *name) {
  * `sought` is the inode of the stand-in that the call names, or 0. */
 long open_elsewhere(struct call *call, const struct stat *directory, int64_t sought) {
     struct stat memory;
-    if (file_table->alone || shim_level() < 3 || SYS(stat, "/dev/shm", &memory)) return PASS;
+    if (file_table->alone || shim_level() < SINCE_SHM_ACROSS_NODES || SYS(stat, "/dev/shm", &memory)) return PASS;
     if (memory.st_dev != directory->st_dev || memory.st_ino != directory->st_ino) return PASS;
     if (call->number != SYS_unlinkat &&
         consent_for_path(call, (struct request){NOT_IN_MEMORY, .to = -sought}, AT_FDCWD, "/dev/shm") == ASK)
@@ -95,7 +96,7 @@ long try_elsewhere(struct call *call) {
     long fd = open_elsewhere(call, &directory, status.st_ino);
     if (fd < 0) return fd == ASK ? ASK : -ENOENT;
     SYS(close, fd);
-    struct request request = {shim_level() >= 4 ? REMOVE_ELSEWHERE : NOT_IN_MEMORY, .detail = OUTSIDE_NAME};
+    struct request request = {REMOVE_ELSEWHERE, .detail = OUTSIDE_NAME};
     long verdict = call->number == SYS_unlinkat ? consent_for_path(call, request, at, path) : 0;
     if (verdict) return verdict;
     a[has_at] = (long)stand_in;

@@ -11,10 +11,10 @@ static int64_t sectors_of(int64_t bytes) {
 
 /* The node's disk has only the content that was needed here, and tools would skip the rest as a hole. */
 static long count_blocks(struct call *call, struct entry *entry, struct stat *status) {
-    if (S_ISDIR(status->st_mode) && shim_level() >= 2) status->st_size = PAGE_BYTES;
-    if (S_ISLNK(status->st_mode) || !(entry->flags & STALE || shim_level() >= 2)) return 0;
+    if (S_ISDIR(status->st_mode) && shim_level() >= SINCE_TRUE_BLOCK_COUNTS) status->st_size = PAGE_BYTES;
+    if (S_ISLNK(status->st_mode) || !(entry->flags & STALE || shim_level() >= SINCE_TRUE_BLOCK_COUNTS)) return 0;
     status->st_blocks = sectors_of(status->st_size);
-    if (shim_level() < 2 || !shown_attributes(entry).may_have_holes) return 0;
+    if (shim_level() < SINCE_TRUE_BLOCK_COUNTS || !shown_attributes(entry).may_have_holes) return 0;
     long verdict = consent(call, (struct request){COUNT_BLOCKS, entry->id}, call->answer);
     if (!verdict) status->st_blocks = sectors_of(call->answer - 1);
     return verdict == ASK ? ASK : 0;

@@ -76,7 +76,8 @@ static long on_write(struct call *call) {
 /* A write that has filled the disk goes on, since the proxy may be able to free some room. */
 __attribute__((noinline)) static long write_rest(struct call *call, long written) {
     struct rlimit largest;
-    if (shim_level() < 2 || SYS(getrlimit, RLIMIT_FSIZE, &largest) || largest.rlim_cur != RLIM_INFINITY) return written;
+    if (shim_level() < SINCE_ROOM_REQUESTS) return written;
+    if (SYS(getrlimit, RLIMIT_FSIZE, &largest) || largest.rlim_cur != RLIM_INFINITY) return written;
     for (long last = written; call->is_short; written += last) {
         call->is_short = 0;
         call->arg[1] += last;

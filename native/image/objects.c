@@ -42,7 +42,7 @@ EXPORT int shmget(key_t key, size_t size, int flags) { return NOTED("shm", NEXT(
 /* The id may have come from an inline system call, or from outside. A job of an earlier release is not refused late. */
 int in_use(const char *kind, int id) {
     static TLS int last_id, last_kind;
-    if (shim_level() < 2 || (id == last_id && kind[1] == last_kind)) return id;
+    if (shim_level() < SINCE_CHECKED_IPC_IDS || (id == last_id && kind[1] == last_kind)) return id;
     last_id = id;
     last_kind = kind[1];
     return NOTED(kind, last_id);

@@ -30,7 +30,7 @@ static long prefix_bytes(const char *path, long length, const char *directory) {
 
 long shim_copies_prefix(const char *path, long length) {
     const char *names[] = {real_copies, STABLE_COPIES, "/dev/fd/1023/root-bundle" COPIES};
-    for (int i = 0; *real_copies && shim_level() >= 1 && i < 3; i++) {
+    for (int i = 0; *real_copies && shim_level() >= SINCE_SUBMITTERS_PATHS && i < 3; i++) {
         long bytes = prefix_bytes(path, length, names[i]);
         if (bytes) return bytes + prefix_bytes(path + bytes, length - bytes, UNLISTED);
     }

@@ -11,7 +11,7 @@ from tests.fabric.against_stock import lines_of, lines_through_moves
 from tests.support.memory_store import MemoryStore
 from tests.support.mesh import Mesh, spec_of, until
 from towline.pilot.fabric import placement
-from towline.protocol.levels import LEVEL
+from towline.protocol.levels import LEVEL, Since
 
 NATIVE = Path(__file__).parents[2] / "native"
 MPICHS_OWN = {"MPIR_CVAR_BARRIER_INTRA_ALGORITHM": "auto"}
@@ -137,8 +137,8 @@ async def test_a_communicator_that_only_reduces_learns_of_a_move_once_all_have_c
     assert 20 < calls[3] < 70  # straight to the root, as on one node, until the last rank's calls have ended
 
 
-@pytest.mark.parametrize("level", [2, LEVEL])
-async def test_alltoallv_uses_bundles_only_at_level_2_and_while_they_save_messages(tmp_path, level):
+@pytest.mark.parametrize("level", [Since.OWN_COLLECTIVES, LEVEL])
+async def test_alltoallv_uses_bundles_only_in_an_older_job_and_while_they_save_messages(tmp_path, level):
     script = """if 1:
         import sys, numpy
         from mpi4py import MPI
@@ -149,7 +149,7 @@ async def test_alltoallv_uses_bundles_only_at_level_2_and_while_they_save_messag
     """
     direct, bundled = (290 * 800, 300 * 900), (0, 1000)
     for partners, total, (least_bytes, most_bytes) in (
-        ("all", 400, bundled if level == 2 else direct),
+        ("all", 400, bundled if level < Since.DIRECT_VARIED_COLLECTIVES else direct),
         ("one", 100, direct),
     ):
         spec = spec_of(4, sys.executable, "-c", script, partners)

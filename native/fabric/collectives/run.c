@@ -9,7 +9,7 @@ enum { NUMBER_BITS = 24, ORDINAL_BITS = 20 }; /* of a parcel's tag, below the co
 union note {
     struct {
         uint8_t operand_mode, sender_mode;
-        bool modes_differ, bundles_pay : 1, was_truncated : 1; /* the last only from level 2 */
+        bool modes_differ, bundles_pay : 1, was_truncated : 1; /* the last with SINCE_TRUNCATION_NOTES */
         int32_t generation;
     };
     uint64_t word;
@@ -80,7 +80,7 @@ static void send_step(struct run *run, const struct step *step) {
     note.modes_differ = run->modes_differ;
     note.generation = run->heard_generation;
     note.bundles_pay = run->bundles_pay;
-    note.was_truncated = run->too_long && !is_varied(run->call.collective) && shim_level() >= 2;
+    note.was_truncated = run->too_long && !is_varied(run->call.collective) && shim_level() >= SINCE_TRUNCATION_NOTES;
     struct parcel parcel = parcel_of(run, run->next_step);
     parcel.size -= run->missing_bytes;
     if (step->bundles.count) parcel.size = bundle_select(bundles_of(run, step), step->rank, parcel.buffer, parcel.size);
@@ -211,7 +211,7 @@ static bool start_steps(struct run *run) {
     run->call.avoids_bundles = run->call.collective == ALLTOALLV && c->unbundled_calls;
     c->unbundled_calls -= run->call.avoids_bundles;
     /* In the libraries, a rank of these waits only for those that it trades with, and not for a relay. */
-    if (is_varied(run->call.collective) && shim_level() >= (run->call.collective == ALLTOALLV ? 3 : 2))
+    if (is_varied(run->call.collective) && shim_level() >= SINCE_DIRECT_VARIED_COLLECTIVES)
         run->call.avoids_bundles = true;
     run->plan = plan_acquire(c, &run->call);
     const struct plan *plan = &run->plan->plan;

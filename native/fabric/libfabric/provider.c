@@ -113,7 +113,7 @@ struct fid_fabric *provider_fabric(void) {
 int describe_provider(uint32_t version, uint64_t wanted, struct fi_info **out) {
     uint64_t caps =
         FI_MSG | FI_TAGGED | FI_SEND | FI_RECV | FI_MULTI_RECV | FI_DIRECTED_RECV | FI_LOCAL_COMM | FI_REMOTE_COMM;
-    bool has_rma = shim_level() >= 1;
+    bool has_rma = shim_level() >= SINCE_REMOTE_ACCESS;
     if (has_rma) caps |= FI_RMA | FI_READ | FI_WRITE | FI_REMOTE_READ | FI_REMOTE_WRITE;
     if (wanted & ~caps) return -FI_ENODATA;
     *out = PADDED(

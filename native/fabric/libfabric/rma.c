@@ -58,7 +58,7 @@ static const struct fid REGION_FID = FID(MR, close_region);
 
 static int register_region(fid_t domain, const void *start, size_t size, uint64_t access, uint64_t offset,
                            uint64_t wished_key, uint64_t flags, struct fid_mr **out, void *context) {
-    if (!shim_level()) return -FI_ENOSYS;
+    if (shim_level() < SINCE_REMOTE_ACCESS) return -FI_ENOSYS;
     fabric_enter();
     *out = pool_alloc(sizeof **out);
     **out = (struct fid_mr){REGION_FID, .key = region_open((void *)start, size)};

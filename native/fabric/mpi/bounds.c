@@ -18,7 +18,7 @@ int PMPI_Allgather(ARGS(long));
 
 static int note_window(handle window, handle comm, struct part own) {
     int ranks;
-    if (shim_level() < 2) return 0;
+    if (shim_level() < SINCE_WINDOW_BOUNDS) return 0;
     LIBRARY(MPI_Comm_size, comm, &ranks);
     struct window *noted = allocate(sizeof *noted + ranks * sizeof own);
     *noted = (struct window){{window}, ranks};

@@ -1,5 +1,5 @@
 /* The size of each rank's part of a window, for the accesses that neither the library nor the transport checks. Nothing
- * is known of a dynamic window, or in a job below level 2. */
+ * is known of a dynamic window, or in a job below SINCE_WINDOW_BOUNDS. */
 #ifndef TOWLINE_FABRIC_MPI_BOUNDS_H
 #define TOWLINE_FABRIC_MPI_BOUNDS_H
 #include "library.h"

@@ -104,10 +104,10 @@ static int close_world(void) {
     return 0;
 }
 
-/* A profiler's MPI_Init calls PMPI_Init, so this may run twice. At level 0 the ranks then meet twice. */
+/* A profiler's MPI_Init calls PMPI_Init, so this may run twice. */
 static void open_world(void) {
     enum { MPI_THREAD_MULTIPLE = 3 };
-    if (world_is_open && shim_level() >= 1) return;
+    if (world_is_open && shim_level() >= SINCE_ONE_MEETING_AT_START) return;
     if (!transport_was_opened()) die(STARTED_WITHOUT_PROVIDER);
     int level;
     LIBRARY(MPI_Query_thread, &level);
@@ -163,14 +163,14 @@ static void with_transport(void (*function)(void)) {
 }
 
 /* The library closes the world, after the program's delete callbacks, which may still talk to ranks that are not yet
- * here. Below level 2 another rank may run older C, which closes it first.
+ * here. Below SINCE_LATE_CLOSING another rank may run older C, which closes it first.
  *
  * Open MPI skips that callback if one of the program's fails, and MPICH calls none while a session is open. The ranks
  * then meet without the library. */
 EXPORT int PMPI_Finalize(void) {
     free_what_is_due();
     if (world_is_open) before_finalize();
-    if (shim_level() < 2) close_world();
+    if (shim_level() < SINCE_LATE_CLOSING) close_world();
     bool holds_transport = world_is_open;
     if (holds_transport) with_transport(transport_open);
     int error = WHILE_BLOCKING(WHILE_FREEING(EXCUSING_LEAKS(LIBRARY(MPI_Finalize))));
@@ -181,6 +181,6 @@ EXPORT int PMPI_Finalize(void) {
 
 EXPORT int MPI_Finalize(void) {
     int (*target)(void) = profilers_function("MPI_Finalize") ?: PMPI_Finalize;
-    if (shim_level() < 2) close_world();
+    if (shim_level() < SINCE_LATE_CLOSING) close_world();
     return target();
 }

@@ -10,7 +10,7 @@
 #include <unistd.h>
 
 enum { MPI_UNDEFINED = -32766, LONGEST_NAME = 256 };
-/* A parcel's tag has room for 20 bits of a context. From level 2, the highest marks the calls that do not block. As in
+/* A parcel's tag has room for 20 bits of a context. The highest marks the calls that do not block. As in
  * the libraries, those then never match the blocking ones. One more context is for the barrier in MPI_Finalize. */
 enum { CONTEXTS = 1 << 20, IMMEDIATE_CONTEXT = CONTEXTS / 2, CLOSING_CONTEXT = IMMEDIATE_CONTEXT - 1 };
 #define FREED_NAME "(freed)"
@@ -82,7 +82,7 @@ static struct communicator *describe(handle comm) {
     int *world_ranks = is_inter || ranks == 1 ? NULL : world_ranks_of(comm, ranks);
     if (!world_ranks) return NULL;
     uint64_t context = context_in(matched_word_of(comm, !me));
-    bool fits = context < (shim_level() < 2 ? CONTEXTS : CLOSING_CONTEXT);
+    bool fits = context < (shim_level() < SINCE_IMMEDIATE_CONTEXTS ? CONTEXTS : CLOSING_CONTEXT);
     struct communicator *state = fits ? new_state(ranks, me, world_ranks, context) : NULL;
     free(world_ranks);
     return state;
@@ -159,7 +159,7 @@ struct communicator *state_of(struct known *known, bool blocks) {
     known->is_described = true;
     if (blocks || !known->blocking) return known->blocking;
     const struct communicator *like = known->blocking;
-    if (shim_level() < 2) known->immediate = known->blocking;
+    if (shim_level() < SINCE_IMMEDIATE_CONTEXTS) known->immediate = known->blocking;
     uint32_t context = like->context | IMMEDIATE_CONTEXT;
     if (!known->immediate) known->immediate = new_state(like->layout.ranks, like->layout.me, like->peers, context);
     known->immediate->modes_differ = known->blocking->modes_differ;
@@ -219,11 +219,11 @@ static void end_freeing(struct known *known) {
 /* The library must not give the context out again while a request of ours is left. So MPICH frees the communicator
  * only afterwards, and Open MPI, whose callbacks must run now, gets a request of its own on it.
  *
- * Below level 2 a rank may run older C, which numbers its calls from 0 again once the attribute has gone. */
+ * Below SINCE_LATE_CLOSING a rank may run older C, which numbers its calls from 0 again once the attribute has gone. */
 static int free_with(int (*function)(), handle *comm, bool waits) {
     struct known *known = comm && *comm != MPI_COMM_SELF ? known_of(*comm) : NULL;
-    if (known && (waits || shim_level() < 2)) finish_calls_on(known->immediate);
-    bool is_kept = known && known != &world && !known->is_freed && shim_level() >= 2;
+    if (known && (waits || shim_level() < SINCE_LATE_CLOSING)) finish_calls_on(known->immediate);
+    bool is_kept = known && known != &world && !known->is_freed && shim_level() >= SINCE_LATE_CLOSING;
     bool is_in_use = is_kept && !waits && known->requests > 1;
     if (is_in_use && CALLBACKS_AWAIT_REQUESTS) {
         *comm = MPI_COMM_NULL;
@@ -291,7 +291,7 @@ void collectives_start(void) {
     fabric_leave();
     int ranks;
     LIBRARY(MPI_Comm_size, MPI_COMM_WORLD, &ranks);
-    int *all = shim_level() >= 2 && ranks > 1 ? world_ranks_of(MPI_COMM_WORLD, ranks) : NULL;
+    int *all = shim_level() >= SINCE_LATE_CLOSING && ranks > 1 ? world_ranks_of(MPI_COMM_WORLD, ranks) : NULL;
     if (all) closing = new_state(ranks, own_id(), all, CLOSING_CONTEXT);
     free(all);
     if (highest.keeps_librarys) return;
@@ -312,7 +312,7 @@ bool collectives_meet_last(bool library_runs) {
 void collectives_end(bool library_runs) {
     if (!is_started) return;
     is_started = false;
-    if (shim_level() >= 2) abandon_requests(); /* otherwise the delete callbacks are yet to come */
+    if (shim_level() >= SINCE_LATE_CLOSING) abandon_requests(); /* otherwise the delete callbacks are yet to come */
     if (library_runs) LIBRARY(MPI_Comm_free, &quiet_self);
 }
 

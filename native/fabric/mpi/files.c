@@ -45,8 +45,8 @@ static const char *name_for_reading(const char *name, char link[PATH_MAX]) {
 
 static int open_file(handle comm, const char *name, int mode, handle info, void *file) {
     char link[PATH_MAX];
-    if (name && (mode & (MPI_MODE_RDONLY | MPI_MODE_DELETE_ON_CLOSE)) == MPI_MODE_RDONLY && shim_level() >= 2)
-        name = name_for_reading(name, link);
+    bool only_reads = (mode & (MPI_MODE_RDONLY | MPI_MODE_DELETE_ON_CLOSE)) == MPI_MODE_RDONLY;
+    if (name && only_reads && shim_level() >= SINCE_LINKS_FOR_MPI_READS) name = name_for_reading(name, link);
     return LIBRARY(MPI_File_open, comm, name, mode, info, file);
 }
 

@@ -6,7 +6,7 @@
 void after_start(void) { slab_is_done(); }
 
 void prepare_world(void) {
-    if (shim_level() >= 1) make_idup_nonblocking();
+    if (shim_level() >= SINCE_NONBLOCKING_IDUP) make_idup_nonblocking();
     on_spinning = poll_if_mpich_spins;
 }
 

@@ -13,7 +13,7 @@
 #include <rdma/fi_errno.h>
 #include <string.h>
 
-/* The kind of a frame, and of the op that the frame belongs to. A job of level 0 knows only those up to STAMP. */
+/* The kind of a frame, and of the op that the frame belongs to. The first release knows those up to STAMP. */
 enum kind {
     EAGER,
     UNTAGGED,

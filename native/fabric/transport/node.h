@@ -59,7 +59,7 @@ struct mailbox {
     OWN_LINE uint64_t phase;
     uint64_t exchanges, waited_ns;
     uint64_t plane; /* the router plane that reads this rank's TO_ROUTER ring */
-    int64_t pid; /* the kernel's process id. This field and the next are padding in a job of level 0 */
+    int64_t pid; /* the kernel's process id. This field and the next are padding to the first release */
     uint64_t highest_calls[CALL_COUNTERS]; /* see `generation_for_call`. At a restore, the highest of all ranks' */
     struct ring {
         OWN_LINE _Atomic uint64_t reserved;

@@ -34,7 +34,7 @@ void parcels_reset(void) {
         shim_exclude(parcel_file, 0);
         SYS(munmap, parcel_file, parcel_file_bytes);
     }
-    bool is_rank = self_id < FIRST_SPAWNED_ID && shim_level() >= 1;
+    bool is_rank = self_id < FIRST_SPAWNED_ID && shim_level() >= SINCE_OWN_COLLECTIVES;
     parcel_file = is_rank ? map_run_file(run_path("fabric.parcels", -1, -1), &parcel_file_bytes) : NULL;
     if (is_rank) {
         own->pid = SYS(getpid);

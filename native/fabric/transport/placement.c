@@ -17,7 +17,8 @@ static bool is_sound_placement(const struct placement *placement, size_t size) {
 
 void placement_load(void) {
     size_t size;
-    void *file = shim_level() >= 1 ? map_run_file(run_path("fabric.placement", -1, -1), &size) : NULL;
+    if (shim_level() < SINCE_OWN_COLLECTIVES) return;
+    void *file = map_run_file(run_path("fabric.placement", -1, -1), &size);
     if (!file) return;
     if (!is_sound_placement(file, size)) die("the file fabric.placement is damaged");
     struct history *entry = pool_alloc(sizeof *entry);

@@ -1,5 +1,5 @@
 /* The file `fabric.placement`: where each rank is in this incarnation, and what the proxy has chosen for collectives
- * and sockets. Mirrored in pilot/fabric/placement.py. A job of level 0 has none. */
+ * and sockets. Mirrored in pilot/fabric/placement.py. A job below SINCE_OWN_COLLECTIVES has none. */
 #ifndef TOWLINE_FABRIC_PLACEMENT_H
 #define TOWLINE_FABRIC_PLACEMENT_H
 #include "fabric/fabric.h"

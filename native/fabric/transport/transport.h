@@ -51,7 +51,7 @@ size_t messages_copied(void);
 struct op *completion_peek(void);
 void completion_drop(void);
 
-/* accesses.c. Only in a job of level 1 or more. An access is carried out when its target next polls. */
+/* accesses.c. Only from SINCE_REMOTE_ACCESS on. An access is carried out when its target next polls. */
 /* Returns the key with which peers may read and write this memory. */
 uint64_t region_open(void *start, size_t size);
 void region_close(uint64_t key);
@@ -70,7 +70,7 @@ void start_standing_by(void);
 extern void (*on_standby_poll)(void);
 
 /* parcels.c. A parcel is a message between two ranks that the MPI library never sees. No two that are under way between
- * a pair may have the same tag. Only in a job of level 1 or more. */
+ * a pair may have the same tag. Only from SINCE_OWN_COLLECTIVES on. */
 enum { SMALL_PARCEL_BYTES = 2000 };
 
 struct receipt {

@@ -1,14 +1,63 @@
-"""Protocol levels: what lets a job, and a deployment, outlive an upgrade.
+"""Protocol levels, which let a job outlive an upgrade.
 
 A restored process keeps the C that it was started with, while each new child loads today's. So the processes of one
-job agree to speak as the release that first launched it did.
+job behave as they did under the release that first launched it. That also keeps a running job from meeting a new
+refusal half way through.
 
-- A job's level is fixed at its first launch, and stored. A job that has none was launched by the first release.
-- The proxy's parts read it as `Launch.level`, and a rank's C as `shim_level()`. Neither uses, between processes or
-  between a process and its proxy, anything that came with a higher level.
-- Each proxy states its release's level. One below the coordinator's gets no further job, since it might not read the
-  job's checkpoint. A proxy likewise takes no job from a coordinator below its own level, which would not know that.
+A job's level is fixed at its first launch, and stored. The proxy's parts read it as `Launch.level`, and a rank's C as
+`shim_level()`. Neither compares it with anything but an entry of `Since`.
 """
 
-FIRST_LEVEL = 0
+FIRST_LEVEL = 0  # of `e28670a`, which stored none
 LEVEL = 5  # of this release
+
+
+class Since:
+    """The lowest level at which a job has each behaviour.
+
+    Python writes `launch.level >= Since.NAME`, and C `shim_level() >= SINCE_NAME`. The build makes `native/levels.h`
+    from the lines below, so keep each in the form `NAME = NUMBER`.
+    """
+
+    # Level 1 is that of `7f5d46f`.
+    HOST_NAMES = 1  # the whole program sees its rank's own host name, and not only the MPI library
+    REMOTE_ACCESS = 1  # the libfabric provider reads and writes other ranks' memory
+    OWN_COLLECTIVES = 1  # Towline carries out collectives, with the files fabric.placement and fabric.parcels
+    ONE_MEETING_AT_START = 1  # ranks meet only once, even if a profiler's MPI_Init calls PMPI_Init
+    NONBLOCKING_IDUP = 1  # MPI_Comm_idup returns before the other ranks have called it
+    MIXED_FILE_IDS = 1  # new files in directories with neighbouring ids get different ids
+    UNASKED_EXECUTION = 1  # a process runs a program whose content is on its node without asking the proxy
+    SUBMITTERS_PATHS = 1  # processes ask the proxy where the submitter's paths lead, even with no software of their own
+    LOADER_FILTERS = 1  # the dynamic loader's looks for libraries need no trip to the proxy
+    KEPT_THREAD_IDS = 1  # a restored thread has the id that it had, so timers can be tied to it
+
+    # Level 4 is that of `eda2cb8`. No release had level 2 or 3.
+    TRUNCATION_NOTES = 4  # a collective's parcel says if an earlier one was too long for its buffer
+    DIRECT_VARIED_COLLECTIVES = 4  # calls such as MPI_Alltoallv send to each partner, and never through a relay
+    BROADCASTS_OF_ANY_LENGTH = 4  # a broadcast's receivers may offer more room than its root sends
+    IMMEDIATE_CONTEXTS = 4  # collectives that do not block have a context of their own
+    LATE_CLOSING = 4  # a communicator, or the world, is closed only after the program's delete callbacks
+    WINDOW_BOUNDS = 4  # ranks exchange the sizes of their windows, so that accesses can be checked
+    LINKS_FOR_MPI_READS = 4  # MPI_File_open reads an outside file through a link in the scratch directory
+    ROOM_REQUESTS = 4  # a process asks for room when its disk is full, and reports the large files that it removes
+    MENDED_NAMES = 4  # the proxy finishes a change of names that a killed process left half done
+    OUTSIDE_IDENTITIES = 4  # files outside the job's directory keep their device and inode numbers through a move
+    TRUE_BLOCK_COUNTS = 4  # `stat` gives the same blocks, and the same size of a directory, on every node
+    AFRESH_CREATIONS = 4  # the record of a new file says whether it was opened with O_TRUNC or O_EXCL
+    CHECKED_OUTSIDE_WRITES = 4  # nameless files outside the directory, and copies into caches, are checked too
+    LOGGED_MISSES = 4  # a process logs a path that it would have removed or renamed, had it existed
+    SHM_ACROSS_NODES = 4  # a process reports its use of a name in /dev/shm that another node may have made
+    CHECKED_IPC_IDS = 4  # System V ids and other objects of the node that a process has used are checked at a cut
+    REPORTS_AT_EXIT = 4  # a process reports the files that it closes by exiting, and an exit status other than 0
+    FLUSH_AT_CLOSE = 4  # the report of a closed file says whether the process may be asked to flush
+    KEPT_OWNER_IDS = 4  # after a move to another account, a process sees the user and group that it knew
+    SIGNALS_COLLECTED_AGAIN = 4  # a parked process can be told to collect its pending signals again
+    STEPS_WITHOUT_RANK = 4  # a step has no rank's variables, and a rank that loads a step's variables keeps its own
+    CHARGED_ORPHANS = 4  # a rank's memory includes that of its orphans, and of its other threads' children
+    CHARGED_SHARED_MEMORY = 4  # a rank's memory includes its share of shared mappings
+    CHECKED_SITE_FILES = 4  # more of a site's files are compared with the submitter's, and between nodes
+    LINKED_LIBRARIES = 4  # a process finds a library's folder through the link that it is given
+    MODULES_FOR_IMPORTS_ONLY = 4  # a process says who lists a directory, so only an import brings Python's modules
+    REPORTED_LISTINGS = 4  # a process says when it lists a directory that it has opened
+
+    # Level 5 is this release's.

@@ -17,7 +17,7 @@ from towline.pilot.fabric.router.node_file import MAX_PLANES, RINGS, Limits, Mai
 from towline.pilot.fabric.routing import Routing
 from towline.pilot.fabric.spawn_request import CannotSpawn
 from towline.protocol.base import Digest, Record
-from towline.protocol.levels import FIRST_LEVEL
+from towline.protocol.levels import Since
 from towline.protocol.spawned import SPAWNS_PER_RANK, is_spawned, root_rank_of, spawned_ids_of
 
 _KIB, _MIB = 1 << 10, 1 << 20
@@ -120,7 +120,7 @@ class Fabric:
         free_bytes = shutil.disk_usage(context.run_dir).free
         ring_bytes, self._most_spawned = _share_out(free_bytes, len(self._local), planes, spawned)
         self._make_mailboxes(ring_bytes, planes, sending_planes)
-        if context.launch.level > FIRST_LEVEL:
+        if context.launch.level >= Since.OWN_COLLECTIVES:
             self._prepare_collectives(free_bytes)
         (context.run_dir / environment.TOPOLOGY_NAME).write_text(environment.TOPOLOGY)
         (context.run_dir / _ADDRESSES).write_bytes(b"".join(map(_address_entry, self._hosts_by_rank())))
@@ -205,7 +205,7 @@ class Fabric:
             return environment.setup_for(counts, rank, memory_bytes=spec.size_at(rank).memory_bytes)
         setup = environment.setup_for([1], 0)
         setup.env["TOWLINE_ALONE"] = "1"
-        if self._context.launch.level >= 4:  # a step may save its variables for the ranks to read
+        if self._context.launch.level >= Since.STEPS_WITHOUT_RANK:  # a step may save its variables for the ranks
             for name in ("PMI_RANK", "PMI_SIZE", "TOWLINE_APPNUM"):
                 del setup.env[name]
         return setup

@@ -13,6 +13,7 @@ from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.model import TOPS
 from towline.pilot.image.node_objects import NodeObjects, is_shared_memory
 from towline.protocol.jobs import WRITABLE_VARIABLE
+from towline.protocol.levels import Since
 from towline.protocol.software import MACHINES_PATH
 
 _KERNEL = (b"/dev/", b"/proc/", b"/sys/")
@@ -60,7 +61,7 @@ class Outside:
         self._copies = re.compile(rb"^%b/bundle-\w+/root(?=/)" % re.escape(bytes(context.cache_dir.resolve())))
         self._objects, self._first_rank = NodeObjects(context.run_dir), context.launch.nodes[context.node].ranks[0]
         self._semaphores: dict[bytes, int] = {}  # the node that made each
-        self._is_strict = context.launch.level >= 2
+        self._is_strict = context.launch.level >= Since.CHECKED_OUTSIDE_WRITES
         self.refused: list[bytes] = []  # the first paths below caches that the job could not change, on any node
 
     @property

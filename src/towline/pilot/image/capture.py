@@ -23,10 +23,9 @@ from towline.pilot.image.records import OpenFile, Place, ProcessImage, ProcessSt
 from towline.pilot.image.refusals import LikelyToStay, UnknownState, Unsupported
 from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.timers import read_again_if_pending, read_timers
-from towline.protocol.levels import FIRST_LEVEL
+from towline.protocol.levels import Since
 
 _PORTABLE_REGISTERS = 0x2FF  # x87 to AVX-512, and the protection keys, which are left as the new host sets them
-_COLLECTING_LEVEL = 4  # in older C, that word of the report may hold anything
 _QUEUE_SIGNALS = sum(layout.signal_bit(number) for number in layout.SHIELDED if number != layout.PARK_SIGNAL)
 _IGNORED_SIGNALS = sum(map(layout.signal_bit, (*layout.SHIELDED, signal.SIGCONT, signal.SIGTSTP)))
 
@@ -54,7 +53,8 @@ class Report:
         self.has_collected_again = True
 
     def can_collect_again(self, level: int) -> bool:
-        return level >= _COLLECTING_LEVEL and bool(self._collect)
+        """In older C, that word of the report may hold anything."""
+        return level >= Since.SIGNALS_COLLECTED_AGAIN and bool(self._collect)
 
     def __contains__(self, fd: object) -> bool:
         """Whether a descriptor is the shim's own."""
@@ -141,8 +141,9 @@ def capture_rank(
             status = procfs.table(pid, "status")
             node.isolation.check(pid, status, parked.remotes)
             collect = report.collect_signals_again if report.can_collect_again(node.level) else None
+            keeps_thread_ids = node.level >= Since.KEPT_THREAD_IDS
             while True:  # until no timer has run out between the look at the signals and that at the timers
-                timers = read_timers(remote, pids, parked.since_s, collect, keeps_thread_ids=node.level > FIRST_LEVEL)
+                timers = read_timers(remote, pids, parked.since_s, collect, keeps_thread_ids=keeps_thread_ids)
                 before, status = status, procfs.table(pid, "status") if timers else status
                 if not (int(before[b"ShdPnd"], 16) ^ int(status[b"ShdPnd"], 16)) & ~_IGNORED_SIGNALS:
                     break

@@ -10,10 +10,10 @@ from towline.host.clock import now_s
 from towline.pilot.contracts import NodeContext
 from towline.pilot.image import procfs
 from towline.pilot.memory import own_bytes
+from towline.protocol.levels import Since
 
 _EXACT_COUNTS, _REST_PER_COUNTING_S = 3, 10
 _KCMP_VM = 1
-_SHARED_MEMORY_LEVEL = 4  # a job of an earlier release was never charged for it
 # In smaps: the name of a writable mapping of shared memory, and the process's share of it.
 _SHARED_MEMORY = re.compile(rb" rw.s \w+ \S+ \d+ +(/(?:dev/zero|dev/shm/|memfd:|SYSV).*)(?:\n.*)*?\nPss: +(\d+)")
 
@@ -52,7 +52,7 @@ def _bytes_counted_once(pids: Sequence[int], context: NodeContext) -> int:
             shares = procfs.table(pid, "smaps_rollup")
             share_kb = shares.get(b"Pss_Anon", shares.get(b"Pss", b"0"))  # older kernels have only the latter
             total_bytes += min(int(share_kb.split()[0]) << 10, own_bytes(pid))
-            if context.launch.level >= _SHARED_MEMORY_LEVEL:
+            if context.launch.level >= Since.CHARGED_SHARED_MEMORY:
                 mappings = _SHARED_MEMORY.findall(procfs.read_smaps(pid))
                 total_bytes += sum(int(share_kb) << 10 for name, share_kb in mappings if not name.startswith(towlines))
     return total_bytes

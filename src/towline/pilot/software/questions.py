@@ -7,7 +7,7 @@ A question is words that each end in a zero byte: a kind, a key, and then
     dlopen    the name; the calling library; the program; "1" if it is the loader's argument; a `Caller`
     dlopened  the same again, from a process that has been restored since
     account   the program, which wants the name and home of its account
-    unloaded  a stub that the answer to a dlopen named, and that a process below level 2 could not open
+    unloaded  a stub that the answer to a dlopen named, and that an earlier release's process could not open
     variable  the name of one that stayed behind as a secret, and that the process has asked for
     exec      the real path; the mapped path; the path as given; argv[0]; a `Caller`
 
@@ -36,6 +36,7 @@ from towline.pilot.software.sites_files import SitesFiles
 from towline.pilot.software.starting import Caller, Start, Starter
 from towline.pilot.software.view import Found, JobFiles, Use, View
 from towline.protocol.jobs import WRITABLE_VARIABLE
+from towline.protocol.levels import Since
 from towline.protocol.settings import MODULES_REMEDY, NO_MODULES, withheld_remedy
 from towline.protocol.software import (
     BUNDLE_PATH,
@@ -83,7 +84,7 @@ class JobSoftware:
         self._view: View | None = None
         self._starter: Starter | None = None
         self.library_dirs: list[Path] = []
-        if job and (context.launch.level >= 1 or software):  # at level 0, processes ask only if the job has software
+        if job and (context.launch.level >= Since.SUBMITTERS_PATHS or software):
             self._open_view(
                 software if isinstance(software, Software) else Software(version=SOFTWARE_VERSION), roots, job, stable
             )
@@ -196,7 +197,8 @@ class JobSoftware:
     async def _decide(self, question: list[str]) -> str:
         match question:
             case ["path", key, use, own, path, *lister] if self._view:
-                wants_modules = self._context.launch.level < 2 or any(map(_IMPORTS.fullmatch, lister))
+                names_lister = self._context.launch.level >= Since.MODULES_FOR_IMPORTS_ONLY
+                wants_modules = not names_lister or any(map(_IMPORTS.fullmatch, lister))
                 uses = Use(int(use)) | (Use.MODULES if wants_modules else Use.FOLLOW)
                 return await self._find(self._view, key, path, uses, own=bool(own))
             case ["listed", _, path] if self._view:
@@ -250,8 +252,9 @@ class JobSoftware:
     async def _find(self, view: View, key: str, path: str, use: Use, *, own: bool) -> str:
         try:
             found = await self._find_data(view, path, use, own=own)
-        except NotBrought:  # from level 4 a process says when it lists what it has opened, which `tar -C` never does
-            if self._context.launch.level < 4 or not (stand_in := await view.unlisted(path, use, own=own)):
+        except NotBrought:  # a process says when it lists what it has opened, which `tar -C` never does
+            reports_listings = self._context.launch.level >= Since.REPORTED_LISTINGS
+            if not reports_listings or not (stand_in := await view.unlisted(path, use, own=own)):
                 raise
             found = stand_in
         answer = view.stable(found.real) + "/" * path.endswith(("/", "/."))

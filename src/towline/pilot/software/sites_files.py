@@ -10,6 +10,7 @@ import re
 from towline.host.elf import ELF_MAGIC
 from towline.pilot.software.left_behind import Was, is_of_the_machine
 from towline.pilot.software.view import Found, JobFiles, View
+from towline.protocol.levels import Since
 from towline.protocol.software import LIBC_DATA, SITES_COMMAND, SITES_TOOL, SYSTEM_PATH
 
 _SOFTWARE = re.compile(r"/(usr|etc|s?bin|lib\w*)/")
@@ -20,7 +21,7 @@ class SitesFiles:
 
     def __init__(self, view: View, job: JobFiles, level: int) -> None:
         self._view, self._left_behind, self._job = view, view.left_behind, job
-        self._is_strict = level >= 2  # a job must not meet a new check half way through its run
+        self._is_strict = level >= Since.CHECKED_SITE_FILES
 
     async def check_read(self, found: Found, *, own: bool) -> None:
         if not self._is_checked(found):

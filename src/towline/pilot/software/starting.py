@@ -23,6 +23,7 @@ from towline.pilot.software.links import SHARED_LINKS, Links, folder_for
 from towline.pilot.software.plain_commands import is_plain_command, without_mpi
 from towline.pilot.software.sites_files import SitesFiles
 from towline.pilot.software.view import Found, View
+from towline.protocol.levels import Since
 from towline.protocol.orders import Launch
 from towline.protocol.software import RUN_PATH, Software
 
@@ -96,8 +97,8 @@ class Starter:
     ) -> None:
         self._uses_mpich = not launch.spec.mpi.startswith("openmpi")
         self._tuned_levels = tuned_levels(launch.cpu_flags or cpu_flags())
-        # Below level 2, a process would take the folder of a link for that of its library.
-        self._reads_links = launch.level >= 2
+        # An older process would take the folder of a link for that of its library.
+        self._reads_links = launch.level >= Since.LINKED_LIBRARIES
         self._software, self._view, self._run_dir = software, view, run_dir
         self._bundle, self._real_bundle = view.stable(str(bundle)), bundle
         self._links, self._sites_files = Links(run_dir), sites_files
