@@ -402,13 +402,11 @@ def test_what_belongs_to_an_inode_is_kept(user):
     assert {stat.S_IMODE((user.cwd / name).stat().st_mode) for name in ("output", "output/day1", "new")} == {0o2775}
 
 
-def test_restart_files_and_the_success_file_may_lie_behind_a_link(user, tmp_path):
+def test_the_success_file_may_lie_behind_a_link(user, tmp_path):
     prepare(user, "mkdir ../scratch; echo NORMAL END > ../scratch/log; ln -s ../scratch out")
-    options = ["--checkpoint", "files", "--restart-marker", "out/done", "--checkpoint-every", "1s"]
-    options += ["--success-text", "NORMAL END", "--success-file", "out/log"]
-    script = "for i in 1 2 3; do echo $i > out/done; sleep 2.2; done; echo END >> out/log"
-    assert "NORMAL END" in run(user, script, *options, status=1).stderr
-    assert '"checkpoints":[{' in user("status", "last", "--json").stdout
+    options = ["--success-text", "NORMAL END", "--success-file", "out/log"]
+    assert "NORMAL END" in run(user, "echo END >> out/log", *options, status=1).stderr
+    run(user, "echo NORMAL END >> out/log", *options)
 
 
 def test_an_old_log_from_an_archive_shows_no_success(user):

@@ -152,8 +152,8 @@ def test_down_waits_until_the_cut_counts_and_says_if_it_cannot(towline, tmp_path
 def test_a_job_that_down_has_saved_is_not_started_again_while_down_waits_for_another(towline, tmp_path):
     describe_local(towline.home, "a", slots_per_node=1, nodes=3)
     towline("up")
-    slow = f"until [ -e {tmp_path}/go ]; do sleep 0.1; done; echo > marker; sleep 900"
-    options = ["--checkpoint", "files", "--restart-marker", "marker", "--env", f"TOWLINE_WRITABLE={tmp_path}"]
+    slow = f"until [ -e {tmp_path}/go ]; do sleep 0.1; done"
+    options = ["--checkpoint", "files", "--after", "sleep 900", "--env", f"TOWLINE_WRITABLE={tmp_path}"]
     towline("submit", "-n", 1, "--", "sleep", 900)
     towline("submit", "-n", 1, *options, "--", "sh", "-c", slow)
     wait_until(lambda: all("started" in towline("history", job).stdout for job in (1, 2)))

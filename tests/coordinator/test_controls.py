@@ -154,18 +154,6 @@ def test_a_checkpoint_that_is_asked_for_while_the_ranks_are_parked_to_stop_does_
     assert saved_steps(scene, job) == scene.gangs[-1].steps and not status.failed_saves
 
 
-@pytest.mark.parametrize("request_", [api.Steer(action="hold", ids=["1"]), api.Drain(site="b", draining=True)])
-def test_a_job_with_restart_files_is_not_stopped_with_a_set_from_before_the_request(request_):
-    scene = Scene("ab", compute="b")
-    job = running(scene, own_restarts=True)
-    scene.until(lambda: scene.gangs[-1].steps == scene.gangs[-1].marked_steps + 2)
-    steps = scene.gangs[-1].steps
-    scene.ask(request_)
-    scene.until(lambda: not (scene.record(job).holds_slots or scene.record(job).candidates))
-    saved = scene.stores.contents[scene.record(job).kept[-1].root].state
-    assert saved.restarts[0][0] > steps and not scene.record(job).failed_saves
-
-
 def test_a_hold_during_a_move_is_content_with_the_moves_cut():
     scene = Scene()
     job = running(scene)

@@ -3,9 +3,7 @@
 import functools
 import subprocess
 
-import pytest
-
-from tests.support.scenario import PROGRAMS, compile_into, stock_run
+from tests.support.scenario import PROGRAMS
 
 
 def test_two_executables_with_a_script_a_library_stdin_and_steps(lab, submit, tmp_path):
@@ -30,13 +28,3 @@ def test_two_executables_with_a_script_a_library_stdin_and_steps(lab, submit, tm
 
     assert stdout == "".join(f"{'ocean' if rank < 4 else 'ice'} rank {rank}: {state(rank)}\n" for rank in range(7))
     assert files["story"].decode().split() == ["before", *["set-up"] * 4, *["wrap-up"] * 4, "after"]
-
-
-@pytest.mark.parametrize("marker", [["whole"], ["restart.*", "--markers-per-rank", "1"]], ids=["one", "each"])
-def test_a_model_restarts_from_its_own_files(lab, submit, tmp_path, marker):
-    command = [*compile_into(tmp_path / "in", "mpicc.mpich", "restarting.c"), "3000"]
-    job = submit(7, command, "--checkpoint", "files", "--restart-marker", *marker, "--success-text", "NORMAL END")
-    job.suffer(lab.kill, lab.preempt, lab.expire)
-    status, stdout, files = job.finish(tmp_path / "out")
-    assert (stdout, files) == stock_run(tmp_path / "in", 7, command)
-    assert status["incarnations"][-1]["resumed_from"]

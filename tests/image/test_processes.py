@@ -204,21 +204,6 @@ async def test_ids_of_ended_processes_are_given_out_before_two_nodes_share_any(j
     assert len({pids.next_generation(node, 501, held, held - alive) for node in range(500)} - alive) == 500
 
 
-async def test_a_cut_of_the_files_passes_over_a_static_helper_and_holds_what_it_starts(job):
-    job.checkpoint = "files"
-    await job.start("sh", "-c", "busybox sh -c 'echo ready; while :; do /bin/sh -c \"echo >>ticks\"; done'; :")
-    await job.until_printed("ready")
-    (ticks := job.work / "ticks").touch()
-    for _ in range(10):
-        await job.processes.park()
-        size_bytes = ticks.stat().st_size
-        await asyncio.sleep(0.05)
-        assert ticks.stat().st_size == size_bytes
-        job.processes.release()
-        while ticks.stat().st_size == size_bytes:
-            await asyncio.sleep(0.005)
-
-
 async def test_a_signal_that_is_pending_twice_comes_once(job):
     await job.start(build("counts_signals.c", job.inputs).name)
     assert await job.output() == "1 1 3 4\n"

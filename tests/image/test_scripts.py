@@ -1,8 +1,6 @@
 """Scripts as people write them, under real proxies, moved between two nodes until they end."""
 
 import asyncio
-import secrets
-import socket
 import subprocess
 import sys
 
@@ -128,7 +126,7 @@ async def test_an_idle_one_that_never_ends_is_killed_and_named_but_a_busy_one_ge
         assert exited.remark.startswith("timeout still ran in the background")
 
 
-@pytest.mark.parametrize("options", [{"max_time_s": 9999}, {"checkpoint": "files", "restart_marker": "m"}])
+@pytest.mark.parametrize("options", [{"max_time_s": 9999}, {"checkpoint": "files"}])
 async def test_a_monitor_is_only_named_where_a_wait_could_harm_a_finished_job(tmp_path, options):
     script = """perl -e '$0 = "monitor"; mkdir "up"; sleep' >&- 2>&- & until [ -e up ]; do sleep 0.1; done"""
     async with Rig(tmp_path, timing=Timing(patience_s=9999)) as rig:
@@ -153,22 +151,6 @@ async def test_nodes_give_out_different_ids_and_a_helper_of_the_before_step_move
         (tmp_path / "go").touch()
         printed = await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited))
     assert len(set(printed.split())) == 4
-
-
-async def test_so_does_such_a_helper_if_the_ranks_restart_from_their_own_files(tmp_path):
-    wait = "until [ -e {} ]; do sleep 0.05; done".format
-    before = f"(echo once >> log; {wait(tmp_path / 'go')}; echo $$ >> log; touch helped) >&- 2>&- & echo $$ > id"
-    script = "until [ -e helped ]; do [ $PMI_RANK = 1 ] || echo > marker; sleep 0.2; done; cat log id"
-    async with Rig(tmp_path / "rig") as rig:
-        nodes, checkpoint = await rig.add_nodes("a", "a"), None
-        options = {"checkpoint": "files", "restart_marker": "marker", "env": {"TOWLINE_WRITABLE": str(tmp_path)}}
-        spec = await rig.spec(2, "sh", "-c", script, before=before, **options)
-        for order in (nodes, nodes[::-1]):
-            checkpoint = await (run := rig.launch(spec, order, checkpoint)).cut_ranks()
-            await run.stop()
-        (tmp_path / "go").touch()
-        printed = (await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited))).split()
-    assert printed == ["once", printed[1], printed[1]] * 2
 
 
 async def test_the_ranks_wait_for_what_holds_the_before_steps_output_but_not_for_ever(tmp_path):
@@ -330,39 +312,6 @@ async def test_processor_times_in_proc_go_on(tmp_path):
 
 async def test_a_process_that_exits_after_a_move_frees_its_robust_mutex(tmp_path):
     assert await output_after_move(tmp_path, build("shared_mutex.c", tmp_path)) == "1\n"
-
-
-async def test_a_helper_that_cannot_be_restored_does_not_keep_the_ranks_from_restarting(tmp_path):
-    """It listens at an abstract address that is then taken."""
-    address = f"\0{secrets.token_hex()}"
-    helper = f"import socket, time; (s := socket.socket(1)).bind({address!r}); s.listen()"
-    helper += "; open('up', 'w'); time.sleep(600)"
-    before = f'{sys.executable} -c "{helper}" >&- 2>&- & until [ -e up ]; do sleep 0.05; done'
-    script = "if [ -e marker ]; then echo restarted; else while :; do echo > marker; sleep 0.2; done; fi"
-    async with Rig(tmp_path / "rig") as rig:
-        nodes = await rig.add_nodes("a")
-        spec = await rig.spec(1, "sh", "-c", script, before=before, checkpoint="files", restart_marker="marker")
-        checkpoint = await (run := rig.launch(spec, nodes)).cut_ranks()
-        await run.stop()
-        with socket.socket(socket.AF_UNIX) as taken:
-            taken.bind(address)
-            exited = await rig.launch(spec, nodes, checkpoint).report(Exited)
-            assert await rig.printed(exited) == "restarted\n" and "was gone after a restart" in exited.remark
-
-
-async def test_a_job_says_so_if_it_restarts_without_a_helper_that_could_not_be_saved(tmp_path):
-    helper = "import socket, time; s = socket.create_server(('127.0.0.1', 0)); open('up', 'w'); time.sleep(600)"
-    before = f'{sys.executable} -c "{helper}" >/dev/null 2>&1 & until [ -e up ]; do sleep 0.05; done'
-    script = f"until [ -e {tmp_path}/go ]; do echo > marker; sleep 0.2; done"
-    async with Rig(tmp_path / "rig") as rig:
-        nodes = await rig.add_nodes("a")
-        options = {"checkpoint": "files", "restart_marker": "marker", "env": {"TOWLINE_WRITABLE": str(tmp_path)}}
-        spec = await rig.spec(1, "sh", "-c", script, before=before, **options)
-        checkpoint = await (run := rig.launch(spec, nodes)).cut_ranks()
-        (tmp_path / "go").touch()
-        assert not (await run.report(Exited)).remark
-        await run.stop()
-        assert "was gone after a restart" in (await rig.launch(spec, nodes, checkpoint).report(Exited)).remark
 
 
 async def runs_itself_after(tmp_path, command):

@@ -288,15 +288,6 @@ def test_a_here_document_for_a_function_of_a_dash_script_that_also_reads_reaches
     return towline("logs", "last").stdout == "deck\n"
 
 
-@known_issue("restart-repeats-lines")
-def test_a_line_between_the_restart_state_and_its_marker_comes_once(two_sites, tmp_path):
-    lab = two_sites()
-    script = "[ -e state ] || { echo 1; echo 1 > state; first=1; }; echo 2; touch begun"
-    script += "; while [ $first ]; do echo > marker; sleep 1; done"
-    job = start(lab, tmp_path / "in", script, "--checkpoint", "files", "--restart-marker", "marker")
-    return output_after_move(lab, job) == "1\n2\n"
-
-
 @known_issue("unpacked-program-gets-sites-libraries")
 def test_a_program_that_another_job_has_unpacked_has_the_jobs_c_library(start_lab, tmp_path):
     (tmp_path / "in").mkdir()

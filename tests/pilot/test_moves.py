@@ -1,4 +1,4 @@
-"""Cuts and restores as the lead runs them, with what must roll back: output, steps and restart files."""
+"""Cuts and restores as the lead runs them, with what must roll back: output and steps."""
 
 import asyncio
 import os
@@ -14,11 +14,9 @@ from tests.support.scheduling import Bench, only, site
 from towline.net.channel import Channel
 from towline.net.credentials import issue
 from towline.net.network import Network
-from towline.pilot.node.incarnation import MARKER_GAP_S
 from towline.protocol.base import Refusal
-from towline.protocol.deployment import Timing
 from towline.protocol.identity import Identity
-from towline.protocol.orders import Broken, CutFailed, CutStored, Exited, Stalled, Started, TakeCut, Unpark
+from towline.protocol.orders import Broken, CutStored, Exited, Stalled, Started, TakeCut, Unpark
 from towline.protocol.snapshot import Follow, Printed
 from towline.scheduler import events
 from towline.scheduler.instructions import CutJob
@@ -94,81 +92,6 @@ async def test_parked_ranks_wait_for_unpark(rig):
     assert (await run.report(Exited)).failure is None
 
 
-async def test_a_restart_set_is_saved_only_when_whole(rig):
-    script = """[ $PMI_RANK = 0 ] && exit
-    i=$(cat a || echo 0); [ $i = $(cat b || echo 0) ] || exit 9
-    while [ $i -lt 40 ]; do i=$((i + 1)); echo $i > a; sleep 0.05; echo $i > b; echo $i; : > whole.$i; done"""
-    nodes = await rig.add_nodes("a", "a")
-    steps = {"before": "echo set-up", "after": "touch whole.at-last"}
-    spec = await rig.spec(2, "sh", "-c", script, checkpoint="files", restart_marker="whole.*", **steps)
-    checkpoint = None
-    for _ in range(3):
-        run = rig.launch(spec, nodes, checkpoint)
-        checkpoint = await run.cut_ranks()
-        await run.stop()
-    exited = await rig.launch(spec, nodes, checkpoint).report(Exited)
-    assert exited.failure is None
-    assert (await rig.printed(exited)).split() == ["set-up", *map(str, range(1, 41))]
-
-
-@pytest.mark.parametrize(
-    "fail",
-    [
-        "exec > marker; echo half; exit 1",
-        "sh -c 'exec > marker; echo half; kill -KILL $$'; sleep 3; exit 85",
-        "sh -c 'exec > marker; echo half; exit 1'; sleep 3; exit 1",
-        "sh -c 'exec > marker; echo half; kill -SEGV $$'; sleep 3; exit 1",
-        "{ sh -c 'echo half; exit 1'; } > marker; sleep 3; exit 1",
-        f"{sys.executable} -c '{WITH_THREAD}; print(1); exit(1)' > marker; sleep 3; exit 1",
-    ],
-)
-async def test_a_marker_that_a_rank_closes_as_it_fails_does_not_count(rig, fail):
-    nodes = await rig.add_nodes("a")
-    script = f"sleep 1; {fail}"
-    run = rig.launch(await rig.spec(1, "sh", "-c", script, checkpoint="files", restart_marker="marker"), nodes)
-    await run.report(Started)
-    nodes[0].order(TakeCut(incarnation=run.incarnation, cut=1))
-    assert (await run.report(Exited)).failure and not run.reports(CutStored)
-
-
-async def step_is_ready(rig):
-    """Returns what it has written to the file `ready` in its directory."""
-    while not (texts := [text for path in rig.path.rglob("ready") if (text := path.read_text())]):
-        await asyncio.sleep(0.05)
-    return texts[0]
-
-
-@pytest.mark.parametrize("step", ["before", "after"])
-async def test_a_step_of_a_job_with_restart_files_goes_on_where_it_was(rig, tmp_path, step):
-    command = f"echo first > draft; date +%s%N > ready; until [ -e {tmp_path}/go ]; do sleep 0.05; done"
-    options = {"checkpoint": "files", "restart_marker": "marker", step: f"{command}; echo second > draft"}
-    spec = await rig.spec(2, "sh", "-c", "[ $PMI_RANK = 1 ] || echo > marker; echo ran", **options)
-    run = rig.launch(spec, nodes := await rig.add_nodes("a", "a"))
-    begun = await step_is_ready(rig)
-    if step == "after":  # the ranks' last set does not wait for the step's image
-        assert not (await rig.fetch(await run.cut()) / "draft").exists()
-    checkpoint = await run.cut()
-    await run.stop()
-    (tmp_path / "go").touch()
-    exited = await rig.launch(spec, nodes, checkpoint).report(Exited)
-    assert exited.failure is None
-    assert ((files := await rig.fetch(exited)) / "ready").read_text() == begun
-    assert (await rig.printed(exited)).split() == ["ran", "ran"]
-    assert {path.name: path.read_text() for path in files.glob("draft*")} == {"draft": "second\n"}
-
-
-@pytest.mark.parametrize("step", ["before", "after"])
-@pytest.mark.parametrize("obstacle", ["socket", "scratch"])
-async def test_a_step_that_no_image_can_hold_leaves_the_order_to_a_restart_set(rig, tmp_path, step, obstacle):
-    code = "import socket, time; " + "held = socket.create_server(('127.0.0.1', 0)); " * (obstacle == "socket")
-    code += f"print(1, file=open('ready', 'w'), flush=True); time.sleep({2 if step == 'before' else 600})"
-    env = {"TOWLINE_WRITABLE": f"{tmp_path}/scratch"} if obstacle == "scratch" else {}
-    options = {"checkpoint": "files", "restart_marker": "marker", "env": env, step: f'{sys.executable} -c "{code}"'}
-    run = rig.launch(await rig.spec(1, "sh", "-c", "echo > marker; sleep 1", **options), await rig.add_nodes("a"))
-    await step_is_ready(rig)
-    assert (await rig.fetch(await run.cut()) / "marker").exists()
-
-
 async def test_the_lead_outlasts_its_gateways(two_sites):
     rig = two_sites
     run = rig.launch(await rig.spec(2, "sleep", "600"), await rig.add_nodes("a", "b"))
@@ -213,25 +136,6 @@ async def test_a_reader_of_live_output_cannot_break_a_job_whose_store_is_away(ri
     while not (printed := await follow(rig, run, {})):
         assert not run.reports(Broken)
     assert printed[0].data == b"early\n"
-
-
-@pytest.mark.parametrize("write", ["echo $i > $1", "echo $i > new.$1; mv new.$1 $1"])
-async def test_a_rest_within_a_set_is_not_taken_for_its_end(rig, write):
-    """Each rank writes two files in place, at its own pace. They meet only before the next set."""
-    script = f"""put() {{ {write}; }}; me=$PMI_RANK
-    for i in $(seq 999); do
-        sleep 0.$((3 * me)); put ocean.$me; sleep 0.3; put ice.$me
-        mkdir met.$i.$me; until [ -d met.$i.$((1 - me)) ]; do sleep 0.05; done
-    done"""
-    spec = await rig.spec(2, "sh", "-c", script, checkpoint="files", restart_marker="ice.?", markers_per_rank=1)
-    run = rig.launch(spec, await rig.add_nodes("a", "a"))
-    await run.report(Started)
-    seen = set()
-    while len(seen) < 3:
-        saved = await rig.fetch(await run.cut())
-        steps = [(saved / name).read_text() for name in ("ocean.0", "ice.0", "ocean.1", "ice.1")]
-        assert len(set(steps)) == 1 and steps[0]
-        seen.update(steps)
 
 
 @pytest.mark.parametrize("final", [False, True])
@@ -340,24 +244,6 @@ async def test_a_move_reports_its_cut_without_waiting_for_the_store_to_read_what
     assert order.stay_parked and read_bytes() - before_bytes < 4_000_000
 
 
-async def test_a_restart_set_that_builds_on_a_lost_cut_does_not_pass_for_a_whole_one(rig, tmp_path):
-    (gates := tmp_path / "gates").mkdir()
-    step = f"echo > marker; echo >> $0/sets; sleep {MARKER_GAP_S}"
-    run = await started_with_data(rig, gates, step, checkpoint="files", restart_marker="marker")
-    await run.cut()
-    await wipe_store(rig)
-    wanted = (gates / "sets").stat().st_size + 2  # so that the lead holds a later set
-    while (gates / "sets").stat().st_size < wanted:
-        await asyncio.sleep(0.05)
-    for cut in (2, 3):
-        run.nodes[0].order(TakeCut(incarnation=run.incarnation, cut=cut, whole=True))
-        answer = await run.report(CutStored | CutFailed, lambda report, cut=cut: report.cut == cut)
-        if isinstance(answer, CutStored):
-            break
-        assert "lost a part of an earlier cut" in answer.reason
-    assert (await rig.fetch(answer) / "data").stat().st_size == 9_000_000
-
-
 @pytest.mark.parametrize("how", [{"stay_parked": True, "copy_to": ["a"]}, {}], ids=["move", "staying"])
 @pytest.mark.parametrize("is_wiped", [False, True])
 async def test_a_cut_does_not_build_on_one_that_is_out_of_reach(tmp_path, is_wiped, how):
@@ -374,31 +260,3 @@ async def test_a_cut_does_not_build_on_one_that_is_out_of_reach(tmp_path, is_wip
         with pytest.raises(AssertionError, match="lost a part of an earlier cut"):
             await run.cut(**how)
         assert (await rig.fetch(await run.cut(**how)) / "data").stat().st_size == 9_000_000
-
-
-async def test_a_restart_set_waits_for_a_server_that_is_only_restarting(tmp_path):
-    (gates := tmp_path / "gates").mkdir()
-    async with Rig(tmp_path, stores=2, timing=Timing(lease_s=120)) as rig:
-        run = await started_with_data(rig, gates, "touch marker", checkpoint="files", restart_marker="marker")
-        await run.cut()
-        stores = (rig.home.path / "sites/a").glob("store-?")
-        fuller = max(stores, key=lambda path: sum(file.stat().st_size for file in path.rglob("chunks/**/*")))
-        rig.kill_daemons(name := f"store-a-{fuller.name[-1]}")
-        await asyncio.wait([cutting := asyncio.create_task(run.cut())], timeout=3 * MARKER_GAP_S)
-        rig.start_daemons(name)
-        assert (await rig.fetch(await cutting) / "data").stat().st_size == 9_000_000
-
-
-async def test_a_helper_that_no_image_can_hold_does_not_keep_the_after_step_from_being_saved(rig, tmp_path):
-    helper = "import socket, time; held = socket.create_server(('127.0.0.1', 0)); open('alive', 'w'); time.sleep(600)"
-    before = f'{sys.executable} -c "{helper}" >&- 2>&- & until [ -e alive ]; do sleep 0.1; done'
-    after = f"date +%s%N > ready; until [ -e {tmp_path}/go ]; do sleep 0.05; done"
-    spec = await rig.spec(1, "true", before=before, after=after, checkpoint="files", restart_marker="marker")
-    run = rig.launch(spec, nodes := await rig.add_nodes("a"))
-    begun = await step_is_ready(rig)
-    checkpoint = await run.cut()
-    await run.stop()
-    (tmp_path / "go").touch()
-    exited = await rig.launch(spec, nodes, checkpoint).report(Exited)
-    assert exited.failure is None and "`before` had left running was gone" in exited.remark
-    assert (await rig.fetch(exited) / "ready").read_text() == begun

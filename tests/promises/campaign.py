@@ -250,10 +250,6 @@ def tally(record):
     counts = Counter()
     for submission in record.all("submitting"):
         counts.update(f"jobs {seen.status['state']}" for seen in record.all("status", submission.job)[-1:])
-        for seen in record.all("status", submission.job)[-1:] if submission.program == "restarter" else ():
-            counts["restarts from a program's own files"] += sum(
-                bool(each["resumed_from"]) for each in seen.status["incarnations"]
-            )
         processes = record.notes(submission.job).processes.values()
         counts["processes"] += len(processes)
         counts["processes restored"] += sum(process.parent is not None for process in processes)

@@ -19,8 +19,7 @@ def draw_shapes(seed, widths):
     ]
     for index in luck.sample(range(len(shapes)), 2):
         shapes[index] = replace(shapes[index], program="wrapper", checkpoint_every="1s")
-    marker = luck.choice([{"restart_marker": "whole"}, {"restart_marker": "restart.*", "markers_per_rank": 1}])
-    shapes.append(Shape(4, seed, program="restarter", checkpoint_every="1s", **marker))
+    shapes.append(Shape(4, seed, luck.choice([24, 36]), program="restarter"))
     for spawns, ranks in zip((1, 0, 1), (luck.choice(widths[:-2]), *widths[-2:]), strict=True):  # if its seed is odd
         shapes.append(Shape(ranks, 2 * luck.randrange(10**6) + spawns, luck.randrange(32, 80), 40, program="sharer"))
     return shapes

@@ -35,8 +35,6 @@ class Shape:
     retries: int = 0
     sites: tuple[str, ...] = ()
     program: str = "chatter"  # or another in programs/; or `wrapper`: chatter in a script, with steps before and after
-    restart_marker: str | None = None
-    markers_per_rank: int | None = None
     checkpoint_every: str | None = "2s"
     mpi: str = "mpich"  # or `openmpi`
     servers: int = 0  # of a coupler's ranks, how many are a second program with more cores and memory
@@ -129,8 +127,6 @@ class Workload:
             checkpoint_every=shape.checkpoint_every,
             sites=list(shape.sites),
             checkpoint="files" if shape.program == "restarter" else "process",
-            restart_marker=shape.restart_marker,
-            markers_per_rank=shape.markers_per_rank,
             retries=shape.retries,
             input_from=[f"{shape.takes_from}:order.0:taken"] if shape.takes_from else [],
             before=_STEP.format("before") if shape.program == "wrapper" else None,

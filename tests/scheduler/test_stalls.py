@@ -24,12 +24,12 @@ def finish(bench, job):
     return bench.tell(events.JobEnded(job=job), events.JobVacated(job=job))
 
 
-def leave_on_cut(bench, *, is_stale=False):
+def leave_on_cut(bench):
     """Answers every cut at once."""
 
     def answer(order):
         if isinstance(order, CutJob):
-            return events.CutStored(job=order.job, cut=order.request, sites=["a"], is_stale=is_stale)
+            return events.CutStored(job=order.job, cut=order.request, sites=["a"])
         return events.JobVacated(job=order.job) if isinstance(order, StopJob) else None
 
     return answer
@@ -196,16 +196,6 @@ def test_no_slots_are_held_for_a_move_whose_cut_does_not_come():
     bench.wait(60)
     assert bench.scheduler.reason("2") == "waiting for other jobs to make way"
     assert start(bench, bench.submit("4", 1, user="bo") + bench.wait(600)) == ["4"]
-
-
-def test_a_job_does_not_make_way_with_an_old_restart_set():
-    bench, _ = with_a_borrower()
-    bench.wait(200, leave_on_cut(bench))
-    bench.scheduler.tell(bench.now_s, events.JobEnded(job="1"))
-    bench.scheduler.tell(bench.now_s, events.JobVacated(job="1"))
-    orders = bench.wait(600, leave_on_cut(bench, is_stale=True))
-    before_the_stop = orders[: orders.index(only(StopJob, orders)[0])]
-    assert sum(order.stay_parked for order in only(CutJob, before_the_stop)) == 2
 
 
 def test_workers_end_within_the_budget_even_if_no_cut_comes():

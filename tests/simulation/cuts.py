@@ -59,9 +59,6 @@ class Contents(dict[Digest, Content]):
 def judge_cut(content: Content, spec: JobSpec, what: str) -> None:
     """Judges by the state alone first, and then by what only the simulation can know."""
     state, ranks = content.state, range(spec.ranks)
-    if spec.restart_marker and content.phase == "ranks":
-        steps = {steps for steps, _ in state.restarts.values()} | {state.files[rank][0] for rank in state.restarts}
-        return require(len(steps) == 1 and len(state.restarts) == spec.ranks, f"{what} holds a torn restart set")
     running = {"before": [-1], "ranks": list(ranks), "after": [spec.ranks]}[content.phase]
     require(sorted(state.images) == running, f"{what} is not consistent: it has images of {sorted(state.images)}")
     for rank, image in state.images.items():
@@ -78,4 +75,5 @@ def judge_cut(content: Content, spec: JobSpec, what: str) -> None:
         require(sent == got, f"{what} is not consistent: rank {rank} has {got} of the {sent} messages sent to it")
     finished = {image.status is None for image in state.images.values()}
     require(len(finished) == 1, f"{what} was taken while some ranks were finishing")
+    require(spec.checkpoint == "process" or finished == {False}, f"{what} holds an image of a running step")
     require(len(state.instants) == 1, f"{what} is not consistent: its parts are of the instants {state.instants}")

@@ -12,7 +12,7 @@ from typing import Any, cast
 import msgspec
 
 from tests.simulation.disks import Disk
-from tests.simulation.links import Place, pause, resolve
+from tests.simulation.links import Place, pause
 from tests.simulation.program import EMPTY_LOG, Piece, decode_piece, joined
 from tests.simulation.ranks import HostedLaunch
 from towline.host.tasks import together
@@ -24,7 +24,6 @@ from towline.store.api import Reader, Writer
 STEPS_PER_BLOCK = 10
 _RANKS_PER_BLOCK = 4
 POLL_S = 0.1
-_LONGEST_HOLD_S = 10.0
 
 
 def tenant_of(context: NodeContext) -> HostedLaunch:
@@ -146,7 +145,7 @@ class _FrozenFiles(Frozen):
 
 
 class Workspace(_Part):
-    remark, is_imaged = "", False
+    remark = ""
 
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context)
@@ -161,8 +160,6 @@ class Workspace(_Part):
         hosted.files = {
             rank: log for rank, log in whole.files.items() if hosted.gang.node_of.get(rank, 0) == hosted.index
         }
-        hosted.restarts = {rank: whole.restarts[rank] for rank in hosted.own_ranks if rank in whole.restarts}
-        hosted.gang.marked_steps = hosted.gang.free_steps = whole.restarts.get(0, (0, 0))[0]
         for rank, digest in whole.blocks.items():
             if rank in hosted.files:
                 self._stored[bytes(await reader.get(digest))] = digest
@@ -176,38 +173,21 @@ class Workspace(_Part):
     def prepare_output(self) -> None:
         pass
 
-    async def whole_set(self) -> None:
-        hosted, written = self._hosted, asyncio.get_running_loop().create_future()
-
-        def hold() -> None:
-            hosted.on_marker = hosted.let_go
-            hosted.node.host.after(_LONGEST_HOLD_S, hosted.let_go, hosted.gang.marked_steps)
-            resolve(written)
-
-        hosted.on_marker = hold
-        await written
-
     def cut_status(self) -> str:
-        """How many steps its ranks have done, and at which they wrote their restart files."""
-        hosted = self._hosted
-        counts = (logs.get(rank, (0, 0))[0] for logs in (hosted.files, hosted.restarts) for rank in hosted.own_ranks)
-        return " ".join(map(str, counts)) if hosted.launch.spec.restart_marker and not self.is_imaged else ""
+        return ""
 
     def may_cut(self, statuses: Sequence[str]) -> bool:
-        return len(set(" ".join(statuses).split())) <= 1
-
-    def pass_over(self) -> None:
-        self._hosted.let_go()
+        return True
 
     async def settle(self) -> None:
-        self._hosted.let_go()
+        pass
 
     async def flush(self) -> None:
         await a_while(self._hosted, 0.1)
 
     async def freeze(self) -> Frozen:
         await a_while(self._hosted, 0.3)
-        piece = piece_of(self._hosted, files=dict(self._hosted.files), restarts=dict(self._hosted.restarts))
+        piece = piece_of(self._hosted, files=dict(self._hosted.files))
         return _FrozenFiles(piece, self._stored, self._hosted.world.has_constant_files)
 
     def forget_stored(self) -> None:

@@ -3,8 +3,6 @@
 Its ranks form a ring. In each step a rank sends its value to the next, mixes in what it gets from the one before, and
 adds the result to its file and its stdout. So a message or a line that is lost or repeated changes the result.
 The program's first argument is how many steps it needs, and its second the step at which rank 0 fails, if any.
-
-With a restart marker, the ranks meet every few steps, each overwrites its restart file, and rank 0 writes the marker.
 """
 
 import msgspec
@@ -13,7 +11,6 @@ from towline.protocol.base import Digest
 from towline.protocol.jobs import JobSpec
 
 SCRIPT_STEPS = 2  # of a `before` or `after` step, which talks to nobody
-STEPS_PER_SET = 4
 STEPS_PER_PAGE = (1000, 6)  # for each page of a rank's memory, how often it changes
 _RANKS_PER_PAGED_RANK = 3
 
@@ -38,7 +35,6 @@ class Piece(msgspec.Struct, omit_defaults=True):
     pages: dict[int, list[Digest]] = {}  # of each image, as chunks that earlier cuts may have written
     inboxes: dict[int, list[int]] = {}
     files: dict[int, Log] = {}
-    restarts: dict[int, tuple[int, int]] = {}  # the steps and the value
     blocks: dict[int, Digest] = {}  # the part of a file that seldom changes
     stdout: dict[int, Log] = {}
 
@@ -50,7 +46,7 @@ def decode_piece(payload: bytes) -> Piece:
 def joined(pieces: list[Piece]) -> Piece:
     whole = Piece(pieces[0].job, sorted({instant for piece in pieces for instant in piece.instants}))
     for piece in pieces:
-        for field in ("images", "pages", "inboxes", "files", "restarts", "blocks", "stdout"):
+        for field in ("images", "pages", "inboxes", "files", "blocks", "stdout"):
             getattr(whole, field).update(getattr(piece, field))
     return whole
 

@@ -71,8 +71,7 @@ class RankProcesses:
     async def spawn(self, phase: Phase) -> None:
         self._world.kernel.watch(self._world.checker.started, self._hosted)
         await a_while(self._hosted, 0.5)
-        restarts = {rank: self._hosted.restarts.get(rank, (0, rank)) for rank in self.ranks_of(phase)}
-        self._adopt({rank: Rank(value=value, steps=steps) for rank, (steps, value) in restarts.items()})
+        self._adopt({rank: Rank(value=rank) for rank in self.ranks_of(phase)})
         self._hosted.wake()
 
     async def load(self, phase: Phase, saved: Sequence[Digest]) -> None:
@@ -96,12 +95,6 @@ class RankProcesses:
         if self._world.stormy and self._world.kernel.chance(0.03):
             raise CannotCut("a rank has a socket open")
         self._hosted.parked = True
-
-    async def freeze_helpers(self) -> None:
-        """No simulated step leaves a process behind."""
-
-    async def freeze_after_step(self) -> Frozen:
-        return await self.freeze(stay_parked=False)
 
     def leftover_names(self) -> list[str]:
         return []
@@ -135,9 +128,6 @@ class RankProcesses:
 
     async def any_ended_badly(self) -> bool:
         return any(rank.status for rank in self._hosted.ranks.values())
-
-    async def any_fails_at_marker(self) -> bool:
-        return False  # these ranks close no marker as they fail
 
     async def outgrown_memory(self) -> None:
         await asyncio.Event().wait()

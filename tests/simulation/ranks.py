@@ -8,7 +8,6 @@ from typing import TYPE_CHECKING
 from tests.simulation.program import (
     EMPTY_LOG,
     SCRIPT_STEPS,
-    STEPS_PER_SET,
     Log,
     Rank,
     appended,
@@ -47,7 +46,6 @@ class Gang:
         self.hosted_launches: dict[int, HostedLaunch] = {}
         self.job = launch.user, launch.incarnation.job  # an id that no user was told may be used again
         self.acts = 0
-        self.marked_steps = self.free_steps = 0  # of the newest restart set, and the newest that the ranks may pass
 
     def is_of(self, launch: Launch) -> bool:
         """After a lost disk, two launches may share an epoch. So may early ones."""
@@ -79,8 +77,6 @@ class HostedLaunch:
         self.ranks: dict[int, Rank] = {}
         self.inboxes: dict[int, list[int]] = {rank: [] for rank in self.own_ranks}
         self.files: dict[int, Log] = {}
-        self.restarts: dict[int, tuple[int, int]] = {}
-        self.on_marker: Callable[[], None] = self.let_go
         self.stdout: dict[int, Log] = {}
         self.arriving = 0  # messages on their way here
         self.alive, self.parked = True, False
@@ -134,8 +130,6 @@ class HostedLaunch:
             return self.end_rank(number, 1)
         if rank.steps == (SCRIPT_STEPS if is_script else self._needed):
             return self.end_rank(number, 0)
-        if self.launch.spec.restart_marker and not (is_script or rank.steps % STEPS_PER_SET or self._may_pass(number)):
-            return
         if not rank.sent and not computed:
             self._computing.add(number)
             return self.node.programs.after(self._kernel.random.uniform(*COMPUTE_S), self._advance, number, True)
@@ -151,29 +145,6 @@ class HostedLaunch:
             for logs in (self.files, self.stdout):
                 logs[number] = appended(logs.get(number, EMPTY_LOG), rank.value)
             self._advance(number)
-
-    def _may_pass(self, number: int) -> bool:
-        gang, rank = self.gang, self.ranks[number]
-        if self.restarts.get(number, (0, number)) != (rank.steps, rank.value):
-            self._act()
-            self.restarts[number] = (rank.steps, rank.value)
-            gang.wake()
-        if number == 0 and rank.steps > gang.marked_steps:
-            sets = [steps for hosted in gang.hosted_launches.values() for steps, _ in hosted.restarts.values()]
-            if sets == [rank.steps] * self.launch.spec.ranks:
-                gang.marked_steps = rank.steps
-                self.node.host.after(0.001, lambda: self.on_marker())
-        return rank.steps <= gang.free_steps
-
-    def let_go(self, steps: int | None = None) -> None:
-        """Of the rank that has written the marker."""
-        if (
-            0 in self.own_ranks
-            and self.gang.free_steps < self.gang.marked_steps
-            and steps in (None, self.gang.marked_steps)
-        ):
-            self.gang.free_steps = self.gang.marked_steps
-            self.gang.wake()
 
     def _act(self) -> None:
         self.gang.acts += 1

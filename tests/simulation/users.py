@@ -51,7 +51,6 @@ class Wish:
             retries=self.retries,
             max_time_s=self.max_time_s,
             checkpoint="files" if self.own_restarts else "process",
-            restart_marker="whole" if self.own_restarts else None,
             before="prepare" if self.before else None,
             after="sum-up" if self.after else None,
         )

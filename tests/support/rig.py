@@ -26,7 +26,6 @@ from towline.protocol.orders import (
     Exited,
     Gone,
     Launch,
-    Signalled,
     Stop,
     TakeCut,
 )
@@ -79,11 +78,6 @@ class Run:
         answer = await self.report(CutStored | CutFailed, lambda report: report.cut == number)
         assert isinstance(answer, CutStored), answer
         return Stored(root=answer.root, sites=answer.sites)
-
-    async def cut_ranks(self):
-        """Not the `before` step."""
-        await self.report(Signalled, lambda report: report.phase == "ranks")
-        return await self.cut()
 
     async def stop(self):
         for node in self.nodes:

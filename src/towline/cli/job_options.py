@@ -12,6 +12,7 @@ import msgspec
 
 from towline.cli.common import site_names
 from towline.client import Command, Job
+from towline.client.job import REMOVED_SETTINGS
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -36,14 +37,9 @@ _OPTIONS = [
     click.option("--bring", metavar="PATH", multiple=True, help="A file or directory that the job reads. Repeatable."),
     click.option("--open-mpi", metavar="DIR", help="An Open MPI to use in the place of the program's own."),
     click.option("--key", help="Submitting the same again with the same key returns the same jobs."),
-    click.option("--checkpoint", type=click.Choice(["process", "files"]), help="Default: process."),
+    click.option("--checkpoint", type=click.Choice(["process", "files"]), help="files: only between steps."),
     click.option("--checkpoint-every", metavar="D", help="Default: chosen from the measured cost and risk."),
-    click.option(
-        "--restart-marker", metavar="GLOB", help="Needed with `files`: the file that completes a restart set."
-    ),
-    click.option("--markers-per-rank", type=int, metavar="N", help="If each rank ends a set on N markers of its own."),
-    click.option("--marker-ranks", type=int, metavar="N", help="If only N ranks do. Default: all."),
-    click.option("--restart-files", metavar="GLOB", help="Their restart files. Default: all that they write."),
+    *(click.option("--" + name.replace("_", "-"), hidden=True) for name in REMOVED_SETTINGS),
     click.option("--cores-per-rank", type=int, metavar="N", help="For threads. Default: 1."),
     click.option("--memory-per-rank", metavar="SIZE", help="Such as 2G."),
     click.option(

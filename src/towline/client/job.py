@@ -30,6 +30,7 @@ _PARSERS: dict[str, Callable[[str], object]] = {
     "max_uncopied": parse_duration,
     "memory_per_rank": parse_size,
 }
+REMOVED_SETTINGS = ("restart_marker", "markers_per_rank", "marker_ranks", "restart_files")
 _LISTS = ("bring", "sites", "templates", "needs", "input_from")
 _CHOICES = {"software": ("mine", "site"), "checkpoint": ("process", "files"), "vendors": ("one", "any")}
 _QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""", re.DOTALL)
@@ -175,10 +176,6 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     bring: list[str] = []
     checkpoint: Literal["process", "files"] = "process"
     checkpoint_every: str | None = None
-    restart_marker: str | None = None
-    markers_per_rank: int | None = None
-    marker_ranks: int | None = None
-    restart_files: str | None = None
     cores_per_rank: int = 1
     memory_per_rank: str | None = None
     sites: list[str] = []
@@ -198,9 +195,20 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     needs: list[str | int] = []
     input_from: list[str] = []
     project: str = ""
+    # REMOVED_SETTINGS, which are here only to be refused with the upgrade step.
+    restart_marker: Any = None
+    markers_per_rank: Any = None
+    marker_ranks: Any = None
+    restart_files: Any = None
 
     def __post_init__(self) -> None:
         _make_plain(self)
+        if removed := [field for field in REMOVED_SETTINGS if getattr(self, field) is not None]:
+            raise ValueError(
+                f"`{removed[0]}` has been removed, with all restart markers. Leave out their settings and"
+                " `checkpoint`: the job is then saved as process images, which are exact. If no image can hold the"
+                " program, split its run into legs, as docs/legs.md shows"
+            )
         if self.programs and (self.command or self.ranks):
             raise ValueError("`programs` takes the place of `command` and `ranks`: give one or the other")
         if not self.commands:
@@ -216,33 +224,12 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             raise ValueError(
                 "`project` takes up to 80 letters, digits, spaces and . : / @ + - _, from a letter or digit"
             )
-        self._check_restart_rule()
         if self.success_text is not None and not self.success_text.strip():
             raise ValueError("`success_text` is empty")
         if self.success_file and not self.success_text:
             raise ValueError("`success_file` needs `success_text`")
         if not all(name and "=" not in name for name in self.env):
             raise ValueError("`env` has a name that is empty or holds =")
-
-    def _check_restart_rule(self) -> None:
-        for field in ("restart_marker", "markers_per_rank", "marker_ranks", "restart_files"):
-            if getattr(self, field) is not None and self.checkpoint != "files":
-                raise ValueError(f'`{field}` needs checkpoint = "files"')
-        if self.checkpoint == "files" and not self.restart_marker:
-            raise ValueError(
-                "a job that restarts from its own files must say when a set of them is whole. Name the file that is"
-                " written last with `restart_marker`, and if each rank ends on files of its own, say how many with"
-                " `markers_per_rank`. docs/restart-files.md has examples for MITgcm, NEMO, WRF and GROMACS"
-            )
-        for field in ("restart_marker", "restart_files"):
-            if os.path.normpath(getattr(self, field) or ".").startswith(("/", "../")):
-                raise ValueError(f"`{field}` must be a path in the working directory, relative to it")
-        if self.markers_per_rank is not None and self.markers_per_rank < 1:
-            raise ValueError("`markers_per_rank` must be at least 1")
-        if self.marker_ranks is not None and not self.markers_per_rank:
-            raise ValueError("`marker_ranks` needs `markers_per_rank`")
-        if self.marker_ranks is not None and not 0 < self.marker_ranks <= sum(each.ranks for each in self.commands):
-            raise ValueError("`marker_ranks` must be from 1 to the number of ranks")
 
     @property
     def commands(self) -> list[Command]:

@@ -114,7 +114,6 @@ class Ranks(Protocol):
     """This node's ranks and all that they start. They die with the proxy, and get none of its signals."""
 
     left_behind: list[str]  # some of the files that were open at the last `freeze`, and too large to save
-    refused: set[int]  # the ranks whose processes the last `freeze` could not save
 
     async def spawn(
         self, rank: int, executable: Path, argv: Sequence[str], env: Mapping[str, str], cwd: Path, stdio: Stdio
@@ -151,8 +150,7 @@ class Ranks(Protocol):
 
     async def park(self) -> None: ...
 
-    async def freeze(self, *, stay_parked: bool, only: Collection[int] | None = None) -> Frozen:
-        """Of all ranks, or `only` of those."""
+    async def freeze(self, *, stay_parked: bool) -> Frozen: ...
 
     def release(self) -> None: ...
 

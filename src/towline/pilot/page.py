@@ -7,7 +7,7 @@ from pathlib import Path
 from towline.host.clock import now_s
 from towline.protocol.levels import LEVEL
 
-_LEASE_UNTIL, _LEVEL, _HOLDS_STARTS = 0, 1, 2  # in 64-bit words
+_LEASE_UNTIL, _LEVEL = 0, 1  # in 64-bit words
 
 
 class NodePage:
@@ -22,9 +22,6 @@ class NodePage:
 
     def lease_until(self, instant_s: float) -> None:
         self._words[_LEASE_UNTIL] = int(instant_s * 1e9)
-
-    def hold_starts(self, holds: bool) -> None:
-        self._words[_HOLDS_STARTS] = holds
 
     @property
     def leased(self) -> bool:

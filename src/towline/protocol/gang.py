@@ -55,7 +55,6 @@ class NodeState(Record):
     version: int = 0
     finished: Phase | None = None  # its processes have all succeeded, and the other nodes see their files
     failure: Failure | None = None
-    marked: bool = False  # parked, because a process here has written the restart marker
     leased: bool = True
     unreachable: list[int] = []
     killed: list[str] = []  # names of what its ranks had left running at the job's end
@@ -112,7 +111,6 @@ class Park(Message):
 
 class CutStatus(Record):
     parts: dict[str, str]  # by name: the part's answer for `may_cut`
-    at_marker: bool  # the node's processes have not run since one of them wrote the restart marker
 
 
 class Settle(Message):

@@ -73,12 +73,9 @@ class JobSpec(Record):
     env: dict[str, str] = {}
     time_s: float | None = None
     max_time_s: float | None = None  # it fails once it has run this long, over all its incarnations
-    checkpoint: Literal["process", "files"] = "process"
+    checkpoint: Literal["process", "files"] = "process"  # "files": it is cut only between its steps
     checkpoint_every_s: float | None = None
-    restart_marker: str | None = None  # `files` mode: a glob for the files that end a rank's share of a restart set
-    markers_per_rank: int | None = None  # None: one rank writes one marker for the whole set
-    marker_ranks: int | None = None  # how many ranks write markers; None: all, given `markers_per_rank`
-    restart_files: str | None = None  # a glob; None: every file that such a rank writes may be a restart file
+    restart_marker: str | None = None  # set only in stored jobs of releases that had restart markers
     compiled_for: list[str] = []  # processor features that its binaries use without a run-time check
     any_vendor: bool = False  # it may move between processors of different vendors
     max_slowdown: float | None = None  # the highest slowdown that it accepts in order to span sites
@@ -117,6 +114,11 @@ class JobSpec(Record):
     @property
     def ranks(self) -> int:
         return sum(program.ranks for program in self.programs)
+
+    @property
+    def step_count(self) -> int:
+        """The ranks are one step, and `before` and `after` one each."""
+        return 1 + bool(self.before) + bool(self.after)
 
     @property
     def sizes(self) -> list[ProgramSize]:

@@ -140,6 +140,12 @@ class Profile(Message):
     pairs: list[tuple[int, int, int]] = []  # the heaviest (rank, rank, bytes)
 
 
+class BetweenSteps(Message):
+    """From the lead of a job with `--checkpoint files`: a step has ended, and the next waits briefly for a TakeCut."""
+
+    incarnation: Incarnation
+
+
 class CutStored(Message):
     """From the lead: every part of the cut is synced at one of `sites`. It does not count yet."""
 
@@ -151,9 +157,7 @@ class CutStored(Message):
     written_bytes: int | None = None  # of that, what no earlier cut had written; None: all
     pause_s: float = 0.0
     store_s: float = 0.0
-    ordered_cut: int | None = None  # of a restart set: the newest cut that had been ordered when it was captured
     left_behind: list[str] = []  # some of the open files that are too large to travel with it
-    of_step: bool = False  # it was taken during `before` or `after`
 
 
 class CutFailed(Message):
@@ -219,4 +223,5 @@ class Gone(Message):
     incarnation: Incarnation
 
 
-Report = Accepted | Started | Stalled | Profile | CutStored | CutFailed | Exited | Halted | Signalled | Broken | Gone
+_AboutCuts = BetweenSteps | CutStored | CutFailed
+Report = Accepted | Started | Stalled | Profile | _AboutCuts | Exited | Halted | Signalled | Broken | Gone

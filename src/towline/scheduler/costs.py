@@ -99,7 +99,7 @@ def usual_move_s(job: Job) -> float:
 
 
 def late_after_s(job: Job, timing: Timing) -> float:
-    """A cut that takes longer is held up by something that the scheduler cannot see, such as a restart marker."""
+    """A cut that takes longer is held up by something that the scheduler cannot see."""
     return LATE_AFTER_MOVES * usual_move_s(job) + timing.patience_s
 
 

@@ -35,6 +35,7 @@ class JobSubmitted(Record):
     sizes: list[ProgramSize] = []
     sites: list[str] = []  # where it may run; empty: anywhere
     time_s: float | None = None
+    uncut_steps: int = 0  # if it can be cut only between its steps, how many it has. It asks for those cuts itself
     checkpoint_every_s: float | None = None
     priority: int = 0
     any_vendor: bool = False  # it computes the same on processors of all vendors
@@ -141,7 +142,6 @@ class CutStored(Record):
     store_s: float = 0.0
     written_bytes: int | None = None  # what this cut added; None: all of it
     request: int | None = None  # of the CutJob that it answers; None: the newest
-    is_stale: bool = False  # it is a restart set from before the order, so it lacks the newest work
 
 
 class CutFound(Record):

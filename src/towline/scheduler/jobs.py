@@ -66,7 +66,6 @@ class Departure:
     why: str
     optional: bool
     is_last_chance: bool = False  # its pilots end as soon as its cut can be stored
-    has_passed_a_set: bool = False  # a restart set from before it has been stored, so the next is newer
 
 
 @dataclass(eq=False, slots=True)

@@ -70,6 +70,7 @@ def describe(job: JobId, user: str, spec: JobSpec) -> events.JobSubmitted:
         max_slowdown=spec.max_slowdown,
         max_uncopied_s=spec.max_uncopied_s,
         time_s=spec.time_s,
+        uncut_steps=spec.step_count if spec.checkpoint == "files" else 0,
         checkpoint_every_s=spec.checkpoint_every_s,
         priority=spec.priority,
     )
@@ -143,6 +144,8 @@ class Lifecycle:
                 self.runs.profiled(job, report)
             case orders.CutStored() | orders.Exited() | orders.Halted() if job.outcome:
                 self.outcomes.stored_late(job, run, report)
+            case orders.BetweenSteps() if run.is_live and run.asked_cut == run.answered_cut and not job.halting:
+                self._saves.want(job)
             case orders.CutStored():
                 self.checkpoints.stored(job, run, report)
             case orders.CutFailed() if report.lasting and run.is_live and job.halting is None:

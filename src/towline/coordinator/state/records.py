@@ -74,7 +74,6 @@ class Run(Record, omit_defaults=True):
     stored_sites: list[str] = []
     signalled: int = 0  # how many of the job's signals its ranks are known to have had
     step: Phase = "ranks"  # what its lead has last begun
-    has_saved_step: bool = False  # a cut was stored during `before` or `after`
     lacked_bytes: int | None = None  # a cut or its output has found no room: about how much it needs, or 0
     counted_at: list[float] = []
     slowdown: float = 1.0  # of its steps, if it spans sites
@@ -116,11 +115,6 @@ class Candidate(Record):
     written_bytes: int | None = None  # None: all of it
     pause_s: float = 0.0
     progress_s: float | None = None  # the scheduler's estimate of the run time that it holds
-    ordered_cut: int | None = None  # if it was captured before it was ordered: the newest cut that had been ordered
-
-    def answers(self, wanted_cut: int) -> bool:
-        """Whether it holds all the work that was done before that cut was ordered."""
-        return wanted_cut <= (self.cut if self.ordered_cut is None else self.ordered_cut)
 
 
 class Checkpoint(Record):
@@ -178,7 +172,7 @@ class Job(Record, omit_defaults=True):
     setback: str = ""  # the last such reason
     has_left_files: bool = False  # its story says that some are too large for its checkpoints
     lacking_sites: list[str] = []  # those that have refused a restore for want of such a file
-    unsaved_s: float = 0.0  # run time since its last restart set, as `markers.py` counts it
+    unsaved_s: float = 0.0  # run time since it last finished a step, as `long_steps.py` counts it
     longest_unsaved_s: float = 0.0  # of one incarnation
     false_starts: int = 0  # incarnations in a row that never ran
     progress_s: float = 0.0

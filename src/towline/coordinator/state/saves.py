@@ -12,9 +12,11 @@ from towline.protocol.transfers import Urgency
 
 
 def is_parked(context: Context, job: Job) -> bool:
-    """Whether the ranks stay still from the newest cut on. With restart files they run on after each set."""
-    run, is_imaged = job.run, context.tables.specs[job.id].checkpoint == "process"
-    return run is not None and is_imaged and run.stay_parked and run.unpark_cut < run.asked_cut
+    """Whether the ranks stay still from the newest cut on. With `--checkpoint files` they first finish their step."""
+    run = job.run
+    if run is None or (context.tables.specs[job.id].checkpoint == "files" and run.answered_cut < run.asked_cut):
+        return False
+    return run.stay_parked and run.unpark_cut < run.asked_cut
 
 
 def holds_all_work(context: Context, job: Job, cut: int) -> bool:
@@ -38,7 +40,7 @@ class Saves:
         self._context.save(job)
 
     def _fitting(self, job: Job) -> list[Candidate]:
-        return [candidate for candidate in job.candidates if candidate.answers(job.wanted_cut)]
+        return [candidate for candidate in job.candidates if job.wanted_cut <= candidate.cut]
 
     def pursue(self, job: Job) -> None:
         context, active = self._context, self._runs.active.get(job.id)
@@ -64,6 +66,4 @@ class Saves:
             newest = job.candidates[-1] if job.candidates else None
             job.wanted_cut = newest.cut if newest else 0
             job.failed_saves += not holds_all_work(self._context, job, job.wanted_cut or job.run.counted_cut)
-            if newest:
-                newest.ordered_cut = None  # it is the best that there will be
             self._context.save(job)

@@ -68,7 +68,9 @@ class Submissions:
         check_specs(specs, context.deployment)
         shapes = {(*s.sizes, *s.sites): s for s in specs}
         for spec in shapes.values():
-            if reason := context.scheduler.refusal(describe("", user, spec)):
+            shape = describe("", user, spec)
+            shape.time_s = None  # an estimate that fits no pilot fails only its own job
+            if reason := context.scheduler.refusal(shape):
                 raise Refusal(reason, "never_fits")
         if len(context.tables.jobs) + len(specs) > MAX_JOBS:
             raise Refusal(f"a deployment keeps at most {MAX_JOBS:,} jobs; remove some that have ended", "full")

@@ -85,30 +85,6 @@ class ShortOfRoom(_Change):
     """The sender waits until the unlinked files are dropped. `id` is 0."""
 
 
-class Marked(_Change):
-    """With this marker, a rank has finished its share of a restart set."""
-
-    rank: int
-    sizes: dict[int, int] = {}  # of the share's files, by id
-
-
-class ReadAtRestart(_Change):
-    """A process on the sender has read this file of a restart set as the restart found it. `id` is 0."""
-
-    path: bytes
-
-
-class Compared(_Change):
-    """What a new version of a file has shown. See `state_signs.py`. `id` is 0, and None stands for no news."""
-
-    name: bytes  # a path, or one without its numbers
-    stayed_bytes: int = 0  # these two: of the bytes that the version before it changed
-    renewed_bytes: int = 0
-    record: dict[int, int] | None = None  # some of those that have stayed ever since, by offset
-    is_begun_anew: bool = False  # a restarted program has wiped that record out
-    words: int | None = None  # 0 if it is no short text
-
-
 class Semaphore(_Change):
     """A process on the sender uses this named semaphore. `id` is 0."""
 
@@ -165,9 +141,8 @@ class Stuck(_Change):
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
 _AboutOutside = Semaphore | ReadOutside | SoughtInMemory | RemovedInMemory | RefusedInCache
-_AboutSets = Marked | ReadAtRestart | Compared
 _AboutClaims = Claimed | Recalled | Released
-Change = NameChange | ContentChange | _AboutClaims | Dropped | ShortOfRoom | _AboutSets | Stuck | _AboutOutside
+Change = NameChange | ContentChange | _AboutClaims | Dropped | ShortOfRoom | Stuck | _AboutOutside
 
 encode_changes = msgspec.msgpack.Encoder().encode
 decode_changes = msgspec.msgpack.Decoder(list[Change]).decode

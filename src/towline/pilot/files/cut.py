@@ -21,7 +21,6 @@ from towline.host.tasks import Wakeup
 from towline.pilot.contracts import CannotCut
 from towline.pilot.files.audit import audit
 from towline.pilot.files.disk import read_at, spare_bytes, write_at
-from towline.pilot.files.earlier_versions import EarlierVersions
 from towline.pilot.files.errors import CannotFollow, Unseen
 from towline.pilot.files.model import (
     MOST_NAMELESS_INPUT_BYTES,
@@ -54,14 +53,11 @@ class Cuts:
         self.replica, self.leads, self.on_error = replica, leads, on_error
         self.repacking = repacking
         self.final = False  # the next cuts are the output, which has no scratch files
-        self.earlier: EarlierVersions | None = None
         self.frozen: list[FrozenFiles] = []
 
-    def freeze(self, unwanted: set[int], outside: OutsideFacts, *, ends_set: bool = True) -> "FrozenFiles":
+    def freeze(self, unwanted: set[int], outside: OutsideFacts) -> "FrozenFiles":
         replica = self.replica
         replica.drain()
-        if self.earlier and ends_set:
-            self.earlier.on_whole_set()
         self.frozen.append(FrozenFiles(self, unwanted, outside))
         replica.fresh = Fresh(replica.fresh.cuts + 1)
         replica.file_table.header.cut = replica.file_table.stamp()
@@ -89,7 +85,6 @@ class FrozenFiles:
     def __init__(self, cuts: Cuts, unwanted: set[int], outside: OutsideFacts) -> None:
         self._cuts, self._replica, self._unwanted, self._outside = cuts, cuts.replica, unwanted, outside
         self._view, self._number = self._replica.model.view(), self._replica.fresh.cuts
-        self._written_whole = cuts.earlier.freeze() if cuts.earlier else []
         self._cleared = list(self._replica.cleared.paths)
         self._stand_ins, self.remarks = list(self._replica.model.stand_ins), list(self._replica.model.remarks)
         self._frozen_ns = max(time.time_ns(), self._replica.file_table.header.latest_ns)
@@ -202,9 +197,6 @@ class FrozenFiles:
         self._note_progress()
         try:
             part, fresh = await self._list()
-            if earlier := self._cuts.earlier:
-                part.earlier = await earlier.update(self._view, self._written_whole)
-                part.earlier.is_final = self._cuts.final
             packer = Packer(writer, self._cuts.repacking.chunk_bytes)
             repacked = await self._cuts.repacking.repack(part.extents, packer, final=self._cuts.final)
             stored = await self._put(fresh, packer)
@@ -217,7 +209,6 @@ class FrozenFiles:
             part.extents.setdefault(file_id, []).append(extent)
         part.chunk_bytes = self._cuts.repacking.sizes_of_partly_used(part.extents)
         chunks = {extent.chunk: None for extents in part.extents.values() for extent in extents}
-        chunks |= {extent.chunk: None for file in (earlier.needed if earlier else ()) for extent in file.extents}
         manifest = await writer.put_manifest(msgspec.msgpack.encode(part), chunks)
         if stored:
             await writer.sync()  # only then may a later cut name these chunks without putting them

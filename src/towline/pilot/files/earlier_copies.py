@@ -1,4 +1,4 @@
-"""Adds the versions that `earlier_versions.py` has kept to a job's files, as NAME.before-restart-N."""
+"""Adds the versions that `snapshot.Earlier` lists to a job's files, as NAME.before-restart-N."""
 
 import bisect
 import itertools

@@ -1,6 +1,5 @@
 """Uses of files that fail the job. The texts are for its owner."""
 
-from collections.abc import Collection
 from pathlib import Path
 
 
@@ -22,24 +21,6 @@ def changed_a_copy(path: bytes) -> str:
     return (
         f"the program changed {readable(path)}, which it had made as a hard link to a file outside. That link was a"
         " copy, so the file outside did not change. If it should, link to it from the input directory."
-    )
-
-
-def may_be_ahead(path: bytes) -> str:
-    return (
-        f"a restart read {readable(path)}, which a rank with no marker had written once more than there had been sets."
-        " Unless it writes that file at the start too, it was a set ahead, and the result is wrong. Let each rank end"
-        " its set on a marker of its own, and give --markers-per-rank."
-    )
-
-
-def may_lack_records(paths: Collection[bytes]) -> str:
-    """The paths are without their numbers."""
-    names = ", ".join(readable(path).replace("\0", "*") for path in sorted(paths)[:3]) + " and more" * (len(paths) > 3)
-    return (
-        f"the job restarted from a set at whose marker it had {names} open."
-        " Records from just before the restart may be missing there, unless the program flushes before each marker or"
-        " the marker's own process writes them with C's stdio."
     )
 
 

@@ -11,7 +11,6 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.files.changes import (
     Change,
     Created,
-    Marked,
     NameChange,
     Removed,
     Resized,
@@ -185,9 +184,7 @@ class Exchange:
             elif isinstance(note, Batch):
                 header.batches_begun += 1
                 if note.origin == self.node:
-                    self._replica.confirm(own := self._unconfirmed.popleft())
-                    if own and isinstance(own[-1], Marked):  # `flush` puts a marker last in its batch
-                        await self._on_change(own[-1], self.node)
+                    self._replica.confirm(self._unconfirmed.popleft())
                 else:
                     await self._apply(note)
                     unreported += 1

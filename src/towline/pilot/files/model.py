@@ -1,11 +1,11 @@
 """The job's files as every node knows them: names, sizes, and who holds each byte. Nothing here touches a disk."""
 
 import stat
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 
 import msgspec
 
-from towline.pilot.files.changes import Created, Linked, NameChange, Removed, Renamed, Resized, Touched, Wrote
+from towline.pilot.files.changes import Created, Linked, NameChange, Removed, Resized, Touched, Wrote
 from towline.pilot.files.errors import changed_a_copy
 from towline.pilot.files.spans import END, Spans
 from towline.protocol.base import Digest
@@ -126,14 +126,11 @@ class Model:
     def __init__(self) -> None:
         self.inodes = {ROOT: Inode(ROOT, stat.S_IFDIR | 0o700, 0, 0, 0, 0)}
         self.restricted: set[int] = set()  # those whose mode keeps their owner from reading, writing or searching
-        self.rerouted: set[int] = set()  # links and directories whose names have changed, until `LinkedNames` looks
         self.stand_ins: set[int] = set()  # copies in the place of hard links to files outside, until they are changed
         self.remarks: list[str] = []  # for the job's owner: where its result may differ from a plain run's
         self.latest_ns = 0  # of all changes
         self.views: list[View] = []
         self.watched: dict[int, list[Spans[None]]] = {}  # by file: each gets the ranges that are written or cut off
-        self.on_discarding: list[Callable[[Inode], None]] = []  # before a file is emptied, or loses its last name
-        self.on_writing: list[Callable[[Inode, Wrote | Resized], None]] = []  # after any `on_discarding`
 
     def add_remark(self, text: str) -> None:
         if text not in self.remarks and len(self.remarks) < _MOST_REMARKS:
@@ -161,9 +158,6 @@ class Model:
 
     def change_names(self, change: NameChange) -> None:
         time_ns = change.time_ns
-        mode = change.mode if isinstance(change, Created) else self.inodes[change.id].mode
-        if stat.S_ISLNK(mode) or (stat.S_ISDIR(mode) and isinstance(change, Renamed)):
-            self.rerouted.add(change.id)
         if isinstance(change, Created):
             self._create(change)
         elif isinstance(change, Removed):
@@ -219,16 +213,12 @@ class Model:
                 inode.size = change.end
             inode.is_rewritten |= not change.appended
         else:
-            for listener in () if change.size else self.on_discarding:
-                listener(inode)
             for start, end in [(change.size, END)] if parts is None else parts:
                 inode.sources.clear(start, end)
             inode.shrinks += change.size < inode.size
             inode.was_emptied |= not change.size
             inode.is_reserved &= bool(change.size)
             inode.size, inode.is_rewritten = change.size, True
-        for on_writing in self.on_writing:
-            on_writing(inode, change)
 
     def touch(self, change: Touched) -> None:
         inode, time_ns = self._note_changed(change.id, change.time_ns), change.time_ns
@@ -276,9 +266,6 @@ class Model:
 
     def _displace(self, parent: int, name: bytes, time_ns: int) -> None:
         """A file that loses its last name lives on in UNLINKED, until no node has it open."""
-        if self.on_discarding and len((displaced := self.inodes[self.inodes[parent].children[name]]).links) == 1:
-            for listener in self.on_discarding:
-                listener(displaced)
         inode = self._unlink(parent, name, time_ns)
         if stat.S_ISDIR(inode.mode):
             self._forget(inode)
@@ -289,7 +276,6 @@ class Model:
     def _forget(self, inode: Inode) -> None:
         del self.inodes[inode.id]
         self.restricted.discard(inode.id)
-        self.rerouted.discard(inode.id)
         self.stand_ins.discard(inode.id)
 
 

@@ -76,7 +76,6 @@ class Replica:
         self.mapped_elsewhere: set[int] = set()
         self.on_written: Callable[[int, bool], None] = lambda file_id, appended: None  # once a drain, for each file
         self.on_mended: Callable[[], None] = lambda: None
-        self.on_own_change: Callable[[Change], None] | None = None
         self._unconfirmed = UnconfirmedByFile()
         self._is_alone = bool(file_table.header.alone)
 
@@ -121,8 +120,6 @@ class Replica:
         """Changes that are on this node's disk already. With `show`, processes have yet to be shown their times."""
         written: dict[int, bool] = {}
         for change in changes:
-            if self.on_own_change and (isinstance(change, Created) or change.id in self.model.inodes):
-                self.on_own_change(change)
             if not isinstance(change, (Wrote, Resized, Touched)):
                 self.cleared.note_change(change)
                 self._change_names(change, show=show)
@@ -458,8 +455,6 @@ class Replica:
         entry.lock.torn = 0
         entry.note(status)
         for change in changes:
-            if self.on_own_change and not (isinstance(change, Wrote) and change.start == change.end):
-                self.on_own_change(change)
             self._adopt(change)
         self.show(inode)
         self.file_table.count_change()

@@ -145,7 +145,7 @@ class Requests:
         else:
             self._exchange.flush()
         if request.file_id and request.file_id not in self._replica.slots and request.kind != Kind.LOCK_OUTSIDE:
-            return int(self._replica.file_table.header.epoch) if request.kind == Kind.CLOSED else ASK_AGAIN
+            return ASK_AGAIN
         handler = self._handlers.get(request.kind)
         return (handler and await handler(request)) or ASK_AGAIN
 

@@ -50,20 +50,10 @@ class History(msgspec.Struct, array_like=True, gc=False):
 
 
 class Earlier(msgspec.Struct):
-    """See `earlier_versions.py`."""
+    """Only jobs with the restart markers of earlier releases have any: the versions that their restarts wiped out."""
 
     files: list[File] = []  # oldest first, under the paths that they had
-    roles: list[bytes] = []  # of the files; this and the next two are as in `set_files.py`
-    written_whole: list[int] = []
-    roles_in_sets: list[bytes] = []
     is_final: bool = False  # only the output is worth comparing byte by byte
-    growths: dict[bytes, int] = {}  # this and the next two are as in `set_files.py`
-    read_roles: list[bytes] = []
-    renewals: dict[bytes, int] = {}
-    excused: list[bytes] = []  # as in `RanksAhead`
-    records: dict[bytes, dict[int, int]] = {}  # this and the next two are as in `set_files.py`
-    begun_anew: list[bytes] = []
-    words: dict[bytes, int] = {}
 
 
 class Part(Versioned):

@@ -1,11 +1,10 @@
-"""Answers a process that must wait its turn among the nodes: for the token, a file lock, or a restart set."""
+"""Answers a process that must wait its turn among the nodes: for the token or a file lock."""
 
 import errno
 
 from towline.pilot.files.deadlocks import Deadlocks
 from towline.pilot.files.file_table import FileTable, Token
 from towline.pilot.files.locks import Locks
-from towline.pilot.files.markers import Markers
 from towline.pilot.files.requests import Handlers, Kind, Request
 from towline.pilot.files.token_holder import TokenHolder
 
@@ -13,17 +12,13 @@ _LOCK_EXCLUSIVE, _LOCK_WHOLE_FILE = 1, 2
 
 
 class TurnRequests:
-    def __init__(
-        self, file_table: FileTable, token: TokenHolder, locks: Locks, deadlocks: Deadlocks, markers: Markers
-    ) -> None:
-        self._header, self._locks, self._deadlocks, self._markers = file_table.header, locks, deadlocks, markers
+    def __init__(self, file_table: FileTable, token: TokenHolder, locks: Locks, deadlocks: Deadlocks) -> None:
+        self._header, self._locks, self._deadlocks = file_table.header, locks, deadlocks
         self.handlers: Handlers = {
             Kind.TOKEN: lambda request: token.acquire(Token(request.detail)),
             Kind.LOCK: self._lock,
             Kind.LOCK_OUTSIDE: self._lock_outside,
             Kind.STUCK: self._report_stuck,
-            Kind.CLOSED: self._report_closed,
-            Kind.FAILING: self._report_failing,
         }
 
     async def _lock(self, request: Request) -> int:
@@ -42,13 +37,3 @@ class TurnRequests:
         wanted = request.file_id, request.start, request.end, bool(request.detail & _LOCK_EXCLUSIVE)
         is_deadlocked = self._deadlocks.report(request.thread, request.detail >> 1, wanted)
         return -errno.EDEADLK if is_deadlocked else int(self._header.epoch)
-
-    async def _report_failing(self, request: Request) -> int:
-        self._markers.on_failing(request.thread)
-        return int(self._header.epoch)
-
-    async def _report_closed(self, request: Request) -> int:
-        if request.start and self._markers.is_written_marker(request.file_id):
-            return -errno.EAGAIN  # the process flushes its streams, and asks again
-        await self._markers.on_closed(request.file_id, rank=request.detail, thread=request.thread)
-        return int(self._header.epoch)

@@ -18,7 +18,6 @@ from towline.pilot.files.changes import (
     Change,
     Claimed,
     Dropped,
-    Marked,
     ReadOutside,
     Recalled,
     RefusedInCache,
@@ -34,8 +33,7 @@ from towline.pilot.files.content import Content
 from towline.pilot.files.content_requests import ContentRequests
 from towline.pilot.files.cut import Cuts
 from towline.pilot.files.deadlocks import Deadlocks
-from towline.pilot.files.earlier_versions import EarlierVersions
-from towline.pilot.files.errors import CannotFollow, Unseen, disk_is_full, may_lack_records
+from towline.pilot.files.errors import CannotFollow, Unseen, disk_is_full
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import OUTSIDE, FileTable
 from towline.pilot.files.filters import filters
@@ -46,7 +44,6 @@ from towline.pilot.files.identities import Identities
 from towline.pilot.files.layout import lay_out
 from towline.pilot.files.locks import Locks
 from towline.pilot.files.looking import Looking
-from towline.pilot.files.markers import Markers
 from towline.pilot.files.mending import Mending
 from towline.pilot.files.model import Inode, is_library
 from towline.pilot.files.outside import Outside
@@ -60,8 +57,7 @@ from towline.pilot.files.requests import Requests
 from towline.pilot.files.room import Room
 from towline.pilot.files.running import Running
 from towline.pilot.files.shared_memory import SharedMemory
-from towline.pilot.files.snapshot import Earlier, OutsideFacts, SavedFiles, get_inputs, get_saved, is_input
-from towline.pilot.files.state_signs import Sign, StateSigns
+from towline.pilot.files.snapshot import OutsideFacts, get_inputs, get_saved, is_input
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.tracer import Tracer
 from towline.pilot.files.turn_requests import TurnRequests
@@ -105,7 +101,6 @@ class Workspace:
         self._claims = Claims(replica, exchange)
         self._inputs = OutsideInputs(context, exchange)
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
-        self._markers = Markers(context, replica, exchange, tasks)
         file_table.set_changeable(self._outside.changeable)
         self._raw_paths = RawPaths(replica, self._outside, self._inputs)
         self._glibc_calls, self._has_own_system = GlibcCalls(), False
@@ -123,7 +118,7 @@ class Workspace:
             **self._running.handlers,
             **Room(replica, cuts, self._unlinked).handlers,
             **self._content_requests.handlers,
-            **TurnRequests(file_table, self._token, self._locks, self._deadlocks, self._markers).handlers,
+            **TurnRequests(file_table, self._token, self._locks, self._deadlocks).handlers,
             **OutsideRequests(
                 replica, self._outside, self._inputs, self._identities, self._shared_memory, self._written
             ).handlers,
@@ -131,17 +126,12 @@ class Workspace:
         guard = Guard(replica, self._outside, self._raw_paths, tracer, self._content_requests.bring, tasks)
         self._requests = Requests(context, replica, exchange, guard, handlers, tasks)
         self._laying_out: asyncio.Future[None] | None = None
-        self._own_restarts = context.launch.spec.checkpoint == "files"
-        self.is_imaged = False  # whether the cut that is being restored or taken has the processes too
-        self._signs: StateSigns | None = None
         self._closed = False
         self._reported: BaseException | None = None
 
     async def start(self, saved: Sequence[Digest] | None) -> None:
         """`saved` is a tree, then the parts that it was merged from. With the tree alone, scratch starts empty."""
         spec, replica = self._context.launch.spec, self._replica
-        if self._own_restarts and not spec.restart_marker:  # from a client that did not check
-            self._context.fail("--checkpoint files needs --restart-marker: submit the job again with one")
         context = self._context
         files = await (get_saved(saved, context.reader) if saved else get_inputs(context.launch, context.reader))
         self._inputs.fingerprints |= files.outside.fingerprints
@@ -163,8 +153,6 @@ class Workspace:
         if saved and context.node == 0:
             self._cuts.repacking.inherit(files)
             replica.cleared.paths |= files.cleared
-        if self._own_restarts:
-            self._watch_set_files(files)
         self._content.start()
         self._exchange.start(self._on_note, self._on_change)
         self._requests.listen(self._context.run_dir / "files.socket")
@@ -179,26 +167,6 @@ class Workspace:
         for program in spec.programs:
             if program.source == "input":
                 await self.materialize(self.cwd / program.executable)
-
-    def _watch_set_files(self, files: SavedFiles) -> None:
-        markers, has_signs = self._markers, self._context.launch.level >= 4
-        if self._context.node == 0:
-            self._cuts.earlier = EarlierVersions(
-                files, self._replica.model, markers.rule, needs_signs=has_signs, is_restart=not self.is_imaged
-            )
-            markers.on_whole_set.append(self._cuts.earlier.on_whole_set)
-        if has_signs and not markers.rule.has_files:
-            earlier = Earlier() if self.is_imaged else files.earlier
-            signs = self._signs = StateSigns(self._replica, earlier, self._pass_on_sign)
-            markers.on_own_change = signs.on_own_change
-            markers.on_whole_set.append(signs.on_whole_set)
-
-    def _pass_on_sign(self, sign: Sign) -> None:
-        if self._cuts.earlier:
-            self._cuts.earlier.on_sign(sign)
-        else:
-            self._replica.outbox.append(sign)
-            self._exchange.ring()
 
     def rank_setup(self, rank: int) -> RankSetup:
         scratch = self._replica.mounts.scratch
@@ -310,28 +278,9 @@ class Workspace:
         """For the job's owner, once the output is stored."""
         return "\n".join(filter(None, (self._outside.remark, *self._replica.model.remarks)))
 
-    def add_remark(self, text: str, *, if_restarted: bool = False) -> None:
-        """On the first node. `if_restarted`: only should the job restart from the cut that has just been frozen."""
-        if not if_restarted:
-            self._replica.model.add_remark(text)
-        elif text not in (remarks := self._cuts.frozen[-1].remarks):
-            remarks.append(text)
-
-    async def whole_set(self) -> None:
-        """Waits until a process on this node completes a restart set. That process is held until the next `settle`."""
-        await self._markers.whole_set()
-
-    @property
-    def may_marker_be_torn(self) -> bool:
-        return self._markers.may_be_torn
-
-    @property
-    def is_marker_in_doubt(self) -> bool:
-        return self._markers.is_in_doubt
-
-    def pass_over(self) -> None:
-        """Lets the process that completed a restart set go on without a cut."""
-        self._markers.on_parked()
+    def add_remark(self, text: str) -> None:
+        """On the first node."""
+        self._replica.model.add_remark(text)
 
     async def flush(self) -> None:
         """Returns once every node sees all that was done on this one."""
@@ -347,38 +296,28 @@ class Workspace:
     def prepare_output(self) -> None:
         """Before the final cut, when no process is left."""
         self._cuts.final = True
-        if self._signs:  # the last run may have ended before any marker
-            self._exchange.flush()
-            self._signs.on_end()
 
     def cut_status(self) -> str:
-        return self._markers.cut_status() if self._own_restarts and not self.is_imaged else ""
+        return ""
 
     def may_cut(self, statuses: Sequence[str]) -> bool:
-        return not self._own_restarts or self.is_imaged or self._markers.may_cut(statuses)
+        return True
 
     async def settle(self) -> None:
-        self._markers.on_parked()
         await self._mending.mend()
         await self._unlinked.begin_cut()
         await self._exchange.settle()
 
     async def freeze(self) -> Frozen:
         self._shared_memory.check(final=self._cuts.final)
-        if self._cuts.earlier:
-            self._cuts.earlier.excused = self._markers.excused
         outside = OutsideFacts(self._inputs.fingerprints, self._identities.exceptions(), self._outside.refused)
         outside.written = list(self._written.keys)
         outside.shown_in_memory = [(self._ranks, shown)] if (shown := self._shared_memory.shown) else []
         if any(marks := (self._shared_memory.tested, self._shared_memory.unlisted)):
             outside.marked_in_memory = [(self._ranks, *marks)]
-        frozen = self._cuts.freeze(self._unlinked.unwanted(), outside, ends_set=not self.is_imaged)
-        if self._markers.unflushed and not self.is_imaged and not self._cuts.final:
-            self.add_remark(may_lack_records(self._markers.unflushed), if_restarted=True)
-        return frozen
+        return self._cuts.freeze(self._unlinked.unwanted(), outside)
 
     def thaw(self) -> None:
-        self._markers.on_parked()  # a set that is passed over is never settled
         self._unlinked.end_cut()
 
     async def close(self) -> None:
@@ -414,10 +353,6 @@ class Workspace:
             self._unlinked.on_dropped(change.id)
         elif isinstance(change, ShortOfRoom):
             self._unlinked.hurry()
-        elif isinstance(change, Marked):
-            self._markers.on_marked(change, origin)
-        elif isinstance(change, Sign) and self._cuts.earlier:
-            self._cuts.earlier.on_sign(change)
         elif isinstance(change, Semaphore):
             self._outside.on_semaphore(change.path, origin)
         elif isinstance(change, SoughtInMemory) and change.written:
@@ -442,7 +377,6 @@ class Workspace:
         self._content.forget(file_id)
         self._locks.forget(file_id)
         self._running.forget(file_id)
-        self._markers.forget(file_id)
 
     def _on_error(self, error: BaseException) -> None:
         if self._closed or error is self._reported:

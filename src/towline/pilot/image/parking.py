@@ -49,9 +49,7 @@ class Parked:
             remote.dismiss()
 
 
-async def park_all(
-    run_dir: Path, rank_parent_pid: int, accounted_for: Callable[[Parked], bool], *, passes_over: bool
-) -> Parked:
+async def park_all(run_dir: Path, rank_parent_pid: int, accounted_for: Callable[[Parked], bool]) -> Parked:
     """`accounted_for` must confirm that every rank is among the parents in `children`, or known to have ended."""
     if not os.path.exists("/proc/thread-self/children"):
         raise CannotCut("this node's kernel lacks CONFIG_CHECKPOINT_RESTORE. Keep the job off its site", lasting=True)
@@ -65,9 +63,9 @@ async def park_all(
             listener.setblocking(False)
             while True:
                 _accept_all(listener, parked)
-                running = _find_running(rank_parent_pid, parked, passes_over)
+                running = _find_running(rank_parent_pid, parked)
                 # Twice, because what ends while the rank parent's children are listed can hide another.
-                if not running and accounted_for(parked) and not _find_running(rank_parent_pid, parked, passes_over):
+                if not running and accounted_for(parked) and not _find_running(rank_parent_pid, parked):
                     return parked
                 _give_up_on(running, parked, now_s() - started_s)
                 for pid in running:
@@ -113,17 +111,14 @@ def _call_of(pid: int) -> int:
     return 0
 
 
-def _find_running(rank_parent_pid: int, parked: Parked, passes_over: bool) -> list[int]:
+def _find_running(rank_parent_pid: int, parked: Parked) -> list[int]:
     parked.children[rank_parent_pid] = procfs.children(rank_parent_pid)
-    running, parents = [], [rank_parent_pid, *parked.remotes]
-    for parent in parents:
+    running = []
+    for parent in (rank_parent_pid, *parked.remotes):
         children = parked.children[parent]
         for pid in [pid for pid in children if pid not in parked.remotes]:
             try:
-                if passes_over and not loads_shim(pid):
-                    parked.children[pid] = procfs.children(pid)
-                    parents.append(pid)
-                elif parent == rank_parent_pid or not procfs.stat(pid).ended:
+                if parent == rank_parent_pid or not procfs.stat(pid).ended:
                     running.append(pid)
             except (FileNotFoundError, ProcessLookupError):  # its parent ignores SIGCHLD
                 children.remove(pid)

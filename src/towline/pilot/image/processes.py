@@ -134,7 +134,6 @@ class Processes:
         self._isolation = Isolation()
         self._ranks: dict[int, _Rank] = {}
         self.left_behind: list[str] = []
-        self.refused: set[int] = set()
         self._parked = Parked()
         self._frozen: FrozenImages | None = None
         self._release_when_stored = self._are_dead = self._is_loading = False
@@ -341,29 +340,15 @@ class Processes:
             self._rank_parent.catch_up()
             return all(entry.ending.done() or entry.pid in parked.children for entry in self._ranks.values())
 
-        context, saves_only_files = self._context, self._context.launch.spec.checkpoint == "files"
-        context.page.hold_starts(saves_only_files)
         try:
-            self._parked = await park_all(
-                context.run_dir, self._rank_parent.pid, accounted_for, passes_over=saves_only_files
-            )
-        except BaseException as error:
-            context.page.hold_starts(False)
-            if isinstance(error, CannotCut):
-                raise self._judge(error) from None
-            raise
-        if saves_only_files:
-            self._patience.succeeded()
+            self._parked = await park_all(self._context.run_dir, self._rank_parent.pid, accounted_for)
+        except CannotCut as error:
+            raise self._judge(error) from None
 
-    async def freeze(self, *, stay_parked: bool, only: Collection[int] | None = None) -> Frozen:
+    async def freeze(self, *, stay_parked: bool) -> Frozen:
         files = NodeFiles(self._roots, self._writable, self._context.data_dir)
-        entries = {rank: entry for rank, entry in self._ranks.items() if only is None or rank in only}
-        families = self.families() if self._context.launch.spec.checkpoint == "files" else {}
-        self.refused = {rank for rank in entries if any(map(self._was_passed_over, families.get(rank, ())))}
-        if self.refused:
-            raise CannotCut("one of its processes is linked statically")
-        ranks = [self._empty_capture(rank, entry, files) for rank, entry in entries.items()]
-        times = [entry.time for entry in entries.values()]
+        ranks = [self._empty_capture(rank, entry, files) for rank, entry in self._ranks.items()]
+        times = [entry.time for entry in self._ranks.values()]
         spec = self._context.launch.spec
         cores = spec.slots_of([rank for rank in self._ranks if 0 <= rank < spec.ranks])
         node = self._empty_node()
@@ -373,8 +358,6 @@ class Processes:
                 await self._capture(ranks, files)
             else:
                 await self._capture_to_buffers(ranks, files, frozen.buffers)
-            if only is not None and not frozen.buffers:  # all ranks would stay parked until it is stored
-                raise CannotCut("the node has no memory to spare for a copy")
             alive = (each for rank in ranks for each in rank.ids(self._ranks[rank.rank].pids))
             node.generations_alive = sorted(generations_of(alive))
         except BaseException as error:
@@ -393,11 +376,6 @@ class Processes:
         ]
         self._frozen = frozen
         return frozen
-
-    def _was_passed_over(self, pid: int) -> bool:
-        with contextlib.suppress(OSError):
-            return pid not in self._parked.remotes and not procfs.stat(pid).ended
-        return True
 
     def forget_stored(self) -> None:
         self._copies.forget_stored()
@@ -429,8 +407,6 @@ class Processes:
         firsts = {entry.pid for entry in self._ranks.values()}
         reports = {}
         for orphan in (pid for pid in parked.children[self._rank_parent.pid] if pid not in firsts):
-            if orphan not in parked.remotes:  # passed over, and so not of a rank that is captured
-                continue
             report = reports[orphan] = await self._run(Report, parked.remotes[orphan])
             if report.rank not in tops:
                 raise CannotCut(f"{procfs.name(orphan)} belongs to no rank. Leave TOWLINE_RANK as it is")
@@ -444,11 +420,7 @@ class Processes:
         async def describe(rank: CapturedRank) -> None:
             await self._run(node.read_ahead, parked.family(tops[rank.rank]))
             arguments = (rank, tops[rank.rank], self._ranks[rank.rank].pids, self._ranks[rank.rank].time, node)
-            try:
-                await asyncio.wrap_future(self._describing.submit(capture_rank, *arguments))
-            except CannotCut:
-                self.refused.add(rank.rank)
-                raise
+            await asyncio.wrap_future(self._describing.submit(capture_rank, *arguments))
             if then:
                 await then(rank)
 
@@ -490,7 +462,6 @@ class Processes:
             return self._context.break_off(str(error))
         self._release_when_stored = self._frozen is not None and not self._frozen.buffers
         if not self._release_when_stored:
-            self._context.page.hold_starts(False)
             self._parked.release()
             self._parked = Parked()
 

@@ -5,7 +5,7 @@ import math
 from towline.host.clock import now_s
 from towline.pilot.contracts import CannotCut
 
-FALLBACK = "or submit the job with --checkpoint files"
+FALLBACK = "or split the run into legs that each fit a pilot, with --checkpoint files: see docs/legs.md"
 _LASTING_AFTER_CUTS, _LASTING_AFTER_S = 3, 60.0
 _PROBING_S = 2.0
 _TRIAL_S = 300.0

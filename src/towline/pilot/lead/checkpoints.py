@@ -1,21 +1,18 @@
-"""When the lead cuts: on the coordinator's order, at a restart marker, or to find out whether it can."""
+"""When the lead cuts: on the coordinator's order, or to find out whether it can."""
 
 import asyncio
 import contextlib
-import logging
 from collections.abc import Callable
 
 from towline.host.clock import now_s
 from towline.host.tasks import Wakeup, cancel_all
 from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.cutter import Capture, Cutter
-from towline.protocol.orders import CutFailed, CutStored, Report, TakeCut, Unpark
-
-log = logging.getLogger(__name__)
+from towline.protocol.orders import BetweenSteps, CutFailed, CutStored, Report, TakeCut, Unpark
 
 TRIALS_AFTER_S = (10.0, 45.0, 90.0, 240.0)
 TRIAL_AGAIN_S = 60.0
-_FIRST_STEP_RETRY_S = 0.25
+_BETWEEN_STEPS_PATIENCE_S = 2.0  # all slots stand idle meanwhile
 
 
 class Checkpoints:
@@ -65,6 +62,19 @@ class Checkpoints:
                 if reason := await self._try_cut():
                     return reason
 
+    async def serve_between_steps(self, offer: BetweenSteps) -> None:
+        """With `--checkpoint files`, orders wait for this call. It returns when the next step may begin.
+
+        A cut that cannot be had, say for a background process that no image can hold, never fails such a job. If the
+        job is then lost, it runs again from an earlier step.
+        """
+        if not self._waiting():
+            self._report(offer)
+            await self._changes.until(self._waiting, self._patience_s)
+        while order := self._waiting():
+            if not await self._take(order, is_between_steps=True):
+                break
+
     async def _try_cut(self) -> str | None:
         try:
             await self._cutter.capture(stay_parked=True, patience_s=self._patience_s)
@@ -79,7 +89,8 @@ class Checkpoints:
     async def _take_unless_overtaken(self, order: TakeCut) -> None:
         """A move may be racing its pilot's end, so it does not wait for a periodic cut to be written."""
         if order.stay_parked:
-            return await self._take(order)
+            await self._take(order)
+            return
 
         def is_overtaken() -> bool:
             return self._is_writing and self._ordered is not None and self._ordered.stay_parked
@@ -95,19 +106,24 @@ class Checkpoints:
         else:
             taking.result()
 
-    async def _take(self, order: TakeCut) -> None:
+    async def _take(self, order: TakeCut, *, is_between_steps: bool = False) -> bool:
+        """Returns whether the cut was stored."""
+        patience_s = min(self._patience_s, _BETWEEN_STEPS_PATIENCE_S) if is_between_steps else self._patience_s
         if order.head_start_s:
             await self._copy_ahead(order)
         try:
             capture = await self._cutter.capture(
-                stay_parked=order.stay_parked, patience_s=self._patience_s, copy_to=order.copy_to, urgency=order.urgency
+                stay_parked=order.stay_parked, patience_s=patience_s, copy_to=order.copy_to, urgency=order.urgency
             )
             self._reply(await self._write(capture, order))
         except CannotCut as error:
-            return self._refuse(order, error)
+            error.lasting &= not is_between_steps
+            self._refuse(order, error)
+            return False
         if order.stay_parked:
             await self._changes.until(lambda: self._unparked >= order.cut or self._waiting())
         await self._cutter.end()
+        return True
 
     async def _copy_ahead(self, order: TakeCut) -> None:
         """Sends a first cut to the second site while the ranks run on, which brings the connections up to speed.
@@ -121,51 +137,7 @@ class Checkpoints:
                 await asyncio.sleep(order.head_start_s)
         await self._cutter.end()
 
-    async def serve_markers(self, marked: Callable[[], set[int]]) -> None:
-        """Freezes the files at each marker, and keeps the newest such capture ready for the next order.
-
-        `marked` gives the nodes that a marker has parked. An order during a step does not wait for a marker. But the
-        ranks' last set comes first, since the step's image may be too large for the store or for the time that is left.
-        """
-        held: Capture | None = None
-        ordered_cut, cutter = 0, self._cutter
-        while True:
-            await self._changes.until(lambda: marked() or ((held or cutter.may_cut_step) and self._waiting()))  # noqa: B023
-            if (order := self._waiting()) and (held or not marked()):
-                try:
-                    if answer := await (self._write(held, order, ordered_cut) if held else self._cut_step(order)):
-                        self._reply(answer)
-                        await cutter.end()
-                except CannotCut as error:
-                    self._refuse(order, error)
-                held = None
-                continue
-            ordered_cut, served = self._ordered.cut if self._ordered else 0, marked()
-            try:
-                held = await self._cutter.capture()
-            except CannotCut as error:
-                log.warning("a restart set was passed over: %s", error)
-                held = None
-            await self._changes.until(lambda: not served & marked(), self._patience_s)  # noqa: B023
-
-    async def _cut_step(self, order: TakeCut) -> CutStored | None:
-        """None if no step runs any more, or another order has come.
-
-        The job may have chosen restart files because no image can hold its processes, so that is never its fault.
-        """
-        wait_s, cutter = _FIRST_STEP_RETRY_S, self._cutter
-        while cutter.may_cut_step and self._waiting() is order:
-            try:
-                capture = await cutter.capture(of_step=True, copy_to=order.copy_to, urgency=order.urgency)
-            except CannotCut as error:
-                log.warning("the step cannot be checkpointed: %s", error)
-                await self._changes.until(lambda: not cutter.may_cut_step or self._waiting() is not order, wait_s)
-                wait_s = min(2 * wait_s, TRIAL_AGAIN_S)
-            else:
-                return await self._write(capture, order, order.cut)
-        return None
-
-    async def _write(self, capture: Capture, order: TakeCut, ordered_cut: int | None = None) -> CutStored:
+    async def _write(self, capture: Capture, order: TakeCut) -> CutStored:
         started_s = now_s()
         self._is_writing = True
         self._changes.notify()
@@ -184,9 +156,7 @@ class Checkpoints:
             written_bytes=written.written_bytes,
             pause_s=capture.pause_s,
             store_s=now_s() - started_s,
-            ordered_cut=ordered_cut,
             left_behind=written.left_behind,
-            of_step=capture.phase != "ranks",
         )
 
     def _refuse(self, order: TakeCut, error: CannotCut) -> None:

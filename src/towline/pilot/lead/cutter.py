@@ -18,7 +18,7 @@ from towline.pilot.node.cut import site_to_write
 from towline.pilot.node.incarnation import FABRIC, FILES
 from towline.protocol import gang
 from towline.protocol.base import Endpoint, Refusal
-from towline.protocol.jobs import WRITABLE_VARIABLE, Stored
+from towline.protocol.jobs import Stored
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Phase, Snapshot
 from towline.protocol.store import Hold
 from towline.protocol.transfers import Urgency
@@ -28,7 +28,6 @@ from towline.store.client import StoreClient
 log = logging.getLogger(__name__)
 
 _MOST_ALLOCATING_S = 2.0  # by which a cut may come late, so that its pause is shorter
-_REFUSALS = {FILES: "the restart set is not whole", FABRIC: "a rank has called MPI_Abort"}
 
 
 @dataclass(frozen=True)
@@ -66,16 +65,6 @@ class Cutter:
         self._whole_owed = self._is_whole = False
         self._written_at: set[str] = set()  # by the cuts that the next may build on
 
-    @property
-    def may_cut_step(self) -> bool:
-        """With `--checkpoint files`, `before` and `after` have no restart files, so their processes are saved.
-
-        Not if they may write outside the directory: those files would stay behind, and a step that begins again makes
-        them anew.
-        """
-        launch = self._gang.launch
-        return self._phase != "ranks" and launch.level >= 4 and not launch.spec.env.get(WRITABLE_VARIABLE)
-
     def start_afresh(self) -> None:
         """The next capture builds on no earlier cut."""
         self._whole_owed = True
@@ -98,7 +87,6 @@ class Cutter:
         *,
         stay_parked: bool = False,
         final: bool = False,
-        of_step: bool = False,
         patience_s: float = 0.0,
         copy_to: Sequence[str] = (),
         urgency: Urgency = Urgency.RESTART,
@@ -111,8 +99,6 @@ class Cutter:
             started_s = now_s()
             try:
                 async with self._turn, self._ended_on_refusal():
-                    if self._gang.launch.spec.checkpoint == "files" and not final:
-                        self._check_phase(of_step=of_step)
                     return await self._capture(stay_parked, final, copy_to, urgency)
             except CannotCut as error:
                 if error.lasting or now_s() >= give_up_s:
@@ -121,14 +107,9 @@ class Cutter:
             await asyncio.sleep(max(now_s() - started_s, backoff_s))
         raise AssertionError
 
-    def _check_phase(self, *, of_step: bool) -> None:
-        if of_step == (self._phase == "ranks"):
-            raise CannotCut("the `before` step has ended" if of_step else f"the `{self._phase}` step is running")
-
     async def _capture(self, stay_parked: bool, final: bool, copy_to: Sequence[str], urgency: Urgency) -> Capture:
-        needs_marker = self._gang.launch.spec.checkpoint == "files" and self._phase == "ranks"
         steps = Stopwatch()
-        if not (needs_marker or final):  # a marker does not wait
+        if not final:
             allocate_s = 0.0 if stay_parked else min(_MOST_ALLOCATING_S, self._timing.patience_s / 4)
             async with asyncio.timeout(self._timing.patience_s):  # or the parked ranks would wait for the backlog
                 await self._gang.ask_all(gang.CatchUp(allocate_s=allocate_s, copy_to=list(copy_to), urgency=urgency))
@@ -143,12 +124,10 @@ class Cutter:
             steps.note("park")
             if park.whole:
                 self._whole_owed, self._written_at = False, set()
-            if needs_marker and not (final or any(node.at_marker for node in statuses)):
-                raise CannotCut("the program has gone on since it wrote its restart marker")
             parts: dict[str, Part] = {FILES: self._gang.own.files, FABRIC: self._gang.own.fabric}
             for name in statuses[0].parts:
                 if not final and not parts[name].may_cut([node.parts[name] for node in statuses]):
-                    raise CannotCut(_REFUSALS[name])
+                    raise CannotCut("a rank has called MPI_Abort")
             await self._gang.ask_all(gang.Settle(attempt=attempt))
         steps.note("settle")
         await self._gang.ask_all(gang.Freeze(attempt=attempt, stay_parked=stay_parked))
@@ -188,7 +167,7 @@ class Cutter:
     def _where_to_confirm(self, capture: Capture, copy_tells_late: bool) -> list[str]:
         """What a cut names of earlier ones may be gone. Its copy shows that, but perhaps only after the ranks' end."""
         sites = sorted(self._written_at)
-        if capture.final or self._whole_owed:  # the latter: a restart set that is older than the order to start afresh
+        if capture.final or self._whole_owed:  # the latter: the order to start afresh came after the capture
             return sites
         if copy_tells_late and sites:  # it may be racing a pilot's end, so an earlier copy will do
             others = self._gang.own.context.home.deployment.storage_sites

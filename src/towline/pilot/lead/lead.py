@@ -27,6 +27,7 @@ from towline.protocol.gang import Failure, NodeState
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import (
     CANNOT_STORE,
+    BetweenSteps,
     Exited,
     Halt,
     Halted,
@@ -134,7 +135,8 @@ class Lead:
         first: Phase = (await self._gang.ask_all(gang.Prepare(), Phase))[0]
         await self._changes.until(lambda: not self._halt_ordered)  # a halt until now has been told that nothing ran
         self._has_begun = True
-        for phase in PHASES[PHASES.index(first) : None if self._spec.after else -1]:
+        phases = PHASES[PHASES.index(first) : None if self._spec.after else -1]
+        for phase in phases:
             if self._halt_ordered and phase != first:
                 return False
             self._connected_by_s = math.inf
@@ -153,6 +155,9 @@ class Lead:
                 return False
             if phase == "ranks" and self._spec.success and not self._failure:
                 self._fail(await check_success(self._spec.success, self._gang))
+            was_saved = phase == first and self._gang.own.is_restored  # its end is what the checkpoint holds
+            if self._spec.checkpoint == "files" and not (self._failure or was_saved or phase == phases[-1]):
+                await self._cut_between_steps()
             if self._failure:
                 break
         return True
@@ -167,12 +172,16 @@ class Lead:
         return has_ended()
 
     async def _serve_cuts(self) -> None:
-        if self._spec.restart_marker:
-            await self._checkpoints.serve_markers(
-                lambda: {node for node, state in enumerate(self._states) if state.marked}
-            )
-        else:
+        if self._spec.checkpoint == "process":
             self._fail(Failure(text=await self._checkpoints.serve_orders()))
+
+    async def _cut_between_steps(self) -> None:
+        """Ends early on a failure or a Halt."""
+        serving = self._while_running.start(
+            self._checkpoints.serve_between_steps(BetweenSteps(incarnation=self._incarnation))
+        )
+        serving.add_done_callback(lambda _: self._changes.notify())
+        await self._changes.until(lambda: serving.done() or self._failure or self._halt_ordered)
 
     async def _store_output(self) -> Stored | None:
         """Waits for as long as every store is away or full. The nodes have the only copy, even if the job failed."""

@@ -7,7 +7,6 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Se
 from concurrent.futures import Executor
 from typing import Any
 
-from towline.host.clock import now_s
 from towline.host.tasks import cancel_all, together
 from towline.net.link import Link
 from towline.pilot.contracts import CannotCut, Frozen, Part
@@ -73,34 +72,18 @@ class CountingWriter:
 
 
 class NodeCut:
-    """One attempt. `imaged`: the processes' memory is part of it. `rank_processes` None: no process is left.
+    """One attempt. `rank_processes` is None if no process is left, so that only files and output are saved."""
 
-    `with_helpers`: that of what the `before` step has left running is, but only if an image can hold it.
-    """
-
-    def __init__(
-        self,
-        parts: Mapping[str, Part],
-        rank_processes: RankProcesses | None,
-        output: Output,
-        *,
-        imaged: bool,
-        at_marker: bool,
-        with_helpers: bool = False,
-    ) -> None:
-        self._parts, self._rank_processes, self._output, self._imaged = parts, rank_processes, output, imaged
-        self._at_marker, self._with_helpers = at_marker, with_helpers
+    def __init__(self, parts: Mapping[str, Part], rank_processes: RankProcesses | None, output: Output) -> None:
+        self._parts, self._rank_processes, self._output = parts, rank_processes, output
         self._frozen: dict[str, Frozen] = {}
         self._left_behind: list[str] = []
-        self._fails_soon: asyncio.Future[bool] | None = None
-        self.parked = True
-        self.is_restart_set = rank_processes is not None and not imaged
+        self._is_parked = True
 
     async def park(self) -> gang.CutStatus:
         if self._rank_processes:
             await self._rank_processes.park()
-        words = {name: part.cut_status() for name, part in self._parts.items()}
-        return gang.CutStatus(parts=words, at_marker=self._at_marker)
+        return gang.CutStatus(parts={name: part.cut_status() for name, part in self._parts.items()})
 
     async def settle(self) -> None:
         await together(part.settle() for part in self._parts.values())
@@ -108,33 +91,24 @@ class NodeCut:
     async def freeze(self, *, stay_parked: bool) -> None:
         for name, part in self._parts.items():
             self._frozen[name] = await part.freeze()
-        if self._rank_processes and self._imaged:
-            if self._with_helpers:
-                self._frozen[IMAGES] = await self._rank_processes.freeze_after_step()
-            else:
-                self._frozen[IMAGES] = await self._rank_processes.processes.freeze(stay_parked=stay_parked)
+        if self._rank_processes:
+            self._frozen[IMAGES] = await self._rank_processes.processes.freeze(stay_parked=stay_parked)
             self._left_behind = self._rank_processes.processes.left_behind
-        elif self._rank_processes and self._with_helpers and (helpers := await self._rank_processes.freeze_helpers()):
-            self._frozen[HELPERS] = helpers
         self._frozen[_OUTPUT] = self._output.freeze()
         if self._rank_processes and await self._rank_processes.any_ended_badly():
             raise CannotCut("a rank has failed")
 
     def thaw(self) -> None:
-        if self.parked:
-            self.parked = False
+        if self._is_parked:
+            self._is_parked = False
             for part in self._parts.values():
                 part.thaw()
             if self._rank_processes:
                 self._rank_processes.release()
-            if self._rank_processes and self._frozen and not self._imaged:
-                self._fails_soon = asyncio.ensure_future(self._rank_processes.any_fails_at_marker())
 
     async def store(self, site: str, writer: CountingWriter) -> gang.NodeStored:
         digests = await together(frozen.store(writer) for frozen in self._frozen.values())
         await writer.sync()
-        if self._fails_soon and await self._fails_soon:
-            raise CannotCut("a rank failed just after the restart marker, which may be half written")
         parts = dict(zip(self._frozen, digests, strict=True))
         output, size_bytes = parts.pop(_OUTPUT), sum(writer.sizes.values())
         return gang.NodeStored(
@@ -147,8 +121,6 @@ class NodeCut:
         )
 
     def discard(self) -> None:
-        if self._fails_soon:
-            self._fails_soon.cancel()
         while self._frozen:
             self._frozen.popitem()[1].discard()
 
@@ -162,9 +134,8 @@ class NodeCuts:
         store: StoreClient,
         open_cut: Callable[[gang.Park], Awaitable[NodeCut]],
         dial_next_node: Callable[[Sequence[Endpoint]], Awaitable[Link]],
-        server_restart_s: float,
     ) -> None:
-        self._dial_next_node, self._server_restart_s = dial_next_node, server_restart_s
+        self._dial_next_node = dial_next_node
         self._incarnation, self._store, self._open_cut = incarnation, store, open_cut
         self._attempt = 0
         self._cut: NodeCut | None = None
@@ -172,11 +143,6 @@ class NodeCuts:
         self._changing = asyncio.Lock()
         self._tried_bytes = 0  # what this attempt has put, whether or not it was stored
         self._sizes: dict[Digest, int] = {}  # of the chunks that the last stored cut names
-
-    @property
-    def busy(self) -> bool:
-        """Whether a new attempt would spoil the present attempt while that is still of use."""
-        return self._cut is not None and (self._cut.parked or gang.Store in self._steps)
 
     def expect(self, size_bytes: int, copy_to: Sequence[str], urgency: Urgency) -> None:
         """Lets the stores get ready while the ranks are being parked."""
@@ -237,23 +203,11 @@ class NodeCuts:
                 stored = await cut.store(site, counting)
             finally:
                 self._tried_bytes = counting.written_bytes
-        wait_s = self._server_restart_s if cut.is_restart_set else 0.0  # any other cut can be taken again at once
-        if step.confirm_at and not await self._are_held(counting.only_named, step, wait_s):
+        hashes = step.cut >= FINAL_CUT  # a move may be racing its pilot's end
+        if step.confirm_at and not await self._store.all_held(counting.only_named, step.confirm_at, hashes=hashes):
             raise CannotCut("the store has lost a part of an earlier cut, so everything is to be written again")
         self._sizes = counting.sizes
         return stored
-
-    async def _are_held(self, chunks: set[Digest], step: gang.Store, wait_s: float) -> bool:
-        hashes = step.cut >= FINAL_CUT  # a move may be racing its pilot's end
-        give_up_s = now_s() + wait_s
-        while not await self._store.all_held(chunks, step.confirm_at, hashes=hashes):
-            if now_s() >= give_up_s:
-                return False
-            if await self._store.all_answer(step.confirm_at):
-                give_up_s = 0.0  # the next answer is definite
-            else:
-                await asyncio.sleep(wait_s / 20)
-        return True
 
     async def close(self) -> None:
         async with self._changing:

@@ -10,11 +10,11 @@ from typing import Any, Literal
 
 import msgspec
 
-from towline.host.clock import Stopwatch, now_s
+from towline.host.clock import Stopwatch
 from towline.host.tasks import Tasks, Wakeup, together
 from towline.net.channel import Channel
 from towline.net.link import Link
-from towline.pilot.contracts import CannotCut, NodeContext, Part
+from towline.pilot.contracts import NodeContext, Part
 from towline.pilot.image.records import LacksFile, NodeIsBusy
 from towline.pilot.node.arrivals import Arrivals
 from towline.pilot.node.cut import HELPERS, IMAGES, NodeCut, NodeCuts
@@ -36,7 +36,6 @@ log = logging.getLogger(__name__)
 
 FILES, FABRIC = "files", "fabric"
 SIGNAL_SPREAD_S = 1.0  # a queue signals a pilot's processes one by one
-MARKER_GAP_S = 2.0  # each capture stops all ranks for a few round trips
 
 
 class NodeIncarnation:
@@ -52,7 +51,7 @@ class NodeIncarnation:
         self._broken = False
         self._lease_until_s = 0.0
         self._phase: Phase = "before"
-        self._restored = self._has_parked_helpers = False
+        self.is_restored = self._has_parked_helpers = False
         self.signals = 0  # how many of the user's signals the processes have had
         self.ran_s = 0.0  # for how long the ranks had run, if they are restored
         self._begun: dict[Phase, asyncio.Task[None]] = {}
@@ -64,8 +63,7 @@ class NodeIncarnation:
         self._cleanup.callback(node_resources.software.use(launch.spec.bundle))
         run_dir = self._make_directory(node_resources.memory_dir)
         line = node_resources.peer_connections.open(launch, node)
-        wait_s = node_resources.home.deployment.timing.lease_s / 2
-        self._cuts = NodeCuts(launch.incarnation, node_resources.store, self._open_cut, line.dial_next_node, wait_s)
+        self._cuts = NodeCuts(launch.incarnation, node_resources.store, self._open_cut, line.dial_next_node)
         self._arrivals = Arrivals(node_resources.store)
         self._killing.callback(self._arrivals.stop_waiting)
         # A restore from the site's own storage yields to copies, which keep the scarcer links busy.
@@ -199,8 +197,6 @@ class NodeIncarnation:
                 return await self._output.follow(request)
             case _:
                 answer = await self._cuts.step(request)
-                if isinstance(request, gang.EndCut) and self._state.marked and not self._cuts.busy:
-                    self._pass_marker_over()
                 if isinstance(request, gang.Freeze):
                     self._check_shield()
                 if self._broken and not isinstance(request, gang.EndCut):
@@ -230,7 +226,7 @@ class NodeIncarnation:
         if snapshot and IMAGES in snapshot.parts:
             with self.files.all_readable():
                 await self._rank_processes.load(self._phase, snapshot.parts[IMAGES])
-            self._restored, self.signals = True, snapshot.signals
+            self.is_restored, self.signals = True, snapshot.signals
             self.ran_s = snapshot.ran_s
         elif snapshot and HELPERS in snapshot.parts:
             with self.files.all_readable():
@@ -260,7 +256,6 @@ class NodeIncarnation:
         self._phase = snapshot.phase if snapshot else "before" if self._spec.before else "ranks"
         self._steps.note("snapshot")
         saved = snapshot.parts if snapshot else {}
-        self.files.is_imaged = IMAGES in saved
         files = self.files.start([snapshot.files, *saved[FILES]] if snapshot else None)
         await together([files, self.fabric.start(saved.get(FABRIC))])
         self._steps.note("files and messages")
@@ -274,15 +269,13 @@ class NodeIncarnation:
 
     async def _begin(self, phase: Phase) -> None:
         await self._changes.until(lambda: self.context.page.leased)
-        if self._restored and phase == self._phase:
+        if self.is_restored and phase == self._phase:
             self._rank_processes.release()
         else:
             self._phase = phase
             if self._has_parked_helpers:
                 self._has_parked_helpers = False
                 self._rank_processes.release()
-            if phase == "ranks" and self._spec.restart_marker:
-                self._watchers.start(self._watch_marker())
             await self._rank_processes.spawn(phase)
         self._watchers.start(self._watch_phase(phase))
         if phase == "ranks":
@@ -324,29 +317,6 @@ class NodeIncarnation:
         elif self._state.failure is None:
             self.break_off(verdict.reason, verdict.cause)
 
-    async def _watch_marker(self) -> None:
-        """Parks at once, before the program can begin to overwrite the restart set that it has just finished."""
-        heeded_s = -MARKER_GAP_S
-        while True:
-            await self.files.whole_set()
-            if self._phase == "ranks" and not self._cuts.busy and now_s() - heeded_s >= MARKER_GAP_S:
-                heeded_s = now_s()
-                with contextlib.suppress(CannotCut):
-                    await self._rank_processes.park()
-                self._update(marked=True)
-                await self._changes.until(lambda: not self._state.marked)
-            else:
-                self.files.pass_over()
-
-    def _pass_marker_over(self) -> None:
-        """Releases the ranks that a marker parked.
-
-        The cut for that marker may have failed before it reached this node.
-        """
-        self.files.pass_over()
-        self._rank_processes.release()
-        self._update(marked=False)
-
     async def _open_cut(self, park: gang.Park) -> NodeCut:
         if park.final:
             await self._end_processes()
@@ -354,16 +324,10 @@ class NodeIncarnation:
         if park.whole:
             for part in (self.files, self._rank_processes.processes, self._output):
                 part.forget_stored()
-        imaged = (self._spec.checkpoint == "process" or self._phase != "ranks") and not park.final
-        self.files.is_imaged = imaged
         parts: dict[str, Part] = {FILES: self.files}
-        if imaged and self._phase == "ranks":
+        if self._phase == "ranks" and not park.final:
             parts[FABRIC] = self.fabric
-        at_marker = self._state.marked
-        self._update(marked=False)
-        processes = None if park.final else self._rank_processes
-        with_helpers = bool(self._spec.before) and self._phase != "before" and self._launch.level >= 3
-        return NodeCut(parts, processes, self._output, imaged=imaged, at_marker=at_marker, with_helpers=with_helpers)
+        return NodeCut(parts, None if park.final else self._rank_processes, self._output)
 
     async def _end_processes(self) -> None:
         for begun in self._begun.values():

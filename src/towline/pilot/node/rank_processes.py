@@ -13,7 +13,7 @@ from pathlib import Path
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks, Wakeup, together
 from towline.pilot import memory
-from towline.pilot.contracts import CannotCut, Frozen, NodeContext, Ranks, RankSetup, Stdio
+from towline.pilot.contracts import CannotCut, NodeContext, Ranks, RankSetup, Stdio
 from towline.pilot.fabric import Fabric, spawn_server
 from towline.pilot.fabric.environment import setup_for
 from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
@@ -40,7 +40,6 @@ MEMORY_CHECK_S = 0.5
 MAX_RUNNING_SPAWNED = 256  # of one rank
 _FORGET_POLL_S = 0.05
 _REST_LIMIT_S = 2.0
-_PROGRAMS_END_S, _SCRIPTS_END_S = 1.0, 20.0
 _PROGRAM_ERRORS = (errno.ENOENT, errno.EACCES, errno.ENOEXEC, errno.ENOTDIR, errno.EISDIR, errno.E2BIG, errno.ELOOP)
 _HELPERS_LOST = (
     "what `before` had left running was gone after a restart, since no image could bring it back. If the job needs it,"
@@ -115,28 +114,8 @@ class RankProcesses:
             self._parked = True
             self._adopt(ranks)
 
-    async def freeze_helpers(self) -> Frozen | None:
-        """For a cut of the files alone. A restart does not repeat `before`, so what that has left running is saved."""
-        if not self.processes.families().get(-1):
-            return None
-        try:
-            return await self.processes.freeze(stay_parked=False, only=[-1])
-        except CannotCut as error:  # the job may not need it, and may have chosen such cuts for this very reason
-            log.warning("a restart will lack what `before` has left running: %s", error)
-            self._files.add_remark(_HELPERS_LOST, if_restarted=True)
-            return None
-
-    async def freeze_after_step(self) -> Frozen:
-        """With `--checkpoint files`. If only the helpers stood in the last attempt's way, this one leaves them out."""
-        if self.processes.refused != {-1}:
-            return await self.processes.freeze(stay_parked=False)
-        others = {self._spec.ranks, *self.processes.families()} - {-1}
-        frozen = await self.processes.freeze(stay_parked=False, only=others)
-        self._files.add_remark(_HELPERS_LOST, if_restarted=True)
-        return frozen
-
     async def load_helpers(self, saved: Sequence[Digest]) -> None:
-        """They stay parked."""
+        """For a checkpoint with the restart markers of an earlier release. They stay parked."""
         await self.processes.saved_ranks(saved)
         try:
             if self.ranks_of("before"):
@@ -239,7 +218,6 @@ class RankProcesses:
                 self._claim.bind(pid, cores)
 
     async def park(self) -> None:
-        """A restart marker may have parked them already."""
         if not self._parked:
             await self.processes.park()
             self._parked = True
@@ -307,20 +285,6 @@ class RankProcesses:
     def _environment(self, cwd: Path, setups: Sequence[RankSetup], rank: int | None) -> dict[str, str]:
         inherited = of_the_site(self._context.home.deployment, self._bundle)
         return build_environment(self._spec, cwd, self._bundle, setups, inherited, rank)
-
-    async def any_fails_at_marker(self) -> bool:
-        """A program that fails closes its marker on the way out, half written. Its script may follow later."""
-
-        def has_failed() -> bool:
-            ended = (status for status in self._statuses.values() if status.done() and not status.cancelled())
-            return self._fabric.aborted.done() or any(status.result() for status in ended)
-
-        if not self._files.may_marker_be_torn:
-            return False
-        await self._changes.until(has_failed, _PROGRAMS_END_S)
-        if self._files.is_marker_in_doubt:
-            await self._changes.until(has_failed, _SCRIPTS_END_S)
-        return has_failed()
 
     def resident_bytes(self) -> int:
         return sum(map(memory.resident_bytes, self.processes.pids().values()))

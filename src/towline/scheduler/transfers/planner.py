@@ -9,10 +9,10 @@ Estimates decide order and timing. They never decide that an idle link or store 
 from towline.scheduler import costs, events
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import UnparkJob
-from towline.scheduler.jobs import Cut, Departure, Job
+from towline.scheduler.jobs import Cut, Job
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
-from towline.scheduler.transfers import rates, rescue
+from towline.scheduler.transfers import rates
 from towline.scheduler.transfers.copies import Copies
 from towline.scheduler.transfers.departures import Departures
 from towline.scheduler.transfers.writes import Writes
@@ -107,7 +107,7 @@ class Transfers:
             state.call_off_departure(job)
         if job.phase != "running":
             job.progress.base_s = cuts.stored_s
-        elif cut.parked and job.departure and not self._awaits_next_set(job, job.departure, event):
+        elif cut.parked and job.departure:
             state.stop(job, job.departure.why)
         else:
             if cut.parked:
@@ -118,15 +118,6 @@ class Transfers:
             state.set_pace(job)
             self.writes.schedule(job)
             self.copies.offer(job)
-
-    def _awaits_next_set(self, job: Job, departure: Departure, event: events.CutStored) -> bool:
-        """A job does not leave with an old restart set, unless its pilots are about to end."""
-        assert job.gang
-        is_pressed = rescue.is_warned(job) or self._state.now_s >= job.stay.leave_at_s
-        if not event.is_stale or departure.has_passed_a_set or is_pressed:
-            return False
-        departure.has_passed_a_set = True
-        return not any(site.over_budget for site in job.gang.sites)
 
     def found(self, job: Job, event: events.CutFound) -> None:
         state = self._state

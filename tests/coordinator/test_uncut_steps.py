@@ -1,0 +1,53 @@
+"""A job with `--checkpoint files` is saved between its steps, and given up if one of them fits no pilot."""
+
+import pytest
+
+from tests.support.scene import Scene
+from towline.protocol import api
+
+
+def saved_phases(scene, job):
+    return [scene.stores.contents[each.root].phase for each in scene.record(job).kept]
+
+
+def test_each_finished_step_becomes_a_checkpoint_and_a_lost_one_runs_again():
+    scene = Scene()
+    job = scene.submit(steps=30, before=True, after=True, own_restarts=True)
+    scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 20)
+    assert saved_phases(scene, job) == ["before"]
+    scene.kill_pilots()
+    scene.settle()
+    status = scene.status(job)
+    assert (status.state, status.reason) == ("completed", None)
+    assert [each.resumed_from for each in status.incarnations] == [None, 1]
+
+
+def test_a_hold_lets_the_running_step_finish():
+    scene = Scene()
+    job = scene.submit(steps=30, after=True, own_restarts=True)
+    scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 10)
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.until(lambda: (status := scene.status(job)).state == "queued" and not status.saving)
+    assert saved_phases(scene, job) == ["ranks"] and not scene.status(job).failed_saves
+    scene.ask(api.Steer(action="release", ids=[job]))
+    scene.settle()
+    assert scene.status(job).state == "completed"
+
+
+@pytest.mark.parametrize("before", [False, True])
+def test_a_step_that_outlasts_every_pilot_fails_the_job_with_the_remedy(before):
+    scene = Scene(wall_limit_s=40.0)
+    job = scene.submit(steps=50_000, before=before, own_restarts=True)
+    scene.until(lambda: scene.record(job).outcome, limit_s=600, step_s=0.5)
+    assert scene.status(job).state == "failed" and "shorter legs" in scene.status(job).reason
+    assert 4 <= len(scene.status(job).incarnations) <= 8
+
+
+def test_one_that_only_loses_its_pilots_by_chance_goes_on():
+    scene = Scene()
+    job = scene.submit(steps=50_000, own_restarts=True)
+    for count in range(1, 13):
+        scene.until(lambda count=count: len(scene.gangs) >= count and scene.gangs[-1].steps >= 3)
+        scene.kill_pilots()
+    scene.until(lambda: "runs again from its start" in (scene.status(job).reason or ""))
+    assert scene.status(job).state != "failed"
