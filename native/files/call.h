@@ -39,7 +39,7 @@ enum {
     FETCH,
     PRESERVE,
     LOCK,
-    CLOSED,
+    UNUSED_CLOSED, /* restored processes keep their release's numbers */
     EXECUTE,
     WRITE_OUTSIDE,
     UNSEEN,
@@ -58,7 +58,7 @@ enum {
     REMOVED_MUCH,
     NO_ROOM,
     REMOVE_ELSEWHERE,
-    FAILING,
+    UNUSED_FAILING,
     WRITE_PROGRAM
 };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
@@ -84,7 +84,7 @@ struct call {
     int64_t removed_bytes; /* of the node's disk, which a file keeps that the call has taken its last name from */
     struct entry *wrote; /* the file that the call wrote to, and up to where */
     int64_t end;
-    uint64_t signal_mask, closed_id; /* closed_id: the call has finished this file, and only the proxy is waited for */
+    uint64_t signal_mask;
     uint64_t idle_program; /* the id of a file that the proxy has found not to be running */
     long result; /* of a call that has been made; or the number of a wait for a lock */
     int may_die; /* the call only extends a file, so the proxy can mend the log if the process dies in it */
@@ -94,7 +94,6 @@ struct call {
     int cancels; /* the call is a cancellation point of POSIX threads */
     int is_short; /* a write to one of the job's files has ended early */
     int is_disk_full; /* the proxy can free no room */
-    int needs_no_flush; /* of stdio, should the file that is closed be a restart marker */
     int ring, raced, thread, waits, appended;
 };
 
@@ -142,14 +141,12 @@ void note_status(struct entry *entry, const struct stat *status);
 /* data.c */
 long change_by_path(struct call *call, int kind, int at, const char *path, int flags, int64_t size);
 long run_read(struct call *), on_resize(struct call *), on_touch(struct call *);
-long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *), on_close(struct call *);
-long on_sync(struct call *), report_closed(struct call *);
-void close_before_exit(void);
+long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *);
+long on_sync(struct call *);
 long run_protect(struct call *), run_remap(struct call *);
 /* write_runs.c */
 void forget_descriptors(void), note_own_pid(void);
 uint64_t descriptor_generation(void); /* grows with each forget_descriptors, and so at a restore */
-void note_forked(void), flush_streams(void);
 int has_own_memory(void); /* false in a child of vfork */
 /* Under a lock, with signals blocked: the next write to `fd` may go on from `call->end`. `descriptors` is what
  * descriptor_changes gave before `fd` was seen to be that file. */

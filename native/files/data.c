@@ -275,31 +275,3 @@ long on_sync(struct call *call) {
     struct stat status;
     return !SYS(fstat, call->arg[0], &status) && entry_of(&status) ? 0 : PASS;
 }
-
-long report_closed(struct call *call) {
-    int may_flush = !call->needs_no_flush && shim_level() >= SINCE_FLUSH_AT_CLOSE;
-    struct request request = {CLOSED, call->closed_id, may_flush, .detail = shim_rank()};
-    long verdict = consent(call, request, file_table->epoch);
-    if (verdict != -EAGAIN) return verdict == ASK ? ASK : call->result;
-    flush_streams();
-    call->needs_no_flush = 1;
-    return AGAIN;
-}
-
-/* Reports that a written file is closed. Used only while the proxy waits for restart markers. */
-long on_close(struct call *call) {
-    if (call->closed_id) return report_closed(call);
-    struct stat status;
-    int fd = call->arg[call->number != SYS_close];
-    struct entry *entry = entry_of_fd(fd, &status);
-    if (!entry || (SYS(fcntl, fd, F_GETFL) & O_ACCMODE) == O_RDONLY) return PASS;
-    call->closed_id = entry->id, call->result = perform(call);
-    return AGAIN;
-}
-
-/* A marker that a process leaves open must count before its parent goes on. */
-void close_before_exit(void) {
-    struct stat status;
-    for (int fd = 0; fd < ROOT_FD; fd++)
-        if (entry_of_fd(fd, &status)) run(&(struct call){SYS_close, {fd}, .needs_no_flush = 1}, on_close);
-}

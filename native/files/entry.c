@@ -171,18 +171,6 @@ static long change_directory(struct call *call) {
 extern char __libc_single_threaded __attribute__((weak)); /* since glibc 2.32 */
 static inline int may_have_threads(void) { return !&__libc_single_threaded || !__libc_single_threaded; }
 
-static long report_failing(struct call *call) { return consent(call, (struct request){FAILING}, file_table->epoch); }
-
-/* Other threads could still be using the descriptors. */
-static long before_exit(int status) {
-    struct stat threads;
-    shim_before_exit();
-    if (!file_table->watching || shim_level() < SINCE_REPORTS_AT_EXIT || !has_own_memory()) return PASS;
-    if (!SYS(stat, "/proc/self/task", &threads) && threads.st_nlink == 3) close_before_exit();
-    if (status & 0xff) run(&(struct call){0}, report_failing);
-    return PASS;
-}
-
 static long dispatch(struct call *call) {
     int first = call->arg[0], second = call->arg[1], third = call->arg[2];
     switch (call->number) {
@@ -242,13 +230,15 @@ static long dispatch(struct call *call) {
     case SYS_setxattr:
     case SYS_lsetxattr:
     case SYS_fsetxattr: return run(call, on_bypass);
-    case SYS_close: return first == ROOT_FD ? 0 : file_table->watching ? run(call, on_close) : PASS;
+    case SYS_close: return first == ROOT_FD ? 0 : PASS;
     case SYS_dup2:
-    case SYS_dup3: return second == ROOT_FD ? -EBUSY : file_table->watching ? run(call, on_close) : PASS;
+    case SYS_dup3: return second == ROOT_FD ? -EBUSY : PASS;
     case SYS_chdir:
     case SYS_fchdir: return change_directory(call);
     case SYS_close_range: return close_around_root(call);
-    case SYS_exit_group: return before_exit(first);
+    case SYS_exit_group:
+        shim_before_exit();
+        return PASS;
     default: return PASS;
     }
 }
@@ -486,7 +476,6 @@ __attribute__((constructor)) EXPORT void files_start(int count, char **arguments
     shim_exclude(file_table, sizeof *file_table);
     shim_on_restore(join_node);
     pthread_atfork(0, 0, note_own_pid);
-    pthread_atfork(0, 0, note_forked);
     patch_libc();
     SYS(setrlimit, RLIMIT_CORE, &(struct rlimit){0}); /* the kernel would write a core file unseen */
 }

@@ -105,7 +105,8 @@ struct file_table {
     _Atomic uint64_t log_head, log_tail, doorbell;
     _Atomic uint64_t token, token_uses;
     _Atomic int64_t token_grants, cut, epoch; /* no value recurs within a job; `cut` is 0 while none is being stored */
-    _Atomic uint64_t next_id, files, probes, alone, watching;
+    _Atomic uint64_t next_id, files, probes, alone;
+    uint64_t unused; /* must stay 0: a restored process of an earlier release would report each close */
     _Atomic uint64_t unwatched; /* some process can make raw writes that the proxy does not hear of */
     _Atomic int64_t latest_ns; /* every change from now on must get a later time */
     _Atomic int64_t applying_from; /* if not 0: a file with a later version is part of a batch that is half applied */

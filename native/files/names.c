@@ -277,7 +277,6 @@ long on_unlink(struct call *call) {
 long on_rename(struct call *call) {
     long *a = call->arg;
     struct place old, new;
-    if (call->closed_id) return report_closed(call);
     long result = locate(call, a[0], (char *)a[1], &old) ?: locate(call, a[2], (char *)a[3], &new);
     if (result && result != -ENOENT) return result;
     if (result || !old.status.st_mode) return not_found(call, a[0], (char *)a[1]);
@@ -293,9 +292,7 @@ long on_rename(struct call *call) {
     if (S_ISDIR(old.status.st_mode)) file_table->directory_moves++;
     note_modified(new.parent, what.time_ns);
     record_naming(call, old.entry, what, &old, new.name);
-    if (!file_table->watching) return 0;
-    call->closed_id = old.entry->id;
-    return AGAIN;
+    return 0;
 }
 
 static long report_removed(struct call *call) {

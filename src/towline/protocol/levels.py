@@ -48,8 +48,6 @@ class Since:
     LOGGED_MISSES = 4  # a process logs a path that it would have removed or renamed, had it existed
     SHM_ACROSS_NODES = 4  # a process reports its use of a name in /dev/shm that another node may have made
     CHECKED_IPC_IDS = 4  # System V ids and other objects of the node that a process has used are checked at a cut
-    REPORTS_AT_EXIT = 4  # a process reports the files that it closes by exiting, and an exit status other than 0
-    FLUSH_AT_CLOSE = 4  # the report of a closed file says whether the process may be asked to flush
     KEPT_OWNER_IDS = 4  # after a move to another account, a process sees the user and group that it knew
     SIGNALS_COLLECTED_AGAIN = 4  # a parked process can be told to collect its pending signals again
     STEPS_WITHOUT_RANK = 4  # a step has no rank's variables, and a rank that loads a step's variables keeps its own

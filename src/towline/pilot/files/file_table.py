@@ -168,7 +168,7 @@ class _Header(ctypes.Structure):
         ("log_lock", Lock),
         *((name, c_uint64) for name in ("log_head", "log_tail", "doorbell", "token", "token_uses")),
         *((name, c_int64) for name in ("token_grants", "cut", "epoch")),
-        *((name, c_uint64) for name in ("next_id", "files", "probes", "alone", "watching", "unwatched")),
+        *((name, c_uint64) for name in ("next_id", "files", "probes", "alone", "unused", "unwatched")),
         *((name, c_int64) for name in ("latest_ns", "applying_from", "small_bytes")),
         *((name, c_uint64) for name in ("node", "changes", "batches_begun", "batches_applied")),
         ("changes_applied", c_uint64 * MAX_NODES),
