@@ -12,7 +12,7 @@ from tests.known_issues.runner import known_issue
 from tests.support.command import Command
 from tests.support.lab import wait_until
 from tests.support.scenario import compile_into
-from tests.upgrade.test_from_release import Job, install_release, write_trace
+from tests.upgrade.releases import Job, install_release, write_trace
 from towline import lab as labs
 from towline.embedded import describe_local
 from towline.host.home import Home
@@ -40,7 +40,10 @@ def test_a_job_cannot_read_another_users_output_from_the_store(towline, tmp_path
 def test_a_job_that_the_first_release_launched_survives_two_long_puts(tmp_path):
     home, hurry = tmp_path / "lab", tmp_path / "shared" / "hurry"
     hurry.parent.mkdir()
-    old, new = Command(home, tmp_path, install_release("e28670a", tmp_path / "release")), Command(home, tmp_path)
+    old, new = (
+        Command(home, tmp_path, install_release("e28670a", tmp_path / "release", tmp_path / "built")),
+        Command(home, tmp_path),
+    )
     up = ["lab", "up", write_trace(tmp_path / "trace.json"), "--coordinators", 1, "--shared", hurry.parent]
     with contextlib.ExitStack() as stack:
         stack.callback(labs.down, home)
@@ -57,7 +60,7 @@ def test_a_job_that_the_first_release_launched_survives_two_long_puts(tmp_path):
 
 @known_issue("old-daemons-accept-revoked-credential")
 def test_the_daemons_of_an_earlier_release_refuse_a_person_whom_a_restored_home_has_revoked(towline, tmp_path):
-    old = Command(towline.home, towline.cwd, install_release("7f5d46f", tmp_path / "release"))
+    old = Command(towline.home, towline.cwd, install_release("7f5d46f", tmp_path / "release", tmp_path / "built"))
     old("submit", "-n", 1, "--", "true")
     old("add-user", "ann", tmp_path / "ann")
     kept = {file: file.read_bytes() for file in towline.home.glob("credentials/*ann*")}

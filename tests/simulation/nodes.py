@@ -15,7 +15,6 @@ from towline.pilot.node.resources import NodeResources
 from towline.pilot.proxy.proxy import Proxy
 from towline.protocol.base import Endpoint
 from towline.protocol.identity import Identity
-from towline.protocol.levels import LEVEL
 from towline.protocol.site import NodeInfo
 from towline.store.client import StoreClient
 
@@ -41,7 +40,7 @@ class Node:
     def __init__(self, world: "World", pilot: str, index: int, endpoint: Endpoint) -> None:
         self._world, self.pilot, self.index = world, pilot, index
         slots = world.deployment.sites[endpoint.site].slots_per_node
-        self.info = NodeInfo(endpoint=endpoint, slots=slots, level=LEVEL)
+        self.info = NodeInfo(endpoint=endpoint, slots=slots)
         self.host = Host(world.kernel, f"{pilot}/{index}", endpoint.site)
         self.programs = Host(world.kernel, f"{pilot}/{index}/ranks", endpoint.site, beside=self.host)
         self.hosted_launches: dict[Gang, HostedLaunch] = {}  # those that are alive

@@ -10,7 +10,6 @@ from towline.net.network import Network
 from towline.pilot.proxy.uplink import Uplink
 from towline.protocol import orders
 from towline.protocol.base import Endpoint, Incarnation, PilotId
-from towline.protocol.levels import LEVEL
 from towline.protocol.pilot import Join, NodeOrders, NodeReports, Release
 from towline.protocol.site import NodeInfo
 from towline.protocol.store import Hold
@@ -62,7 +61,7 @@ class StubProxy:
             pilot=self._pilot,
             node=self._node,
             instance=self._instance,
-            info=NodeInfo(endpoint=self._endpoint, slots=self._slots, cpu_flags=CPU_FLAGS, level=LEVEL),
+            info=NodeInfo(endpoint=self._endpoint, slots=self._slots, cpu_flags=CPU_FLAGS),
             up_s=now_s() - self._started_s,
             incarnations=list(self._hosted),
             reports=[report for hosted in self._hosted.values() for report in hosted.reports.values()],

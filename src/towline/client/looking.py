@@ -168,9 +168,6 @@ async def read_whole(source: Live | _Committed, path: bytes, first: FilePiece) -
         if (offset := offset + len(piece.data)) >= end:
             return
         piece = await source.read(path, offset, "go on")
-        # An older proxy holds no file. Then only a file that has grown is taken to have kept its start.
-        if first.version is None and piece.mtime_ns != first.mtime_ns and piece.size_bytes <= end:
-            break
     if offset < end:
         raise Refusal(f"the job overwrote {os.fsdecode(path)} while it was being read: try again", "changed")
 

@@ -8,6 +8,7 @@ from towline.host.clock import now_s
 from towline.host.home import Home
 from towline.host.services import Service, services
 from towline.net import sockets
+from towline.net.handshake import OtherRelease
 from towline.net.leader import LeaderConnection
 from towline.net.network import Network
 from towline.protocol.base import JobId, PilotId, Refusal
@@ -23,8 +24,8 @@ _UNSAVED = (
     " Those may go on from an earlier checkpoint"
 )
 _UNCONFIRMED = (
-    "the pilots of an earlier release have been given notice, and their jobs have left them. That release cannot tell"
-    " whether their checkpoints have a second copy yet, so start this host again no later than the coordinators"
+    "the daemons run another release. Their pilots have been given notice, but this release cannot ask whether every"
+    " job was checkpointed. A job that was not goes on from an earlier checkpoint"
 )
 
 
@@ -72,17 +73,20 @@ async def _vacate(home: Home, agent: Service) -> str | None:
     if not (pilots or (has_store and home.deployment.copies > 1)):
         return None
     leader = LeaderConnection(Network(home, agent.identity), _FAILOVER_S)
+    is_other_release = False
 
     async def ask(asked_for: list[JobId] | None) -> dict[JobId, Saving] | None:
-        with contextlib.suppress(OSError, Refusal):
+        nonlocal is_other_release
+        try:
             async with asyncio.timeout(max(_FAILOVER_S, home.deployment.timing.lease_s * bool(pilots))):
                 return await leader.call(SaveWork(pilots=pilots, asked_for=asked_for), dict[JobId, Saving])
+        except (OSError, Refusal) as error:
+            is_other_release = isinstance(error, OtherRelease)
         return None
 
     with contextlib.closing(leader):
         first = await ask(None)
-        is_early = first is None and provider and provider.is_of_early_release  # and so is any coordinator
-        awaits_cuts = pilots and (first is not None or is_early)
+        awaits_cuts = pilots and (first is not None or is_other_release)
         until_s = now_s() + (home.deployment.timing.patience_s if awaits_cuts else _USUAL_S)
         while True:
             if provider:
@@ -93,7 +97,7 @@ async def _vacate(home: Home, agent: Service) -> str | None:
             if is_vacated and not any(job.is_unsaved for job in jobs.values()):
                 if first and any(job.failed_saves != first[name].failed_saves for name, job in jobs.items()):
                     return _UNSAVED
-                return _UNCONFIRMED if is_early else None
+                return _UNCONFIRMED if is_other_release and pilots else None
             if now_s() > until_s and not any(job.is_being_copied for job in jobs.values()):
                 return _UNSAVED
             await asyncio.sleep(_LOOK_EVERY_S)

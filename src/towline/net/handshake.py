@@ -9,6 +9,8 @@ Every flight has a length in front, so that neither end reads past the handshake
 """
 
 import asyncio
+import functools
+import logging
 import secrets
 import socket
 import ssl
@@ -24,7 +26,10 @@ from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.transfers import Bulk
 
-WIRE_VERSION = 2
+log = logging.getLogger(__name__)
+
+WIRE_VERSION = 3  # a release that changes any message raises it, and ends that differ in it refuse each other
+_UNSTATED_VERSION = 2  # of the releases up to `eda2cb8`, whose Answer has no version
 _MAX_FLIGHT_BYTES = 8192
 _MAX_TRUSTED_FLIGHT_BYTES = 65535
 _KEY_BYTES = 32
@@ -38,6 +43,10 @@ class Unreachable(ConnectionError):
 
 class Revoked(Unreachable):
     """The caller's own credential has been revoked."""
+
+
+class OtherRelease(ConnectionError):
+    """The two ends run different releases of Towline."""
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -69,6 +78,20 @@ class Answer(msgspec.Struct):
     revoked: bool = False
     # If set, another Answer follows. This holds a newer list, or is empty to ask for the caller's.
     revocations: bytes | None = None
+    version: int = _UNSTATED_VERSION
+
+
+_answer = functools.partial(Answer, key=bytes(_KEY_BYTES), version=WIRE_VERSION)
+_warn_once = functools.lru_cache(maxsize=1024)(log.warning)
+
+
+def _other_release(own: Identity, peer: Identity, peers_version: int) -> OtherRelease:
+    earlier, later = (peer, own) if peers_version < WIRE_VERSION else (own, peer)
+    return OtherRelease(
+        f"{earlier} runs an earlier release of Towline than {later}, and all daemons, pilots and clients must run the"
+        " same one. To upgrade: hold all jobs, run `towline down` on every host, install the later release there and"
+        " for each user, run `towline up`, and release the jobs"
+    )
 
 
 class Credential:
@@ -87,7 +110,7 @@ class Credential:
                 context.load_cert_chain(home.credential(identity))
             except OSError as error:
                 raise Refusal(f"cannot load {home.credential(identity)} with {home.authority}: {error}") from None
-        self.revocations = revocations_of(home)
+        self.identity, self.revocations = identity, revocations_of(home)
 
 
 def serial_of(certificate: Any) -> int:
@@ -102,7 +125,7 @@ def identify(certificate: Any) -> Identity:
 
 class _Tls:
     def __init__(self, sock: socket.socket, credential: Credential, *, server: bool) -> None:
-        self.sock, self.revocations = sock, credential.revocations
+        self.sock, self.identity, self.revocations = sock, credential.identity, credential.revocations
         self._max_flight_bytes = _MAX_FLIGHT_BYTES
         context = credential.answering if server else credential.calling
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
@@ -169,7 +192,9 @@ class Callee:
             key = secrets.token_bytes(_KEY_BYTES)
             tls = self._tls
             await tls.write(Greeting(WIRE_VERSION, key, request, tls.revocations.number))
-            if (answer := await tls.read(Answer)).revocations is not None:
+            if (answer := await tls.read(Answer)).version != WIRE_VERSION:
+                raise _other_release(tls.identity, self._peer, answer.version)
+            if answer.revocations is not None:
                 if answer.revocations:
                     tls.learn(answer.revocations)
                 else:
@@ -203,11 +228,11 @@ class Caller:
 
     async def welcome(self) -> Link:
         key = secrets.token_bytes(_KEY_BYTES)
-        await self._tls.write(Answer(key))
+        await self._tls.write(_answer(key=key))
         return Link(self._tls.sock, self.peer, key, self._key)
 
     async def refuse(self, reason: str, *, final: bool) -> None:
-        await self._tls.write(Answer(bytes(_KEY_BYTES), reason[:1000], final))
+        await self._tls.write(_answer(refusal=reason[:1000], final=final))
         self._tls.sock.close()
 
 
@@ -217,16 +242,18 @@ async def answer(sock: socket.socket, credential: Credential) -> Caller:
     greeting = await tls.read(Greeting)
     caller = Caller(tls, peer, greeting)
     if greeting.version != WIRE_VERSION:
-        reason = f"one end speaks version {WIRE_VERSION} and the other {greeting.version}: upgrade the older Towline"
-        await caller.refuse(reason, final=True)
-        raise ConnectionError(reason)
+        error = _other_release(credential.identity, peer, greeting.version)
+        _warn_once(f"a connection is refused: {error}")
+        # An earlier release's client takes any other refusal for an outage, and shows it only after half a minute.
+        await tls.write(_answer(refusal=str(error), revoked=peer.is_person))
+        raise error
     if not tls.admits_peer():
         reason = f"this credential of {peer} has been revoked; an admin can issue another"
-        await tls.write(Answer(bytes(_KEY_BYTES), reason, revoked=True))
+        await tls.write(_answer(refusal=reason, revoked=True))
         raise ConnectionError(reason)
     if greeting.list_number < tls.revocations.number:
-        await tls.write(Answer(bytes(_KEY_BYTES), revocations=tls.revocations.data))
+        await tls.write(_answer(revocations=tls.revocations.data))
     elif greeting.list_number > tls.revocations.number:
-        await tls.write(Answer(bytes(_KEY_BYTES), revocations=b""))
+        await tls.write(_answer(revocations=b""))
         tls.learn(await tls.read(bytes))
     return caller

@@ -6,7 +6,7 @@ from typing import Any, TypeVar, overload
 
 from towline.host.backoff import growing_waits
 from towline.net.channel import Channel, Handler
-from towline.net.handshake import Revoked
+from towline.net.handshake import OtherRelease, Revoked
 from towline.net.network import Network
 from towline.net.race import first_success
 from towline.protocol.base import Endpoint, Message, Refusal
@@ -61,6 +61,8 @@ async def find_leader(
                     raise
                 if isinstance(error, Revoked) and network.identity.is_person:
                     raise Refusal(str(error), "revoked") from None
+                if isinstance(error, OtherRelease) and patience_s is not None:
+                    raise  # waiting will not help, but another replica may yet answer
                 (refusing.add if isinstance(error, Refusal) else refusing.discard)(endpoint)
                 problems[endpoint] = f"{endpoint.site}: {error}"
             await asyncio.sleep(next(waits))

@@ -48,5 +48,5 @@ class FilePiece(Record):
     data: bytes
     size_bytes: int  # of the whole file
     mtime_ns: int
-    # Within an incarnation, it changes when the file is replaced or cut short. A proxy that gives none holds no file.
+    # Within an incarnation, it changes when the file is replaced or cut short. Stored files have none.
     version: tuple[int, int] | None = None

@@ -62,7 +62,7 @@ class NodeOrders(Message):
 class Redeploy(Message):
     """Sent at each Join. A pilot lives for hours, in which sites and store servers may be added or moved."""
 
-    deployment: bytes  # as JSON, so that a setting which an older proxy does not know breaks no connection
+    deployment: bytes  # as JSON
 
 
 class Release(Message):

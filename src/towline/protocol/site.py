@@ -7,10 +7,7 @@ SiteOrders. An agent remembers the highest term that it has seen, and each job's
 import math
 from typing import Literal
 
-from msgspec import field
-
 from towline.protocol.base import Endpoint, Incarnation, JobId, Message, PilotId, Record
-from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.orders import Order, Report
 
 UNMASKED = "no_cpuid_fault"  # among `cpu_flags`: the node cannot hide its features from a program
@@ -30,7 +27,6 @@ class NodeInfo(Record):
     slots: int
     memory_bytes: int = 0
     cpu_flags: list[str] = []
-    level: int = FIRST_LEVEL  # of the proxy's release
     cores: int = 0  # the physical cores that the proxy may use
     fast_address: str | None = None  # a second place where the proxy listens, on a network that only nodes share
     works_in_memory: bool = False  # its `node_path` is RAM
@@ -166,6 +162,6 @@ class AgentView(Record):
     """Of two agents that act, the one with the higher `takeovers` goes on."""
 
     acting: bool
-    takeovers: int = field(name="reign")
+    takeovers: int
     stamp: str = ""
     memory: bytes | None = None  # what the acting agent last saved, unless the caller has seen it

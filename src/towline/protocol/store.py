@@ -9,7 +9,6 @@ import msgspec
 
 from towline.protocol.base import Digest, Incarnation, Message, Record
 from towline.protocol.jobs import Stored
-from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.mirror import MirrorRequest
 from towline.protocol.transfers import Urgency
 
@@ -96,7 +95,6 @@ class Usage(Record):
     slow: list[str] = []  # for a person: the servers that work avoids
     unreadable: bool = False  # some of its chunks cannot be read
     failing: bool = False  # it is `full` because of an error, which freeing room would not mend
-    level: int = FIRST_LEVEL  # the lowest of its servers' releases
     # How long ago new data was stored, if within a lease: by the root being copied, or by the name of the hold.
     # For an upload's hold, any request counts.
     arrivals: dict[str, float] = {}

@@ -99,7 +99,6 @@ class Pilot:
                     slots=node.info.slots,
                     memory_bytes=node.info.memory_bytes,
                     cpu=cpus.setdefault(tuple(node.info.cpu_flags), len(cpus)),
-                    level=node.info.level,
                 )
                 for node in nodes
             ],
@@ -114,7 +113,6 @@ class Pilot:
                 slots=node.slots,
                 memory_bytes=node.memory_bytes,
                 cpu_flags=cpus[node.cpu],
-                level=node.level,
             )
             pilot.nodes[index] = Node(node.instance, info, now_s)
         if pilot.whole:

@@ -8,7 +8,6 @@ from blake3 import blake3
 
 from towline.host.disk import replace_file
 from towline.protocol.base import Endpoint, JobId, Record, Refusal, Versioned
-from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.providers import PilotRequest
 from towline.protocol.versions import check_version
 
@@ -27,7 +26,6 @@ class KnownNode(Record):
     slots: int
     memory_bytes: int
     cpu: int  # index in `SavedState.cpus`
-    level: int = FIRST_LEVEL
 
 
 class KnownPilot(Record):

@@ -210,7 +210,6 @@ async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -
         unreadable=any(part.unreadable for part in parts),
         failing=all(part.failing for part in parts),
         disks={index: age for part in parts for index, age in part.disks.items()},
-        level=min(part.level for part in parts),
         arrivals=dict(sorted((each for part in parts for each in part.arrivals.items()), key=lambda each: -each[1])),
         servers_up=servers_up,
         servers_down=len(fleet.servers(site)) - servers_up,

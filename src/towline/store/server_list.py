@@ -46,7 +46,7 @@ class ServerList:
         self._fingerprint = blake3(msgspec.msgpack.encode(sorted(self._addresses.items()))).digest(8)
 
     def follow_coordinator(self, addresses: Addresses) -> None:
-        """For a person, whose file nobody keeps up to date. An earlier release's coordinator names none."""
+        """For a person, whose file nobody keeps up to date."""
         if addresses and addresses != self._given:
             self._coordinators = addresses
             self._work_out()
@@ -58,7 +58,6 @@ class ServerList:
                 self._work_out()
 
     def differs_from(self, roster: Roster | None) -> bool:
-        """A server of an earlier release states no list."""
         return roster is not None and bool(self.addresses) and roster.fingerprint != self._fingerprint
 
     def roster_for(self, caller: Identity) -> Roster:

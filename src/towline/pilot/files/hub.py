@@ -39,7 +39,7 @@ class Want(_Note):
 
 class Grant(_Note):
     token: Token
-    token_grants: int = msgspec.field(name="tenure")
+    token_grants: int
 
 
 class Revoke(_Note):

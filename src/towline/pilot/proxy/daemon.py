@@ -32,7 +32,6 @@ from towline.pilot.proxy.proxy import Proxy
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.deployment import SiteConfig
 from towline.protocol.identity import Identity
-from towline.protocol.levels import LEVEL
 from towline.protocol.providers import VACATE_SIGNAL, BatchSettings, LocalConfig
 from towline.protocol.site import UNMASKED, NodeInfo
 from towline.store.client import StoreClient
@@ -114,7 +113,7 @@ async def serve(args: argparse.Namespace) -> None:
             threading.Thread(target=sightings.keep_noting, args=(args.pilot, every_s), daemon=True).start()
         endpoint = Endpoint(args.site, listener.address)
         flags = cpu_flags() + [UNMASKED] * (not can_mask_cpuid())
-        info = NodeInfo(endpoint=endpoint, slots=slots, memory_bytes=memory_bytes, cpu_flags=flags, level=LEVEL)
+        info = NodeInfo(endpoint=endpoint, slots=slots, memory_bytes=memory_bytes, cpu_flags=flags)
         info.cores, info.works_in_memory = core_count(), file_system(held[1].path) in IN_MEMORY
         is_chosen_here = not (args.listen or address.startswith(UNIX))
         if is_chosen_here and (faster := address_faster_than(split_address(address)[0])):

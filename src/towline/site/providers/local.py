@@ -38,7 +38,7 @@ class _Proxy:
     def notice_signal(self) -> int | None:
         """None while it starts, and once it has had notice and has no job left: it then ignores VACATE_SIGNAL.
 
-        A proxy of `7f5d46f` or earlier knows only a queue's notice, and shows that it is done only by ending.
+        A proxy that `7f5d46f` or an earlier release left running knows only a queue's notice, and then ends.
         """
         try:
             status = Path(f"/proc/{self.pid}/status").read_text()
@@ -161,10 +161,6 @@ class LocalProvider:
             if not proxy.has_notice and (signum := proxy.notice_signal):
                 proxy.has_notice = True
                 proxy.signal(signum)
-
-    @property
-    def is_of_early_release(self) -> bool:
-        return any(proxy.notice_signal == signal.SIGTERM for proxy in self._proxies())
 
     @property
     def is_vacated(self) -> bool:

@@ -17,7 +17,6 @@ from towline.host.tasks import uninterrupted
 from towline.net.link import Link
 from towline.protocol.base import Digest
 from towline.protocol.identity import Identity, Role
-from towline.protocol.levels import LEVEL
 from towline.protocol.mirror import MirrorPage, ReadMirror, RefillMirror, UpdateMirror
 from towline.protocol.store import (
     BULK_BYTES,
@@ -283,12 +282,10 @@ class Requests:
                         if request.spanned is not None:
                             self._fleet.spanning.note(request.spanned)
                 if request.leader and self._fence.is_foreign_to(request.leader):
-                    usage = Usage(full=True, failing=True, level=LEVEL, problem=f"{self._name}: {FOREIGN}")
+                    usage = Usage(full=True, failing=True, problem=f"{self._name}: {FOREIGN}")
                     return replace(usage, foreign_id=self._fence.owner_id, is_stranger=self._fence.is_stranger)
                 if halt := halt_id(self._store.index):
-                    return Usage(
-                        full=True, failing=True, level=LEVEL, problem=f"{self._name}: {SET_ASIDE}", halts=[halt]
-                    )
+                    return Usage(full=True, failing=True, problem=f"{self._name}: {SET_ASIDE}", halts=[halt])
                 return await self._usage()
             case _:
                 assert_never(request)
@@ -334,7 +331,6 @@ class Requests:
         usage = Usage(
             stored_bytes=store.room.stored_bytes,
             free_bytes=store.room.free_bytes(),
-            level=LEVEL,
             arrivals=self._arrivals.ages_s(),
             unreadable=bool(store.table.unreadable),
             sent_bytes=self.sender.sent_bytes,

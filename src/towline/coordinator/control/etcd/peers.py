@@ -28,7 +28,7 @@ class MemberStatus(Record):
     state: Literal["joining", "waiting", "founding", "voting"] = "joining"
     wait_id: str = ""  # new for each time that it waits
     position: Position = Position()  # while waiting: of the newest records on its disk
-    standing: Standing | None = None  # while waiting: of those records. Earlier releases give none
+    standing: Standing | None = None  # while waiting: of those records
     readable: bool = True  # while waiting: whether that is all that its disk holds
     partner: int | None = None  # while waiting: its disk says that it and this replica were the only members
     is_firsthand: bool = False  # while waiting: that member ran in this very process, so the disk is no older copy
