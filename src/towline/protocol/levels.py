@@ -59,3 +59,5 @@ class Since:
     REPORTED_LISTINGS = 4  # a process says when it lists a directory that it has opened
 
     # Level 5 is this release's.
+    CHECKED_EXTERNAL32 = 5  # a type that the program's own MPI lays out otherwise in external32 fails the job
+    CHECKED_RAW_CALLS = 5  # a program whose own system calls cannot be followed is refused, or kept off the node
