@@ -20,7 +20,7 @@ def test_a_signal_that_comes_again_after_a_later_one_and_a_failover_is_sent_once
     scene.elect(force=True)
     scene.wait(10)
     assert scene.ask(first) == [job]
-    assert scene.record(job).signals == [10, 12]
+    assert [event.signal for event in scene.record(job).events] == [10, 12]
 
 
 def test_an_unconfirmed_rerun_gives_advice_that_can_be_followed(monkeypatch):

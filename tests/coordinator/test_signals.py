@@ -1,4 +1,4 @@
-"""A user's signals reach the ranks once, and after a restart as far into their run as they first did."""
+"""A user's signal reaches the ranks once, and after a restart at the very same point."""
 
 import signal
 
@@ -7,24 +7,21 @@ import pytest
 from tests.simulation.rank_processes import RankProcesses
 from tests.support.scene import Scene
 from towline.protocol import api
-from towline.scheduler.transfers import Transfers
+from towline.protocol.base import Refusal
 
 
-@pytest.fixture(params=["cut", "uncut"])
-def scene(request, monkeypatch):
-    """Notes the epoch and the step of each delivery.
-
-    If uncut, the cut that follows a signal never comes, as when the storage is busy, so a restart repeats the signal.
-    """
-    if request.param == "uncut":
-        monkeypatch.setattr(Transfers, "signalled", lambda *_: None)
+@pytest.fixture
+def scene(monkeypatch):
+    """Notes the epoch and the step of each delivery. The ranks have a handler from step 5 on."""
     scene = Scene("ab", compute="b")
     scene.got = []
 
     def note(processes, number):
         scene.got.append((scene.gangs[-1].launch.incarnation.epoch, scene.gangs[-1].steps))
+        return True
 
     monkeypatch.setattr(RankProcesses, "signal_ranks", note, raising=False)
+    monkeypatch.setattr(RankProcesses, "are_ready_for", lambda *_: scene.gangs[-1].steps >= 5, raising=False)
     return scene
 
 
@@ -36,115 +33,112 @@ def until_step(scene, step):
     scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= step)
 
 
-@pytest.mark.parametrize("scene", ["cut"], indirect=True)
-@pytest.mark.parametrize("checkpoint_every_s", [None, 1000])
-def test_a_checkpoint_follows_a_signal_so_that_a_restart_need_not_guess_when_to_repeat_it(scene, checkpoint_every_s):
-    job = scene.submit(ranks=1, steps=100, checkpoint_every_s=checkpoint_every_s)
-    until_step(scene, 40)
-    send(scene, job)
-    until_step(scene, 46)
-    scene.kill_pilots()
-    scene.settle()
-    assert ([epoch for epoch, _ in scene.got], scene.record(job).epoch) == ([1], 2)
+def start(scene, step, steps=100):
+    job = scene.submit(ranks=1, steps=steps, checkpoint_every_s=1000)
+    until_step(scene, step)
+    return job
 
 
-@pytest.mark.parametrize("scene", ["uncut"], indirect=True)
-@pytest.mark.parametrize("has_checkpoint", [False, True])
-def test_signals_that_a_restart_undoes_come_again_at_about_the_same_steps(scene, has_checkpoint):
-    job = scene.submit(ranks=1, steps=100, checkpoint_every_s=1000)
-    until_step(scene, 10)
-    if has_checkpoint:
-        scene.ask(api.Steer(action="checkpoint", ids=[job]))
-        scene.until_checkpoints(job, 1)
+def hold(scene, job):
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.until(lambda: not scene.record(job).holds_slots)
+
+
+def test_a_restart_repeats_the_last_signal_at_the_same_step_and_no_earlier_one(scene):
+    job = start(scene, 10)
     for step in (40, 60):
         until_step(scene, step)
         assert send(scene, job) == [job]
     until_step(scene, 70)
     scene.kill_pilots()
     scene.settle()
-    assert [epoch for epoch, _ in scene.got] == [1, 1, 2, 2]
-    for (_, first), (_, again) in zip(scene.got, scene.got[2:], strict=False):
-        assert abs(again - first) < 10
+    (_, first), (_, second), again = scene.got
+    assert (first in (40, 41), second in (60, 61), again) == (True, True, (2, second))
 
 
-@pytest.mark.parametrize(
-    ("scene", "pause"), [("uncut", "no lease"), ("uncut", "parked"), ("cut", "parked")], indirect=["scene"]
-)
-def test_a_repeated_signal_does_not_wait_out_an_earlier_pause(scene, pause):
-    job = scene.submit(ranks=2, steps=100, checkpoint_every_s=1000)
-    until_step(scene, 10)
-    if pause == "parked":
-        scene.faults.strike("storage_down", "a", 200)
-        scene.ask(api.Steer(action="hold", ids=[job]))
-        scene.wait(20)
-        scene.ask(api.Steer(action="release", ids=[job]))
-    else:
-        scene.faults.strike("coordinator_crash", "a", 60)
-    until_step(scene, 60)
+def test_a_signal_waits_while_no_checkpoint_can_count_and_the_ranks_run_on(scene):
+    job = start(scene, 10, steps=200)
+    scene.faults.strike("storage_down", "a", 60)
     send(scene, job)
-    until_step(scene, 70)
-    scene.kill_pilots()
+    until_step(scene, 50)
+    assert not scene.got and scene.status(job).reason
     scene.settle()
-    (_, first), (_, again) = scene.got
-    assert abs(again - first) < 10
+    assert len(scene.got) == 1
 
 
-@pytest.mark.parametrize(("scene", "is_held"), [("uncut", False), ("uncut", True), ("cut", True)], indirect=["scene"])
-def test_signals_that_have_had_to_wait_keep_their_distance(scene, is_held):
-    job = scene.submit(ranks=1, steps=200, checkpoint_every_s=1000)
-    until_step(scene, 90)
+def test_a_signal_whose_cut_is_lost_waits_for_a_handler(scene):
+    job = start(scene, 30)
     send(scene, job)
-    until_step(scene, 95)
-    if is_held:
-        scene.ask(api.Steer(action="hold", ids=[job]))
-        scene.until(lambda: not scene.record(job).holds_slots)
-    else:
-        scene.kill_pilots()
-        scene.until(lambda: scene.record(job).epoch == 2 and scene.record(job).run.phase == "running")
+    scene.kill_pilots()
+    scene.until(lambda: "waits until the ranks have a handler" in (scene.status(job).reason or ""), step_s=0.2)
+    scene.settle()
+    [(epoch, step)] = scene.got
+    assert epoch == 2 and 5 <= step < 10
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_signals_that_have_had_to_wait_keep_their_distance(scene, is_held):
+    job = start(scene, 90, steps=200)
+    hold(scene, job) if is_held else scene.kill_pilots()
     for _ in range(3):
         scene.wait(2)
         assert send(scene, job) == [job]
     scene.ask(api.Steer(action="release", ids=[job]))
     scene.settle()
-    steps = [step for epoch, step in scene.got if epoch == 2]
-    assert len(set(steps)) == len(steps) == 3 + (not is_held)
+    assert len(set(scene.got)) == len(scene.got) == 3
 
 
 def test_a_pause_does_not_hold_a_later_signal_back(scene):
-    job = scene.submit(ranks=1, steps=40, checkpoint_every_s=1000)
-    until_step(scene, 20)
+    job = start(scene, 20, steps=40)
     send(scene, job)
     until_step(scene, 22)
-    scene.ask(api.Steer(action="hold", ids=[job]))
+    hold(scene, job)
     scene.wait(100)
     scene.ask(api.Steer(action="release", ids=[job]))
-    scene.until(lambda: scene.record(job).epoch == 2 and scene.record(job).run.phase == "running")
+    scene.until(lambda: scene.status(job).state == "running")
     send(scene, job)
     scene.settle()
     assert [epoch for epoch, _ in scene.got] == [1, 2]
 
 
-def test_a_signal_to_a_held_job_comes_with_its_launch(scene):
-    job = scene.submit(ranks=1, steps=30, checkpoint_every_s=1000)
-    until_step(scene, 25)
-    scene.ask(api.Steer(action="hold", ids=[job]))
-    scene.until(lambda: not scene.record(job).holds_slots)
+def test_a_signal_to_a_held_job_comes_before_its_ranks_go_on(scene):
+    job = start(scene, 25, steps=30)
+    hold(scene, job)
+    step = scene.gangs[-1].steps
     assert send(scene, job) == [job]
     scene.ask(api.Steer(action="release", ids=[job]))
     scene.settle()
+    assert scene.got == [(2, step)]
+
+
+def test_a_job_fails_if_the_checkpoint_of_its_signal_is_destroyed(scene):
+    job = start(scene, 20)
+    send(scene, job)
+    scene.until(lambda: scene.got)
+    scene.destroy(scene.record(job).kept[-1].root)
+    scene.kill_pilots()
+    scene.until(lambda: scene.record(job).outcome, limit_s=1000)
+    assert "it got SIGUSR1 at checkpoint 1, and every copy" in scene.status(job).reason
     assert len(scene.got) == 1
 
 
 def test_a_job_in_its_before_step_takes_no_signal(scene):
     job = scene.submit(ranks=1, before=True)
-    scene.until(lambda: scene.record(job).run and scene.record(job).run.phase == "running", step_s=0.002)
+    scene.until(lambda: scene.status(job).state == "running", step_s=0.002)
     assert send(scene, job) == []
 
 
-def test_the_story_names_a_signal_that_is_not_passed_on(scene):
+def test_a_job_that_is_saved_only_between_steps_refuses_signals(scene):
     job = scene.submit(ranks=1, own_restarts=True)
     until_step(scene, 10)
+    with pytest.raises(Refusal, match="--checkpoint process"):
+        send(scene, job)
+
+
+def test_the_story_names_a_signal_that_the_end_has_overtaken(scene):
+    job = start(scene, 10, steps=20)
+    scene.faults.strike("storage_full", "a", 30)
+    scene.wait(3)
     send(scene, job)
-    scene.kill_pilots()
     scene.settle()
-    assert "SIGUSR1 is not passed on: the processes that it was meant for are gone" in scene.story(job)
+    assert "SIGUSR1 is not passed on: the job ended first" in scene.story(job)

@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import signal
 import subprocess
 import time
 
@@ -10,7 +9,6 @@ from tests.known_issues.runner import known_issue
 from tests.support.full_store import chunks_worth_after_a_collection
 from tests.support.lab import site, trace, wait_until
 from tests.support.scene import Scene
-from towline.client import Client
 from towline.protocol import api
 from towline.protocol.deployment import Timing
 
@@ -98,28 +96,6 @@ def test_a_job_leaves_a_long_silent_site_as_soon_as_its_checkpoint_is_back_withi
     scene.faults.strike("storage_down", "a", 4 * patience_s)
     scene.wait(4.9 * patience_s)
     return len(scene.record(job).incarnations) > 1
-
-
-@known_issue("fast-restart-ends-before-its-signal")
-def test_a_job_that_is_much_faster_after_a_restart_gets_its_signal_again(start_lab, tmp_path):
-    (shared := tmp_path / "shared").mkdir()
-    lab = start_lab(sites("east", "west"), timing=TIMING, stores=1, gateways=1, shared=[str(shared)])
-    wait = f"until [ -e {shared}/go ]; do sleep 0.1; done; true"
-    script = f"trap 'echo got; touch got' USR1; touch began; {wait}"
-    job = submit(lab, tmp_path, "--checkpoint-every", "1h", "--", "sh", "-c", script)
-    wait_until(lambda: "began" in lab.towline("ls", job, check=False).stdout)
-    time.sleep(8)
-    for name in ("east", "west"):
-        lab.fault("storage_full", site=name)
-    with Client(lab.home) as client:
-        client.signal([job], signal.SIGUSR1)
-    wait_until(lambda: "got" in lab.towline("ls", job, check=False).stdout)
-    lab.kill(lab.wait_for_pilot().id)
-    lab.heal()
-    wait_until(lambda: len(status(lab, job)["incarnations"]) > 1)
-    (shared / "go").touch()
-    lab.towline("wait", job, "--timeout", "100s")
-    return "got" in lab.towline("logs", job).stdout
 
 
 @known_issue("third-copy-is-never-freed")

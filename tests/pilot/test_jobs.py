@@ -8,7 +8,8 @@ import psutil
 import pytest
 
 from towline.protocol.jobs import Program, SuccessCheck
-from towline.protocol.orders import Broken, CutFailed, CutStored, Exited, Signal, Started, TakeCut
+from towline.protocol.orders import Broken, CutFailed, CutStored, Exited, Started, TakeCut, Unpark
+from towline.protocol.user_events import UserEvent
 
 
 async def outcome(rig, spec, nodes):
@@ -149,21 +150,29 @@ async def test_a_signal_reaches_the_ranks_once_whichever_checkpoint_they_resume_
             await asyncio.sleep(0.05)
         return stored
 
-    def send(run, *numbers):
-        run.nodes[0].order(Signal(incarnation=run.incarnation, numbers=list(numbers)))
+    def event(number):
+        return UserEvent(key=number.name, what=number.name, sent_at=0.0, state="tied", signal=number)
+
+    async def send(run, *numbers):
+        """Returns the checkpoint that they are tied to."""
+        stored = await run.cut(stay_parked=True)
+        unpark = Unpark(incarnation=run.incarnation, cut=run.reports(CutStored)[-1].cut, events=[*map(event, numbers)])
+        run.nodes[0].order(unpark, unpark)
+        return stored
 
     run = rig.launch(spec, nodes)
     await run.report(Started)
-    before = await cut_once(run, "up\n" * 2)
-    send(run, signal.SIGUSR1)
-    send(run, signal.SIGUSR1)
+    await cut_once(run, "up\n" * 2)
+    tied_to = await send(run, signal.SIGUSR1)
+    await send(run, signal.SIGUSR1)
     after = await cut_once(run, "up\ngot it\n" * 2)
-    for checkpoint in (before, after):
+    for checkpoint, events in ((tied_to, [event(signal.SIGUSR1)]), (after, [])):
         await run.stop()
-        run = rig.launch(spec, nodes, resume=checkpoint)
-        send(run, signal.SIGUSR1)
+        launch = rig.plan(spec, nodes, resume=checkpoint)
+        launch.events = events
+        run = rig.send(launch, nodes)
         await cut_once(run, "up\ngot it\n" * 2)
-        send(run, signal.SIGUSR1, signal.SIGUSR2)
+        await send(run, signal.SIGUSR2)
         assert await rig.printed(await run.report(Exited)) == "up\ngot it\n" * 2
 
 

@@ -93,11 +93,11 @@ BROKEN = {
     ),
     "a user's signal is dropped": (
         *(0, "ran on without the signals", COUPLED, signal_it),
-        *("src/towline/coordinator/state/launches.py", "numbers=job.signals", "numbers=[]"),
+        *("src/towline/pilot/node/rank_processes.py", "os.killpg(group, handlers.stand_in_for(number))", "pass"),
     ),
     "a restore repeats a user's signal": (
         *(0, "but its user sent", COUPLED, signal_it_and_kill_its_pilot),
-        *("src/towline/pilot/node/incarnation.py", "True, snapshot.signals", "True, 0"),
+        *("src/towline/coordinator/state/dispatch.py", "run.placed_at, due_events(job)", "run.placed_at, job.events"),
     ),
 }
 

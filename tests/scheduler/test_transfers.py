@@ -87,18 +87,6 @@ def test_a_cut_at_a_site_that_only_hosts_a_store_outlasts_a_restart_of_either_st
         assert only(CopyCut, bench.tell(events.StorageChanged(site=name)))
 
 
-def test_a_large_job_is_cut_and_copied_after_a_signal_but_a_stream_of_signals_does_not_take_the_storage():
-    bench = slow_links()
-    store_cuts(bench, 100)
-    bench.scheduler.tell(bench.now_s, events.JobSignalled(job="1"))
-    assert [type(order) for order in store_cuts(bench, 1) + bench.wait(0)] == [CutJob, CopyCut]
-    orders = []
-    for _ in range(400):
-        bench.scheduler.tell(bench.now_s, events.JobSignalled(job="1"))
-        orders += store_cuts(bench, 1)
-    assert 0 < len(only(CutJob, orders)) <= 10 and not only(CopyCut, orders)
-
-
 def test_a_restart_pauses_a_periodic_copy_which_goes_on_afterwards():
     bench = slow_links("12")
     (periodic,) = only(CopyCut, store_cuts(bench, 1.2 * HOUR_S))

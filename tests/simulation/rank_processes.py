@@ -52,6 +52,7 @@ class RankProcesses:
     """Also its own `processes`."""
 
     left_behind: list[str] = []
+    in_use: set[bytes] = set()
 
     def __init__(self, context: NodeContext, files: Workspace, fabric: Fabric, output: Output, *_: object) -> None:
         self._context, self._spec, self._world = context, context.launch.spec, cast(Place, context.home).world

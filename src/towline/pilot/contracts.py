@@ -114,6 +114,7 @@ class Ranks(Protocol):
     """This node's ranks and all that they start. They die with the proxy, and get none of its signals."""
 
     left_behind: list[str]  # some of the files that were open at the last `freeze`, and too large to save
+    in_use: set[bytes]  # the paths below the root `job` that were open or mapped then
 
     async def spawn(
         self, rank: int, executable: Path, argv: Sequence[str], env: Mapping[str, str], cwd: Path, stdio: Stdio

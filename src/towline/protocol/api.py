@@ -119,11 +119,21 @@ class SetPriority(Message):
 
 
 class SendSignal(Message):
-    """-> list[JobId]: those whose ranks will get it. The others have no processes, not even in a checkpoint."""
+    """-> list[JobId]: those whose ranks will get it, unless they end first. The others have no ranks to get it."""
 
     key: str
     ids: list[JobId]
     number: int  # SIGUSR1 or SIGUSR2
+
+
+class PutFiles(Message):
+    """-> None, once it is recorded. Each job's `events` then show what becomes of it, under the upload's hold."""
+
+    key: str  # as in BeginUpload
+    ids: list[JobId]
+    files: Digest  # this and the next two are as in `UserEvent`
+    what: str
+    uploaded_to: str
 
 
 class Rerun(Message):
@@ -196,6 +206,7 @@ Request = (
     | Steer
     | SetPriority
     | SendSignal
+    | PutFiles
     | Rerun
     | Remove
     | Pin

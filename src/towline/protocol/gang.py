@@ -86,9 +86,24 @@ class ListReads(Message):
 
 
 class SignalRanks(Message):
-    """-> None. `index` counts the job's signals."""
+    """-> bool: whether the node has a rank that has not ended. They are parked, and take the signal as they go on."""
 
-    index: int
+    key: str  # of the user's event
+    number: int
+
+
+class PlaceFiles(Message):
+    """-> None. The processes are parked."""
+
+    key: str  # of the user's event
+    files: Digest
+    paths: list[bytes]  # as `Destination.add` has given them
+    time_ns: int
+
+
+class CheckHandlers(Message):
+    """-> bool: whether the node's ranks are ready for the signal. None if none of them runs."""
+
     number: int
 
 
@@ -157,6 +172,7 @@ class NodeStored(Record):
     size_bytes: int  # the size of all the data in this node's share of the cut
     written_bytes: int
     left_behind: list[str] = []  # as in `CutStored`
+    in_use: list[bytes] = []  # as in `Snapshot`
 
 
 class EndCut(Message):
@@ -165,5 +181,6 @@ class EndCut(Message):
     attempt: int
 
 
+EventRequest = SignalRanks | PlaceFiles | CheckHandlers
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
-Request = Prepare | Begin | Watch | Measure | Search | ListReads | SignalRanks | CatchUp | Follow | CutStep
+Request = Prepare | Begin | Watch | Measure | Search | ListReads | EventRequest | CatchUp | Follow | CutStep

@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from towline.protocol.base import Digest, Endpoint, JobId, Record
+from towline.protocol.user_events import UserEvent
 
 PROJECT_NAME = re.compile(r"\w[\w .:/@+-]{0,79}")
 
@@ -204,6 +205,8 @@ class JobStatus(Record):
     # If it resumes another job's checkpoint: the id of the first job in that line, and when that was submitted.
     goes_on_from: tuple[JobId, float] | None = None
     rerun_of: list[JobId] = []  # the last few jobs of which it is a rerun, directly or not
+    input_path: str = ""  # as in `JobSpec`
+    events: list[UserEvent] = []  # its newest signals and puts, and all that it has yet to get
 
 
 class StoryLine(Record):

@@ -13,8 +13,8 @@ from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.snapshot import Phase
 from towline.protocol.transfers import Urgency
+from towline.protocol.user_events import UserEvent
 
-NO_SIGNAL = 0  # takes the place, in a list of signals, of one that is no longer to be delivered
 CANNOT_STORE = "its output cannot be stored"  # how the reason of such a Stalled begins, in every release
 
 
@@ -26,15 +26,6 @@ class Assignment(Record):
     endpoint: Endpoint  # its proxy
     ranks: list[int]
     fast_address: str | None = None  # as in NodeInfo
-
-
-class Signal(Message):
-    """For the lead: every signal that the job's user has sent. It passes on those that the ranks have not had."""
-
-    incarnation: Incarnation
-    numbers: list[int]
-    times_s: list[float] = []  # of the first so many: how long the ranks must have run before they get each again
-    sent_at: list[float] = []  # the Unix time at which the user sent each; 0 if that is not known
 
 
 class Launch(Message):
@@ -50,7 +41,7 @@ class Launch(Message):
     repeats: int = 0  # how many earlier incarnations started from the same point
     level: int = FIRST_LEVEL  # the job's, fixed at its first launch
     early: str = ""  # the name of the EarlyLaunch whose work it takes over
-    signals: Signal | None = None  # an order of its own could come before the lead is there, or after a short job's end
+    events: list[UserEvent] = []  # those that are tied to `resume`, which the ranks get before they go on
     placed_at: float = 0.0  # the time that filled templates get, on every node
     is_fenced: bool = False  # the deployment has other users, whose data its processes must not be able to read
 
@@ -82,11 +73,20 @@ class TakeCut(Message):
     next_nodes: list[Endpoint] = field(default=[], name="heirs")
     urgency: Urgency = Urgency.PERIODIC
     head_start_s: float = 0.0  # for a move: the ranks first run on for so long, while their present state is copied
+    events: list[UserEvent] = []  # as in `Unpark`, since it too ends a cut that has left the ranks parked
 
 
 class Unpark(Message):
     incarnation: Incarnation
     cut: int
+    events: list[UserEvent] = []  # those that are tied to the newest checkpoint, which the ranks get once
+
+
+class AwaitHandlers(Message):
+    """For the lead. Answered with EventsTaken, once the ranks are ready for the signal."""
+
+    incarnation: Incarnation
+    number: int
 
 
 class Halt(Message):
@@ -101,7 +101,7 @@ class Stop(Message):
     incarnation: Incarnation
 
 
-LeadOrder = TakeCut | Unpark | Halt | Signal
+LeadOrder = TakeCut | Unpark | Halt | AwaitHandlers
 Order = Launch | EarlyLaunch | LeadOrder | Stop
 
 
@@ -194,14 +194,14 @@ class Halted(Message):
     sites: list[str]
 
 
-class Signalled(Message):
-    """From the lead: the ranks have had this many of the job's signals. Also sent as each phase begins."""
+class EventsTaken(Message):
+    """From the lead: what has become of the user's events. Also sent as each phase begins."""
 
     incarnation: Incarnation
-    count: int
     phase: Phase = "ranks"
-    times_s: dict[int, float] = {}  # by their place in the list: how long the ranks had run when they got each
-    missed: list[int] = []  # the places of those that came while no rank ran
+    problems: dict[str, str] = {}  # for the events that were delivered last, by key. Empty: it has taken effect
+    ready_for: list[int] = []  # of the signals that an AwaitHandlers has named, those that the ranks now take
+    former_signals: int = 0  # as in `Snapshot`
 
 
 class Broken(Message):
@@ -224,4 +224,4 @@ class Gone(Message):
 
 
 _AboutCuts = BetweenSteps | CutStored | CutFailed
-Report = Accepted | Started | Stalled | Profile | _AboutCuts | Exited | Halted | Signalled | Broken | Gone
+Report = Accepted | Started | Stalled | Profile | _AboutCuts | Exited | Halted | EventsTaken | Broken | Gone

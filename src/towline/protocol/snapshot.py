@@ -2,6 +2,8 @@
 
 from typing import Literal
 
+from msgspec import field
+
 from towline.protocol.base import Digest, Incarnation, Message, Record
 
 SNAPSHOT_VERSION = 1
@@ -32,8 +34,10 @@ class Snapshot(Record):
     output: list[Digest]  # each payload is a list[RankOutput]
     parts: dict[str, list[Digest]] = {}  # what only a restore reads, by the name of the part that wrote it
     phase: Phase = "ranks"  # what was running
-    signals: int = 0  # how many of the user's signals the processes have had
-    ran_s: float = 0.0  # in the `ranks` phase, without pauses
+    # Of the signals that an earlier release has listed in the job's record, how many the processes have had.
+    former_signals: int = field(default=0, name="signals")
+    # The paths in `files` that a process has open or mapped. Earlier releases did not say.
+    in_use: list[bytes] | None = None
 
 
 class Follow(Message):

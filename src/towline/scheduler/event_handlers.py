@@ -96,8 +96,6 @@ class EventHandlers:
                 self._started(job, 0.0)
             case events.JobExited():
                 job.progress.has_exited = True
-            case events.JobSignalled():
-                self._transfers.signalled(job)
             case events.JobStalled():
                 job.progress.stalled = event.stalled
                 state.set_pace(job)

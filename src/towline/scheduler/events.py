@@ -79,12 +79,6 @@ class JobExited(Record):
     job: JobId
 
 
-class JobSignalled(Record):
-    """Its ranks have just got a user's signal. A restart from before that can repeat it only roughly there."""
-
-    job: JobId
-
-
 class JobStalled(Record):
     """The ranks stand still (`stalled`), or go on again."""
 
@@ -214,7 +208,6 @@ Event = (
     | JobFound
     | JobStarted
     | JobExited
-    | JobSignalled
     | JobStalled
     | JobProfiled
     | JobStopping

@@ -166,7 +166,6 @@ class Cuts:
     saved_s: float = 0.0  # progress in the newest checkpoint
     checkpoint_sites: list[Site] = field(default_factory=list)
     last_cut_s: float = 0.0
-    after_signal_s: float = -math.inf  # when the cut for its newest signal is due
     written_bytes: float = 0.0  # by all its cuts
     saved_bytes: float = 0.0  # of those, by the cuts up to its newest checkpoint
     saved_cut_s: float = -math.inf  # when the cut of its newest checkpoint was asked for

@@ -3,7 +3,7 @@
 import math
 import re
 
-from towline.protocol.api import MAX_JOBS_PER_REQUEST
+from towline.protocol.api import MAX_JOBS_PER_REQUEST, PutFiles
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import PROJECT_NAME, JobSpec, Program
@@ -26,6 +26,13 @@ def check_key(key: str) -> None:
 def check_sites(sites: list[str], deployment: Deployment) -> None:
     for site in sites:
         _require(site in deployment.sites, f"there is no site {site[:80]!r}; there are {', '.join(deployment.sites)}")
+
+
+def check_put(request: PutFiles, deployment: Deployment) -> None:
+    check_key(request.key)
+    check_sites([request.uploaded_to], deployment)
+    _require(bool(_DIGEST.fullmatch(request.files)), "not a digest")
+    _require(len(request.what) <= MAX_KEY_CHARS, "the names of the files are too long to show")
 
 
 def check_specs(specs: list[JobSpec], deployment: Deployment) -> None:

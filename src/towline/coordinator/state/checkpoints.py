@@ -62,10 +62,12 @@ class Checkpoints:
             run.head_start_s = order.head_start_s
             self._asked[job.id] = _Request(job.epoch, run.asked_cut, order.request)
 
-    def ask_for_user(self, job: Job) -> None:
+    def ask_for_user(self, job: Job, *, stay_parked: bool = False) -> None:
         """Orders a cut that a user has asked for. The scheduler hears of it only once it is stored."""
         if (run := job.run) and run.is_live:
-            self._order_cut(job, run, [], Urgency.MOVE, stay_parked=False)
+            if (overtaken := self._asked.pop(job.id, None)) and overtaken.epoch == job.epoch:
+                self._context.tell(events.CutFailed(job=job.id, request=overtaken.id))
+            self._order_cut(job, run, [], Urgency.MOVE, stay_parked=stay_parked)
 
     def _order_cut(self, job: Job, run: Run, copy_to: list[str], urgency: Urgency, *, stay_parked: bool) -> None:
         run.asked_cut += 1

@@ -2,10 +2,11 @@
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.early_launches import EarlyLaunches
-from towline.coordinator.state.launches import launch_of, signal_order
+from towline.coordinator.state.launches import launch_of
 from towline.coordinator.state.records import Job, Run
 from towline.coordinator.state.replication import Replication
-from towline.protocol.orders import Halt, Launch, Stop, TakeCut, Unpark
+from towline.coordinator.state.tied_events import awaited_signal, due_events
+from towline.protocol.orders import AwaitHandlers, Halt, Launch, Stop, TakeCut, Unpark
 
 
 class Dispatch:
@@ -25,10 +26,10 @@ class Dispatch:
                 context.order(site, launch)
         if job.halting:
             return context.order(lead_site, Halt(incarnation=incarnation))
-        if len(job.signals) > run.signalled:
-            context.order(lead_site, signal_order(job, incarnation))
+        if number := awaited_signal(job):
+            context.order(lead_site, AwaitHandlers(incarnation=incarnation, number=number))
         if run.unpark_cut:
-            context.order(lead_site, Unpark(incarnation=incarnation, cut=run.unpark_cut))
+            context.order(lead_site, Unpark(incarnation=incarnation, cut=run.unpark_cut, events=due_events(job)))
         if run.asked_cut > run.answered_cut:
             cut = TakeCut(incarnation=incarnation, cut=run.asked_cut, copy_to=run.copy_to, whole=run.whole)
             cut.stay_parked, cut.urgency, cut.head_start_s = run.stay_parked, run.urgency, run.head_start_s
@@ -38,11 +39,12 @@ class Dispatch:
             early = (site for site in cut.copy_to[1:] if site in run.sites or not self._replication.is_crowded(site))
             cut.copy_to = [*cut.copy_to[:1], *early]
             cut.next_nodes = self._early.next_nodes(job, run) if run.stay_parked else []
+            cut.events = due_events(job)
             context.order(lead_site, cut)
 
     def _launch(self, job: Job, run: Run) -> Launch:
         launch = launch_of(self._context.tables, self._replication, job, run.incarnation, run.nodes)
         launch.resume, launch.early = self._replication.stored(run.resume) if run.resume else None, run.early
         launch.repeats = sum(each.resumed_from == job.incarnations[-1].resumed_from for each in job.incarnations[:-1])
-        launch.placed_at = run.placed_at
+        launch.placed_at, launch.events = run.placed_at, due_events(job)
         return launch

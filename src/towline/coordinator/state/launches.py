@@ -6,7 +6,7 @@ from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.tables import Tables
 from towline.protocol.base import Incarnation
-from towline.protocol.orders import Assignment, Launch, Signal
+from towline.protocol.orders import Assignment, Launch
 from towline.scheduler.events import Share
 
 
@@ -27,10 +27,6 @@ def assignments(tables: Tables, shares: Sequence[Share]) -> list[Assignment]:
     return nodes
 
 
-def signal_order(job: Job, incarnation: Incarnation) -> Signal:
-    return Signal(incarnation=incarnation, numbers=job.signals, times_s=job.signal_times_s, sent_at=job.signals_sent_at)
-
-
 def launch_of(
     tables: Tables, replication: Replication, job: Job, incarnation: Incarnation, nodes: list[Assignment]
 ) -> Launch:
@@ -44,5 +40,4 @@ def launch_of(
         input_sites=replication.stored(spec.inputs).sites,
         cpu_flags=job.cpu_flags,
         level=job.level,
-        signals=signal_order(job, incarnation) if job.signals else None,
     )

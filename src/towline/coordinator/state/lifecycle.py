@@ -16,9 +16,10 @@ from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.runs import Runs
 from towline.coordinator.state.saves import Saves
-from towline.coordinator.state.signals import Signals
 from towline.coordinator.state.store_maintenance import StoreMaintenance
 from towline.coordinator.state.throttles import Throttles
+from towline.coordinator.state.tied_events import due_events, lost_tie
+from towline.coordinator.state.user_events import UserEvents
 from towline.protocol import orders
 from towline.protocol.base import Digest, JobId
 from towline.protocol.jobs import JobSpec
@@ -103,7 +104,7 @@ class Lifecycle:
         self._saves = Saves(context, self.runs, self.checkpoints)
         self.halts = Halts(context, self.runs, self.checkpoints, self.outcomes)
         self.controls = Controls(context, self.runs, self._saves, self.halts)
-        self.signals = Signals(context, self.runs)
+        self.user_events = UserEvents(context, replication, retention, self.runs, self.checkpoints)
         self.blocked: dict[JobId, str] = {}  # as the scheduler has been told
         self._busy: dict[JobId, None] = {}  # jobs for which the passing of time matters
         self._rest_until_s: dict[JobId, float] = {}
@@ -154,11 +155,10 @@ class Lifecycle:
                 self.checkpoints.failed(job, run, report)
             case orders.Exited():
                 self.outcomes.exited(job, run, report)
-                self.signals.exited(job, run)
             case orders.Halted():
                 self.outcomes.halted(job, run, report)
-            case orders.Signalled():
-                self.signals.delivered(job, run, report)
+            case orders.EventsTaken():
+                self.user_events.taken(job, run, report)
             case orders.Broken():
                 if report.cause == "data" and run.is_live:
                     for _, root in self._needs(job):
@@ -174,6 +174,8 @@ class Lifecycle:
                 self._place(job, plan)
             case plans.PrepareJob():
                 self.runs.early.prepare(job, plan)
+            case plans.CutJob() if self.user_events.holds_ranks(job) and not plan.stay_parked:
+                self._context.tell(events.CutFailed(job=job.id, request=plan.request))
             case plans.CutJob():
                 self.checkpoints.ask(job, plan)
             case plans.CopyCut():
@@ -193,6 +195,7 @@ class Lifecycle:
 
     def tick(self) -> None:
         self._epochs.tick()
+        self.user_events.copies.tick()
         self._context.due.update(self._busy)
 
     def settle(self) -> None:
@@ -228,6 +231,7 @@ class Lifecycle:
         self.halts.advance(job)
         if job.outcome is None and not job.holds_slots and job.ending is None and (reason := self._destroyed(job)):
             self.outcomes.end(job, "failed", reason)
+        self.user_events.advance(job)
         self.runs.early.advance(job)
         self.dependencies.advance(job)
         self._throttles.advance(job)
@@ -260,7 +264,7 @@ class Lifecycle:
         for what, root in self._needs(job):
             if self._replication.is_lost(root):
                 return f"every copy of {what} has been destroyed; submit it again"
-        return None
+        return lost_tie(job)
 
     def _place(self, job: Job, plan: plans.PlaceJob) -> None:
         if job.holds_slots:
@@ -277,8 +281,8 @@ class Lifecycle:
             self.outcomes.drop_ending(job)
             self._saves.settle(job)
             self._context.save(job)
-            self.runs.place(job, plan)
-            return self.signals.restart(job)
+            self.user_events.before_placement(job)
+            return self.runs.place(job, plan)
         self.runs.early.call_off(job)
         self._announce_obstacle(job)
         self._context.tell(events.JobVacated(job=job.id))
@@ -333,4 +337,5 @@ class Lifecycle:
         """What the next launch reads."""
         spec = self._context.tables.specs[job.id]
         needs = [(f"checkpoint {job.kept[-1].number}", job.kept[-1].root) if job.kept else ("its inputs", spec.inputs)]
+        needs += [(event.what, event.files) for event in due_events(job) if event.files]
         return [*needs, ("its program", spec.bundle)] if spec.bundle else needs

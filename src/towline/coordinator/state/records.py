@@ -10,6 +10,7 @@ from towline.protocol.site import PilotNews
 from towline.protocol.snapshot import Phase
 from towline.protocol.store import DiskAge, Halt
 from towline.protocol.transfers import Urgency
+from towline.protocol.user_events import UserEvent
 
 RECORDS_VERSION = 2
 
@@ -72,7 +73,8 @@ class Run(Record, omit_defaults=True):
     counted_cut: int = 0
     stored_root: Digest | None = None  # later cuts may name its chunks without writing them again
     stored_sites: list[str] = []
-    signalled: int = 0  # how many of the job's signals its ranks are known to have had
+    event_cut: int = 0  # the newest cut that was ordered for a user's event
+    ready_for: list[int] = []  # as in `EventsTaken`
     step: Phase = "ranks"  # what its lead has last begun
     lacked_bytes: int | None = None  # a cut or its output has found no room: about how much it needs, or 0
     counted_at: list[float] = []
@@ -187,11 +189,11 @@ class Job(Record, omit_defaults=True):
     goes_on_from: tuple[JobId, float] | None = None  # as in `JobStatus`
     rerun_of: list[JobId] = []  # as in `JobStatus`
     epochs_before: int = 0  # the epochs of the job whose checkpoint this job continues
-    signals: list[int] = []
-    signal_times_s: list[float] = []  # of the first so many: how long the ranks had run when they first got each
     roomless_runs: int = 0  # in a row. For this and `awaited_bytes`, see `roomless.py`
     awaited_bytes: int = 0
-    signal_key: str = ""  # of the last request, which may come again
+    events: list[UserEvent] = []  # see `user_events.py`
+    has_gone_back: bool = False  # a restart has made it repeat work
+    signals: list[int] = []  # these two are from an earlier release. 0 stands for a signal that was given up
     signals_sent_at: list[float] = []
 
     @property

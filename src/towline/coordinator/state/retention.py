@@ -13,6 +13,7 @@ from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.context import Context, Stopwatch
 from towline.coordinator.state.records import Job, Pin, Upload
 from towline.coordinator.state.replication import Replication
+from towline.coordinator.state.tied_events import put_roots
 from towline.protocol.base import Digest, Incarnation, Refusal
 from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.store import Hold, Keep
@@ -39,6 +40,7 @@ def counted_roots(job: Job, spec: JobSpec) -> Iterator[Digest]:
     for checkpoint in [*reversed(job.kept), *job.missing]:
         yield checkpoint.root
     yield from input_roots(spec)
+    yield from put_roots(job)
 
 
 class Retention:

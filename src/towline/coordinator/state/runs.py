@@ -168,7 +168,7 @@ class Runs:
             run.started_at = run.useful_until_at = self._context.unix_s
             job.false_starts = 0
             self._context.narrate(job, "started", "all ranks run")
-            if job.halting or job.signals:
+            if job.halting or job.events:
                 self.send_soon(job)
             self._context.tell(events.JobStarted(job=job.id, launch_s=launch_s))
 

@@ -22,11 +22,12 @@ from towline.coordinator.state.repeats import Repeats
 from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.retention import Retention, submission_name
 from towline.coordinator.state.story import page_keys
+from towline.coordinator.state.tied_events import inherited_puts, tied_events
 from towline.protocol.api import roots_of
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
 from towline.protocol.levels import FIRST_LEVEL, LEVEL
-from towline.protocol.orders import NO_SIGNAL
+from towline.protocol.user_events import UserEvent
 from towline.store.manifest import digest_of_list
 
 MAX_JOBS = 200_000
@@ -47,6 +48,7 @@ class _Pending:
     listed: bool  # one root lists all the specs' roots. Its digest is worked out here, so the list is complete
     once: str
     reruns: Sequence[JobId]
+    puts: Sequence[list[UserEvent]]  # for each of `reruns`, those that the new job gets too
     copying: list[Copying] = field(default_factory=list)
     durable: list[Copying] = field(default_factory=list)
 
@@ -152,8 +154,10 @@ class Submissions:
                 raise Refusal("too many of your submissions are under way; try again shortly", "busy")
             roots = deque([digest_of_list(roots_of(specs))] if listed else roots_of(specs))
             roots.extend(job.kept[-1].root for job in forerunners)
+            puts = [inherited_puts(self._context.tables.jobs[old], from_checkpoint=bool(forerunners)) for old in reruns]
+            roots.extend(dict.fromkeys(put.files for each in puts for put in each if put.files))
             self._pending[name] = _Pending(
-                self._context.new_ticket(), user, specs, uploaded_to, roots, forerunners, listed, once, reruns
+                self._context.new_ticket(), user, specs, uploaded_to, roots, forerunners, listed, once, reruns, puts
             )
             self._changed[name] = None
             self._retention.note_used([name])
@@ -261,6 +265,9 @@ class Submissions:
             if pending.reruns:
                 earlier = tables.jobs.get(pending.reruns[index])  # it may have been removed meanwhile
                 job.rerun_of = [*(earlier.rerun_of if earlier else ()), pending.reruns[index]][-RERUNS_REMEMBERED:]
+                job.events = pending.puts[index]
+                if earlier and not pending.forerunners:
+                    self._tell_of_later_puts(job, earlier)
             if pending.forerunners:
                 self._go_on_from(job, pending.forerunners[index])
             introduce(context, self._replication, job)
@@ -273,6 +280,10 @@ class Submissions:
         self._retention.close_upload(name)
         return jobs
 
+    def _tell_of_later_puts(self, job: Job, old: Job) -> None:
+        for put in (event for event in tied_events(old) if event.files and event.checkpoint):
+            self._context.narrate(job, "not put", f"it starts without {put.what}, which job {old.id} got as it ran")
+
     def _go_on_from(self, job: Job, old: Job) -> None:
         """The new job takes over all the settings that the checkpoint's processes were started with."""
         job.kept, job.checkpoints = (
@@ -282,7 +293,7 @@ class Submissions:
         job.cpu_flags, job.level, job.epochs_before = old.cpu_flags, old.level, old.epoch
         job.progress_s, job.state_bytes = old.progress_s, old.state_bytes
         job.goes_on_from = old.goes_on_from or (old.id, old.submitted_at)
-        job.signals = [NO_SIGNAL] * len(old.signals)
+        job.has_gone_back = True
         self._context.narrate(job, "inherited", f"it goes on from checkpoint {job.kept[-1].number} of job {old.id}")
 
     def _answer(self, name: str, answer: list[JobId] | Refusal) -> None:

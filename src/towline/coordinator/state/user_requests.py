@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from towline.coordinator.state.accounts import slot_hours
-from towline.coordinator.state.admission import check_key, check_priority, check_sites
+from towline.coordinator.state.admission import check_key, check_priority, check_put, check_sites
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.context import Context
@@ -100,6 +100,8 @@ class UserRequests:
                 return [self.views.status(job) for job in jobs]
             case api.SendSignal():
                 return self._signal(who, request)
+            case api.PutFiles():
+                self._put(who, request)
             case api.Remove():
                 self._remove(who, request.ids)
             case api.Pin():
@@ -128,12 +130,27 @@ class UserRequests:
         return is_new
 
     def _signal(self, who: Identity, request: api.SendSignal) -> list[JobId]:
+        check_key(request.key)
         jobs, repeats = self._named(who, request.ids), self.submissions.repeats
         if not repeats.knows(who.name, request.key):
-            reached = set(self.lifecycle.signals.send(jobs, request))
+            reached = set(
+                self.lifecycle.user_events.send_signal(jobs, submission_name(who.name, request.key), request.number)
+            )
             repeats.add(who.name, request.key, [job.id for job in jobs if job.id not in reached])
         missed = set(repeats.missed_jobs(who.name, request.key))
         return [job.id for job in jobs if job.id not in missed]
+
+    def _put(self, who: Identity, request: api.PutFiles) -> None:
+        check_put(request, self.context.deployment)
+        jobs, name = self._named(who, request.ids), submission_name(who.name, request.key)
+        if self.submissions.repeats.knows(who.name, request.key):
+            return
+        if (upload := self.context.tables.uploads.get(name)) is None or upload.refusal:
+            raise Refusal("the files were given up before they were recorded; put them again", "storage")
+        self.lifecycle.user_events.put(jobs, name, request.files, request.what, request.uploaded_to)
+        self.submissions.repeats.add(who.name, request.key)
+        if all(job.outcome for job in jobs):
+            self.retention.close_upload(name)
 
     def _withdraw(self, who: Identity, request: api.Withdraw) -> list[JobId]:
         jobs = self.context.tables.jobs

@@ -70,7 +70,9 @@ class Views:
             return "running", f"no checkpoint can count: {trouble}"
         if job.held_by and not active.cut_problem:
             return "paused", f"held by {job.held_by}{BEING_SAVED}"
-        return "running", f"its last cut failed: {active.cut_problem}" if active.cut_problem else setbacks
+        if active.cut_problem:
+            return "running", f"its last cut failed: {active.cut_problem}"
+        return "running", lifecycle.user_events.reason(job) or setbacks
 
     def status(self, job: Job) -> JobStatus:
         spec, run = self._tables.specs[job.id], job.run
@@ -103,6 +105,8 @@ class Views:
             saved_s=job.progress_s,
             goes_on_from=job.goes_on_from,
             rerun_of=job.rerun_of,
+            input_path=spec.input_path,
+            events=[msgspec.structs.replace(event) for event in job.events],
             running_since_at=_running_since_at(job),
             lead=run.nodes[0].endpoint if run and run.phase == "running" else None,
             starting_lead=run.nodes[0].endpoint if run and run.phase == "starting" else None,

@@ -35,7 +35,7 @@ def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]
             model.change_names(Created(file_id, ids[parent], name, stat.S_IFLNK | 0o777, 0, entry.target))
         elif isinstance(entry, File):
             model.change_names(Created(file_id, ids[parent], name, stat.S_IFREG | entry.mode, 0))
-            _set_content(model.inodes[file_id], entry)
+            set_content(model.inodes[file_id], entry)
         else:
             directories.append((file_id, entry, history))
             model.change_names(Created(file_id, ids[parent], name, stat.S_IFDIR | 0o700, 0))
@@ -63,7 +63,7 @@ def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]
     replica.note_latest()
 
 
-def _set_content(inode: Inode, file: File) -> None:
+def set_content(inode: Inode, file: File) -> None:
     inode.size = file.size_bytes
     inode.may_have_holes = sum(extent.length for extent in file.extents) < file.size_bytes
     for extent in file.extents:

@@ -1,7 +1,7 @@
 """What a cut stores of the files. Each node stores the bytes that it wrote, and the first one also the listing."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Annotated
 
@@ -9,7 +9,7 @@ import msgspec
 
 from towline.pilot.files.cleared import covered_by
 from towline.pilot.files.earlier_copies import copies_of
-from towline.pilot.files.model import SCRATCH, SUBMITTER, TOPS, UNLINKED_TOP, WORK
+from towline.pilot.files.model import OUTPUT_TOPS, SCRATCH, SUBMITTER, TOPS, UNLINKED_TOP, WORK
 from towline.pilot.files.mounts import SHOWN_ROOT
 from towline.protocol.base import Digest, Versioned
 from towline.protocol.orders import Launch
@@ -178,12 +178,17 @@ async def _get_parts(parts: Sequence[Digest], reader: Reader) -> SavedFiles:
     return await asyncio.to_thread(combine, payloads)
 
 
-def _path_in_job(path_in_tree: bytes) -> bytes:
+def path_in_job(path_in_tree: bytes) -> bytes:
     return (_SUBMITTER if path_in_tree.startswith(b"/") else _WORK) + path_in_tree
 
 
 def _path_in_tree(path_in_job: bytes) -> bytes:
     return path_in_job.removeprefix(_WORK if path_in_job.startswith(_WORK) else _SUBMITTER)
+
+
+def paths_in_tree(paths_in_job: Iterable[bytes]) -> list[bytes]:
+    """Leaves out those that no tree holds, such as scratch files."""
+    return [_path_in_tree(path) for path in paths_in_job if path.startswith(OUTPUT_TOPS)]
 
 
 async def get_saved(saved: Sequence[Digest], reader: Reader) -> SavedFiles:
@@ -210,9 +215,9 @@ def _from_tree(tree: Tree) -> SavedFiles:
     tops = {top: Directory(name, work_mode if top == WORK else 0o755, newest_ns) for top, name in TOPS.items()}
     listing: Listing = [(top, entry, _history_of(entry)) for top, entry in tops.items()]
     for file_id, entry in enumerate(tree.entries, _FIRST_ID):
-        entry.path = _path_in_job(entry.path)
+        entry.path = path_in_job(entry.path)
         if isinstance(entry, HardLink):
-            entry.target = _path_in_job(entry.target)
+            entry.target = path_in_job(entry.target)
         listing.append((file_id, entry, _history_of(entry)))
     return SavedFiles(listing, tree.paths)
 

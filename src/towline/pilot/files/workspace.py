@@ -51,6 +51,7 @@ from towline.pilot.files.outside_inputs import NOT_DATA, OutsideInputs
 from towline.pilot.files.outside_locks import OutsideLocks
 from towline.pilot.files.outside_requests import OutsideRequests
 from towline.pilot.files.packing import Repacking
+from towline.pilot.files.puts import Puts
 from towline.pilot.files.raw_paths import Finder, RawPaths
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
@@ -89,7 +90,7 @@ class Workspace:
         repacking = Repacking(replica, context.reader, context.launch.spec.inputs)
         cuts = self._cuts = Cuts(replica, repacking, leads=context.node == 0, on_error=self._on_error)
         content = self._content = Content(context, replica, cuts.preserve, tasks)
-        self.looking = Looking(replica, content)
+        self.looking, self.puts = Looking(replica, content), Puts(context, replica, content)
         exchange = self._exchange = Exchange(context, replica, content, cuts.preserve, tasks)
         self._token = TokenHolder(replica, exchange, tasks)
         self._outside = Outside(context, root, exchange)

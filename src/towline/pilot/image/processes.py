@@ -94,12 +94,12 @@ def _longest_pilot_s(context: NodeContext) -> float:
     return max((site.wall_limit_s or math.inf for site in allowed), default=math.inf)
 
 
-def _names_in_bundle(images: Iterable[RankImage]) -> Iterator[bytes]:
+def _paths_in_use(images: Iterable[RankImage], root: str) -> Iterator[bytes]:
     for image in images:
         states = [process.state for process in image.processes if process.state]
         places = [place for state in states for place in (state.cwd, *(each.source for each in state.mappings))]
         places += [file.place for file in image.files]
-        yield from (place.path for place in places if place and place.root == "bundle")
+        yield from (place.path for place in places if place and place.root == root)
 
 
 class Processes:
@@ -134,6 +134,7 @@ class Processes:
         self._isolation = Isolation()
         self._ranks: dict[int, _Rank] = {}
         self.left_behind: list[str] = []
+        self.in_use: set[bytes] = set()
         self._parked = Parked()
         self._frozen: FrozenImages | None = None
         self._release_when_stored = self._are_dead = self._is_loading = False
@@ -196,7 +197,8 @@ class Processes:
         limits.check_node_allows(self._settings.soft_limits if self._settings else {})
         images = await read_images(self._context.reader, (await self._read_nodes(saved)).manifests, stdio.keys())
         glibcs = (copy for image in images.values() for copy in image.copies if _MAY_BE_GLIBC.search(copy.path))
-        await self._software.restore(_names_in_bundle(images.values()), await together(map(self._copies.find, glibcs)))
+        in_bundle = _paths_in_use(images.values(), "bundle")
+        await self._software.restore(in_bundle, await together(map(self._copies.find, glibcs)))
         if self._lazy_files:
             self._lazy_files.note_restored_ids([each.pid for image in images.values() for each in image.processes])
         restoration = Restoration(
@@ -374,6 +376,7 @@ class Processes:
         self.left_behind = sorted({path.decode(errors="replace") for rank in ranks for path in rank.left_behind})[
             :_MOST_FILES_NAMED
         ]
+        self.in_use = set(_paths_in_use((rank.image for rank in ranks), "job"))
         self._frozen = frozen
         return frozen
 

@@ -8,6 +8,7 @@ from towline.host.clock import now_s
 from towline.host.tasks import Wakeup, cancel_all
 from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.cutter import Capture, Cutter
+from towline.pilot.lead.user_events import UserEvents
 from towline.protocol.orders import BetweenSteps, CutFailed, CutStored, Report, TakeCut, Unpark
 
 TRIALS_AFTER_S = (10.0, 45.0, 90.0, 240.0)
@@ -16,8 +17,10 @@ _BETWEEN_STEPS_PATIENCE_S = 2.0  # all slots stand idle meanwhile
 
 
 class Checkpoints:
-    def __init__(self, cutter: Cutter, patience_s: float, changes: Wakeup, report: Callable[[Report], None]) -> None:
-        self._cutter, self._patience_s = cutter, patience_s
+    def __init__(
+        self, cutter: Cutter, events: UserEvents, patience_s: float, changes: Wakeup, report: Callable[[Report], None]
+    ) -> None:
+        self._cutter, self._events, self._patience_s = cutter, events, patience_s
         self._changes, self._report = changes, report
         self._ordered: TakeCut | None = None
         self._answered = -1
@@ -25,8 +28,10 @@ class Checkpoints:
         self._unparked = -1
         self._is_writing = False
         self._trials_s: list[float] = []
+        self.keeps_parked = False  # no process may start meanwhile, since a user's event may be tied to the cut
 
     def order(self, order: TakeCut | Unpark) -> None:
+        self._events.note(order.events)
         if isinstance(order, Unpark):
             self._unparked = max(self._unparked, order.cut)
         elif order.cut == self._answered and self._answer:
@@ -108,6 +113,14 @@ class Checkpoints:
 
     async def _take(self, order: TakeCut, *, is_between_steps: bool = False) -> bool:
         """Returns whether the cut was stored."""
+        self.keeps_parked = order.stay_parked
+        try:
+            return await self._cut_and_go_on(order, is_between_steps)
+        finally:
+            self.keeps_parked = False
+            self._changes.notify()
+
+    async def _cut_and_go_on(self, order: TakeCut, is_between_steps: bool) -> bool:
         patience_s = min(self._patience_s, _BETWEEN_STEPS_PATIENCE_S) if is_between_steps else self._patience_s
         if order.head_start_s:
             await self._copy_ahead(order)
@@ -115,13 +128,14 @@ class Checkpoints:
             capture = await self._cutter.capture(
                 stay_parked=order.stay_parked, patience_s=patience_s, copy_to=order.copy_to, urgency=order.urgency
             )
-            self._reply(await self._write(capture, order))
+            self._reply(stored := await self._write(capture, order))
         except CannotCut as error:
             error.lasting &= not is_between_steps
             self._refuse(order, error)
             return False
         if order.stay_parked:
             await self._changes.until(lambda: self._unparked >= order.cut or self._waiting())
+            await self._events.deliver(stored.root)
         await self._cutter.end()
         return True
 

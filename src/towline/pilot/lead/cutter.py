@@ -13,7 +13,6 @@ from towline.host.backoff import growing_waits
 from towline.host.clock import Stopwatch, now_s
 from towline.pilot.contracts import CannotCut, Part
 from towline.pilot.lead.gang import Gang
-from towline.pilot.lead.run_clock import RunClock
 from towline.pilot.node.cut import site_to_write
 from towline.pilot.node.incarnation import FABRIC, FILES
 from towline.protocol import gang
@@ -38,8 +37,6 @@ class Capture:
     phase: Phase
     final: bool
     pause_s: float
-    signals: int
-    ran_s: float
     steps: Stopwatch
 
 
@@ -60,7 +57,6 @@ class Cutter:
         self._attempt = 0
         self._turn = asyncio.Lock()
         self._phase: Phase = "before"
-        self.clock = RunClock(self._timing.lease_s)
         self.refused_bytes = 0  # the least that the last cut which failed would have written
         self._whole_owed = self._is_whole = False
         self._written_at: set[str] = set()  # by the cuts that the next may build on
@@ -74,13 +70,6 @@ class Cutter:
         async with self._turn:
             self._phase = phase
             await self._gang.ask_all(gang.Begin(phase=phase))
-            if phase == "ranks":
-                self.clock.begin(self._gang.own.ran_s)
-
-    async def signal_next(self, number: int) -> None:
-        """Signals all ranks. No cut falls in between, so a restore knows whether the signal must be sent again."""
-        async with self._turn:
-            await self._gang.ask_all(gang.SignalRanks(index=self._gang.own.signals, number=number))
 
     async def capture(
         self,
@@ -120,7 +109,6 @@ class Cutter:
         self._is_whole = park.whole
         async with asyncio.timeout(None if final else self._timing.patience_s):
             statuses = await self._gang.ask_all(park, gang.CutStatus)
-            self.clock.note("parked", holds=True)
             steps.note("park")
             if park.whole:
                 self._whole_owed, self._written_at = False, set()
@@ -132,11 +120,10 @@ class Cutter:
         steps.note("settle")
         await self._gang.ask_all(gang.Freeze(attempt=attempt, stay_parked=stay_parked))
         steps.note("freeze")
-        pause_s, ran_s = now_s() - started_s, self.clock.ran_s
+        pause_s = now_s() - started_s
         if not stay_parked:
             await self._gang.ask_all(gang.Thaw(attempt=attempt))
-            self.clock.note("parked", holds=False)
-        return Capture(attempt, self._phase, final, pause_s, self._gang.own.signals, ran_s, steps)
+        return Capture(attempt, self._phase, final, pause_s, steps)
 
     async def store(
         self,
@@ -189,8 +176,8 @@ class Cutter:
             output=[node.output for node in nodes],
             parts={} if capture.final else parts,
             phase=capture.phase,
-            signals=capture.signals,
-            ran_s=0.0 if capture.final else capture.ran_s,
+            former_signals=self._gang.own.former_signals,
+            in_use=sorted({path for node in nodes for path in node.in_use}),
         )
         manifests = [snapshot.files, *snapshot.output, *itertools.chain(*snapshot.parts.values())]
         root = await writer.put_manifest(msgspec.msgpack.encode(snapshot), manifests=manifests)
@@ -208,7 +195,6 @@ class Cutter:
     async def end(self) -> int:
         """Returns the bytes that the nodes have tried to write."""
         tried_bytes: list[int] = await self._gang.ask_all(gang.EndCut(attempt=self._attempt), int)
-        self.clock.note("parked", holds=False)
         return sum(tried_bytes)
 
     @contextlib.asynccontextmanager

@@ -18,8 +18,8 @@ from towline.pilot.lead.checkpoints import Checkpoints
 from towline.pilot.lead.cutter import Cutter
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.profile import profile_of
-from towline.pilot.lead.signals import Signals
 from towline.pilot.lead.success import check_success
+from towline.pilot.lead.user_events import UserEvents
 from towline.pilot.node.incarnation import NodeIncarnation
 from towline.protocol import gang
 from towline.protocol.base import Refusal
@@ -27,13 +27,14 @@ from towline.protocol.gang import Failure, NodeState
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import (
     CANNOT_STORE,
+    AwaitHandlers,
     BetweenSteps,
     Exited,
     Halt,
     Halted,
+    Launch,
     LeadOrder,
     Report,
-    Signal,
     Stalled,
     Started,
 )
@@ -63,22 +64,23 @@ class Lead:
         self._gang = Gang(own)
         self._cutter = Cutter(self._gang, store)
         self._changes = Wakeup()
-        self._checkpoints = Checkpoints(self._cutter, self._timing.lease_s, self._changes, report)
+        self._tasks = Tasks(own.crash)
+        self._events = UserEvents(self._gang, self._tasks, report)
+        self._checkpoints = Checkpoints(self._cutter, self._events, self._timing.lease_s, self._changes, report)
         self._states = [NodeState(version=-1) for _ in self._gang.nodes]
         self._failure: Failure | None = None
         self._launched_s = now_s()
         self._halt_ordered = self._has_begun = False
-        self._signals = Signals(own, self._cutter, self._changes, report)
         self._connected_by_s = 0.0
-        self._tasks = Tasks(own.crash)
         self._while_running = Tasks(own.crash)
         for node in self._gang.nodes:
             self._tasks.start(self._watch(node))
         self._tasks.start(self._report_stalls())
         self._tasks.start(self._run())
 
-    def note_launch(self) -> None:
-        """Notes the time of the launch, since an early launch makes its Lead well before."""
+    def note_launch(self, launch: Launch) -> None:
+        """An early launch makes its Lead well before the launch itself."""
+        self._events.note(launch.events)
         self._launched_s = now_s()
 
     def order(self, order: LeadOrder) -> None:
@@ -87,8 +89,8 @@ class Lead:
                 self._halt_ordered = True
                 if not self._has_begun:
                     self._report(Halted(incarnation=self._incarnation, root=None, sites=[]))
-            case Signal():
-                self._signals.order(order)
+            case AwaitHandlers():
+                self._events.await_handlers(order.number)
             case _:
                 self._checkpoints.order(order)
         self._changes.notify()
@@ -114,6 +116,7 @@ class Lead:
             # could overtake that one, and would blame a restore for what may be an outage.
             await self._changes.until(lambda: self._failure)
         await self._while_running.close()
+        await self._events.finish()
         stored = await self._store_output()
         root, sites = (stored.root, stored.sites) if stored else (None, [])
         if halted:  # a failure since the halt may have been caused by the kill
@@ -135,18 +138,20 @@ class Lead:
         first: Phase = (await self._gang.ask_all(gang.Prepare(), Phase))[0]
         await self._changes.until(lambda: not self._halt_ordered)  # a halt until now has been told that nothing ran
         self._has_begun = True
+        await self._events.deliver(self._launch.resume.root if self._launch.resume else None)
         phases = PHASES[PHASES.index(first) : None if self._spec.after else -1]
         for phase in phases:
+            await self._changes.until(lambda: not self._checkpoints.keeps_parked or self._halt_ordered)
             if self._halt_ordered and phase != first:
                 return False
             self._connected_by_s = math.inf
             await self._cutter.begin(phase)
             self._connected_by_s = now_s() + _CONNECTING_S
-            self._signals.began(phase)
+            self._events.began(phase)
             if phase == first:
                 self._report(Started(incarnation=self._incarnation, launch_s=now_s() - self._launched_s))
                 self._while_running.start(self._serve_cuts())
-                self._while_running.start(self._signals.pass_on())
+                self._while_running.start(self._events.watch_handlers())
             if phase != first or not self._launch.resume:
                 self._checkpoints.plan_trials()
             if phase == "ranks":
@@ -231,7 +236,6 @@ class Lead:
         while True:
             await asyncio.sleep(self._beat_s)
             beats = beats + 1 if (reason := self._stall()) else 0
-            self._cutter.clock.note("stalled", holds=reason is not None)
             leased = all(state.leased for state in self._states)
             connecting = leased and now_s() < self._connected_by_s and 0 < beats < _CONNECTING_BEATS
             if reason != reported and not connecting:

@@ -10,6 +10,7 @@ from typing import Any
 from towline.host.tasks import cancel_all, together
 from towline.net.link import Link
 from towline.pilot.contracts import CannotCut, Frozen, Part
+from towline.pilot.files.snapshot import paths_in_tree
 from towline.pilot.node.output import Output
 from towline.pilot.node.prefetch import Announcer
 from towline.pilot.node.rank_processes import RankProcesses
@@ -78,6 +79,7 @@ class NodeCut:
         self._parts, self._rank_processes, self._output = parts, rank_processes, output
         self._frozen: dict[str, Frozen] = {}
         self._left_behind: list[str] = []
+        self._in_use: list[bytes] = []
         self._is_parked = True
 
     async def park(self) -> gang.CutStatus:
@@ -94,6 +96,7 @@ class NodeCut:
         if self._rank_processes:
             self._frozen[IMAGES] = await self._rank_processes.processes.freeze(stay_parked=stay_parked)
             self._left_behind = self._rank_processes.processes.left_behind
+            self._in_use = paths_in_tree(self._rank_processes.processes.in_use)
         self._frozen[_OUTPUT] = self._output.freeze()
         if self._rank_processes and await self._rank_processes.any_ended_badly():
             raise CannotCut("a rank has failed")
@@ -118,6 +121,7 @@ class NodeCut:
             size_bytes=size_bytes,
             written_bytes=writer.written_bytes,
             left_behind=self._left_behind,
+            in_use=self._in_use,
         )
 
     def discard(self) -> None:

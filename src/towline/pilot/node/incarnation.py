@@ -21,12 +21,13 @@ from towline.pilot.node.cut import HELPERS, IMAGES, NodeCut, NodeCuts
 from towline.pilot.node.prefetch import PrimedReader
 from towline.pilot.node.rank_processes import CannotStart
 from towline.pilot.node.resources import NodeResources
+from towline.pilot.node.user_events import NodeEvents
 from towline.pilot.node.verdict import Ending, Loss, judge
 from towline.pilot.software.bundles import unpack_bundle
 from towline.protocol import gang
 from towline.protocol.base import Refusal
 from towline.protocol.gang import Failure, NodeState
-from towline.protocol.orders import NO_SIGNAL, Broken, Launch, Report
+from towline.protocol.orders import Broken, Launch, Report
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Follow, Phase, Snapshot
 from towline.protocol.transfers import Urgency
 from towline.protocol.versions import decode_versioned
@@ -52,8 +53,7 @@ class NodeIncarnation:
         self._lease_until_s = 0.0
         self._phase: Phase = "before"
         self.is_restored = self._has_parked_helpers = False
-        self.signals = 0  # how many of the user's signals the processes have had
-        self.ran_s = 0.0  # for how long the ranks had run, if they are restored
+        self.former_signals = 0  # as in `Snapshot`
         self._begun: dict[Phase, asyncio.Task[None]] = {}
         self._watchers = Tasks(self.crash)
         self._lead_channel: Channel | None = None
@@ -182,11 +182,8 @@ class NodeIncarnation:
                 return await self._output.contains(text)
             case gang.ListReads():
                 return self.files.input_reads_ns()
-            case gang.SignalRanks(index=index, number=number):
-                if index == self.signals:
-                    self.signals += 1
-                    if number != NO_SIGNAL:
-                        self._rank_processes.signal_ranks(number)
+            case gang.SignalRanks() | gang.PlaceFiles() | gang.CheckHandlers():
+                return await self._events.handle(request)
             case gang.CatchUp(allocate_s=allocate_s, copy_to=copy_to):
                 if copy_to:
                     self._cuts.expect(self._rank_processes.resident_bytes(), copy_to, request.urgency)
@@ -221,13 +218,14 @@ class NodeIncarnation:
         if launch.early:
             self.fabric.open()
         snapshot, _ = await together([self._start_parts(), self._open_rank_processes()])
+        self._events = NodeEvents(self.files, self._rank_processes, self._tasks)
+        self.former_signals = snapshot.former_signals if snapshot else 0
         ranks = [rank for phase in ("before", "ranks", "after") for rank in self._rank_processes.ranks_of(phase)]
         await self._output.start(ranks, snapshot.output if snapshot else [])
         if snapshot and IMAGES in snapshot.parts:
             with self.files.all_readable():
                 await self._rank_processes.load(self._phase, snapshot.parts[IMAGES])
-            self.is_restored, self.signals = True, snapshot.signals
-            self.ran_s = snapshot.ran_s
+            self.is_restored = True
         elif snapshot and HELPERS in snapshot.parts:
             with self.files.all_readable():
                 await self._rank_processes.load_helpers(snapshot.parts[HELPERS])

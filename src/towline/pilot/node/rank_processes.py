@@ -6,7 +6,6 @@ import errno
 import itertools
 import logging
 import os
-import signal
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -18,7 +17,7 @@ from towline.pilot.fabric import Fabric, spawn_server
 from towline.pilot.fabric.environment import setup_for
 from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
 from towline.pilot.files import Workspace
-from towline.pilot.image import Processes, job_input, layout, procfs
+from towline.pilot.image import Processes, handlers, job_input, layout, procfs
 from towline.pilot.image.leftovers import may_be_step
 from towline.pilot.image.limits import lowered
 from towline.pilot.image.records import CannotRestore, NodeIsBusy
@@ -237,17 +236,23 @@ class RankProcesses:
                 names.add(procfs.name(pid))
         return sorted(names)
 
-    def signal_ranks(self, number: int) -> None:
-        """To each rank's process group, as mpiexec does."""
-        stand_in = layout.FIRST_STAND_IN + layout.SHIELDED.index(signal.Signals(number))
-        has_untraced = number != layout.PARK_SIGNAL and (self._context.run_dir / layout.UNTRACED_DIR).exists()
-        for rank, pid in self.processes.pids().items():
-            if pid and rank in self._mpi_ranks:
-                with contextlib.suppress(ProcessLookupError):
-                    group = os.getpgid(pid)
-                    if has_untraced:  # as in native/image/signals.c
-                        os.killpg(group, number)
-                    os.killpg(group, stand_in)
+    def signal_ranks(self, number: int) -> bool:
+        """To each rank's process group, as mpiexec does. Returns whether any rank was left."""
+        has_untraced = (self._context.run_dir / layout.UNTRACED_DIR).exists()
+        pids = [pid for rank, pid in self.processes.pids().items() if pid and rank in self._mpi_ranks]
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                group = os.getpgid(pid)
+                if has_untraced:  # as in native/image/signals.c
+                    os.killpg(group, number)
+                os.killpg(group, handlers.stand_in_for(number))
+        return bool(pids)
+
+    def are_ready_for(self, number: int) -> bool | None:
+        """Whether the ranks take the signal. None if none of them runs."""
+        live, families = self.processes.pids(), self.processes.families()
+        ranks = [rank for rank in self._mpi_ranks if live.get(rank)]
+        return all(handlers.is_ready_for(number, families.get(rank, ())) for rank in ranks) if ranks else None
 
     def release(self) -> None:
         self._parked = False

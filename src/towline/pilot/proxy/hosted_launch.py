@@ -30,7 +30,7 @@ class HostedLaunch:
     def launch(self, launch: Launch) -> None:
         self.on_node.resume_as(launch, awaits_copy=False)
         if self.lead:
-            self.lead.note_launch()
+            self.lead.note_launch(launch)
 
     async def stop(self) -> None:
         """Returns once its processes are dead."""

@@ -174,8 +174,6 @@ class Copies:
         cut = job.cuts.held
         if not (cut and job.gang and job.phase == "running") or job.departure:
             return False
-        if job.cuts.saved_cut_s < job.cuts.after_signal_s <= cut.asked_s and not job.cuts.copying:
-            return True
         most_s = self._most_uncopied_s(job, job.gang.main_site)
         uncopied_s, ends_in_s = cut.progress_s - job.cuts.saved_s, job.stay.leave_at_s - self._state.now_s
         is_copied_soon = job.spec.max_uncopied_s is None and uncopied_s + ends_in_s < GRACE * most_s

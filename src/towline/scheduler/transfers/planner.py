@@ -6,7 +6,7 @@ times faster than links, so jobs are cut as often as risk warrants, and only som
 Estimates decide order and timing. They never decide that an idle link or store is waited for.
 """
 
-from towline.scheduler import costs, events
+from towline.scheduler import events
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import UnparkJob
 from towline.scheduler.jobs import Cut, Job
@@ -16,8 +16,6 @@ from towline.scheduler.transfers import rates
 from towline.scheduler.transfers.copies import Copies
 from towline.scheduler.transfers.departures import Departures
 from towline.scheduler.transfers.writes import Writes
-
-WRITES_BETWEEN_SIGNALS = 10  # a stream of signals has a job cut at most once in so many times as long as a cut takes
 
 
 class Transfers:
@@ -50,14 +48,6 @@ class Transfers:
         self._state.set_pace(job)
         self.writes.schedule(job)
         self.departures.expect(job)
-
-    def signalled(self, job: Job) -> None:
-        cuts, now_s = job.cuts, self._state.now_s
-        if job.gang and cuts.after_signal_s <= now_s:
-            gap_s = WRITES_BETWEEN_SIGNALS * costs.store_s(job, job.gang.sites)
-            cuts.after_signal_s = max(now_s, cuts.after_signal_s + gap_s)
-            if not cuts.writing:
-                self.writes.schedule(job)
 
     def vacated(self, job: Job) -> None:
         if job.cuts.writing:

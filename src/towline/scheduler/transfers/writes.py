@@ -53,8 +53,6 @@ class Writes:
         if job.phase == "running" and cuts.are_possible:
             cuts.interval_s = self._interval_s(job)
             due_s = cuts.last_cut_s + cuts.interval_s
-            if cuts.after_signal_s > cuts.last_cut_s:
-                due_s = min(due_s, cuts.after_signal_s)
             cuts.due_s = max(cuts.no_cut_before_s, -math.inf if cuts.failures else due_s)
             heapq.heappush(self._due, (cuts.due_s, job.order, job))
 

@@ -1,0 +1,207 @@
+"""Puts files into the directories of jobs that have not ended, and waits until no restart can lose them."""
+
+import asyncio
+import contextlib
+import os
+import secrets
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from towline.client import output
+from towline.client.download import open_snapshot
+from towline.client.sending import upload_to_any_site
+from towline.client.session import Session
+from towline.host.clock import now_s
+from towline.host.tasks import batches, for_each
+from towline.programs.text_inputs import holds_private_key
+from towline.protocol import api
+from towline.protocol.base import Digest, JobId, Refusal
+from towline.protocol.job_names import as_ranges
+from towline.protocol.jobs import ENDED, JobStatus
+from towline.protocol.software import KEYS_PATH
+from towline.protocol.user_events import MAX_PUT_ENTRIES, UserEvent
+from towline.store.api import Writer
+from towline.store.tree import Progress
+from towline.store.tree_in import TreeUploader
+from towline.store.tree_put import read_destination, read_put
+
+_JOBS_AT_ONCE = 8
+_NAMES_SHOWN = 3
+_QUIET_S = 3.0  # a shorter wait needs no explanation
+
+
+@dataclass
+class Placed:
+    """Where a put's files go in one job."""
+
+    paths: list[str]  # from its working directory
+    checkpoint: int  # the job gets them as it goes on from this one, or with 0 as it starts
+
+
+@dataclass
+class _Waiting:
+    keys: dict[JobId, str] = field(default_factory=dict)  # of each job's event
+    checkpoints: dict[JobId, int] = field(default_factory=dict)
+    problems: dict[JobId, str] = field(default_factory=dict)
+
+    def is_open(self, job: JobId) -> bool:
+        return job not in self.checkpoints and job not in self.problems
+
+
+async def put(
+    session: Session,
+    jobs: Sequence[JobStatus],
+    files: Sequence[Path],
+    directory: str | None,
+    progress: Progress | None,
+    on_wait: Callable[[JobStatus], object] | None,
+) -> dict[JobId, Placed]:
+    """Raises Refusal if any job does not get them, once all the others have."""
+    await asyncio.to_thread(_check, files, may_send_keys=session.network.home.deployment.is_one_machine)
+    waiting = _Waiting(problems={job.id: f"it has ended already, as {job.state}" for job in jobs if job.state in ENDED})
+    groups: dict[tuple[str, ...], list[JobId]] = defaultdict(list)
+    for job in (job for job in jobs if job.state not in ENDED):
+        groups[_places(files, job.input_path, directory)].append(job.id)
+    for places, ids in groups.items():
+        for batch in batches(ids, api.MAX_JOBS_PER_REQUEST):
+            key = await _send(session, list(batch), dict(zip(places, files, strict=True)), progress)
+            waiting.keys |= dict.fromkeys(batch, key)
+    if waiting.keys:
+        await _wait(session, waiting, [job for job in jobs if job.id in waiting.keys], on_wait)
+    if waiting.problems:
+        raise Refusal(_account(waiting), "not_placed")
+    return {job: Placed(list(places), waiting.checkpoints[job]) for places, ids in groups.items() for job in ids}
+
+
+def _check(files: Sequence[Path], *, may_send_keys: bool) -> None:
+    if not files:
+        raise Refusal("name at least one file to put", "invalid")
+    found: list[str] = []
+    for file in files:
+        if not (file.is_file() or file.is_dir()):
+            why = "it is no file or directory" if file.exists() else "there is no such file"
+            raise Refusal(f"{file} cannot be put: {why}", "invalid")
+        found.append(os.path.abspath(file))
+        for folder, folders, names in os.walk(found[-1], followlinks=True):
+            found += [os.path.join(folder, name) for name in (*folders, *names)]
+            if len(found) > MAX_PUT_ENTRIES:
+                break
+        if len(found) > MAX_PUT_ENTRIES:
+            raise Refusal(f"one put takes at most {MAX_PUT_ENTRIES:,} files: send them in parts, or as an archive")
+    for path in () if may_send_keys else set(found).difference(map(os.path.abspath, files)):
+        if os.path.isfile(path) and (KEYS_PATH.search(path) or holds_private_key(path)):
+            raise Refusal(
+                f"{path} holds keys, and what is put is stored and sent to other sites. Move it elsewhere, or name that"
+                " file itself to send it on purpose"
+            )
+
+
+def _places(files: Sequence[Path], input_path: str, directory: str | None) -> tuple[str, ...]:
+    """A file below the job's input directory keeps its place there. Any other goes to the top, or to `directory`."""
+    top = os.path.normpath(directory or ".")
+    if top.startswith("/") or top.split("/")[0] == "..":
+        raise Refusal(f"{directory} is not inside the job's directory: give a relative path", "invalid")
+    places: dict[str, Path] = {}
+    for file in files:
+        inside = None if directory is not None else _below(file, input_path)
+        place = os.path.normpath(inside or os.path.join(top, os.path.basename(os.path.abspath(file))))
+        if place == "." or inside == ".":
+            raise Refusal(f"{file} is the job's whole directory: name the files in it", "invalid")
+        if places.setdefault(place, file) is not file:
+            raise Refusal(f"{places[place]} and {file} would both become {place}", "invalid")
+    return tuple(places)
+
+
+def _below(file: Path, input_path: str) -> str | None:
+    """Links on the way to the input directory are followed. Those inside it are the job's own, and are not."""
+    path = Path(os.path.abspath(file))
+    tops = [top for top in (path, *path.parents) if input_path and os.path.realpath(top) == input_path]
+    return str(path.relative_to(tops[0])) if tops else None
+
+
+async def _send(session: Session, ids: list[JobId], files: Mapping[str, Path], progress: Progress | None) -> str:
+    """Returns the key of the jobs' event."""
+
+    async def store(writer: Writer) -> Digest:
+        tree = await TreeUploader(writer).put_files(files, progress)
+        await writer.sync()
+        return tree
+
+    plan = await session.leader.call(api.BeginUpload(key=(key := secrets.token_hex(16))), api.UploadPlan)
+    try:
+        site, tree = await upload_to_any_site(session, plan, store, "the files, so nothing was put")
+    except Refusal:
+        with contextlib.suppress(OSError, Refusal):
+            await session.leader.call(api.Withdraw(key=key, once=""), list[JobId])  # which frees the room
+        raise
+    names = [os.fsencode(name).decode(errors="backslashreplace")[-60:] for name in list(files)[:_NAMES_SHOWN]]
+    what = ", ".join(names) + (f" and {len(files) - len(names):,} more" if len(files) > len(names) else "")
+    await session.leader.call(api.PutFiles(key=key, ids=ids, files=tree, what=what, uploaded_to=site))
+    return plan.hold
+
+
+async def _wait(
+    session: Session, waiting: _Waiting, jobs: list[JobStatus], on_wait: Callable[[JobStatus], object] | None
+) -> None:
+    told, quiet_until_s = set[str](), now_s() + _QUIET_S
+
+    async def judge(job: JobStatus) -> None:
+        event = next((each for each in job.events if each.key == waiting.keys[job.id]), None)
+        if event and event.state == "done":
+            waiting.checkpoints[job.id] = event.checkpoint or 0
+        elif (event and event.problem) or job.state in ENDED:
+            waiting.problems[job.id] = event.problem if event and event.problem else "the job ended first"
+        elif event and event.state == "tied" and job.state == "queued":
+            await _foresee(session, waiting, job, event)
+        elif on_wait and job.reason and job.reason not in told and now_s() > quiet_until_s:
+            told.add(job.reason)
+            on_wait(job)
+
+    updates = output.changes(session, list(waiting.keys), removed_ok=True, seen=jobs)
+    async with contextlib.aclosing(updates):
+        async for update in updates:
+            await for_each([job for job in update if waiting.is_open(job.id)], judge, _JOBS_AT_ONCE)
+            if not any(map(waiting.is_open, waiting.keys)):
+                return
+
+
+async def _foresee(session: Session, waiting: _Waiting, job: JobStatus, event: UserEvent) -> None:
+    """For a job with no ranks: what its lead will decide, perhaps days from now."""
+    assert job.inputs
+    if (job.checkpoints[-1].number if job.checkpoint else 0) < (event.checkpoint or 0):
+        return  # that checkpoint is destroyed, so the job is about to fail
+    async with contextlib.AsyncExitStack() as stack:
+        try:
+            if job.snapshot:
+                await stack.enter_async_context(open_snapshot(session, job))
+        except Refusal as refusal:
+            if refusal.code == "gone":  # the job has gone on, so its status will tell
+                return
+            raise
+        reader = session.store.reader((job.snapshot or job.inputs).sites)
+        destination = await read_destination(reader, job.snapshot.root if job.snapshot else None, job.inputs.root)
+        for each in job.events[: job.events.index(event) + 1]:
+            if each.files and each.state != "missed" and each.checkpoint == event.checkpoint:
+                entries = await read_put(reader, each.files)
+                try:
+                    destination.add(entries)
+                except Refusal as refusal:
+                    waiting.problems |= {job.id: str(refusal)} if each is event else {}
+    if job.id not in waiting.problems:
+        waiting.checkpoints[job.id] = event.checkpoint or 0
+
+
+def _account(waiting: _Waiting) -> str:
+    jobs: dict[str, list[JobId]] = defaultdict(list)
+    for job, problem in waiting.problems.items():
+        jobs[problem].append(job)
+    lines = [f"nothing was placed in {_jobs(ids)}: {problem}" for problem, ids in jobs.items()]
+    return "\n".join(
+        lines + [f"the files are placed in {_jobs(list(waiting.checkpoints))}"] * bool(waiting.checkpoints)
+    )
+
+
+def _jobs(ids: list[JobId]) -> str:
+    return f"job{'s' * (len(ids) > 1)} {as_ranges(ids)}"

@@ -1,0 +1,258 @@
+"""Ties users' signals and files to checkpoints. `protocol/user_events.py` says why.
+
+- Running ranks are cut for an event, and stay parked until that cut counts. If it cannot, they run on, the event has
+  no effect yet, and a later cut is tried.
+- Files are also tied to the checkpoint of a job that has no ranks, once no newer cut or exit can turn up.
+- Each signal gets a checkpoint of its own, and the ranks run between two, or the program would take them for one.
+- A job that has gone back to earlier work may be at a point where it has no handler yet. From then on a signal waits
+  until the ranks are ready for it.
+"""
+
+import signal
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from towline.coordinator.state.checkpoints import Checkpoints
+from towline.coordinator.state.context import Context, Stopwatch
+from towline.coordinator.state.put_copies import PutCopies
+from towline.coordinator.state.records import Job, Run
+from towline.coordinator.state.replication import Replication
+from towline.coordinator.state.retention import Retention
+from towline.coordinator.state.runs import Runs
+from towline.coordinator.state.tied_events import awaited_signal, due_events, newest_checkpoint, pruned
+from towline.protocol.base import Digest, JobId, Refusal
+from towline.protocol.orders import EventsTaken
+from towline.protocol.user_events import UserEvent
+
+MAX_PENDING = 1000  # events of one job that a restart or its ranks have yet to take
+_PENDING = ("copying", "waiting")
+# Between two signals the ranks run for as long as the user waited, up to these times.
+_LONGEST_GAP_S = 30.0  # if the first had yet to be delivered
+_LONGEST_LATER_GAP_S = 1.0
+
+
+@dataclass
+class _Times:
+    """What only this leader knows of a job with events."""
+
+    since_signal: Stopwatch  # for how long the ranks have run since they got one
+    retry_at_s: float = 0.0  # after a cut that could not count
+    failures: int = 0
+
+
+class UserEvents:
+    def __init__(
+        self, context: Context, replication: Replication, retention: Retention, runs: Runs, checkpoints: Checkpoints
+    ) -> None:
+        self._context, self._replication, self._runs, self._checkpoints = context, replication, runs, checkpoints
+        self.copies = PutCopies(context, replication, retention)
+        self._times: dict[JobId, _Times] = {}
+
+    # What users send.
+
+    def send_signal(self, jobs: list[Job], key: str, number: int) -> list[JobId]:
+        """Returns the jobs that get it."""
+        if number not in (signal.SIGUSR1, signal.SIGUSR2):
+            raise Refusal("only SIGUSR1 and SIGUSR2 can be sent to a job", "invalid")
+        jobs = [job for job in jobs if _has_had_ranks(job)]
+        for job in jobs:
+            if self._context.tables.specs[job.id].checkpoint == "files":
+                raise Refusal(
+                    f"job {job.id} has --checkpoint files, so a restart could not repeat a signal at the same point."
+                    " Use --checkpoint process, or `towline put` for a file that its next step reads"
+                )
+        _require_room(jobs)
+        for job in jobs:
+            self._add_signal(job, key, number, self._context.unix_s)
+        return [job.id for job in jobs]
+
+    def _add_signal(self, job: Job, key: str, number: int, sent_at: float) -> None:
+        event = UserEvent(key=key, what=signal.Signals(number).name, sent_at=sent_at, state="waiting", signal=number)
+        if last := next((each for each in reversed(job.events) if each.signal), None):
+            longest_s = _LONGEST_LATER_GAP_S if last.state in ("done", "missed") else _LONGEST_GAP_S
+            event.gap_s = min(max(sent_at - last.sent_at, 0.0), longest_s)
+        self._add(job, event, "signalled")
+        if job.holds_slots and awaited_signal(job):
+            self._runs.send_soon(job)
+
+    def put(self, jobs: list[Job], key: str, files: Digest, what: str, uploaded_to: str) -> None:
+        _require_room(jobs)
+        for job in jobs:
+            event = UserEvent(key=key, what=what, sent_at=self._context.unix_s, state="copying", files=files)
+            event.uploaded_to = uploaded_to
+            if job.outcome is None:
+                self._add(job, event, "put")
+
+    def _add(self, job: Job, event: UserEvent, kind: str) -> None:
+        job.events = [*pruned(job), event]
+        self._context.promise(job.id)
+        self._context.narrate(job, kind, f"{event.what} waits for a checkpoint")
+
+    # What the lead reports.
+
+    def taken(self, job: Job, run: Run, report: EventsTaken) -> None:
+        if (run.step, run.ready_for) != (report.phase, report.ready_for):
+            run.step, run.ready_for = report.phase, report.ready_for
+            self._context.save(job)
+        for event in job.events:
+            if event.state == "tied" and (problem := report.problems.get(event.key)) is not None:
+                self._miss(job, event, problem) if problem else self._finish(job, event)
+        if job.outcome is None and len(job.signals) > report.former_signals:
+            self._adopt_former_signals(job, report.former_signals)
+
+    def _adopt_former_signals(self, job: Job, had: int) -> None:
+        """An earlier release listed a job's signals, and counted in each checkpoint how many its processes had had."""
+        sent_at, job.has_gone_back = [*job.signals_sent_at, *[0.0] * len(job.signals)], True
+        for index, number in list(enumerate(job.signals))[had:]:
+            if number:
+                self._add_signal(job, f"former {job.epoch} {index}", number, sent_at[index])
+        job.signals, job.signals_sent_at = job.signals[:had], sent_at[:had]
+        self._context.save(job)
+
+    def _finish(self, job: Job, event: UserEvent) -> None:
+        event.state, event.problem = "done", ""
+        self._context.save(job)
+
+    def _miss(self, job: Job, event: UserEvent, problem: str) -> None:
+        event.state, event.problem = "missed", problem
+        self._context.garbage_marks += bool(event.files)
+        self._tell_missed(job, event)
+
+    def _tell_missed(self, job: Job, event: UserEvent) -> None:
+        kind, verb = ("not put", "placed") if event.files else ("not signalled", "passed on")
+        self._context.narrate(job, kind, f"{event.what} is not {verb}: {event.problem}")
+
+    # Moving them along.
+
+    def before_placement(self, job: Job) -> None:
+        """The job's last incarnation can add nothing any more, and the next will start from the newest checkpoint."""
+        if job.run and job.run.started_at is not None and not _stands_at_checkpoint(job):
+            job.has_gone_back = True
+        self._tie_ready(job)
+        if any(event.signal for event in due_events(job)):
+            self._times_of(job).since_signal.reset()
+
+    def holds_ranks(self, job: Job) -> bool:
+        """Whether a cut for an event is under way. One that let the ranks run on would spoil it."""
+        run = job.run
+        return run is not None and run.is_live and run.stay_parked and run.event_cut == run.asked_cut
+
+    def advance(self, job: Job) -> None:
+        if not job.events:
+            return
+        if job.outcome:
+            return self._give_up(job)
+        for event in job.events:
+            self._follow(job, event)
+        run = job.run
+        is_running = run is not None and run.phase == "running" and not run.stay_parked
+        is_unsure = any(event.state == "tied" for event in job.events) or self._runs.hindrance(job)
+        self._times_of(job).since_signal.look(holds=is_running and not is_unsure)
+        if job.halting or job.ending:
+            return
+        if _stands_at_checkpoint(job) or _is_at_rest(job):
+            self._tie_ready(job)
+        if run and self.holds_ranks(job):
+            self._watch_cut(job, run)
+        elif run and is_running and any(self._ready(job)):
+            self._ask_for_cut(job, run)
+
+    def _follow(self, job: Job, event: UserEvent) -> None:
+        if event.state == "copying" and (problem := self.copies.follow(job, event)) is not None:
+            event.state = "waiting"
+            self._miss(job, event, problem) if problem else self._context.save(job)
+        elif event.state == "waiting" and event.files and self._replication.is_lost(event.files):
+            self._miss(job, event, "every copy of the files has been destroyed")
+        elif event.state == "tied" and (event.checkpoint or 0) < newest_checkpoint(job):
+            self._finish(job, event)  # it is in the files or the memory of a later checkpoint
+
+    def _ready(self, job: Job) -> Iterator[UserEvent]:
+        """The events that the ranks could take now: all files, and the oldest signal."""
+        waiting = [event for event in job.events if event.state == "waiting"]
+        yield from (event for event in waiting if event.files)
+        event = next((each for each in waiting if each.signal), None)
+        if event and not awaited_signal(job) and self._times_of(job).since_signal.elapsed_s >= event.gap_s:
+            yield event
+
+    def _tie_ready(self, job: Job) -> None:
+        number = newest_checkpoint(job)
+        for event in list(self._ready(job)):
+            if event.signal and (not _stands_at_checkpoint(job) or any(each.signal for each in due_events(job))):
+                continue
+            if event.signal:
+                self._times_of(job).since_signal.reset()
+            event.state, event.checkpoint = "tied", number
+            job.events = [*(each for each in job.events if each is not event), event] if event.files else job.events
+            job.missing = [each for each in job.missing if each.number < number]  # later ones lack the event
+            self._context.promise(job.id)
+            place = f"it goes on from checkpoint {number}" if number else "it starts"
+            self._context.narrate(job, "tied", f"it gets {event.what} as {place}")
+
+    def _ask_for_cut(self, job: Job, run: Run) -> None:
+        if self._context.now_s >= self._times_of(job).retry_at_s and not self._replication.hindrance(list(run.sites)):
+            self._checkpoints.ask_for_user(job, stay_parked=True)
+            job.wanted_cut = run.event_cut = run.asked_cut  # so it is copied at once
+            self._put_off_retry(job)
+
+    def _put_off_retry(self, job: Job) -> None:
+        """A job whose cuts keep failing must get most of its time to run."""
+        times, timing = self._times_of(job), self._context.timing
+        wait_s = min(timing.lease_s / 4 * 2 ** min(times.failures, 20), timing.patience_s)
+        times.retry_at_s, times.failures = self._context.now_s + wait_s, times.failures + 1
+
+    def _watch_cut(self, job: Job, run: Run) -> None:
+        times = self._times_of(job)
+        if run.counted_cut == run.event_cut:
+            times.retry_at_s, times.failures = 0.0, 0
+        elif run.answered_cut == run.event_cut and (self._checkpoints.trouble(job) or not job.candidates):
+            self._put_off_retry(job)
+        else:
+            return
+        if job.held_by is None:
+            self._runs.unpark(job)
+
+    def _give_up(self, job: Job) -> None:
+        self._times.pop(job.id, None)
+        for event in job.events:
+            if event.state in _PENDING or (event.state == "tied" and job.outcome == "completed"):
+                self._miss(job, event, "the job ended first")
+            elif event.state == "tied" and not event.problem:  # it stays tied, for a rerun from that checkpoint
+                event.problem = "the job ended first"
+                self._tell_missed(job, event)
+
+    def _times_of(self, job: Job) -> _Times:
+        return self._times.setdefault(job.id, _Times(Stopwatch(self._context)))
+
+    def reason(self, job: Job) -> str | None:
+        """For the status of a job that runs."""
+        if (event := next((each for each in job.events if each.state in _PENDING), None)) is None:
+            return None
+        if event.signal and awaited_signal(job):
+            return f"{event.what} waits until the ranks have a handler for it, since a restart has set them back"
+        is_imaged = self._context.tables.specs[job.id].checkpoint == "process"
+        return f"{event.what} waits for a checkpoint" + ("" if is_imaged else ", which comes between two steps")
+
+
+def _require_room(jobs: list[Job]) -> None:
+    for job in jobs:
+        if len(pruned(job)) >= MAX_PENDING:
+            raise Refusal(f"job {job.id} has {MAX_PENDING:,} signals and puts that it has yet to get past", "full")
+
+
+def _has_had_ranks(job: Job) -> bool:
+    """Whether a signal is for ranks that run, or that will again after a restart."""
+    if job.outcome or job.halting or job.ending or (run := job.run) is None:
+        return False
+    return job.has_gone_back or (run.step == "ranks" and (run.started_at is not None or bool(job.kept)))
+
+
+def _stands_at_checkpoint(job: Job) -> bool:
+    """Whether the newest incarnation was parked for its newest checkpoint, and has not been told to go on."""
+    if (run := job.run) is None or not (run.stay_parked and job.kept):
+        return False
+    return run.counted_cut == run.asked_cut and job.kept[-1].number == job.checkpoints[-1].number
+
+
+def _is_at_rest(job: Job) -> bool:
+    """Whether it has no ranks, and no cut or exit can come of those that it had."""
+    return job.run is None or (not job.holds_slots and job.run.closed and not job.candidates)

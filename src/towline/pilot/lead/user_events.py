@@ -1,0 +1,93 @@
+"""Gives the job its user's events, as the ranks are about to go on from the checkpoint that those are tied to.
+
+`protocol/user_events.py` has the rules.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterable
+
+from towline.host.backoff import growing_waits
+from towline.host.tasks import Tasks, Wakeup
+from towline.pilot.lead.gang import Gang
+from towline.protocol import gang
+from towline.protocol.base import Digest, Refusal
+from towline.protocol.orders import EventsTaken, Report
+from towline.protocol.snapshot import Phase
+from towline.protocol.user_events import UserEvent
+
+
+class UserEvents:
+    def __init__(self, nodes: Gang, tasks: Tasks, report: Callable[[Report], None]) -> None:
+        self._gang, self._tasks, self._report = nodes, tasks, report
+        self._delivery: asyncio.Task[None] | None = None
+        self._due: dict[str, UserEvent] = {}
+        self._known: set[str] = set()
+        self._problems: dict[str, str] = {}  # as in `EventsTaken`
+        self._awaited: set[int] = set()
+        self._ready_for: set[int] = set()
+        self._phase: Phase | None = None
+        self._changes = Wakeup()
+
+    def note(self, events: Iterable[UserEvent]) -> None:
+        """Every order that lets the ranks go on names all the events of the newest checkpoint."""
+        self._due |= {event.key: event for event in events if event.key not in self._known}
+        self._known.update(self._due)
+
+    def began(self, phase: Phase) -> None:
+        self._phase = phase
+        self._tell()
+
+    async def deliver(self, checkpoint: Digest | None) -> None:
+        """The processes are parked as they are in that checkpoint. None: the job is at its start."""
+        if self._due:
+            events, self._due = list(self._due.values()), {}
+            self._delivery = self._tasks.start(self._deliver(events, checkpoint))
+            await self.finish()
+            if self._delivery.cancelled() or self._delivery.exception():
+                raise Refusal("a user's event could not be delivered", gang.PASSING)
+
+    async def finish(self) -> None:
+        """A delivery outlasts its caller, so that the output never finds files placed on only some nodes."""
+        if self._delivery:
+            await asyncio.wait([self._delivery])
+
+    async def _deliver(self, events: list[UserEvent], checkpoint: Digest | None) -> None:
+        problems = await self._place([event for event in events if event.files], checkpoint)
+        for event in (event for event in events if event.signal):
+            reached = await self._gang.ask_all(gang.SignalRanks(key=event.key, number=event.signal), bool)
+            problems[event.key] = "" if any(reached) else "its ranks had ended"
+        self._problems = problems
+        self._tell()
+
+    async def _place(self, puts: list[UserEvent], checkpoint: Digest | None) -> dict[str, str]:
+        plans = await self._gang.own.files.puts.plan(puts, checkpoint) if puts else []
+        for plan in plans:
+            if not isinstance(plan, Refusal):
+                await self._gang.ask_all(plan)
+        return {put.key: str(plan) if isinstance(plan, Refusal) else "" for put, plan in zip(puts, plans, strict=True)}
+
+    def await_handlers(self, number: int) -> None:
+        self._awaited.add(number)
+        self._changes.notify()
+        if number in self._ready_for:
+            self._tell()
+
+    async def watch_handlers(self) -> None:
+        """Reports when the ranks have become ready for a signal that waits for that."""
+        while True:
+            await self._changes.until(lambda: self._awaited - self._ready_for)
+            waits_s = growing_waits(longest_s=0.25)
+            while awaited := self._awaited - self._ready_for:
+                for number in awaited:
+                    answers = await self._gang.ask_all(gang.CheckHandlers(number=number), bool | None)
+                    if True in answers and False not in answers:
+                        self._ready_for.add(number)
+                        self._tell()
+                await asyncio.sleep(next(waits_s))
+
+    def _tell(self) -> None:
+        if self._phase:
+            report = EventsTaken(incarnation=self._gang.launch.incarnation, phase=self._phase)
+            report.problems, report.ready_for = self._problems, sorted(self._ready_for)
+            report.former_signals = self._gang.own.former_signals
+            self._report(report)
