@@ -1,6 +1,6 @@
 """Stores the inputs of a job that takes files from other jobs' outputs.
 
-It reads content only to compare two jobs' files for one path.
+It reads content only to compare two files for one path.
 """
 
 import asyncio
@@ -59,7 +59,8 @@ class Gathering:
 
     async def _gather(self, store: StoreClient, order: GatherInputs) -> Stored:
         join = await asyncio.to_thread(Join, await read_tree(store.reader(order.inputs.sites), order.inputs.root))
-        holders = dict.fromkeys(tuple(source.output.sites) for source in order.sources)
+        trees = [order.inputs, *(tree for source in order.sources for tree in (source.output, source.inputs))]
+        holders = dict.fromkeys(tuple(tree.sites) for tree in trees if tree.sites)
         content = StoredContent([store.reader(sites) for sites in holders])
         for start in range(0, len(order.sources), _OUTPUTS_AHEAD):
             sources = order.sources[start : start + _OUTPUTS_AHEAD]
@@ -84,7 +85,7 @@ class Gathering:
             files = await asyncio.to_thread(Namespace, await read_tree(reader, snapshot.files))
             # An output is whole without its inputs, which may have been destroyed.
             inputs = await read_tree(store.reader(sites), source.inputs.root) if sites else Tree([])
-            output = self._outputs[key] = Output(files, inputs)
+            output = self._outputs[key] = Output(files, inputs, knows_inputs=bool(sites))
             while len(self._outputs) > _OUTPUTS_KEPT:
                 self._outputs.popitem(last=False)
         return output

@@ -107,6 +107,8 @@ class Tree(msgspec.Struct):
     nameless: list[Nameless] = []
     linked_symlinks: dict[int, int] = {}  # by index: the earlier symbolic link that is the same inode
     passed_on: list[int] = []  # in inputs only: those of `supplied` that another job had filled, and not in `given`
+    # In inputs only: submitted files that were replaced by another job's, or dropped since that job removed them.
+    displaced: list[Directory | File | Symlink] = []
 
     @property
     def inside(self) -> list[Entry]:
@@ -189,6 +191,8 @@ def _check(tree: Tree) -> None:
         check_paths(tree.paths)
     for each in tree.nameless:
         check_tree([each.file])
+    for entry in tree.displaced:
+        check_tree([msgspec.structs.replace(entry, path=b"displaced")])
     indexes = [*tree.rewritten, *tree.linked_symlinks, *tree.linked_symlinks.values()]
     if len(tree.origins) not in (0, len(tree.entries)) or not all(0 <= at < len(tree.entries) for at in indexes):
         raise StoreError("invalid tree: it describes entries that it does not have", "invalid")
@@ -210,7 +214,7 @@ async def put_tree(writer: Writer, tree: Tree) -> Digest:
     """Stores the tree's manifest. The caller must have put its chunks, and must sync the writer afterwards."""
     is_small = len(tree.entries) < _IN_THREAD_FROM_ENTRIES
     payload = encode_tree(tree) if is_small else await asyncio.to_thread(encode_tree, tree)
-    entries = [*tree.entries, *(each.file for each in tree.nameless)]
+    entries = [*tree.entries, *tree.displaced, *(each.file for each in tree.nameless)]
     chunks = {extent.chunk: None for entry in entries if isinstance(entry, File) for extent in entry.extents}
     return await writer.put_manifest(payload, chunks)
 

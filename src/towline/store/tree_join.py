@@ -1,7 +1,12 @@
-"""Adds files of other jobs' outputs to a job's inputs. The new tree names the same chunks, so no content is copied."""
+"""Adds files of other jobs' outputs to a job's inputs. The new tree names the same chunks, so no content is copied.
+
+What such a job removed stays removed: an input that matches the pattern is dropped if that job started with a file of
+the same path and content, and ended without it.
+"""
 
 import functools
 import os
+from collections import defaultdict
 from dataclasses import dataclass
 
 import msgspec
@@ -18,6 +23,20 @@ from towline.store.tree_scan import MAX_ENTRIES
 class Output:
     files: Namespace
     inputs: Tree  # of the job that made it
+    knows_inputs: bool = True  # otherwise they were destroyed, and `inputs` is empty
+
+    @functools.cached_property
+    def removed(self) -> dict[bytes, list[Named]]:
+        """By path, parents first: each version that the job was submitted with or given, of what it ended without."""
+        before, versions = Namespace(self.inputs), defaultdict[bytes, list[Named]](list)
+        for entry in self.inputs.displaced:
+            versions[real := os.path.join(before.directory, entry.path)].append(entry)
+            if real not in before.entries:
+                before.put(real, entry)
+        if not (gone := before.entries.keys() - self.files.entries.keys()):
+            return {}
+        places = ((path, before.place_of(path)) for path in before.all_paths())
+        return {path: [before.entries[real], *versions[real]] for path, real in places if real in gone}
 
     @functools.cached_property
     def _own(self) -> dict[bytes, tuple[Entry, bool]]:
@@ -51,10 +70,13 @@ class Join:
         paths = enumerate(self._joined.entries)
         self._filled = {path for at, path in paths if at in inputs.supplied}  # from templates
         self._givers: dict[bytes, str] = {}  # by path: whose file lies there
+        self._given_directories: set[bytes] = set()
         self._alike: set[bytes] = set()  # where that is the job's own file, which the other job had left alone
         self._filled_by_giver: set[bytes] = set()  # where the job's own file is the template of the other job's
         self._rivals: list[tuple[File, File, Refusal]] = []  # two jobs' files for one path, which may be equal
         self._copies: dict[tuple[str, bytes, bytes, bytes], Named] = {}  # see `_copy_of`
+        self._removed: list[tuple[bytes, list[Named]]] = []  # as in `Output.removed`, by the job's own absolute path
+        self._displaced: dict[bytes, Named] = {}  # as in `Tree`
 
     def add(self, giver: str, output: Output, pattern: str, directory: str) -> None:
         """Raises Refusal, with a reason for the job to fail.
@@ -74,13 +96,45 @@ class Join:
                     self._put(giver, place, self._copy_of(giver, top, path, entry, output.files), output)
         if not has_matched:
             raise Refusal(f"no file in the output of {giver} matches {pattern}")
+        if not output.knows_inputs:
+            self._refuse_if_perhaps_removed(giver, patterns, top)
+        removed = ((path, versions) for path, versions in output.removed.items() if patterns.choose(path))
+        self._removed += [(self._joined.place_of(top + path), versions) for path, versions in removed]
+
+    def _refuse_if_perhaps_removed(self, giver: str, patterns: Patterns, top: bytes) -> None:
+        for path in self._joined.all_paths():
+            if path.startswith(top) and patterns.choose(path[len(top) :]) and self._is_own(self._joined.place_of(path)):
+                raise Refusal(
+                    f"the inputs of {giver} are destroyed, so nothing shows whether it removed {_shown(path)}. Fetch"
+                    " its output, and submit from there"
+                )
+
+    def _is_own(self, real: bytes) -> bool:
+        """Whether a file or link lies there as it was submitted."""
+        is_file = isinstance(self._joined.entries.get(real), File | Symlink)
+        return is_file and real not in self._givers and real not in self._filled
 
     async def compare(self, content: StoredContent) -> None:
-        """Raises Refusal if two jobs have given different files the same path."""
+        """Drops what the other jobs have removed. Raises Refusal if two have given different files the same path."""
+        while self._removed:  # children first
+            real, versions = self._removed.pop()
+            if await self._is_among(real, versions, content):
+                self._displaced[real] = self._joined.remove(real)
         while self._rivals:
             one, other, refusal = self._rivals.pop()
             if not await content.are_equal(one, other):
                 raise refusal
+
+    async def _is_among(self, real: bytes, versions: list[Named], content: StoredContent) -> bool:
+        own = self._joined.entries.get(real)
+        if isinstance(own, Directory):
+            is_empty = not (self._joined.names_in(real) or real in self._given_directories)
+            return is_empty and any(isinstance(each, Directory) for each in versions)
+        if not (own and self._is_own(real)):
+            return False
+        if isinstance(own, Symlink):
+            return any(_looks_the_same(own, each) for each in versions)
+        return any([await content.are_equal(own, each) for each in versions if isinstance(each, File)])
 
     def tree(self) -> Tree:
         tree, directory = self._joined.to_tree(), self._joined.directory
@@ -92,6 +146,8 @@ class Join:
         tree.given = [at for at, path in enumerate(paths) if path in given]
         tree.supplied = [at for at, path in enumerate(paths) if path in given or path in filled]
         tree.passed_on = [at for at, path in enumerate(paths) if path in self._filled_by_giver]
+        for path, entry in self._displaced.items():
+            tree.displaced.append(msgspec.structs.replace(entry, path=path.removeprefix(directory + b"/")))
         return tree
 
     def _copy_of(self, giver: str, top: bytes, path: bytes, entry: Named, output: Namespace) -> Named:
@@ -103,8 +159,7 @@ class Join:
 
     def _has_room_for_link(self, giver: str, path: bytes) -> bool:
         """Not where a folder lies, or another job's file."""
-        parent, _, name = path.rpartition(b"/")
-        real = self._joined.resolve(self._joined.directory + b"/" + parent) + b"/" + name
+        real = self._joined.place_of(path)
         return self._givers.get(real, giver) == giver and not isinstance(self._joined.entries.get(real), Directory)
 
     def _behind_shared_link(self, path: bytes, output: Namespace, path_there: bytes) -> bytes:
@@ -117,7 +172,7 @@ class Join:
     def _put(self, giver: str, path: bytes, entry: Named, output: Output) -> None:
         joined, (parent, _, name) = self._joined, path.rpartition(b"/")
         if isinstance(entry, Directory):
-            self._make_directory(giver, path, entry)
+            self._given_directories.add(self._make_directory(giver, path, entry))
             return
         real = path
         if not os.path.isabs(path):
@@ -144,6 +199,8 @@ class Join:
             self._alike.discard(real)
         if there and output.is_filled_template(entry):
             self._filled_by_giver.add(real)
+        if there and not is_alike and real not in self._givers:
+            self._displaced[real] = there
         self._givers[real] = giver
         joined.put(real, entry)
 

@@ -20,7 +20,7 @@ class Namespace:
         self.paths = tree.paths
         self.directory = tree.paths.directory if tree.paths else _NO_DIRECTORY
         self.entries: dict[bytes, Named] = {}  # parents first
-        self._children: dict[bytes, list[bytes]] = defaultdict(list)
+        self._children: dict[bytes, dict[bytes, None]] = defaultdict(dict)
         for entry in tree.entries:
             path = os.path.join(self.directory, entry.path)
             self.put(
@@ -28,10 +28,19 @@ class Namespace:
             )
 
     def put(self, path: bytes, entry: Named) -> None:
-        if path not in self.entries:
-            parent, _, name = path.rpartition(b"/")
-            self._children[parent].append(name)
+        parent, _, name = path.rpartition(b"/")
+        self._children[parent][name] = None
         self.entries[path] = entry
+
+    def remove(self, path: bytes) -> Named:
+        parent, _, name = path.rpartition(b"/")
+        del self._children[parent][name]
+        return self.entries.pop(path)
+
+    def place_of(self, path: bytes) -> bytes:
+        """The absolute path of the entry that a relative path names. A link at its end is not followed."""
+        parent, _, name = path.rpartition(b"/")
+        return self.resolve(self.directory + b"/" + parent) + b"/" + name
 
     def resolve(self, path: bytes) -> bytes:
         return follow_links(path, lambda at: link.target if isinstance(link := self.entries.get(at), Symlink) else None)
@@ -51,7 +60,7 @@ class Namespace:
         return any(is_within(path, top) for top in tops)
 
     def names_in(self, directory: bytes) -> list[bytes]:
-        return self._children.get(directory, [])
+        return list(self._children.get(directory, ()))
 
     def walk(
         self, is_taken: Callable[[bytes], bool], has_room: Callable[[bytes], bool]
@@ -76,6 +85,10 @@ class Namespace:
                 yield prefix + name, entry
                 if isinstance(entry, Directory):
                     todo.append((prefix + name + b"/", real, above | {real}))
+
+    def all_paths(self) -> Iterator[bytes]:
+        """Every path below the directory, parents first and through links."""
+        return (path for path, _ in self.walk(lambda _: False, lambda _: False))
 
     def _kept(self, real: bytes, link: Symlink, is_taken: Callable[[bytes], bool]) -> Symlink | None:
         """The link, with a text that holds in any other directory too."""
