@@ -7,6 +7,7 @@ from pathlib import Path
 
 from tests.support.memory_store import MemoryStore
 from towline.client.fetching.destination import Fetch, write_job
+from towline.client.fetching.receipts import write_receipts
 from towline.host.removal import remove_tree
 from towline.store.tree import Directory, Extent, File, HardLink, Symlink, Tree, read_tree
 from towline.store.tree_in import TreeUploader
@@ -32,6 +33,7 @@ class Played:
 
     async def __aenter__(self):
         self.inputs = await read_tree(self.store, await TreeUploader(self.store).put_directory(self.directory))
+        write_receipts([(self.name.split()[0], self.directory)])
         self._kept = self.top.with_name("kept")
         self.top.rename(self._kept)
         subprocess.run(["cp", "-a", self._kept, self.top], check=True)

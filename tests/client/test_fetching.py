@@ -12,6 +12,7 @@ import pytest
 from tests.support.memory_store import MemoryStore
 from towline.client.fetching import commit
 from towline.client.fetching.destination import Fetch, write_job
+from towline.client.fetching.receipts import write_receipts
 from towline.protocol.base import Refusal
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
 from towline.store.tree import Directory, Extent, File, Tree, read_tree
@@ -140,7 +141,7 @@ async def submitted(store, directory, text, *pieces, appended):
     directory.mkdir()
     (directory / "table").write_bytes(text)
     inputs = await read_tree(store, await TreeUploader(store).put_directory(directory))
-    assert inputs.paths
+    write_receipts([("1", directory)])
     at = [entry.path for entry in inputs.entries].index(b"table")
     output = Tree([await store.file(b"table", *pieces)], inputs.paths, origins=[at], rewritten=[] if appended else [0])
     return lambda job="1", **options: write_job(Fetch(**options), store, job, inputs, output, directory)

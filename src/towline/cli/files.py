@@ -1,10 +1,10 @@
 """Commands that get at a job's files."""
 
+import dataclasses
 import os
 import sys
 import time
 from collections.abc import Sequence
-from dataclasses import replace
 from pathlib import Path
 
 import click
@@ -21,16 +21,24 @@ from towline.protocol.base import JobId
 @click.argument("directory", type=click.Path(file_okay=False, path_type=Path), metavar="DIR")
 @click.option("--include", multiple=True, metavar="GLOB", help="Only files that match, such as '*.nc'. Repeatable.")
 @click.option("--exclude", multiple=True, metavar="GLOB", help="No files that match. Repeatable.")
-def fetch(ids: list[JobId], directory: Path, include: tuple[str, ...], exclude: tuple[str, ...]) -> None:
+@click.option("--append", is_flag=True, help="Add a job's appended lines to a file that others have changed too.")
+@click.option("--replace", is_flag=True, help="Take the job's version of such a file, and keep yours as NAME.yours.")
+def fetch(
+    ids: list[JobId], directory: Path, include: tuple[str, ...], exclude: tuple[str, ...], append: bool, replace: bool
+) -> None:
     """Write a job's working directory to DIR. Only what DIR lacks is sent.
 
     For a job that still runs, it is that of the last checkpoint. Several jobs get a folder each, named after the
     member, or after the id of a job that is in no array. A job that cannot have that name gets job-ID.
     """
+    if append and replace:
+        raise click.UsageError("Give --append or --replace, not both")
     with connect() as client:
         places = places_in(directory, list({job.id: job for job in client.jobs(ids)}.values()))
         with progress_bar("Fetching") as progress:
-            fetched = client.fetch_all(places, progress, include=include, exclude=exclude)
+            fetched = client.fetch_all(
+                places, progress, include=include, exclude=exclude, append=append, replace=replace
+            )
     for job in fetched.jobs:
         if job.state != "completed":
             what = committed_name(job)
@@ -58,9 +66,8 @@ def ls(job: JobId, path: str, long: bool, as_json: bool) -> None:
     with connect() as client:
         files = client.ls(job, path, note)
     if as_json:
-        return print_json(
-            [replace(file, name=_shown(file.name), target=file.target and _shown(file.target)) for file in files]
-        )
+        shown = (dataclasses.replace(f, name=_shown(f.name), target=f.target and _shown(f.target)) for f in files)
+        return print_json(list(shown))
     is_long, width = long or sys.stdout.isatty(), max((len(f"{file.size_bytes:,}") for file in files), default=0)
     for file in files:
         name = harmless(_shown(file.name)).replace("\n", " ")

@@ -11,6 +11,8 @@ from typing import Any, Literal, TypeVar
 
 from towline.client import download, looking, output, rescue, upload
 from towline.client.connection import Connection
+from towline.client.fetching.merging import OnConflict
+from towline.client.fetching.receipts import write_receipts
 from towline.client.job import Job
 from towline.client.members import Member, expand
 from towline.client.names import find_ids, find_jobs, listed, read_words
@@ -84,10 +86,12 @@ class Client:
         """KeyboardInterrupt withdraws the submission, and cancels any jobs that it has made."""
         submission = upload.Submission(self._session, members, key)
         try:
-            return self._run(submission.send(progress))
+            ids = self._run(submission.send(progress))
+            write_receipts(zip(ids, (member.directory for member in members), strict=True))
         except KeyboardInterrupt:
             self._run(submission.withdraw())
             raise
+        return ids
 
     def check(self, job: Job) -> list[JobSpec]:
         """A dry run: raises the Refusal that `submit` would, sends no files, and returns what each member would run."""
@@ -150,12 +154,18 @@ class Client:
         *,
         include: Sequence[str] = (),
         exclude: Sequence[str] = (),
+        append: bool = False,
+        replace: bool = False,
     ) -> JobStatus:
         """Writes the committed working directory: the final one, or that of the last checkpoint.
 
         Only what `directory` lacks is sent. A file of yours that is in the way is first renamed to NAME.yours.
+        If the job appended to a file that others have changed, and nothing proves that its lines belong after theirs,
+        Refusal is raised with the code "conflict". `append` then adds the lines, and `replace` takes the job's file.
         """
-        return self.fetch_all({job: directory}, progress, include=include, exclude=exclude).jobs[0]
+        return self.fetch_all(
+            {job: directory}, progress, include=include, exclude=exclude, append=append, replace=replace
+        ).jobs[0]
 
     def fetch_all(
         self,
@@ -164,12 +174,17 @@ class Client:
         *,
         include: Sequence[str] = (),
         exclude: Sequence[str] = (),
+        append: bool = False,
+        replace: bool = False,
     ) -> download.Fetched:
         """Fetches each job to its directory. A file that they share is sent once."""
+        if append and replace:
+            raise ValueError("give `append` or `replace`, not both")
+        on_conflict: OnConflict = "append" if append else "replace" if replace else "ask"
         patterns = Patterns(listed(include), listed(exclude))
         jobs = self._run(find_jobs(self._session, listed(directories)))
         places = [(jobs[str(name)], Path(directory)) for name, directory in directories.items()]
-        return self._run(download.fetch(self._session, places, patterns, progress))
+        return self._run(download.fetch(self._session, places, patterns, progress, on_conflict))
 
     def ls(self, job: JobId, path: str = ".", on_note: looking.Tell = lambda _: None) -> list[looking.FileStatus]:
         """Lists a directory of the job, or a single file. For a running job, the listing shows its present state.

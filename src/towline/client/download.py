@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from towline.client.fetching.destination import Fetch, write_job
+from towline.client.fetching.merging import OnConflict
 from towline.client.fetching.record import Holder, Owner, count_if_whole, prune_records
 from towline.client.session import Session
 from towline.host.tasks import for_each
@@ -71,12 +72,17 @@ class Fetched:
 
 
 async def fetch(
-    session: Session, places: Sequence[tuple[JobStatus, Path]], patterns: Patterns, progress: Progress | None
+    session: Session,
+    places: Sequence[tuple[JobStatus, Path]],
+    patterns: Patterns,
+    progress: Progress | None,
+    on_conflict: OnConflict = "ask",
 ) -> Fetched:
     """Writes each job's files to its directory."""
     roots = {os.path.realpath(os.fsencode(directory)) for _, directory in places}
     parents = {os.path.dirname(root) for root in roots}
     shared = Fetch(progress, results=roots | (parents if len(roots) > len(parents) == 1 else set()), patterns=patterns)
+    shared.on_conflict = on_conflict
     jobs, set_aside = [job for job, _ in places], []
 
     async def fetch_one(index: int) -> None:

@@ -4,8 +4,10 @@
     choice    which of those the user's patterns ask for
     record    what earlier fetches wrote there, which tells Towline's files from the user's
     ledger    which jobs' lines have been appended to which file
+    receipts  which jobs were submitted from here, so that the ledger knows all their fetches
     contents  tells versions apart by reading, where sizes and times cannot
     plan      what to do about each path
+    merging   whether a job's lines may follow what others have added to a file
     transfer  brings the missing content into drafts, which are temporary files
     commit    changes the directory, once all of that has arrived, with `folders` and `appending`
 

@@ -33,8 +33,8 @@ _BLOCK_BYTES = 4 << 20
 
 
 class Commit:
-    def __init__(self, planner: Planner, plan: Plan, notes: list[str]) -> None:
-        self._planner, self._plan, self._record, self._notes = planner, plan, planner.record, notes
+    def __init__(self, planner: Planner, plan: Plan) -> None:
+        self._planner, self._plan, self._record = planner, plan, planner.record
         self.folders = Folders(planner, plan)
         # By draft: a temporary hard link to a file that is changed in place, whose old name may be removed first.
         self._carried: dict[bytes, bytes] = {}
@@ -109,23 +109,25 @@ class Commit:
                         self._put_file(step)
         for holder, steps in _grouped(all_steps, lambda step: step.adding.name if step.adding else None):
             with changing_files_in(holder):
-                self._add_lines(Appends(holder, self._planner.job, self._notes), steps)
+                self._add_lines(Appends(holder, self._planner.job, self._planner.receipt), steps)
 
     def _add_lines(self, appends: Appends, steps: list[FileStep]) -> None:
         for step in steps:
             with naming(step.names[0]):
                 appends.intend(step)
         appends.save_intentions(is_last_copy=self._planner.mirrors)
-        for step in steps:
-            assert step.adding
-            with naming(real := step.names[0]):
-                if step.way is Way.APPEND:
-                    self._put_lines(step)
-                    appends.note_done(step)
-                else:
-                    self._put_file(step)
-                    appends.note_done(step, pieces_in(real, step.adding.sent_bytes, step.file.size_bytes))
-        appends.save()
+        try:
+            for step in steps:
+                assert step.adding
+                with naming(real := step.names[0]):
+                    if step.way is Way.APPEND:
+                        self._put_lines(step, appends)
+                        appends.note_done(step)
+                    else:
+                        self._put_file(step)
+                        appends.note_done(step, pieces_in(real, step.adding.sent_bytes, step.file.size_bytes))
+        finally:
+            appends.save()
 
     def _is_as_planned(self, real: bytes, planned_at: bytes) -> bool:
         status, planned = status_of(real), self._plan.found[planned_at]
@@ -214,7 +216,7 @@ class Commit:
         is_jobs = any(isinstance(each, File) and each.mode == stat.S_IMODE(status.st_mode) for each in entries)
         return mode if is_jobs else status.st_mode & 0o777 | mode & ~0o777
 
-    def _put_lines(self, step: FileStep) -> None:
+    def _put_lines(self, step: FileStep, appends: Appends) -> None:
         assert step.adding
         file, old, real, status = step.file, step.old, step.names[0], status_of(step.names[0])
         if not (status and stat.S_ISREG(status.st_mode)):
@@ -222,9 +224,11 @@ class Commit:
                 raise changed_meanwhile(real)
             return self._put_file(step)
         was_old = old is not None and self._is_as_planned(real, real)
+        had_no_others = status.st_size == step.adding.lines.end
         append(step)
+        appends.note_done(step)  # at once, in case a later call fails
         self._changed.add((status.st_dev, status.st_ino))
-        has_no_others = status.st_size == step.adding.lines.end and os.lstat(real).st_size == file.size_bytes
+        has_no_others = had_no_others and os.lstat(real).st_size == file.size_bytes
         is_whole = was_old and has_no_others
         hashed = fingerprint(real, file, is_fresh=True) if is_whole else ""
         with contextlib.suppress(PermissionError):  # another user's file, which the group may write

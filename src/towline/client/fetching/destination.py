@@ -13,6 +13,7 @@ from towline.client.fetching.choice import narrowed
 from towline.client.fetching.commit import Commit
 from towline.client.fetching.contents import Contents
 from towline.client.fetching.folders import close_opened
+from towline.client.fetching.merging import OnConflict, settle_conflicts
 from towline.client.fetching.plan import Plan, Planner, Way
 from towline.client.fetching.record import (
     Changing,
@@ -35,7 +36,7 @@ from towline.host.tasks import uninterrupted
 from towline.protocol.base import JobId, Refusal
 from towline.store.api import Reader
 from towline.store.times import mtime_of
-from towline.store.tree import Directory, File, Progress, Symlink, Tree, is_within
+from towline.store.tree import Directory, Progress, Symlink, Tree, is_within
 from towline.store.tree_patterns import Patterns
 
 _ATTEMPTS = 5
@@ -48,6 +49,7 @@ class Fetch:
     progress: Progress | None = None
     # Apply all of the job's changes, removals too, and do not restore files that the user has removed.
     mirrors: bool = False
+    on_conflict: OnConflict = "ask"  # for a file that the job appended to, and that others have changed
     may_go_on: bool = False  # the job can be resumed, so even after mirroring another fetch of it may follow
     own_jobs: set[str] = field(default_factory=set)  # those that the person who fetches has submitted
     rerun_of: dict[str, Sequence[JobId]] = field(default_factory=dict)  # by job: those whose results it replaces
@@ -88,14 +90,17 @@ async def write_job(
         os.makedirs(root, exist_ok=True)
     async with taking_turns(root):
         attempts, contents = 0, Contents([*filter(None, [inputs_reader]), reader])
-        edited, diverged = set[bytes](), set[bytes]()
+        edited, diverged, replaced = set[bytes](), set[bytes](), set[bytes]()
         while True:
             await contents.settle(record := await asyncio.to_thread(load_record, root))
             close_opened(record)
             record.owner, record.holder = owner, holder
             view = await asyncio.to_thread(View, inputs, output, root, fetch.patterns)
-            planner, plan = await asyncio.to_thread(_plan, fetch, job, view, record, edited, diverged)
+            planner, plan = await asyncio.to_thread(_plan, fetch, job, view, record, edited, diverged, replaced)
             if not await _is_borne_out(planner, plan, contents):
+                continue
+            if chosen := await settle_conflicts(planner, plan, contents, fetch.on_conflict):
+                replaced.update(chosen)
                 continue
             try:
                 set_aside = await _attempt(fetch, reader, planner, plan, version)
@@ -112,7 +117,7 @@ async def write_job(
 
 
 def _plan(
-    fetch: Fetch, job: str, view: View, record: Record, edited: set[bytes], diverged: set[bytes]
+    fetch: Fetch, job: str, view: View, record: Record, edited: set[bytes], diverged: set[bytes], replaced: set[bytes]
 ) -> tuple[Planner, Plan]:
     root, rerun_of = record.directory, fetch.rerun_of.get(job, ())
     for real, written in written_by_runs(root).items() if rerun_of else ():
@@ -128,7 +133,7 @@ def _plan(
         if fetch.patterns:
             wanted = narrowed(sent, wanted, record, fetch.patterns)
         planner = Planner(root, wanted, sent, record, job, updates, fetch.mirrors, edited, diverged)
-        planner.rerun_of = rerun_of
+        planner.rerun_of, planner.replaced = rerun_of, replaced
         if updates:
             planner.root_modes, planner.nameless = view.root_modes, () if fetch.patterns else view.nameless
         # The bit would lend this user's group to a program that is, or may be a copy of, somebody else's.
@@ -146,9 +151,6 @@ async def _is_borne_out(planner: Planner, plan: Plan, contents: Contents) -> boo
     for step in plan.files:
         if step.adding and not await contents.still_has(step.file, step.adding.unproven):
             diverged.append(step.names[0])
-        sent = planner.sent.get(step.names[0])
-        if step.adding and step.adding.may_be_there and sent and isinstance(sent.entry, File):
-            step.adding.may_be_there = await contents.begins_with(step.names[0], sent.entry)
     planner.edited.update(edited)
     planner.diverged.update(diverged)
     return not (edited or diverged)
@@ -173,7 +175,7 @@ def _fetched_beside(root: bytes, view: View) -> list[bytes]:
 
 
 async def _attempt(fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, version: str) -> list[Path]:
-    commit, record = Commit(planner, plan, fetch.notes), planner.record
+    commit, record = Commit(planner, plan), planner.record
     transfer = Transfer(reader, fetch.copies, fetch.advance)
     fetch.total_bytes += sum(extent.length for step in plan.files for extent in step.needed)
     for file in (*plan.present, *(step.old for step in plan.files if step.old)):

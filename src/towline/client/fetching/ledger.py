@@ -43,15 +43,16 @@ class Lines(msgspec.Struct, array_like=True):
 
 
 class Table(msgspec.Struct, array_like=True):
-    unknown_bytes: int  # the ledger began when the file had this size, so fetches that it has not seen may lie below
+    unused: int = 0  # it keeps the place of a field in the stored format
     jobs: dict[str, Lines] = {}
-    found: list[tuple[int, int]] = []  # the ranges below that size that have turned out to be some job's
 
 
 class Ledger(msgspec.Struct):
     version: int
     directory: bytes
     tables: dict[bytes, Table] = {}  # by real path
+    # The size and time of each file that has begun again, for as long as only fetches have added to it.
+    left: dict[bytes, tuple[int, int]] = {}
 
 
 def load_ledger(directory: bytes) -> Ledger:
@@ -72,6 +73,12 @@ class Ledgers:
         self._loaded: dict[bytes, Ledger] = {}
 
     def table(self, real: bytes) -> Table | None:
+        return self._of(real).tables.get(real)
+
+    def is_as_left(self, real: bytes, status: os.stat_result) -> bool:
+        return self._of(real).left.get(real) == (status.st_size, status.st_mtime_ns)
+
+    def _of(self, real: bytes) -> Ledger:
         if (directory := os.path.dirname(real)) not in self._loaded:
             self._loaded[directory] = load_ledger(directory)
-        return self._loaded[directory].tables.get(real)
+        return self._loaded[directory]

@@ -2,6 +2,7 @@
 
 import contextlib
 import enum
+import functools
 import os
 import stat
 from collections import defaultdict
@@ -12,6 +13,7 @@ import msgspec
 from blake3 import blake3
 
 from towline.client.fetching.ledger import VOID, Ledgers, Lines, Pending, Piece
+from towline.client.fetching.receipts import Receipt
 from towline.client.fetching.record import Record, Written, is_as, is_earlier_try
 from towline.client.fetching.view import NO_INODE, Item, Items, Source
 from towline.protocol.base import JobId, Refusal
@@ -42,9 +44,11 @@ class Adding:
     has_whole: bool = False  # no file is here, so the draft has all of the job's
     changes_mode: bool = False
     unproven: list[Piece] = field(default_factory=list)  # lines that are here, which this version may lack
-    may_be_there: bool = False  # the file has bytes that no ledger accounts for
     is_put_back: bool = False  # the file is as it was submitted, so it has no lines, whatever the ledger says
-    follows_a_try: bool = False  # of which this job is a rerun. The file has changed since that one's lines were added
+    doubt: str = ""  # why the lines may not follow others' changes, as the end of a sentence about the file
+    is_forced: bool = False  # they are to follow them all the same
+    is_all_there: bool = False  # the file is the job's version, whatever the ledger says
+    begins_again: bool = False  # the user has chosen the job's version, in place of a file with others' lines
 
 
 @dataclass
@@ -115,6 +119,7 @@ class Planner:
     nameless: Sequence[Item] = ()  # inputs that the job changed and then removed
     mode_bits: int = FILE_MODE_BITS  # those that a file may get
     rerun_of: Sequence[JobId] = ()
+    replaced: set[bytes] = field(default_factory=set)  # files that the job appended to, and whose place it is to take
 
     def __post_init__(self) -> None:
         self._plan, self._ledgers = Plan(), Ledgers()
@@ -126,6 +131,10 @@ class Planner:
         self._leaving: set[bytes] = set()  # the paths that are to be written or removed
         self._taken: set[_Inode | None] = set()  # the inodes that have a step
         self._mark = b"-" + blake3(self.root).hexdigest(4).encode()
+
+    @functools.cached_property
+    def receipt(self) -> Receipt:
+        return Receipt(self.root, self.job, self.rerun_of)
 
     def draft_in(self, directory: bytes, *content: object) -> bytes:
         """The name depends on the content, so that a repeated fetch finds and reuses its drafts.
@@ -411,18 +420,19 @@ class Planner:
         written, table = self.record.written.get(real), self._ledgers.table(name)
         adding.earlier_tries = list(filter(self._repeats, table.jobs)) if table else []
         if not (status and inode):
-            adding.has_whole = True
+            adding.has_whole, adding.doubt = True, "has just been made"
             self._step(items, Way.APPEND, file.extents, None).adding = adding
             return
         if self._is_put_back(real, last):
             lines, adding.is_put_back = None, True
-        if is_begun_again := bool(lines and lines.only_below is not None):
+        adding.doubt = self._doubt(adding, names, lines, status)
+        if lines and lines.only_below is not None:
             lines = None
         is_cut_back = lines and not VOID < (lines.pending or lines).end <= file.size_bytes
         is_first_trys = written and self._repeats(written.job) and self.known(real, status) is written.entry
-        if not (lines or is_first_trys or adding.is_put_back):
-            adding.follows_a_try = bool(adding.earlier_tries)
-        if is_first_trys or is_cut_back or real in self.diverged or (last and last.is_rewritten):
+        adding.begins_again = real in self.replaced
+        is_other_version = is_first_trys or is_cut_back or real in self.diverged or (last and last.is_rewritten)
+        if is_other_version or adding.begins_again:
             if step := self._plan_file(items) if may_replace else None:
                 step.adding = adding
             return
@@ -434,8 +444,6 @@ class Planner:
                 for piece in lines.pieces
                 if extents_within(file, piece.start, piece.end) != extents_within(earlier, piece.start, piece.end)
             ]
-        elif not (self.mirrors or is_begun_again) and real not in self.record.appended:
-            adding.may_be_there = min(status.st_size, table.unknown_bytes if table else status.st_size) > adding.start
         adding.changes_mode = file.mode != earlier.mode
         known = self.known(real, status)
         is_unmerged = last.entry is known if last else sent and is_as(before, before.mtime_ns, status, real)
@@ -444,6 +452,22 @@ class Planner:
         step.adding, step.origin = adding, last.origin if last else max(items[0].inode, -1)
         step.also = [each for each in self.names_of(real) if old and each not in self._leaving]
         self._taken.add(inode)
+
+    def _doubt(self, adding: Adding, names: list[bytes], lines: Lines | None, status: os.stat_result) -> str:
+        """What the records lack for a proof that the job's further lines are not in the file, and belong there."""
+        if not self.receipt.exists:
+            return "has changed, and this machine has no record of the job's submission and of its earlier fetches"
+        if self.receipt.tries_in(names) - {self.job}:
+            return "has had the lines of another try of the job added, and has changed since"
+        if not lines and (self.receipt.tries_in(names) or self.receipt.is_marked(names[0])):
+            return "has had lines of the job added by a fetch of which this machine has no record"
+        if lines and lines.only_below is None:
+            return ""
+        if lines and (lines.only_below != adding.sent_bytes or not self._ledgers.is_as_left(adding.name, status)):
+            return "was begun again after the job's lines had been added, and may have got them back"
+        if names[0] not in self.sent:
+            return "did not exist at the submission, so the job might have removed it first"
+        return ""
 
     def taken_on_trust(self, plan: Plan) -> list[File]:
         """The files that the plan replaces, changes, removes or copies from, and knows only by size and time."""

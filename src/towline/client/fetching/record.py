@@ -146,6 +146,11 @@ def write_state(directory: bytes, suffix: str, state: msgspec.Struct) -> None:
     draft.replace(_file_of(directory, suffix))
 
 
+def remove_state(directory: bytes, suffix: str) -> None:
+    with contextlib.suppress(OSError):
+        _file_of(directory, suffix).unlink()
+
+
 @contextlib.asynccontextmanager
 async def taking_turns(directory: bytes) -> AsyncIterator[None]:
     """Locks out other fetches to the same directory, as when several runs end together.
@@ -162,7 +167,10 @@ async def taking_turns(directory: bytes) -> AsyncIterator[None]:
 
 @contextlib.contextmanager
 def changing_files_in(directory: bytes) -> Iterator[None]:
-    """Locks out fetches to any directory while files in this one are changed. Hold only one such lock at a time."""
+    """Locks out fetches to any directory while files in this one are changed.
+
+    Hold only one such lock at a time, apart from the receipts', which is taken last.
+    """
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(OSError):
             _lock(_open_locks(stack), directory + b"\0files", fcntl.F_OFD_SETLKW)
@@ -220,8 +228,8 @@ def save_record(record: Record) -> None:
 def retire_record(record: Record) -> None:
     """Leaves the directory with no record. What was written is kept apart, for the fetch of a rerun."""
     earlier = {real: each for real, each in written_by_runs(record.directory).items() if os.path.lexists(real)}
+    remove_state(record.directory, "")
     with contextlib.suppress(OSError):
-        _file_of(record.directory).unlink(missing_ok=True)
         if record.written:
             write_state(record.directory, _RETIRED, Record(RECORD_VERSION, record.directory, earlier | record.written))
 

@@ -1,0 +1,68 @@
+"""Decides whether a job's lines may follow what others have put in a file.
+
+`fetch` merges only on proof: it has the job's receipt, the file has only grown since the submission, and no other try
+of the job has added to it. Otherwise it changes nothing, and the user decides. It never searches a file for the lines,
+since others may have written equal ones. `run` always appends, as a program under `mpiexec` does.
+"""
+
+import os
+from typing import Literal
+
+from towline.client.fetching.contents import Contents
+from towline.client.fetching.plan import FileStep, Plan, Planner, Way
+from towline.client.fetching.record import is_as
+from towline.protocol.base import Refusal
+from towline.store.tree import File
+
+OnConflict = Literal["ask", "append", "replace"]
+_MOST_NAMED = 5
+
+
+async def settle_conflicts(planner: Planner, plan: Plan, contents: Contents, choice: OnConflict) -> list[bytes]:
+    """Returns the files that the job's versions are to replace. Raises Refusal if the user must decide."""
+    replaced, doubts = [], []
+    for step in plan.files:
+        if not (adding := step.adding) or step.way is not Way.APPEND:
+            continue
+        doubt = await _doubt_in_conflict(planner, plan, step, contents)
+        adding.is_forced = planner.mirrors or choice == "append"
+        if doubt is None or adding.is_forced:
+            continue
+        if choice == "replace" and not step.is_nameless:
+            replaced.append(step.names[0])
+        elif doubt:
+            doubts.append(f"{os.fsdecode(step.names[0])} {doubt}")
+    if doubts:
+        more = [f"{len(doubts) - _MOST_NAMED:,} more files are in doubt too"] * (len(doubts) > _MOST_NAMED)
+        raise needs_a_choice(planner.job, "; ".join(doubts[:_MOST_NAMED] + more))
+    return replaced
+
+
+def needs_a_choice(job: str, doubt: str) -> Refusal:
+    return Refusal(
+        f"nothing of job {job.partition(' ')[0]} was written, since its lines might come twice or be out of place:"
+        f" {doubt}. Fetch it with --append to add its lines after what is there, or with --replace to take its"
+        " version and keep yours as NAME.yours. To leave such a file as it is, give --exclude NAME",
+        "conflict",
+    )
+
+
+async def _doubt_in_conflict(planner: Planner, plan: Plan, step: FileStep, contents: Contents) -> str | None:
+    """None if no lines are due or nobody else has changed the file, and empty if the merge is proven right."""
+    adding, file, real = step.adding, step.file, step.names[0]
+    assert adding
+    if adding.has_whole or adding.lines.end >= file.size_bytes or not (status := plan.found[real]):
+        return None
+    # Where the records fail: only a fetch gives the file both the job's content and, to the nanosecond, its time.
+    looks_fetched = is_as(file, file.mtime_ns, status, real) and not planner.mirrors
+    if adding.doubt and looks_fetched and await contents.begins_with(real, file):
+        adding.is_all_there = True
+        return None
+    if step.old and status.st_size == adding.lines.end:
+        return None
+    if planner.mirrors:
+        return ""
+    sent = planner.sent.get(real)
+    if sent and isinstance(sent.entry, File) and not await contents.begins_with(real, sent.entry):
+        return "has been edited since the submission, and not only added to"
+    return None if status.st_size == adding.lines.end == adding.sent_bytes else adding.doubt
