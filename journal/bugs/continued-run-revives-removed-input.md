@@ -1,9 +1,22 @@
-# `--input-from 'ID:*'` keeps an input that the earlier job had removed
+# `--input-from 'ID:*'` brought back an input that the earlier job had removed
 
-Reported by a model testing the clients. The first leg removed a flag for a cold start. The second was submitted from a directory that still had it, and started cold.
+Reported by a model testing the clients. The first leg removed a flag for a cold start. The second was submitted from a directory that still had it, started cold, and exited 0.
 
-**Verdict.** Meant. Since 7f5d46f the manual says that the matching output files are laid over the job's own inputs, and a job gets every file of its input
-directory. A `fetch` and a new submission give the same, since `fetch` removes nothing. `docs/cycles.md` now names the case.
+**First verdict, which was wrong.** We called it meant, because legs that each use up an input, by `mv namelist.next namelist`, would lose theirs. But content tells the two apart:
+the next leg's `namelist.next` is another file. And an input that really is the same would be missing in a second `mpiexec` run in that directory too.
 
-**Rejected.** Applying the earlier job's removals. Legs that each use up an input, by `gunzip forcing.gz` or `mv namelist.next namelist`, run rightly today and
-would lose it. Nothing tells such a file from the flag.
+**Fix.** `store/tree_join.py` drops an input that matches the pattern if the other job started with a file of that path and content, and ended without it. Links compare by
+their text, and a folder goes once it is empty. What another job gives stays, in either order. If the other job's inputs are destroyed, and one of the job's own files could have been removed, the job fails.
+
+**Options.**
+
+| Same file means | Result |
+|---|---|
+| The same path | Loses the next leg's new namelist. |
+| The same size and time | A flag that a driver touches again, or a fresh checkout, comes back. |
+| The same content | Chosen. Only files of equal size whose extents differ are read. |
+
+**The third leg.** With only that rule, the flag came back in leg three: leg two never had it, so it had not removed it. The joined tree therefore lists the submitted files that it dropped
+or replaced (`Tree.displaced`), and those count as versions that the job had. Carrying every removal down the chain would have kept each removed restart file's chunks for ever.
+
+**Test.** `tests/cli/test_next_leg.py`.

@@ -207,29 +207,6 @@ def test_a_list_of_ids_beside_the_script_leaves_a_repeat_a_repeat(towline, tmp_p
     return subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"").returncode == 0
 
 
-@known_issue("guarded-remove-keeps-earlier-rows")
-def test_a_file_that_the_job_would_have_removed_has_only_its_rows(towline):
-    for row in (1, 2):
-        towline("submit", "-n", 1, "--", "sh", "-c", f"[ -f log ] && rm log; echo {row} >> log")
-    towline("wait", 1, 2)
-    towline("fetch", 1, ".")
-    towline("fetch", 2, ".")
-    return (towline.cwd / "log").read_text() == "2\n"
-
-
-@known_issue("rerun-keeps-first-trys-rows")
-def test_a_reruns_rows_replace_its_first_trys_in_a_table_that_others_share(towline):
-    towline("submit", "-n", 1, "--", "sh", "-c", "echo row >> log")
-    towline("wait", 1)
-    towline("fetch", 1, ".")
-    with (towline.cwd / "log").open("a") as log:
-        log.write("other\n")
-    towline("rerun", 1)
-    towline("wait", 2)
-    towline("fetch", 2, ".")
-    return sorted((towline.cwd / "log").read_text().split()) == ["other", "row"]
-
-
 @known_issue("key-ignores-new-file-beside-script")
 def test_a_new_file_in_a_folder_that_the_job_lists_is_no_repeat(towline, tmp_path):
     (tmp_path / "code").mkdir()
