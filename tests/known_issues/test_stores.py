@@ -2,32 +2,11 @@
 
 import asyncio
 
-import boto3
-
 from tests.known_issues.runner import known_issue
 from tests.known_issues.test_nodes import in_a_loop
-from tests.store.steps import keeping, write
 from tests.store.test_s3 import endpoint as endpoint
 from tests.support.rig import Rig
-from tests.support.stores import Stores
-from towline.protocol.jobs import Stored
 from towline.protocol.orders import CutFailed, CutStored, TakeCut
-
-
-@known_issue("new-bucket-leaves-old-files")
-@in_a_loop
-async def test_data_that_is_removed_after_a_move_to_a_bucket_leaves_the_path_too(endpoint, tmp_path):
-    boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="later")
-    async with Stores(tmp_path, ("a",), servers=1) as stores:
-        root, _ = await write(stores.client("a"), "a", sizes=[10, 100_000])
-        stores.kill("a", 0)
-        [config] = stores.home.deployment.sites["a"].stores
-        config.s3_url, config.s3_endpoint = "s3://later/towline", endpoint
-        stores.home.save(stores.home.deployment)
-        await stores.start("a", 0)
-        await stores.admin().collect("a", keeping([Stored(root=root, sites=["a"])]))
-        await stores.admin().collect("a", keeping())
-        return not any(path.is_file() for path in (stores.path("a", 0) / "chunks").rglob("*"))
 
 
 @known_issue("roomless-job-asks-for-too-much")

@@ -13,12 +13,14 @@ from urllib3 import HTTPResponse
 from tests.store.steps import assert_readable, keeping, write
 from tests.support.stores import Stores
 from towline.host.tasks import Tasks
+from towline.protocol.base import Refusal
 from towline.protocol.jobs import Stored
 from towline.protocol.store import RecordsId
 from towline.protocol.transfers import Urgency
 from towline.store.admin import StoreAdmin
 from towline.store.api import StoreError, digest_of
 from towline.store.server.chunk_store import ChunkStore
+from towline.store.server.daemon import open_store
 from towline.store.server.own_packs import OwnPacks
 from towline.store.server.reconcile import reconcile
 from towline.store.server.s3 import S3Blobs
@@ -69,24 +71,25 @@ async def test_the_bucket_alone_holds_a_sites_data(endpoint, tmp_path):
 
 
 @pytest.mark.parametrize("then", ["the server is replaced", "the edit is undone"])
-async def test_small_chunks_follow_a_used_path_into_its_new_bucket(endpoint, tmp_path, then):
+async def test_a_bucket_is_refused_on_a_used_path_and_both_remedies_keep_the_data(endpoint, tmp_path, then):
     boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="pool")
-
-    async def restart(url, *, empty=False):
-        for index, config in enumerate(stores.home.deployment.sites["b"].stores):
-            stores.kill("b", index)
-            config.s3_url, config.s3_endpoint = url, endpoint
-            if empty:
-                shutil.rmtree(stores.path("b", index))
+    async with Stores(tmp_path, servers=1) as stores:
+        root, chunks = await write(stores.client("b"), "b", sizes=[0, 10, 100_000, 1 << 20] + [50] * 40)
+        await stores.admin().make_durable(root, "a", ["b"])
+        stores.kill("b", 0)
+        [config] = stores.home.deployment.sites["b"].stores
+        config.s3_url, config.s3_endpoint = "s3://pool/towline", endpoint
+        with pytest.raises(Refusal, match="has been used without one"):
+            open_store(stores.home, config, "store-b-0", suspect=False)
+        if then == "the edit is undone":
+            config.s3_url = None
+        else:
+            shutil.rmtree(stores.path("b", 0))
         stores.home.save(stores.home.deployment)
-        for index in (0, 1):
-            await stores.start("b", index)
-
-    async with Stores(tmp_path) as stores:
-        root, chunks = await write(stores.client("b"), "b", sizes=[0, 10, 100_000] + [50] * 40)
-        await restart("s3://pool/towline")
-        await stores.admin().collect("b", keeping([Stored(root=root, sites=["b"])]))
-        await (restart(None) if then == "the edit is undone" else restart("s3://pool/towline", empty=True))
+        await stores.start("b", 0)
+        if then == "the server is replaced":
+            await stores.admin().make_durable(root, "b", ["a"])
+        stores.kill("a", 0)
         assert await stores.admin().is_whole(root, "b")
         await assert_readable(stores.client("b"), chunks)
 

@@ -38,6 +38,11 @@ def open_store(home: Home, config: StoreConfig, name: str, suspect: bool) -> Chu
     for database in (INDEX_FILE, MIRROR_FILE):
         close_to_others(path / database)
     blobs: Blobs
+    if config.s3_url and (path / "chunks").exists():  # nothing would ever read or delete the files there
+        raise Refusal(
+            f"{name} has an `s3_url`, but its `path` {path} has been used without one. Take the `s3_url` out again, and"
+            " add a new server for the bucket. Or give this one an empty `path`, if another site holds all of its data"
+        )
     if config.s3_url:
         from towline.store.server.s3 import S3Blobs  # boto3 is slow to import
 

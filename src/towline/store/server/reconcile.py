@@ -1,13 +1,11 @@
 """Brings a server's index into line with its disk or bucket."""
 
-import contextlib
-import functools
 import itertools
 
 from towline.host.tasks import batches
 from towline.protocol.base import Digest
-from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
-from towline.store.server.blobs import DiskBlobs, Row, digest_in_name
+from towline.store.api import StoreError
+from towline.store.server.blobs import Row, digest_in_name
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.packs import COVERS_DISK
 
@@ -35,30 +33,6 @@ async def reconcile(store: ChunkStore, *, verify: bool = True) -> None:
     store.is_sure = True
     if verify:
         await store.sizes([*changed, *(row.digest for row in strays)])
-
-
-async def move_out_of_index(store: ChunkStore) -> None:
-    """A `path` that was used before it had an `s3_url` has its small chunks in the index, and not in the bucket.
-
-    Each is also left as a file beside the large ones, so that undoing the edit still brings everything back.
-    """
-    if store.blobs.inline_below_bytes:
-        return
-    table, sql = store.table, "SELECT digest FROM chunks WHERE blob IS NULL"
-
-    def leave_on_disk(chunks: dict[Digest, Data]) -> None:
-        disk = DiskBlobs(store.path / "chunks")
-        disk.settle([disk.write(digest, data)[0] for digest, data in chunks.items()])
-
-    async def switch(chunks: dict[Digest, Data], rows: list[Row]) -> None:
-        await table.off_loop(leave_on_disk, chunks)
-        await table.replace(rows, {row.digest: Row(row.digest, row.size, None) for row in rows})
-
-    with contextlib.suppress(StoreError):  # the next audit goes on
-        found = await table.off_loop(lambda: store.index.query(sql, slow=True))
-        for batch in batches([row[0] for row in found], MAX_CHUNK_BYTES // DiskBlobs.inline_below_bytes):
-            chunks = await store.read(batch)
-            await store.write_files(chunks, functools.partial(switch, chunks))
 
 
 def _compare(store: ChunkStore) -> tuple[list[Row], list[Digest], list[str], list[str]]:

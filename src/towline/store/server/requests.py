@@ -64,7 +64,7 @@ from towline.store.server.mirror import MirrorFile
 from towline.store.server.own_packs import OwnPacks
 from towline.store.server.pacing import Pacer
 from towline.store.server.precedence import FirstSeen, RightOfWay, Window
-from towline.store.server.reconcile import move_out_of_index, reconcile, retry_unreadable
+from towline.store.server.reconcile import reconcile, retry_unreadable
 from towline.store.server.roots import Roots
 from towline.store.server.sending import Sender, Sending
 from towline.store.wire import MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
@@ -256,7 +256,6 @@ class Requests:
                     raise StoreError(self._store.why_unsure)
                 if request.audit:
                     await reconcile(self._store)
-                    await move_out_of_index(self._store)
                 return self._store.collector.begin().ticket
             case MarkRoots():
                 return await self._roots.mark(request)
