@@ -76,7 +76,7 @@ Models that tried to break the fixes left these, from reading or from one sighti
 - While no cut can count, unused pilots are still requested and released: five in 35 s, at a wall limit of 25 s.
 - A site that its budget has closed does not open again for a spanning job that it could afford.
 - With wall limits under about 17 minutes, the agent's reserve for waiting requests may end a budget's pilots early.
-- Under Intel MPI, 15 of 7,500 lines of a random test of collectives differed from its launcher's. Under Open MPI that test stopped near an `MPI_Ialltoallv` on `MPI_COMM_SELF`, and stock stopped earlier.
+- Under Intel MPI, 15 of 7,500 lines of a random test of collectives differed from its launcher's. [That is the order of additions](bugs/intel-collectives-differ.md). Under Open MPI that test stopped near an `MPI_Ialltoallv` on `MPI_COMM_SELF`, and stock stopped earlier.
 - An abstract socket that serves as a lock has one winner on each node, and `script` cannot make a pseudo-terminal.
 - A template that is piped into `run` stays unfilled, and a job file's `stdin` wins over `< FILE` with no note.
 - The trial cut may fail a short job whose `before` helper holds a socket, while another node waits for a monitor.

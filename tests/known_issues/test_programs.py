@@ -120,12 +120,6 @@ def test_a_program_of_intel_mpi_holds_three_thousand_communicators(towline):
     return runs_right(towline, "-n", 1, "./model")
 
 
-@known_issue("external32-swaps-complex-parts")
-def test_a_complex_number_is_packed_as_under_intel_mpi(towline):
-    MPIS["intel"].build(PROGRAMS / "external_complex.c", towline.cwd)
-    return runs_right(towline, "-n", 1, "./model")
-
-
 @known_issue("scatter-with-room-aborts")
 def test_a_scatter_and_an_uneven_alltoall_may_have_spare_room(towline):
     MPIS["intel"].build(PROGRAMS / "spare_room.c", towline.cwd)

@@ -39,6 +39,7 @@ int keep_advancing(void) { return 0; }
 
 void before_finalize(void) {}
 
+BLOCKS(File_set_view)
 BLOCKS(Probe)
 BLOCKS(Waitall)
 
