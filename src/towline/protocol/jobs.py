@@ -108,6 +108,10 @@ class JobSpec(Record):
     beside_ids: list[str] = []
     former_content_ids: list[str] = []  # in a repeat: the `content_id` as older clients made it, which counted more
 
+    def __post_init__(self) -> None:
+        if self.restart_marker:  # see `pilot/files/last_set.py`
+            self.checkpoint = "process"
+
     @property
     def waits(self) -> bool:
         return bool(self.needs) and self.submitted_inputs is None

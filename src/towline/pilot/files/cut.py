@@ -22,6 +22,7 @@ from towline.pilot.contracts import CannotCut
 from towline.pilot.files.audit import audit
 from towline.pilot.files.disk import read_at, spare_bytes, write_at
 from towline.pilot.files.errors import CannotFollow, Unseen
+from towline.pilot.files.last_set import Earlier
 from towline.pilot.files.model import (
     MOST_NAMELESS_INPUT_BYTES,
     OUTPUT_TOPS,
@@ -53,6 +54,7 @@ class Cuts:
         self.replica, self.leads, self.on_error = replica, leads, on_error
         self.repacking = repacking
         self.final = False  # the next cuts are the output, which has no scratch files
+        self.earlier: list[File] = []  # see `last_set.py`
         self.frozen: list[FrozenFiles] = []
 
     def freeze(self, unwanted: set[int], outside: OutsideFacts) -> "FrozenFiles":
@@ -209,6 +211,8 @@ class FrozenFiles:
             part.extents.setdefault(file_id, []).append(extent)
         part.chunk_bytes = self._cuts.repacking.sizes_of_partly_used(part.extents)
         chunks = {extent.chunk: None for extents in part.extents.values() for extent in extents}
+        part.earlier = Earlier(self._cuts.earlier, is_final=self._cuts.final, has_last_set=True)
+        chunks |= {extent.chunk: None for file in part.earlier.files for extent in file.extents}
         manifest = await writer.put_manifest(msgspec.msgpack.encode(part), chunks)
         if stored:
             await writer.sync()  # only then may a later cut name these chunks without putting them

@@ -8,7 +8,7 @@ from typing import Annotated
 import msgspec
 
 from towline.pilot.files.cleared import covered_by
-from towline.pilot.files.earlier_copies import copies_of
+from towline.pilot.files.last_set import Earlier, copies_of
 from towline.pilot.files.model import OUTPUT_TOPS, SCRATCH, SUBMITTER, TOPS, UNLINKED_TOP, WORK
 from towline.pilot.files.mounts import SHOWN_ROOT
 from towline.protocol.base import Digest, Versioned
@@ -47,13 +47,6 @@ class History(msgspec.Struct, array_like=True, gc=False):
     btime_ns: _Time
     atime_ns: _Time
     changed_ns: _Time
-
-
-class Earlier(msgspec.Struct):
-    """Only jobs with the restart markers of earlier releases have any: the versions that their restarts wiped out."""
-
-    files: list[File] = []  # oldest first, under the paths that they had
-    is_final: bool = False  # only the output is worth comparing byte by byte
 
 
 class Part(Versioned):

@@ -41,6 +41,7 @@ from towline.pilot.files.glibc_calls import SYSTEMS_LOADER, GlibcCalls
 from towline.pilot.files.guard import Guard
 from towline.pilot.files.hub import Grant, Note, Probe, Probed, Revoke
 from towline.pilot.files.identities import Identities
+from towline.pilot.files.last_set import versions_to_keep
 from towline.pilot.files.layout import lay_out
 from towline.pilot.files.locks import Locks
 from towline.pilot.files.looking import Looking
@@ -66,6 +67,7 @@ from towline.pilot.files.unlinked import Unlinked
 from towline.pilot.files.unobserved import is_code
 from towline.pilot.files.written_outside import WrittenOutside
 from towline.protocol.base import Digest
+from towline.protocol.levels import Since
 from towline.store.tree import Entry
 
 log = logging.getLogger(__name__)
@@ -154,11 +156,14 @@ class Workspace:
         if saved and context.node == 0:
             self._cuts.repacking.inherit(files)
             replica.cleared.paths |= files.cleared
+        if spec.restart_marker and context.node == 0:
+            entries = (entry for _, entry, _ in files.listing)
+            self._cuts.earlier = await versions_to_keep(context.launch, files.earlier, entries, context.reader)
         self._content.start()
         self._exchange.start(self._on_note, self._on_change)
         self._requests.listen(self._context.run_dir / "files.socket")
         self._tasks.start(self._unlinked.run())
-        if context.launch.level >= 2:
+        if context.launch.level >= Since.MENDED_NAMES:
             self._tasks.start(self._mending.run())
 
         wanted = list(replica.missing)
@@ -238,7 +243,7 @@ class Workspace:
         self._set_filters()
 
     def _set_filters(self) -> None:
-        loaders = self._glibc_calls.of_loaders() if self._context.launch.level >= 1 else None
+        loaders = self._glibc_calls.of_loaders() if self._context.launch.level >= Since.LOADER_FILTERS else None
         glibcs = self._glibc_calls.of_all() if loaders and self._has_own_system else None
         self._replica.file_table.set_filters(filters(loaders, glibcs, self._restored_ids))
 
