@@ -116,25 +116,6 @@ async def test_a_step_in_the_background_is_waited_for_though_its_output_is_redir
         assert await rig.printed(exited) == "a\na\nb\nb\n" and not exited.remark
 
 
-async def test_an_idle_one_that_never_ends_is_killed_and_named_but_a_busy_one_gets_longer(tmp_path):
-    busy = "timeout 5 sh -c 'while :; do :; done'; echo whole > result"
-    script = f"exec >/dev/null 2>&1; if [ $PMI_RANK = 0 ]; then ({busy}) & else timeout 999 sleep 999 & fi"
-    async with Rig(tmp_path, timing=Timing(patience_s=3)) as rig:
-        spec = await rig.spec(2, "sh", "-c", script, after="cat result")
-        exited = await rig.launch(spec, await rig.add_nodes("a", "a")).report(Exited)
-        assert await rig.printed(exited) == "whole\n"
-        assert exited.remark.startswith("timeout still ran in the background")
-
-
-@pytest.mark.parametrize("options", [{"max_time_s": 9999}, {"checkpoint": "files"}])
-async def test_a_monitor_is_only_named_where_a_wait_could_harm_a_finished_job(tmp_path, options):
-    script = """perl -e '$0 = "monitor"; mkdir "up"; sleep' >&- 2>&- & until [ -e up ]; do sleep 0.1; done"""
-    async with Rig(tmp_path, timing=Timing(patience_s=9999)) as rig:
-        spec = await rig.spec(1, "sh", "-c", script, **options)
-        exited = await rig.launch(spec, await rig.add_nodes("a")).report(Exited)
-        assert "monitor still ran in the background" in exited.remark
-
-
 async def test_nodes_give_out_different_ids_and_a_helper_of_the_before_step_moves(tmp_path):
     """The nodes of a test share the host's ids, so it looks at the part that tells them apart."""
     show = "sh -c 'ionice -p $$ >/dev/null && echo $(($$ >> 22))'"

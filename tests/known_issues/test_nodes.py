@@ -16,21 +16,11 @@ from tests.support.rig import Rig
 from towline.pilot.files import filters, tracer
 from towline.pilot.image import owner
 from towline.pilot.image.pids import PidTable, first_generation, next_generation
-from towline.protocol.deployment import Timing
-from towline.protocol.orders import Exited
 from towline.store.api import StoreError
 
 
 def in_a_loop(test):
     return functools.wraps(test)(lambda *args, **kwargs: asyncio.run(test(*args, **kwargs)))
-
-
-@known_issue("redirected-background-step-is-killed")
-@in_a_loop
-async def test_a_redirected_step_that_sleeps_for_longer_than_the_patience_ends_whole(tmp_path):
-    async with Rig(tmp_path, timing=Timing(patience_s=2)) as rig:
-        spec = await rig.spec(1, "sh", "-c", "(sleep 20; echo > result) >/dev/null 2>&1 &", after="ls")
-        return "result" in await rig.printed(await rig.launch(spec, await rig.add_nodes("a")).report(Exited))
 
 
 @known_issue("write-through-hard-link-misses-original")

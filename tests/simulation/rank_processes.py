@@ -97,6 +97,12 @@ class RankProcesses:
             raise CannotCut("a rank has a socket open")
         self._hosted.parked = True
 
+    async def watch_background(self, phase: Phase, tell: Callable[[list[str]], None]) -> None:
+        """No simulated step leaves a process behind."""
+
+    async def let_catch_up(self) -> None:
+        pass
+
     def leftover_names(self) -> list[str]:
         return []
 

@@ -132,6 +132,18 @@ class Ranks(Protocol):
     async def wait(self, rank: int) -> int:
         """The rank's exit status, or minus the signal that killed it."""
 
+    async def wait_for_first(self, rank: int) -> None:
+        """Returns when the rank's first process has ended. `wait` also waits for what it has left in the background."""
+
+    def awaited(self, rank: int) -> list[str]:
+        """The names of the background processes that `wait` is waiting for."""
+
+    def stop_waiting(self, *, for_output_too: bool) -> None:
+        """`for_output_too`: even for those that hold a rank's output."""
+
+    @property
+    def can_run(self) -> bool: ...
+
     def forget(self, spawned_id: int) -> bool:
         """Leaves one that has ended out of later images. False: not yet, since a process that it started lives on."""
 
@@ -139,7 +151,7 @@ class Ranks(Protocol):
         """Of the live ranks."""
 
     def leftovers(self) -> list[int]:
-        """All of its processes but the helpers of `before`."""
+        """The processes whose parents have ended, and their offspring."""
 
     def families(self) -> Mapping[int, Sequence[int]]:
         """All of each rank's processes, parents first."""

@@ -49,15 +49,17 @@ class Failure(Record):
     text: str
     exit_status: int = 1
     is_abort: bool = False  # the status was given to MPI_Abort, so it stands for no signal
+    is_final: bool = False  # a retry would end in the same way
 
 
 class NodeState(Record):
     version: int = 0
     finished: Phase | None = None  # its processes have all succeeded, and the other nodes see their files
     failure: Failure | None = None
+    awaited: list[str] = []  # names of background processes, while only they keep it from finishing
     leased: bool = True
     unreachable: list[int] = []
-    killed: list[str] = []  # names of what its ranks had left running at the job's end
+    killed: list[str] = []  # names of what was still running in the background at the job's end
 
 
 class Measure(Message):
@@ -79,6 +81,12 @@ class Search(Message):
     """-> bool: whether one of the node's ranks has printed the text as whole words, to stdout or stderr."""
 
     text: str
+
+
+class StopWaiting(Message):
+    """-> None. The step's background processes no longer keep it from finishing."""
+
+    for_output_too: bool  # nor do those that hold a rank's output
 
 
 class ListReads(Message):
@@ -183,4 +191,5 @@ class EndCut(Message):
 
 EventRequest = SignalRanks | PlaceFiles | CheckHandlers
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
-Request = Prepare | Begin | Watch | Measure | Search | ListReads | EventRequest | CatchUp | Follow | CutStep
+_AboutEnding = StopWaiting | Search | ListReads
+Request = Prepare | Begin | Watch | Measure | _AboutEnding | EventRequest | CatchUp | Follow | CutStep

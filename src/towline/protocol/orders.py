@@ -128,6 +128,13 @@ class Stalled(Message):
     tried_bytes: int = 0  # as in `CutFailed`
 
 
+class Lingering(Message):
+    """From the lead: the step's ranks have exited, and these background processes are waited for. Empty: no longer."""
+
+    incarnation: Incarnation
+    names: str
+
+
 class Profile(Message):
     """From the lead, now and then: what the job has measured of itself."""
 
@@ -181,6 +188,8 @@ class Exited(Message):
     exit_status: int = 0
     remark: str = ""  # what the job's owner must know, however it has ended
     is_abort: bool = False  # `exit_status` was given to MPI_Abort, so it stands for no signal
+    is_final: bool = False  # a retry would fail in the same way
+    killed: str = ""  # names what a program that succeeded had left running in the background
 
 
 class Halted(Message):
@@ -223,5 +232,6 @@ class Gone(Message):
     incarnation: Incarnation
 
 
+_AboutRunning = Accepted | Started | Stalled | Lingering | Profile
 _AboutCuts = BetweenSteps | CutStored | CutFailed
-Report = Accepted | Started | Stalled | Profile | _AboutCuts | Exited | Halted | EventsTaken | Broken | Gone
+Report = _AboutRunning | _AboutCuts | Exited | Halted | EventsTaken | Broken | Gone

@@ -34,6 +34,7 @@ class Snapshot(Record):
     output: list[Digest]  # each payload is a list[RankOutput]
     parts: dict[str, list[Digest]] = {}  # what only a restore reads, by the name of the part that wrote it
     phase: Phase = "ranks"  # what was running
+    lingered_s: float = 0.0  # for how long that step's background processes have been waited for
     # Of the signals that an earlier release has listed in the job's record, how many the processes have had.
     former_signals: int = field(default=0, name="signals")
     # The paths in `files` that a process has open or mapped. Earlier releases did not say.

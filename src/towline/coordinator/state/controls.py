@@ -58,12 +58,12 @@ class Controls:
             self._count_run_time(job, active)
 
     def _count_run_time(self, job: Job, active: Active) -> None:
-        """Time in which the ranks are known to stand still is left out."""
+        """Time in which the ranks are known to stand still, or to have exited, is left out."""
         if (limit_s := self._context.tables.specs[job.id].max_time_s) is None:
             return
         is_running = active.run.phase == "running"
         is_still = self._runs.hindrance(job) or (is_parked(self._context, job) and not active.cut_problem)
-        unsaved_s = active.running.look(holds=is_running and not is_still)
+        unsaved_s = active.running.look(holds=is_running and not (is_still or active.lingering))
         is_up = job.run_s + unsaved_s >= limit_s
         if unsaved_s > (0.0 if is_up or not is_running else min(_RUN_TIME_SAVED_EVERY_S, limit_s / 10)):
             job.run_s, active.running.elapsed_s = job.run_s + unsaved_s, 0.0

@@ -141,6 +141,9 @@ class Lifecycle:
             case orders.Stalled():
                 self.runs.stalled(job, report)
                 self.outcomes.stalled(job, run, report)
+            case orders.Lingering() if active := self.runs.active.get(job.id):
+                active.lingering = report.names
+                self._context.touch(job.id)
             case orders.Profile():
                 self.runs.profiled(job, report)
             case orders.CutStored() | orders.Exited() | orders.Halted() if job.outcome:

@@ -57,8 +57,11 @@ class Outcomes:
             exit_status=report.exit_status,
             remark=_shortened(report.remark),
             is_abort=report.is_abort,
+            is_final=report.is_final,
             exited_at=self._context.unix_s,
         )
+        if report.killed:
+            self._context.narrate(job, "killed", f"{report.killed} still ran in the background, and was killed")
         stalled = self._runs.active[job.id].stalled if run.is_live else None
         run.disturbed |= stalled is not None and not stalled.startswith(CANNOT_STORE)
         self._checkpoints.drop_candidates(job)
@@ -123,7 +126,7 @@ class Outcomes:
         return outlasts_its_pilots(self._context, job, run)
 
     def _judge_failure(self, job: Job, run: Run, ending: Ending, failure: str) -> None:
-        retries = self._context.tables.specs[job.id].retries
+        retries = 0 if ending.is_final else self._context.tables.specs[job.id].retries
         is_excused = run.disturbed and job.excuses < MAX_EXCUSES
         may_be_sigill = ending.exit_status == ILLEGAL_INSTRUCTION and not ending.is_abort
         if job.halting:

@@ -135,6 +135,7 @@ class Ending(Record):
     halted: bool = False  # the program was stopped short, and these are its files as they stood
     remark: str = ""  # as in `Exited`
     is_abort: bool = False  # likewise
+    is_final: bool = False  # likewise
     is_missing: bool = False  # the stores have once said that they have no whole copy
 
 

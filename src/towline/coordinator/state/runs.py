@@ -48,6 +48,7 @@ class Active:
     ordered_s: float = float("-inf")
     fences: Fences = field(default_factory=dict)
     stalled: str | None = None
+    lingering: str = ""  # the background processes that it waits for, which is not run time
     awaits_room: bool = False  # the stores are too full for its output, so running it again would gain nothing
     has_exited: bool = False  # its output is only on its nodes
     silent_site: str | None = None

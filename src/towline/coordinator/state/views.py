@@ -70,6 +70,8 @@ class Views:
             return "running", f"no checkpoint can count: {trouble}"
         if job.held_by and not active.cut_problem:
             return "paused", f"held by {job.held_by}{BEING_SAVED}"
+        if active.lingering:
+            return "running", f"its program has ended, and left {active.lingering} running in the background"
         if active.cut_problem:
             return "running", f"its last cut failed: {active.cut_problem}"
         return "running", lifecycle.user_events.reason(job) or setbacks

@@ -30,7 +30,7 @@ from towline.pilot.image.capture import (
 from towline.pilot.image.copies import Copies
 from towline.pilot.image.frozen import FrozenImages, StoredPages
 from towline.pilot.image.isolation import Isolation
-from towline.pilot.image.leftovers import Leftovers, may_wait
+from towline.pilot.image.leftovers import POLL_S, Leftovers, waits_for_all
 from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.open_files import Identity, NodeFiles, OpenFiles, identity
 from towline.pilot.image.parking import Parked, park_all
@@ -38,19 +38,17 @@ from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
 from towline.pilot.image.pids import PidTable, Window, first_generation, generations_of, next_generation, rank_of
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage
-from towline.pilot.image.refusals import Patience
+from towline.pilot.image.refusals import RESTARTS_IN_VAIN, Patience
 from towline.pilot.image.restore import Restoration, SavedNodes, read_images, read_nodes
 from towline.pilot.image.shared_memory import SharedMemoryNames
 from towline.pilot.image.tasks import to_the_end
 from towline.pilot.software import JobSoftware
 from towline.pilot.software.bundles import read_settings
 from towline.protocol.base import Digest
-from towline.protocol.deployment import Timing
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.spawned import is_spawned
 
 _THREADS = 64  # they mostly wait for a rank
-_LINGER_POLL_S = 0.05
 _BEFORE_LINGERS_PATIENCES = 4  # what `before` leaves behind may prepare the ranks' files, or may wait for the ranks
 _STILL_IN_BACKGROUND = (
     "a process that `before` left in the background has held the step's output for {:.0f} s, and the ranks"
@@ -86,6 +84,14 @@ def _fds(stdio: Stdio) -> list[int]:
 
 def _identities(stdio: Stdio) -> list[Identity]:
     return [identity(os.fstat(fd)) for fd in _fds(stdio)]
+
+
+def _with_offspring(pids: Iterable[int]) -> list[int]:
+    """Parents come first."""
+    family = list(pids)
+    for pid in family:
+        family += procfs.children(pid)
+    return family
 
 
 def _longest_pilot_s(context: NodeContext) -> float:
@@ -133,6 +139,7 @@ class Processes:
         self._saved: SavedNodes | None = None
         self._isolation = Isolation()
         self._ranks: dict[int, _Rank] = {}
+        self._helpers: set[int] = set()  # what `before` had left running when it ended, or when that was restored
         self.left_behind: list[str] = []
         self.in_use: set[bytes] = set()
         self._parked = Parked()
@@ -208,7 +215,6 @@ class Processes:
         async def load_rank(rank: int, image: RankImage) -> None:
             ended: asyncio.Future[int] = asyncio.get_running_loop().create_future()
             entry = _Rank(0, ended, _identities(stdio[rank]), image.cpu_flags, PidTable(self._generation))
-            entry.leftovers = Leftovers(image.leftovers_waited_s)
             if image.processes:
                 entry.ids = image.owner or entry.ids
                 owner.publish(self._context.run_dir, rank, entry.ids)
@@ -225,6 +231,7 @@ class Processes:
         try:
             await together(load_rank(rank, image) for rank, image in images.items())
             self._names.check_names_are_free()
+            self._helpers = set(self._ranks[-1].pids.restored if -1 in self._ranks else ())
         finally:
             self._is_loading = False
             restoration.writable.close()
@@ -233,6 +240,7 @@ class Processes:
     def _adopt(self, rank: int, entry: _Rank, stdio: Stdio | None) -> None:
         """Without `stdio`, it has no processes."""
         self._ranks[rank] = entry
+        entry.leftovers.waits_for_others = waits_for_all(self._context.launch.spec)
         pipes = [fd for fd in (_fds(stdio)[1:] if stdio else ()) if stat.S_ISFIFO(os.fstat(fd).st_mode)]
         read_ends = [os.open(f"/proc/self/fd/{fd}", os.O_RDONLY | os.O_NONBLOCK) for fd in pipes]
         entry.finishing = asyncio.create_task(self._finish(rank, entry.ending, read_ends))
@@ -240,70 +248,86 @@ class Processes:
     async def wait(self, rank: int) -> int:
         return await asyncio.shield(self._ranks[rank].finishing)
 
+    async def wait_for_first(self, rank: int) -> None:
+        await asyncio.wait([self._ranks[rank].ending])
+
+    def awaited(self, rank: int) -> list[str]:
+        return self._ranks[rank].leftovers.awaited
+
+    def stop_waiting(self, *, for_output_too: bool) -> None:
+        for entry in self._ranks.values():
+            entry.leftovers.waits_for_others = False
+            entry.leftovers.waits_for_output &= not for_output_too
+
     async def _finish(self, rank: int, ending: asyncio.Future[int], read_ends: Sequence[int]) -> int:
-        """As under mpiexec, a rank that succeeds has ended only once nothing that it left behind can still print.
+        """A rank that succeeds has ended only once the wait for what it left in the background is over.
 
         `read_ends` are of its output's pipes. They are never read, only asked whether any writer is left.
         """
-        hang_ups, home = select.poll(), self._context.home
-        is_bounded = rank == -1 and self._context.launch.level >= 4
-        most_s = _BEFORE_LINGERS_PATIENCES * home.deployment.timing.patience_s if home and is_bounded else 0
+        hang_ups = select.poll()
+
+        def is_output_held() -> bool:
+            return not self._are_dead and len(hang_ups.poll(0)) < len(read_ends)
+
         try:
             for fd in read_ends:
                 hang_ups.register(fd, select.POLLHUP)
-            status, polls = await ending, 0
-            while status == 0 and not self._are_dead and len(hang_ups.poll(0)) < len(read_ends):
-                await asyncio.sleep(_LINGER_POLL_S)
-                polls += 1
-                if polls == int(most_s / _LINGER_POLL_S):
-                    self._context.fail(_STILL_IN_BACKGROUND.format(most_s))
-            if (
-                status == 0 and rank != -1 and may_wait(self._context.launch)
-            ):  # a helper of `before` runs beside the ranks
-                timing = home.deployment.timing if home else Timing()
-                await self._ranks[rank].leftovers.wait(lambda: self._left_by(rank), self._can_run, timing.patience_s)
+            if (status := await ending) == 0 and rank == -1:
+                await self._finish_before(is_output_held)
+            elif status == 0:
+                await self._ranks[rank].leftovers.wait(lambda: self._left_by(rank), is_output_held)
             return status
         finally:
             for fd in read_ends:
                 os.close(fd)
 
+    async def _finish_before(self, is_output_held: Callable[[], bool]) -> None:
+        """What `before` leaves with its output redirected is a helper, which runs beside the ranks."""
+        home, polls = self._context.home, 0
+        is_bounded = self._context.launch.level >= 4
+        most_s = _BEFORE_LINGERS_PATIENCES * home.deployment.timing.patience_s if home and is_bounded else 0
+        while is_output_held():
+            await asyncio.sleep(POLL_S)
+            polls += 1
+            if polls == int(most_s / POLL_S):
+                self._context.fail(_STILL_IN_BACKGROUND.format(most_s))
+        if self._ranks[-1].pid and not self._are_dead:  # it has run here, so no rank has begun
+            self._helpers = set(_with_offspring(self._orphans()))
+
     def _left_by(self, rank: int) -> list[int] | None:
-        """The processes of a rank whose first has ended. None if one is just starting or ending, and may be missed."""
+        """The processes of a rank whose first has ended. None if one is just starting or ending, and may be missed.
+
+        A process's title overwrites the variable that tells its rank. Such a process counts as every rank's.
+        """
         if self._are_dead:
             return []
         found, orphans = [], self._orphans()
         try:
             for pid in orphans:
-                with contextlib.suppress(PermissionError):  # it hides its memory, as agents for keys do
+                try:
                     its_rank = rank_of(pid)
                     if its_rank is None and (not procfs.read(pid, "environ") or rank_of(pid) is not None):
                         return None
-                    found += [pid] if its_rank == rank or (its_rank is None and not self._may_have_helpers) else []
-            for pid in found:
-                found += procfs.children(pid)
+                except PermissionError:  # it hides its memory
+                    its_rank = None
+                found += [pid] if its_rank == rank or (its_rank is None and pid not in self._helpers) else []
         except (FileNotFoundError, ProcessLookupError):
             return None
+        found = _with_offspring(found)
         return found if orphans == self._orphans() else None
 
-    @property
-    def _may_have_helpers(self) -> bool:
-        return bool(self._context.launch.spec.before) and self._context.node == 0
-
     def leftovers(self) -> list[int]:
-        families = self.families()
-        helpers = families.pop(-1, [])
-        orphans = [] if self._may_have_helpers else self._orphans()  # a process's title overwrites its rank's variable
-        return [pid for pids in (*families.values(), orphans) for pid in pids if pid not in helpers]
+        return _with_offspring(self._orphans())
 
-    def _can_run(self) -> bool:
+    @property
+    def can_run(self) -> bool:
         return not (self._is_loading or self._parked.remotes) and self._context.page.leased
 
     def _judge(self, error: CannotCut) -> CannotCut:
-        """A job that only waits for its leftovers must not fail or run again for want of a cut. The wait ends."""
-        is_waiting = any(entry.leftovers.are_awaited for entry in self._ranks.values())
-        for entry in self._ranks.values():
-            entry.leftovers.are_awaited = False
-        return CannotCut(str(error)) if is_waiting else self._patience.judge(error)
+        """A program that has ended does not fail for want of a cut, until restarts show that the wait never ends."""
+        is_waiting = any(entry.leftovers.awaited for entry in self._ranks.values())
+        is_lenient = is_waiting and self._context.launch.repeats < RESTARTS_IN_VAIN
+        return CannotCut(str(error)) if is_lenient else self._patience.judge(error)
 
     def families(self) -> dict[int, list[int]]:
         tops = {rank: [pid] if pid and not self._ranks[rank].ending.done() else [] for rank, pid in self.pids().items()}
@@ -311,10 +335,7 @@ class Processes:
             with contextlib.suppress(OSError):
                 if (rank := rank_of(pid)) is not None:
                     tops.setdefault(rank, []).append(pid)
-        for family in tops.values():
-            for pid in family:
-                family += procfs.children(pid)
-        return tops
+        return {rank: _with_offspring(pids) for rank, pids in tops.items()}
 
     def _orphans(self) -> list[int]:
         firsts = {entry.pid for entry in self._ranks.values()}

@@ -221,7 +221,6 @@ class RankImage(Record):
     borrowed_names: list[bytes] = []  # those of `shared_memory_names` that the job may change, but did not make
     owner: tuple[int, int] | None = None  # the user and group ids that it knows
     memfd_seals: dict[int, int] = {}
-    leftovers_waited_s: float = 0.0
 
 
 class NodeImages(Record):

@@ -9,7 +9,7 @@ FALLBACK = "or split the run into legs that each fit a pilot, with --checkpoint 
 _LASTING_AFTER_CUTS, _LASTING_AFTER_S = 3, 60.0
 _PROBING_S = 2.0
 _TRIAL_S = 300.0
-_RESTARTS_IN_VAIN = 2
+RESTARTS_IN_VAIN = 2
 _SHARE_OF_A_PILOT, _UNTIL_FIRST_CUT_S = 0.8, 15.0
 
 
@@ -46,7 +46,7 @@ class Patience:
         self._is_in_step = False
         self._failures = 0
         self._since_s = 0.0
-        self._on_trial_until_s = math.inf if repeats >= _RESTARTS_IN_VAIN else -math.inf
+        self._on_trial_until_s = math.inf if repeats >= RESTARTS_IN_VAIN else -math.inf
 
     def step_started(self) -> None:
         self._is_in_step = True

@@ -37,6 +37,7 @@ class Capture:
     phase: Phase
     final: bool
     pause_s: float
+    lingered_s: float
     steps: Stopwatch
 
 
@@ -123,7 +124,7 @@ class Cutter:
         pause_s = now_s() - started_s
         if not stay_parked:
             await self._gang.ask_all(gang.Thaw(attempt=attempt))
-        return Capture(attempt, self._phase, final, pause_s, steps)
+        return Capture(attempt, self._phase, final, pause_s, self._gang.own.lingered_s, steps)
 
     async def store(
         self,
@@ -176,6 +177,7 @@ class Cutter:
             output=[node.output for node in nodes],
             parts={} if capture.final else parts,
             phase=capture.phase,
+            lingered_s=0.0 if capture.final else capture.lingered_s,
             former_signals=self._gang.own.former_signals,
             in_use=sorted({path for node in nodes for path in node.in_use}),
         )

@@ -13,10 +13,10 @@ import msgspec
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks, Wakeup, cancel_all
 from towline.pilot.contracts import CannotCut
-from towline.pilot.image.leftovers import were_killed
 from towline.pilot.lead.checkpoints import Checkpoints
 from towline.pilot.lead.cutter import Cutter
 from towline.pilot.lead.gang import Gang
+from towline.pilot.lead.linger import awaited_names, limit_wait, listed
 from towline.pilot.lead.profile import profile_of
 from towline.pilot.lead.success import check_success
 from towline.pilot.lead.user_events import UserEvents
@@ -69,6 +69,7 @@ class Lead:
         self._checkpoints = Checkpoints(self._cutter, self._events, self._timing.lease_s, self._changes, report)
         self._states = [NodeState(version=-1) for _ in self._gang.nodes]
         self._failure: Failure | None = None
+        self._killed: set[str] = set()
         self._launched_s = now_s()
         self._halt_ordered = self._has_begun = False
         self._connected_by_s = 0.0
@@ -129,6 +130,8 @@ class Lead:
                 failure=self._failure.text if self._failure else None,
                 exit_status=self._failure.exit_status if self._failure else 0,
                 is_abort=bool(self._failure and self._failure.is_abort),
+                is_final=bool(self._failure and self._failure.is_final),
+                killed="" if self._failure else listed(self._killed),
                 remark=self._gang.own.files.remark,
             )
         )
@@ -173,7 +176,13 @@ class Lead:
         def has_ended() -> bool:
             return bool(self._failure) or all(state.finished == phase for state in self._states)
 
-        await self._changes.until(lambda: has_ended() or self._halt_ordered)
+        def awaited() -> str:
+            return "" if has_ended() or self._halt_ordered else awaited_names(self._states, phase)
+
+        while not (has_ended() or self._halt_ordered):
+            if awaited():
+                self._fail(await limit_wait(self._gang, awaited, self._report))
+            await self._changes.until(lambda: has_ended() or self._halt_ordered or awaited())
         return has_ended()
 
     async def _serve_cuts(self) -> None:
@@ -216,8 +225,7 @@ class Lead:
                 # A part may have found fault with the job only now, and the watchers may not have heard yet.
                 for state in (states := await self._gang.ask_all(gang.Watch(since=-1, wait_s=0), NodeState)):
                     self._fail(state.failure)
-                if (killed := {name for state in states for name in state.killed}) and not self._failure:
-                    self._gang.own.files.add_remark(were_killed(killed))
+                self._killed = {name for state in states for name in state.killed}
                 return stored
 
     def _stall(self) -> str | None:

@@ -54,6 +54,7 @@ class NodeIncarnation:
         self._phase: Phase = "before"
         self.is_restored = self._has_parked_helpers = False
         self.former_signals = 0  # as in `Snapshot`
+        self.lingered_s = 0.0  # likewise
         self._begun: dict[Phase, asyncio.Task[None]] = {}
         self._watchers = Tasks(self.crash)
         self._lead_channel: Channel | None = None
@@ -108,6 +109,10 @@ class NodeIncarnation:
             self._knows_its_start = True
             self._reader.chunks.update(self._node_resources.prefetch.hand_over(launch.incarnation.job))
             self._changes.notify()
+
+    @property
+    def can_run(self) -> bool:
+        return self._rank_processes.processes.can_run
 
     def release_cores(self) -> None:
         self._claim.release()
@@ -180,6 +185,8 @@ class NodeIncarnation:
                 return msgspec.convert(traffic | {"resident_bytes": self._rank_processes.resident_bytes()}, gang.Usage)
             case gang.Search(text=text):
                 return await self._output.contains(text)
+            case gang.StopWaiting(for_output_too=for_output_too):
+                self._rank_processes.processes.stop_waiting(for_output_too=for_output_too)
             case gang.ListReads():
                 return self.files.input_reads_ns()
             case gang.SignalRanks() | gang.PlaceFiles() | gang.CheckHandlers():
@@ -225,7 +232,7 @@ class NodeIncarnation:
         if snapshot and IMAGES in snapshot.parts:
             with self.files.all_readable():
                 await self._rank_processes.load(self._phase, snapshot.parts[IMAGES])
-            self.is_restored = True
+            self.is_restored, self.lingered_s = True, snapshot.lingered_s
         elif snapshot and HELPERS in snapshot.parts:
             with self.files.all_readable():
                 await self._rank_processes.load_helpers(snapshot.parts[HELPERS])
@@ -270,7 +277,7 @@ class NodeIncarnation:
         if self.is_restored and phase == self._phase:
             self._rank_processes.release()
         else:
-            self._phase = phase
+            self._phase, self.lingered_s = phase, 0.0
             if self._has_parked_helpers:
                 self._has_parked_helpers = False
                 self._rank_processes.release()
@@ -286,11 +293,16 @@ class NodeIncarnation:
                 await self._judge(ending)
             return ending.clean
 
+        background = self._watchers.start(
+            self._rank_processes.watch_background(phase, lambda names: self._update(awaited=names))
+        )
         if all(await together(map(succeeds, self._rank_processes.ranks_of(phase)))):
+            background.cancel()
+            await self._rank_processes.let_catch_up()
             await self.files.flush()
             self._check_shield()
             if not self._broken:
-                self._update(finished=phase)
+                self._update(finished=phase, awaited=[])
 
     def _check_shield(self) -> None:
         """Once a queue's signal may have reached a program, no cut or exit of this epoch counts."""
@@ -332,6 +344,7 @@ class NodeIncarnation:
             await asyncio.wait([begun])
         await self._watchers.close()
         self._update(killed=self._state.killed or self._rank_processes.leftover_names())
+        await self._rank_processes.let_catch_up()
         await self._rank_processes.come_to_rest()
         await self._rank_processes.close()
 

@@ -6,7 +6,7 @@ import errno
 import itertools
 import logging
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from towline.host.clock import now_s
@@ -17,10 +17,9 @@ from towline.pilot.fabric import Fabric, spawn_server
 from towline.pilot.fabric.environment import setup_for
 from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
 from towline.pilot.files import Workspace
-from towline.pilot.image import Processes, handlers, job_input, layout, procfs
-from towline.pilot.image.leftovers import may_be_step
+from towline.pilot.image import Processes, handlers, job_input, layout
+from towline.pilot.image.leftovers import let_catch_up, names_of
 from towline.pilot.image.limits import lowered
-from towline.pilot.image.records import CannotRestore, NodeIsBusy
 from towline.pilot.node.cores import CoreClaim
 from towline.pilot.node.environment import build_environment, find_executable, of_the_site
 from towline.pilot.node.memory_use import use_above
@@ -37,13 +36,9 @@ log = logging.getLogger(__name__)
 SHELL = Path("/bin/sh")
 MEMORY_CHECK_S = 0.5
 MAX_RUNNING_SPAWNED = 256  # of one rank
-_FORGET_POLL_S = 0.05
+_FORGET_POLL_S, _BACKGROUND_POLL_S = 0.05, 0.25
 _REST_LIMIT_S = 2.0
 _PROGRAM_ERRORS = (errno.ENOENT, errno.EACCES, errno.ENOEXEC, errno.ENOTDIR, errno.EISDIR, errno.E2BIG, errno.ELOOP)
-_HELPERS_LOST = (
-    "what `before` had left running was gone after a restart, since no image could bring it back. If the job needs it,"
-    " start it from a rank's script."
-)
 
 
 class CannotStart(Exception):
@@ -116,14 +111,8 @@ class RankProcesses:
     async def load_helpers(self, saved: Sequence[Digest]) -> None:
         """For a checkpoint with the restart markers of an earlier release. They stay parked."""
         await self.processes.saved_ranks(saved)
-        try:
-            if self.ranks_of("before"):
-                await self.load("before", saved)
-        except NodeIsBusy:
-            raise
-        except CannotRestore as error:  # the ranks themselves can start on any node
-            log.warning("this restart lacks what `before` has left running: %s", error)
-            self._files.add_remark(_HELPERS_LOST)
+        if self.ranks_of("before"):
+            await self.load("before", saved)
 
     async def _fetch(self, name: str) -> None:
         path = self._files.cwd / name
@@ -228,13 +217,21 @@ class RankProcesses:
                 async with asyncio.timeout(_REST_LIMIT_S):
                     await self.park()
 
+    async def watch_background(self, phase: Phase, tell: Callable[[list[str]], None]) -> None:
+        """Once only background processes keep the phase from ending here, `tell` keeps getting their names."""
+        ranks = self.ranks_of(phase)
+        await together(map(self.processes.wait_for_first, ranks))
+        while True:
+            await asyncio.sleep(_BACKGROUND_POLL_S)
+            waiting = [each for rank in ranks for each, status in self._family(rank).items() if not status.done()]
+            names = [self.processes.awaited(each) for each in waiting]
+            tell(sorted({name for each in names for name in each}) if all(names) else [])
+
+    async def let_catch_up(self) -> None:
+        await let_catch_up(self.processes.leftovers() if self._statuses else [])
+
     def leftover_names(self) -> list[str]:
-        """Of the processes that may be steps, and that outlive their ranks. A helper of `before` is meant to."""
-        names = set()
-        for pid in filter(may_be_step, self.processes.leftovers() if self._statuses else ()):
-            with contextlib.suppress(OSError):
-                names.add(procfs.name(pid))
-        return sorted(names)
+        return names_of(self.processes.leftovers() if self._statuses else ())
 
     def signal_ranks(self, number: int) -> bool:
         """To each rank's process group, as mpiexec does. Returns whether any rank was left."""

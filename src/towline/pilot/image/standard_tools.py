@@ -1,0 +1,69 @@
+"""Knows the two standard tools that need not be waited for, since they have nothing left to do.
+
+`sleep` writes nothing. `tail` only copies, and waits only once it has copied all that there is. A process counts as one
+of them by the code that it runs, and never by its name, which any script or program may have.
+"""
+
+import contextlib
+import functools
+import os
+import stat
+from pathlib import Path
+
+from towline.pilot.image import procfs
+
+# The tool's own help text in GNU's and uutils' coreutils, or BusyBox's. A file of many tools goes by argv[0].
+_HELP_TEXTS = {
+    b"sleep": (b"Pause for NUMBER seconds", b"BusyBox is a multi-call binary"),
+    b"tail": (b"lines of each FILE to standard output.\nWith more than", b"BusyBox is a multi-call binary"),
+}
+
+
+@functools.lru_cache(maxsize=256)
+def _has_help_of(tool: bytes, path: bytes, inode: int) -> bool:
+    """`inode` keeps the answer for a file that has been replaced from being used again."""
+    code = Path(os.fsdecode(path)).read_bytes()
+    return any(text in code for text in _HELP_TEXTS[tool])
+
+
+def _tool_of(pid: int) -> bytes | None:
+    """A restored process, or one that the job's own loader started, has its program only among its mappings."""
+    tool = os.path.basename(procfs.read(pid, "cmdline").partition(b"\0")[0])
+    if tool not in _HELP_TEXTS:
+        return None
+    code = (each for each in procfs.regions(procfs.read_smaps(pid)) if each.inode and b"x" in each.permissions)
+    return (
+        tool if any(_has_help_of(tool, each.path, each.inode) for each in code if os.path.exists(each.path)) else None
+    )
+
+
+def _has_read_all(pid: int) -> bool:
+    """Whether it is at the end of every file that it reads."""
+    for fd in procfs.descriptors(pid):
+        info, status = procfs.table(pid, f"fdinfo/{fd}"), os.stat(f"/proc/{pid}/fd/{fd}")
+        is_read = stat.S_ISREG(status.st_mode) and int(info[b"flags"], 8) & os.O_ACCMODE == os.O_RDONLY
+        if is_read and fd > 0 and int(info[b"pos"]) < status.st_size:
+            return False
+    return True
+
+
+def _follows(pid: int) -> bool:
+    """Whether this `tail` was told never to end."""
+    options = [word for word in procfs.read(pid, "cmdline").split(b"\0")[1:] if word.startswith(b"-")]
+    if any(word.startswith(b"--pid") for word in options):
+        return False
+    return any(word.startswith(b"--f") if word.startswith(b"--") else b"f" in word.lower() for word in options)
+
+
+def is_idle_tool(pid: int) -> bool:
+    """Whether it is `sleep`, or a `tail` that follows its files for ever."""
+    with contextlib.suppress(OSError):
+        return (tool := _tool_of(pid)) == b"sleep" or (tool == b"tail" and _follows(pid))
+    return False
+
+
+def is_behind(pid: int) -> bool:
+    """Whether it is a `tail` that has yet to copy some of what its files hold."""
+    with contextlib.suppress(OSError):
+        return _tool_of(pid) == b"tail" and not (_has_read_all(pid) and procfs.stat(pid).state == b"S")
+    return False
