@@ -225,7 +225,7 @@ def test_a_copy_of_a_program_keeps_the_jobs_libraries(run, top, place):
 
 
 @pytest.mark.parametrize("model", ["in/model", "stack/bin/model"])
-def test_a_copy_in_a_writable_directory_is_told_from_a_sites_program(lab, run, top, model):
+def test_a_program_in_a_writable_directory_is_the_sites_only_if_the_job_says_so(lab, run, top, model):
     build_with_own_zlib(top)
     (top / model).parent.mkdir(exist_ok=True)
     (top / "in/model").rename(top / model)
@@ -233,7 +233,18 @@ def test_a_copy_in_a_writable_directory_is_told_from_a_sites_program(lab, run, t
     script(place / "sites", (top / model).read_bytes().replace(b"brought", b"BROUGHT"))
     script(top / "in/go", f"#!/bin/sh -e\nd=$(cat name)\ncp {top / model} /$d/copy\n/$d/copy\n/$d/sites\n".encode())
     write(top, {"in/name": str(place).removeprefix("/")})
-    assert run("--env", f"TOWLINE_WRITABLE={place}", "--", "./go").split()[:3] == ["brought", "mine", "site"]
+    options = ["--env", f"TOWLINE_WRITABLE={place}", "--site-software", place / "sites"]
+    assert run(*options, "--", "./go").split()[:3] == ["brought", "mine", "site"]
+
+
+def test_a_ranks_program_may_be_one_that_only_the_sites_have(lab, run, top):
+    build(top, "model", WHOSE, "-l:libz.so.1")
+    (place := lab.shared / top.name).mkdir()
+    (top / "model").rename(place / "model")
+    hidden = ["unshare", "-rm", "sh", "-c", f'mount -t tmpfs tmpfs {place} && exec "$@"', "-"]
+    for prefix in ((), hidden):
+        assert run("--site-software", place, "--", place / "model", prefix=prefix).startswith("site ")
+    assert "was not found" in run("--", place / "model", prefix=hidden, fails=True)
 
 
 def pack_with_own_zlib(top):
@@ -244,7 +255,7 @@ def pack_with_own_zlib(top):
     return ["--software", "mine", "--bring", top / "stack", "--env", f"LD_LIBRARY_PATH={top}/stack/lib"]
 
 
-def test_a_program_that_is_unpacked_in_a_writable_directory_is_the_jobs(lab, run, top):
+def test_a_program_in_a_writable_directory_is_the_jobs_whoever_has_unpacked_it(lab, run, top):
     options = pack_with_own_zlib(top)
     (place := lab.shared / top.name).mkdir()
     subprocess.run(["tar", "xf", top / "in/model.tgz"], cwd=place, check=True)
@@ -252,7 +263,7 @@ def test_a_program_that_is_unpacked_in_a_writable_directory_is_the_jobs(lab, run
     steps += ["mkdir $d/draft; tar xf model.tgz -C $d/draft; mv $d/draft $d/bin; $d/bin/model"]
     options += ["--env", f"TOWLINE_WRITABLE={place}"]
     printed = run(*options, "--", "sh", "-ec", ";".join(["d=$(printenv TOWLINE_WRITABLE)", *steps]))
-    assert printed.startswith("site ") and printed.splitlines()[1:] == ["brought mine"] * 2
+    assert printed.splitlines() == ["brought mine"] * 3
 
 
 def test_a_program_that_needs_a_newer_glibc_than_the_jobs_runs_on_the_sites(run, top):

@@ -218,20 +218,29 @@ def test_a_brought_folder_shows_the_submitters_times_modes_and_links(run, top):
     assert run("--bring", top / "kit", "--bring", top / "single/file", "--", "sh", "-c", look) == stock
 
 
-def test_a_job_that_completes_says_what_it_could_not_write_below_a_cache(lab, top):
-    write(top, {"kit/.cache/old": ""})
-    words = ["run", "-n", "1", "--bring", top / "kit", "--", "sh", "-c", "(: > ../kit/.cache/new) 2>&-; true"]
-    assert f"completed: the program could not write {top}/kit/.cache/new" in lab.towline(*words, cwd=top / "in").stderr
+@pytest.mark.parametrize("software", ["mine", "site"])
+def test_a_result_below_a_cache_fails_the_job_though_its_folder_is_missing_and_a_known_cache_does_not(
+    run, top, software
+):
+    def save_in(folder):
+        steps = f"mkdir -p {top}/home/{folder}; (: > {top}/home/{folder}/x); true"
+        return ["--software", software, "--", "sh", "-c", steps]
+
+    assert run(*save_in(".cache/fontconfig")) == run(*save_in(".config/matplotlib")) == ""
+    for folder in (".cache/results", ".config/results"):
+        assert f"tried to change {top}/home/{folder}," in run(*save_in(folder), fails=True)
 
 
-def test_a_change_to_a_brought_file_is_refused_with_a_remedy_that_works(lab, top):
+def test_a_change_to_a_brought_file_is_refused_with_a_remedy_that_works(run, top):
     write(top, {"kit/stamp": "", "kit/compiled/v1.12/a.ji": ""})
-    script = "(: >> ../kit/compiled/v1.12/a.ji) 2>&-; (: >> ../kit/stamp) 2>&-; true"
-    words = ["-n", "1", "--bring", top / "kit", "--", "sh", "-c", script]
-    refused = lab.towline("run", *words, cwd=top / "in", check=False).stderr
-    assert f"{top}/kit/stamp" in refused and "It went with the job" in refused
-    done = lab.towline("run", "--env", f"TOWLINE_WRITABLE={top}/kit", *words, cwd=top / "in")
-    assert "completed: the program could not write" in done.stderr
+    script = "(: >> ../kit/compiled/v1.12/a.ji) 2>&-; (echo 1 >> ../kit/stamp) 2>&-; true"
+    words = ["--bring", top / "kit", "--", "sh", "-c", script]
+    for named in ([], ["--env", f"TOWLINE_WRITABLE={top}/kit"]):
+        refused = run(*named, *words, fails=True)
+        assert f"{top}/kit/stamp" in refused and "It went with the job" in refused
+    (top / "in/stamp").symlink_to("../kit/stamp")
+    run(*words)
+    assert (top / "kit/stamp").read_text() == "1\n"
 
 
 def test_a_shared_file_may_be_replaced_by_one_with_an_older_time(lab, run, top):

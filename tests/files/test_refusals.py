@@ -353,11 +353,11 @@ async def test_a_cache_outside_is_read_only_for_every_call_and_nothing_is_droppe
     assert await a(nameless, path=str(tmp_path)) > 0
     assert (await a.attempt(nameless, path=str(cache))).errno == errno.EROFS
     assert await a.shell("mkdir $NUMBA_CACHE_DIR") == ""
-    await b.shell(f"echo 42 > {cache}/result || true; mkdir {cache}/fontconfig || true")
-    (a,) = await job.start(1, await job.cut())
-    assert f"could not write {cache}/result, since" in job.spaces[0].remark
-    await a.shell(f"echo 42 > result; cp result {cache} || true")
-    assert f"tried to change {cache}/result" in job.failures.pop()
+    await b.shell(f"mkdir {cache}/fontconfig || true; mkdir {tmp_path}/.config")
+    assert not job.failures and not os.listdir(cache)
+    for save in (f"echo 42 > {cache}/result", f"echo 42 > result; cp result {cache}"):
+        await a.shell(f"{save} || true")
+        assert f"tried to change {cache}/result" in job.failures.pop()
 
 
 async def test_a_shared_mapping_that_is_made_writable_fails_the_job_though_the_disk_shows_nothing(job):

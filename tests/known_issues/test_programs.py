@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from tests.end_to_end.test_libraries import pack_with_own_zlib
 from tests.end_to_end.test_shared_memory import printed_in_turns
 from tests.known_issues.runner import known_issue
 from tests.other_mpis.installations import MPIS
@@ -257,14 +256,3 @@ def test_a_here_document_for_a_function_of_a_dash_script_that_also_reads_reaches
     subprocess.run(["dash", "-ec", script], cwd=towline.cwd, env=towline.env, check=True)
     towline("wait", "last")
     return towline("logs", "last").stdout == "deck\n"
-
-
-@known_issue("unpacked-program-gets-sites-libraries")
-def test_a_program_that_another_job_has_unpacked_has_the_jobs_c_library(start_lab, tmp_path):
-    (tmp_path / "in").mkdir()
-    (shared := tmp_path / "shared").mkdir()
-    options = [*pack_with_own_zlib(tmp_path), "--env", f"TOWLINE_WRITABLE={shared}", "--", "sh", "-c"]
-    lab = start_lab(trace(site("east")), shared=[str(shared)], stores=1)
-    for script in ("tar xf model.tgz -C $TOWLINE_WRITABLE", "$(printenv TOWLINE_WRITABLE)/model"):
-        done = lab.towline("run", "-n", 1, *options, script, cwd=tmp_path / "in")
-    return done.stdout == "brought mine\n"

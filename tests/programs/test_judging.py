@@ -34,6 +34,7 @@ def test_a_folder_that_only_the_sites_path_has_is_not_judged_as_the_submitters(t
 def test_an_outside_file_that_is_rewritten_with_its_old_size_and_time_is_noticed(tmp_path):
     failures, path = [], tmp_path / "table"
     context = SimpleNamespace(fail=failures.append, data_dir=tmp_path / "data", cache_dir=tmp_path / "cache")
+    context.launch = SimpleNamespace(spec=SimpleNamespace(site_software=[]))
     inputs, changed_ns = OutsideInputs(context, SimpleNamespace(flush=lambda read: None)), None
     for text in ("1", "2"):
         path.write_text(text)

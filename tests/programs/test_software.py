@@ -11,7 +11,7 @@ from towline.programs import glibc
 
 
 def test_named_commands_travel_but_not_those_that_belong_to_a_site(tmp_path):
-    script(tmp_path / "run.sh", b"#!/bin/bash\n# uses tr\nsed 1d in | /usr/bin/sort; perl -v; gcc -v; su\n")
+    script(tmp_path / "run.sh", b"#!/bin/bash\n# uses mcookie\nsed 1d in | /usr/bin/sort; perl -v; gcc -v; su\n")
     names = {os.path.basename(name) for name in member(tmp_path, "./run.sh", software="mine").bundle}
     assert {
         "bash",
@@ -22,7 +22,7 @@ def test_named_commands_travel_but_not_those_that_belong_to_a_site(tmp_path):
         "libc.so.6",
         "libm.so.6",
     } <= names
-    assert not {"tr", "gcc", "su", "python3"} & names
+    assert not {"mcookie", "gcc", "su", "python3"} & names
     assert not brought(member(tmp_path, "./run.sh", software="site"))
 
 

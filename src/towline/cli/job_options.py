@@ -35,6 +35,9 @@ _OPTIONS = [
     click.option("--env", metavar="K=V", multiple=True, help="Repeatable. K alone passes its present value."),
     click.option("--software", type=click.Choice(["mine", "site"]), help="Whose glibc, commands and Python to use."),
     click.option("--bring", metavar="PATH", multiple=True, help="A file or directory that the job reads. Repeatable."),
+    click.option(
+        "--site-software", metavar="PATH", multiple=True, help="Programs that are each site's own. Repeatable."
+    ),
     click.option("--open-mpi", metavar="DIR", help="An Open MPI to use in the place of the program's own."),
     click.option("--key", help="Submitting the same again with the same key returns the same jobs."),
     click.option("--checkpoint", type=click.Choice(["process", "files"]), help="files: only between steps."),

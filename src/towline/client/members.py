@@ -55,13 +55,13 @@ def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
     machine = Machine()
     providers = [site.provider for site in deployment.sites.values()] if deployment else []
     sites_add_commands = any(isinstance(each, ScriptSettings) and each.setup for each in providers)
-    is_judged_here = job.software != "site" and not sites_add_commands
+    is_judged_here = job.software != "site" and not (sites_add_commands or job.site_software)
     elsewhere = job.software == "mine" or bool(deployment and not deployment.is_one_machine)
     if (open_mpi := job.open_mpi and os.path.abspath(job.open_mpi)) and not any(
         Path(open_mpi).glob("lib*/**/libmpi.so.40")
     ):
         raise Refusal(f"{open_mpi} is no installation of Open MPI: it has no lib/libmpi.so.40")
-    scope = Scope(own_system=elsewhere and job.software != "site", elsewhere=elsewhere, open_mpi=open_mpi)
+    scope = Scope(elsewhere and job.software != "site", open_mpi, elsewhere, _sites_software(job))
     planned, total_bytes, templates = list[tuple[Member, Contents]](), 0, Templates(job.templates)
     for number, parameters in _rows(job).items():
         try:
@@ -73,8 +73,9 @@ def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
             member.needs = Needs(job.needs, job.input_from, values) if job.needs or job.input_from else None
         except Refusal as refusal:
             raise Refusal(f"member {number}: {refusal}") if planned and number is not None else refusal from None
-    bundles = {contents: files_of(contents, machine.shell) for contents in {contents for _, contents in planned}}
-    ids = {contents: identify(files) for contents, files in bundles.items()}
+    software = {each: files_of(each, machine.shell, with_spare=False) for each in {each for _, each in planned}}
+    bundles = {each: files_of(each, machine.shell, with_spare=True) for each in software}
+    ids = {contents: identify(files) for contents, files in software.items()}
     listable = {contents: {path for part in contents.parts for path in part.listable} for contents in bundles}
     notes = notes_for(bundles, {member.directory for member, _ in planned}, machine)
     for contents, files in bundles.items():
@@ -83,6 +84,15 @@ def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
         member.bundle, member.spec.software_id = bundles[contents], ids[contents]
         member.notes, member.listable = notes[contents].keys(), listable[contents]
     return [member for member, _ in planned]
+
+
+def _sites_software(job: Job) -> tuple[str, ...]:
+    """Each path as it was given, and where this machine's links lead it."""
+    if {"", "/"} & {os.path.realpath(path) if path else "" for path in job.site_software}:
+        raise Refusal("--site-software takes a program or its directory. For all software, use --software site")
+    return tuple(
+        dict.fromkeys(read(path) for path in job.site_software for read in (os.path.abspath, os.path.realpath))
+    )
 
 
 @functools.lru_cache(maxsize=1)
@@ -187,6 +197,7 @@ def _member(
         cores_per_rank=job.cores_per_rank,
         memory_per_rank_bytes=parse_size(job.memory_per_rank) if job.memory_per_rank else None,
         sites=job.sites,
+        site_software=list(scope.sites_software),
         priority=job.priority,
         retries=job.retries,
         stdin=stdin,

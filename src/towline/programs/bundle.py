@@ -20,6 +20,7 @@ from towline.programs.mpi import Evidence, MpiChoice, open_mpi_parts
 from towline.programs.named_files import describe
 from towline.programs.neighbours import neighbours
 from towline.programs.parts import Part, is_within
+from towline.programs.spare_commands import describe_commands
 from towline.programs.survey import survey
 from towline.programs.text_inputs import text_inputs
 from towline.programs.tools import preloaded
@@ -57,6 +58,7 @@ class Scope:
     own_system: bool  # the C library, commands and Python that it would use on this machine
     open_mpi: str | None  # an Open MPI installation to use instead of the one that the programs were built with
     elsewhere: bool  # whether the job may run without this machine's files, and so brings plug-ins and data too
+    sites_software: tuple[str, ...] = ()  # the paths of `--site-software`, also without their links
 
 
 @dataclass(frozen=True)
@@ -72,6 +74,7 @@ class Contents:
     command_dirs: tuple[str, ...]  # the folders on PATH from which commands travel
     watches_modules: bool
     lacks_mpi: bool
+    spare: frozenset[Part]  # commands that go in case the job runs them. A key does not stand for these
 
 
 class Bundle:
@@ -83,7 +86,8 @@ class Bundle:
         self.library_path = library_path(directory, env, scope.open_mpi)
         self.mpi = MpiChoice()
         named = filter(None, env.get(WRITABLE_VARIABLE, "").split(":"))
-        self._left_to_sites = list(map(os.path.realpath, named))
+        self._left_to_sites = [*map(os.path.realpath, named), *scope.sites_software]
+        self._spare: set[Part] = set()
         self._parts: set[Part] = set()
         self._binaries: set[tuple[str, bool]] = set()
         self._libraries: dict[str, str] = {}
@@ -139,6 +143,21 @@ class Bundle:
             self.add(part)
         else:
             raise Refusal(f"{path} holds too many files to bring: name the directories in it that the job needs")
+
+    def is_sites(self, program: Path | str) -> bool:
+        """Whether the job wants each site's own program at that path."""
+        paths = (os.path.normpath(program), os.path.realpath(program)) if self.scope.sites_software else ()
+        return any(is_within(path, top) for path in paths for top in self.scope.sites_software)
+
+    def add_spare(self, parts: Iterable[Part]) -> None:
+        self._spare.update(part for part in parts if not self._comes_anyway(part.path))
+
+    def add_spare_command(self, path: Path, binary: Binary) -> None:
+        """With all that would go if a script named it."""
+        alone = Bundle(self.scope, self._installations, self._directory, self.env)
+        alone.add_file(path)
+        alone.add_binary(binary, Evidence.NAMED)
+        self.add_spare(alone._parts)
 
     def is_asked_for(self, path: Path) -> bool:
         return any(is_within(os.path.realpath(path), top) for top in self._asked_for)
@@ -255,6 +274,7 @@ class Bundle:
             tuple(filter(self.command_dirs.__contains__, map(os.path.abspath, os.get_exec_path()))),
             self.watches_modules,
             not (use := self.mpi.decide()) or use.evidence < Evidence.SPELT_OUT,
+            frozenset(self._spare - self._parts),
         )
 
 
@@ -269,15 +289,16 @@ def searched_directories(env: Mapping[str, str]) -> list[str]:
     return ["/bin", "/sbin", *SYSTEM_LIBRARY_DIRS, *(entry for entry in entries if entry.startswith("/"))]
 
 
-def files_of(contents: Contents, shell: Shell) -> Files:
+def files_of(contents: Contents, shell: Shell, *, with_spare: bool) -> Files:
+    parts = contents.parts | contents.spare if with_spare else contents.parts
     files: Files = {SETTINGS_FILE: shell.settings(with_paths=contents.scope.own_system or not contents.scope.elsewhere)}
     if contents.stdin:
         files["stdin"] = contents.stdin
-    software = _merge(contents.parts)
+    software = _merge(parts)
     software.libraries = dict(contents.libraries)
     software.imposed = sorted(filter(OPEN_MPI.fullmatch, software.libraries))
     whole = set(software.whole) - {OPEN_MPI_COMPONENTS}
-    for source in (source for part in contents.parts for source in part.sources):
+    for source in (source for part in parts for source in part.sources):
         if whole.isdisjoint(map(str, Path(source).parents)):
             files[COPIES + source] = Path(source)
     for path in (*software.left_behind, *software.links):
@@ -337,13 +358,14 @@ def notes_for(contents: Collection[Contents], inputs: Collection[Path], machine:
         is_sites = each.scope.elsewhere and not each.scope.own_system
         submitter = shell.notes(each.command_dirs if is_sites else (), with_home=each.scope.own_system)
         submitter.watches_modules, submitter.lacks_mpi = each.watches_modules, each.lacks_mpi
-        others = neighbours(each.parts, inputs, shell.umask)
+        parts = each.parts | each.spare
+        others = neighbours(parts, inputs, shell.umask)
         notes[each] = {
             SUBMITTER_FILE: msgspec.msgpack.encode(submitter),
             **surveyed,
             **{COPIES + path: Path(path) for path in others},
         }
-        notes[each][TIMES_FILE] = _times_of({path for part in each.parts for path in (*part.links, *part.left_behind)})
+        notes[each][TIMES_FILE] = _times_of({path for part in parts for path in (*part.links, *part.left_behind)})
         notes[each][MOUNTS_FILE] = mounts
     return notes
 
@@ -367,18 +389,21 @@ def _times_of(paths: Iterable[str]) -> bytes:
     return msgspec.msgpack.encode(times)
 
 
-def _survey_for(contents: Iterable[Contents], inputs: Collection[Path], machine: Machine) -> Files:
+def _survey_for(contents: Collection[Contents], inputs: Collection[Path], machine: Machine) -> Files:
     """Makes a single survey for all members of an array."""
-    parts = {part for each in contents if each.scope.elsewhere for part in each.parts}
+    parts = {part for each in contents if each.scope.elsewhere for part in each.parts | each.spare}
     if not parts:
         return {}
     searched = {part.path if os.path.isdir(part.path) else os.path.dirname(part.path) for part in parts}
     trees = {tree for part in parts for tree in part.surveyed}
     whole = {path for part in parts for path in part.whole}
-    named = machine.installations.named_paths | {
+    named = machine.installations.named_paths
+    named |= {
         os.path.join(directory, path)
         for directory in inputs
         for _, text in text_inputs(directory)
         for path in mentions.in_text(os.fsdecode(text), machine.shell.env).paths
     }
-    return {SURVEY_FILE: survey(inputs, searched, trees, whole, describe(named, machine.shell.umask, whole))}
+    has_own_system = any(each.scope.own_system for each in contents)
+    commands = describe_commands([*os.defpath.split(":"), *os.get_exec_path()] if has_own_system else ())
+    return {SURVEY_FILE: survey(inputs, searched, trees, whole, describe(named, machine.shell.umask, whole), commands)}

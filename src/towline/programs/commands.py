@@ -4,17 +4,17 @@ import contextlib
 import dataclasses
 import os
 import re
-import stat
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from towline.host.elf import Loaded, is_elf
 from towline.programs.bundle import Bundle
 from towline.programs.elf import follow_needs, is_static, linkage
-from towline.programs.machine import Machine
+from towline.programs.machine import SETS_IDS, Machine
 from towline.programs.mpi import Evidence
 from towline.programs.python import Python, modules_in
 from towline.programs.shell_text import ShellReader, read_script
+from towline.programs.spare_commands import STANDARD_COMMANDS
 from towline.protocol.base import Refusal
 from towline.protocol.software import SITES_COMMAND, SYSTEM_PATH
 
@@ -113,6 +113,8 @@ class Commands:
         return self._carried.get(word)
 
     def _carry(self, word: str, path: Path) -> str | None:
+        if self._bundle.is_sites(path):
+            return None
         if _PYTHON.fullmatch(path.name):
             travels = self._add_python(path)
         elif path.is_relative_to(self._directory) and "/" in word:
@@ -123,6 +125,17 @@ class Commands:
         elif (travels := self._add_needs(path)) and _PERL.fullmatch(path.name):
             self._bundle.add_data(self._machine.perl_path(path))
         return self._bundle.add_file(path) if travels else None
+
+    def add_spare(self, programs: Iterable[Path]) -> None:
+        """Adds the standard commands, and those that the job's compiled programs seem to start."""
+        bundle, machine = self._bundle, self._machine
+        for real, parts in machine.standard_commands(bundle.library_path).items():
+            bundle.add_spare(() if bundle.is_sites(real) else parts)
+        words = {word for program in programs for word in machine.commands_in(program)} - set(STANDARD_COMMANDS)
+        for path in (Path(found).absolute() for found in map(self.which, sorted(words)) if found):
+            with contextlib.suppress(Refusal, OSError):
+                if is_elf(path) and not bundle.is_sites(path) and not path.stat().st_mode & SETS_IDS:
+                    bundle.add_spare_command(path, machine.binary(path, bundle.library_path))
 
     def _add_python(self, path: Path) -> bool:
         bundle = self._bundle
@@ -154,7 +167,7 @@ class Commands:
     def _add_needs(self, path: Path) -> bool:
         """Adds what the command needs to the bundle. Returns whether the command itself travels."""
         own_system = self._bundle.scope.own_system
-        if path.stat().st_mode & (stat.S_ISUID | stat.S_ISGID):
+        if path.stat().st_mode & SETS_IDS:
             return False
         if not is_elf(path):
             text = read_script(path)

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import shutil
+import stat
 import subprocess
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
@@ -13,13 +14,17 @@ from towline.programs.elf import LIBRARY_NAME, Binary, LibraryPath, examine
 from towline.programs.environment import Shell
 from towline.programs.installation import Installations
 from towline.programs.mpi import refuse_other_mpichs
+from towline.programs.parts import Part
 from towline.programs.python import Python, examine_python
+from towline.programs.spare_commands import STANDARD_COMMANDS, commands_in_binary
 from towline.programs.symbols import check_symbols
 from towline.programs.tools import refuse_tools
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import Mpi
 
 _TEXT_COMMANDS = ("awk", "comm", "date", "grep", "join", "ls", "printf", "sed", "sort", "tr", "uniq", "wc")
+_SYSTEMS = ("/bin", "/usr/bin")
+SETS_IDS = stat.S_ISUID | stat.S_ISGID  # a copy of such a command would not work
 
 
 class Machine:
@@ -29,6 +34,8 @@ class Machine:
         self.real_path = functools.cache(lambda path: Path(os.path.realpath(path)))
         self.which = functools.cache(shutil.which)
         self.text_commands = functools.cache(self._find_text_commands)
+        self.standard_commands = functools.cache(self._find_standard_commands)
+        self.commands_in = functools.cache(commands_in_binary)
         self.perl_path = functools.cache(_perl_path)
         self.binaries_in = functools.cache(_binaries_in)
         self._checked: set[tuple[object, ...]] = set()
@@ -59,6 +66,18 @@ class Machine:
         for path in (Path(name).absolute() for name in map(self.which, _TEXT_COMMANDS) if name):
             with contextlib.suppress(Refusal, OSError):
                 found.append((path, self.binary(path, library_path)))
+        return found
+
+    def _find_standard_commands(self, library_path: LibraryPath) -> dict[str, list[Part]]:
+        """Each with its libraries, by its real path. One that is not the system's own may need more, so it stays."""
+        found: dict[str, list[Part]] = {}
+        for name in STANDARD_COMMANDS:
+            for path in {self.which(name), f"/usr/bin/{name}", f"/bin/{name}"}:
+                with contextlib.suppress(Refusal, OSError):
+                    if path and os.path.dirname(path) in _SYSTEMS and not os.stat(path).st_mode & SETS_IDS:
+                        needs = self.binary(Path(path), library_path).libraries.values() if is_elf(Path(path)) else ()
+                        parts = list(map(self.installations.file, (path, *(each.path for each in needs))))
+                        found.setdefault(parts[0].path, []).extend(parts)
         return found
 
     def check_start(self, binary: Binary, mpi: Mpi, preloads: Sequence[str]) -> None:

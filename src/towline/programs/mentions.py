@@ -44,14 +44,14 @@ def in_text(text: str, env: Mapping[str, str]) -> Mentions:
 
 def in_binary(path: str, variables: frozenset[str]) -> Mentions:
     """What a binary's constants name. Any substring counts for `variables`, as Fortran's strings have no separators."""
-    data = _constants(path)
+    data = constants_of(path)
     paths = {os.fsdecode(found) for found in _path_pattern().findall(data)}
     libraries = set(map(os.fsdecode, _LIBRARY.findall(data)))
     named = (name for name in variables if os.fsencode(name) in data)
     return Mentions(tuple(sorted(paths)), tuple(sorted(libraries)), tuple(sorted(named)))
 
 
-def _constants(path: str) -> bytes:
+def constants_of(path: str) -> bytes:
     with open(path, "rb") as file:
         try:
             sections = filter(None, map(ELFFile(file).get_section_by_name, (".rodata", ".data")))

@@ -12,7 +12,7 @@ from towline.programs.installation import looks_private
 from towline.programs.parts import is_common
 from towline.protocol.software import MACHINES_PATH, SECRET_PATH, SYSTEM_PATH, NamedFile, name_hash
 
-# Past these limits a file is known only by its size and time, or not at all.
+# Past these limits a site's file cannot be shown to be the same, unless it lies on a file system that both see.
 MOST_HASHED_BYTES, MOST_FILES, MOST_S = 1 << 30, 10_000, 5.0
 
 

@@ -52,6 +52,9 @@ class Resolver:
     def resolve(self, ranks: int, argv: Sequence[str]) -> Program:
         if re.fullmatch(_LAUNCHERS, os.path.basename(argv[0])):
             raise Refusal(f"Towline takes the place of {argv[0]}: name the program itself")
+        if sites := self._sites_program(argv[0]):
+            self.add_command_line(argv[1:], is_python=sites.name.startswith("python"))
+            return Program(ranks=ranks, argv=list(argv), executable=str(sites), source="site")
         try:
             path, inside = self._find(argv[0])
             self._started.add(path)
@@ -80,6 +83,16 @@ class Resolver:
                 return Program(ranks=ranks, argv=list(argv), executable=name, source="bundle")
             return Program(ranks=ranks, argv=list(argv), executable=executable, source="site")
         return Program(ranks=ranks, argv=list(argv), executable=self._bundle.add_file(path), source="bundle")
+
+    def _sites_program(self, name: str) -> Path | None:
+        """Its path, if it is below `--site-software`. This machine need not have it, but one here tells its MPI."""
+        found = name if "/" in name or (self._directory / name).is_file() else self._commands.which(name)
+        path = Path(os.path.normpath(self._directory / (found or name)))
+        if not self._bundle.is_sites(path) or path.is_relative_to(self._directory):
+            return None
+        if path.is_file() and is_elf(path):
+            self._bundle.mpi.note(self._machine.binary(path, self._bundle.library_path), Evidence.RUN)
+        return path
 
     def add_command_line(self, texts: Sequence[str], *, is_python: bool = False) -> None:
         """Adds to the bundle what these arguments or shell commands name."""
@@ -140,6 +153,7 @@ class Resolver:
             for path, binary in self._machine.text_commands(bundle.library_path) if bundle.has_locale() else ():
                 bundle.add_file(path)
                 bundle.add_needs(binary.libraries)
+            self._commands.add_spare(Path(binary.own.path) for binary in self._programs)
         if bundle.add_fonts():
             self._commands.add("fc-list")  # matplotlib runs it to find the fonts
         mpi, preloads = bundle.add_mpi(), bundle.add_preloads()

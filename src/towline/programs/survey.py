@@ -151,6 +151,7 @@ def survey(
     trees: Iterable[str],
     whole: Collection[str],
     named: dict[bytes, NamedFile | None],
+    commands: dict[bytes, list[bytes]] | None = None,
 ) -> bytes:
     """The content of a bundle's SURVEY_FILE.
 
@@ -175,6 +176,9 @@ def survey(
     surveyor.spread((start for start in starts if start.count("/") > 1 or start == home != "/"), known, MOST_NEARBY)
     surveyor.spread(_SYSTEM_TREES, known, MOST_OF_THE_SYSTEM)
     surveyor.add_archived_locales()
+    for folder in (f"{home.rstrip('/')}/{name}" for name in (".cache", ".config")):
+        if not os.path.lexists(folder):  # shown as empty, so that a node learns what a process wants to make there
+            surveyor.listings[name_hash(folder)] = Listing(b"", [], b"")
     return msgspec.msgpack.encode(
         Survey(
             listings=dict(sorted(surveyor.listings.items())),
@@ -183,5 +187,6 @@ def survey(
             named=named,
             disks=sorted(surveyor.disks.values()),
             watches_own_files=True,
+            commands=commands,
         )
     )

@@ -37,6 +37,22 @@ JOB_PATH = "/dev/fd/800"
 
 # What an operating system installs. Every machine has its own, and no two are alike.
 SYSTEM_PATH = re.compile(r"/(usr|s?bin|lib\w*|etc|var|run)(/|$)")
+# Folders in which many programs keep caches and settings, and that any of them makes if it is missing.
+CACHES_FOLDER = re.compile(r".*/\.(cache|config)")
+# Caches that their owners make again from their inputs, or do without.
+_REBUILT_CACHE = (
+    r"__pycache__|\.nv|\.fontconfig|\.ccache|\.triton|\.cupy/kernel_cache"
+    r"|\.?cache/(fontconfig|matplotlib|pip|uv|numba|ccache|sccache|go-build|cython|pythran|jedi|parso|python-entrypoints"
+    r"|fenics|dijitso|pyop2|tsfc|pytools|pyopencl|pycuda|pocl|loopy|codepy|torch_extensions|torch/kernels|arviz"
+    r"|mesa_shader_cache\w*|radv_builtin_shaders\d*|nvidia|comgr|miopen|neo_compiler_cache|libsycl_cache|gstreamer-[\d.]+"
+    r"|dconf|ibus|lmod|conda|conda-anaconda-tos|mamba/proc|ImageMagick|babl|gegl-[\d.]+)"
+)
+# Where a change fails as on a read-only disk, and the job goes on. It adds Julia's compiled packages, and folders that
+# libraries make as they start.
+KNOWN_CACHE = re.compile(
+    rf".*/({_REBUILT_CACHE}|compiled/v\d+\.\d+)(/.*)?|/var/cache/(ldconfig|man)(/.*)?"
+    r"|.*/\.(cache|config)/(matplotlib|astropy|yt|ipython|jupyter|pulse|ibus|procps|Kitware|ParaView|conda|mamba)"
+)
 # What describes the machine that a program runs on. It is always the site's, and may be absent there.
 MACHINES_PATH = re.compile(
     r"/(proc|sys|boot)(/.*)?|/dev(/(?!shm(/|$)).*)?|/run(/(?!media(/|$)).*)?"
@@ -52,9 +68,7 @@ MACHINES_PATH = re.compile(
     r"|pip\.conf|gitconfig|profile(\.d)?|bash(rc|\.bashrc|\.bash_logout|_completion(\.d)?)|csh(\.\w+)?|zsh|inputrc|shells"
     r"|terminfo|libibverbs\.d|libnl(-3)?|rdma|ucx|OpenCL|hwloc|mpich\.conf|openmpi|pmix|libfabric\.conf|slurm|munge"
     r"|pbs\.conf|towline)(/.*)?"
-    # Caches that programs are known to rebuild from their inputs.
-    r"|.*/(__pycache__|\.terminfo|\.nv|\.fontconfig|\.?cache/(fontconfig|matplotlib|pip|numba|ccache|fenics|pyop2))(/.*)?"
-    r"|.*/\.cache/mamba/proc(/.*)?"
+    rf"|.*/(\.terminfo|{_REBUILT_CACHE})(/.*)?"
 )
 # These suit only the C library that they were made for.
 LIBC_DATA = re.compile(r"/usr/(lib|share)/locale(-langpack)?(/.*)?|/etc/locale\.alias|.*/gconv(/.*)?")
@@ -76,6 +90,17 @@ NEVER_LISTED = (".git", "__pycache__")  # a listing is true without these
 # Compilers and interpreters that need the rest of their installation.
 SITES_TOOL = re.compile(
     r"(pypy|python2|ruby|julia|R|Rscript|java|node|lua|tclsh)[\d.]*|(cc|c\+\+|gcc|g\+\+|gfortran|f77|f95|clang|ld|as)(-\d+)?"
+)
+# What those tools start. Like them it is the site's, but it travels if a script names it.
+TOOLS_HELPER = re.compile(
+    r"([\w.]+-linux(-gnu)?-)?(cc|c\+\+|cpp|gcc|g\+\+|gfortran|ld(\.\w+)?|as|ar|ranlib|nm|strip|objdump|objcopy|readelf)(-\d+)?"
+)
+# Commands that tell of the machine or set a login up. Libraries and a site's profile run them unasked.
+MACHINES_COMMAND = re.compile(
+    r"ls(cpu|pci|mem|blk|mod|b_release|topo[\w-]*)|hwloc-\w+|numa(ctl|stat)|taskset|chrt|ionice|prlimit|nvidia-smi|rocm[\w-]+"
+    r"|ps|top|free|uptime|vmstat|pgrep|pidof|ip|ifconfig|ss|mount|findmnt|quota|ldconfig(\.real)?|getconf|getent|locale"
+    r"|hostnamectl|systemd-[\w-]+|systemctl|dnsdomainname|groups|who|w|file|dpkg[\w-]*|rpm|gpg\w*|git-[\w-]+|ssh-\w+"
+    r"|tput|tset|mesg|dircolors|lesspipe(\.sh)?|manpath|run-parts|locale-check|flatpak|grepconf\.sh|lmod|pkg-?conf(ig)?"
 )
 # These commands never travel: those tools, and what belongs to the site, as `srun` does.
 SITES_COMMAND = re.compile(
@@ -130,9 +155,9 @@ class Survey(Record):
     cached_libraries: dict[bytes, int] = {}  # by the hash of its name, the index of each library's directory in those
     named: dict[bytes, NamedFile | None] = {}  # by the hash of each path. None: there was nothing
     disks: list[int] = []  # the `disk_of` the directories. A survey that has none cannot vouch for a site's files
-    watches_own_files: bool = (
-        False  # see `LeftBehind.is_watched`. A job that was submitted without it meets no new check
-    )
+    watches_own_files: bool = False  # see `LeftBehind.is_watched`. A job without it meets no new check
+    # The `build_of` each command on PATH, by the hash of its name. A job whose survey has None meets the older checks.
+    commands: dict[bytes, list[bytes]] | None = None
 
 
 def name_hash(name: str) -> bytes:

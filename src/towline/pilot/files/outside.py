@@ -13,8 +13,8 @@ from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.model import TOPS
 from towline.pilot.image.node_objects import NodeObjects, is_shared_memory
 from towline.protocol.jobs import WRITABLE_VARIABLE
-from towline.protocol.levels import Since
-from towline.protocol.software import MACHINES_PATH
+from towline.protocol.levels import LEVEL
+from towline.protocol.software import CACHES_FOLDER, KNOWN_CACHE, MACHINES_PATH
 
 _KERNEL = (b"/dev/", b"/proc/", b"/sys/")
 _SHARED_MEMORY = b"/dev/shm/"
@@ -22,9 +22,7 @@ _SHARED_MEMORY = b"/dev/shm/"
 _SHARED_BY_RANKS = (b"sem.", b"mpich", b"__KMP", b"pym-", b"ucx")
 _SEMAPHORES, _PYTHON_SEMAPHORES = b"/dev/shm/sem.", b"/dev/shm/sem.mp-"  # Python's have random names
 _MOST_SEMAPHORES = 10_000
-_CACHES = {b"__pycache__", b".cache", b".config"}
-_CACHE_FOLDER = re.compile(rb"/var/cache/|/compiled/v\d+\.\d+/")  # the latter is Julia's
-_COPYING_TOOLS = {b"cp", b"mv", b"install", b"rsync", b"tar", b"tee", b"dd"}
+_ANY_CACHE = re.compile(rb"/(__pycache__|\.cache|\.config|var/cache|compiled/v\d+\.\d+)(/|$)")
 _MOST_REFUSED = 5
 
 
@@ -47,10 +45,6 @@ def two_ranks_use(path: bytes) -> str:
     )
 
 
-def _is_cache(path: bytes) -> bool:
-    return bool(_CACHE_FOLDER.search(path + b"/")) or not _CACHES.isdisjoint(path.split(b"/"))
-
-
 class Outside:
     def __init__(self, context: NodeContext, root: Path, exchange: Exchange) -> None:
         self._fail, self._exchange, self._root = context.fail, exchange, bytes(root) + b"/"
@@ -61,7 +55,7 @@ class Outside:
         self._copies = re.compile(rb"^%b/bundle-\w+/root(?=/)" % re.escape(bytes(context.cache_dir.resolve())))
         self._objects, self._first_rank = NodeObjects(context.run_dir), context.launch.nodes[context.node].ranks[0]
         self._semaphores: dict[bytes, int] = {}  # the node that made each
-        self._is_strict = context.launch.level >= Since.CHECKED_OUTSIDE_WRITES
+        self._is_strict = context.launch.level >= LEVEL
         self.refused: list[bytes] = []  # the first paths below caches that the job could not change, on any node
 
     @property
@@ -92,14 +86,16 @@ class Outside:
         elif self._allows(real_path):
             return 0
         real_path, is_brought = self._copies.subn(b"", real_path)
-        if not certain or self._may_do_without(real_path, thread):
+        if not (is_brought or is_file or real_path.startswith(b"../")) and CACHES_FOLDER.fullmatch(
+            os.fsdecode(real_path)
+        ):
+            return 0  # only the next call shows whether a known cache is being made, or a place for a result
+        if not certain or self._may_do_without(real_path):
             return errno.EROFS
         if is_brought:
             self._fail(
                 f"the program tried to change {readable(real_path)}, which is outside its working directory. It went"
-                " with the job, and is read-only. Link to it from the input directory. If the program can do without"
-                f" the change, name the directory in --env {WRITABLE_VARIABLE}=DIR: the call then fails, and the job"
-                " goes on."
+                " with the job, and is read-only. Link to it from the input directory, or copy it to $TMPDIR."
             )
         else:
             self._fail(
@@ -109,10 +105,11 @@ class Outside:
             )
         return errno.EROFS
 
-    def _may_do_without(self, path: bytes, thread: int) -> bool:
-        """A cache's owner does, and so does a job that names the place. But what a script copies may be a result."""
-        is_harmless = _is_cache(path) or (path + b"/").startswith(self._named_as_given)
-        if not is_harmless or (self._is_strict and not _COPYING_TOOLS.isdisjoint(program_names(thread))):
+    def _may_do_without(self, path: bytes) -> bool:
+        """The owner of a known cache does. Anything else may be a result, whose loss a script may not notice."""
+        if self._is_strict:
+            return bool(KNOWN_CACHE.fullmatch(os.fsdecode(path)))
+        if not (_ANY_CACHE.search(path) or (path + b"/").startswith(self._named_as_given)):
             return False
         if not MACHINES_PATH.fullmatch(os.fsdecode(path)) and self.on_refused(path):
             self._exchange.flush(RefusedInCache(0, path))
@@ -136,7 +133,9 @@ class Outside:
 
     def judge_nameless(self, directory: bytes) -> int:
         """The error for making a file with no name there, or 0. It is made among the job's own files in any case."""
-        return errno.EROFS if _is_cache(self._copies.sub(b"", directory)) and not self.is_named(directory) else 0
+        return (
+            errno.EROFS if _ANY_CACHE.search(self._copies.sub(b"", directory)) and not self.is_named(directory) else 0
+        )
 
     def is_one_ranks(self, real_path: bytes) -> bool:
         name = os.path.basename(real_path)

@@ -4,7 +4,7 @@ import asyncio
 import os
 import sys
 
-from towline.host.fingerprint import fingerprint_of, version_of
+from towline.host.fingerprint import fingerprint_now
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files.changes import ReadOutside
 from towline.pilot.files.errors import readable
@@ -21,9 +21,7 @@ _MOST_FILES = 100_000
 
 
 def _fingerprint(path: bytes) -> bytes:
-    found = os.stat(path)
-    version = (*version_of(found)[:3], found.st_ctime_ns)  # `cp -p` keeps the other time
-    return bytes.fromhex(fingerprint_of(path, version))[:16]
+    return fingerprint_now(path)[:16]
 
 
 def _is_data(path: bytes) -> bool:
@@ -33,8 +31,11 @@ def _is_data(path: bytes) -> bool:
 class OutsideInputs:
     def __init__(self, context: NodeContext, exchange: Exchange) -> None:
         self._fail, self._exchange = context.fail, exchange
-        self._own = tuple(bytes(path.resolve()) + b"/" for path in (context.data_dir, context.cache_dir))
-        self._own += (os.fsencode(os.path.realpath(sys.prefix)) + b"/",)
+        self._not_compared = tuple(bytes(path.resolve()) + b"/" for path in (context.data_dir, context.cache_dir))
+        self._not_compared += (os.fsencode(os.path.realpath(sys.prefix)) + b"/",)
+        self._not_compared += tuple(
+            os.fsencode(os.path.realpath(path)) + b"/" for path in context.launch.spec.site_software
+        )
         self._home_settings = os.path.expanduser(b"~/.")
         self.fingerprints: dict[bytes, bytes] = {}  # by path; they roll back with the files
         self._under_way: dict[bytes, asyncio.Future[bytes]] = {}
@@ -42,7 +43,11 @@ class OutsideInputs:
     async def on_opened(self, real_path: bytes, given_path: bytes) -> None:
         """Checks a file under the path that the program gave, which may lead to different places at other sites."""
         path = os.path.normpath(given_path) if given_path.startswith(b"/") else real_path
-        if not _is_data(real_path) or real_path.startswith(self._own) or path.startswith(self._home_settings):
+        if (
+            not _is_data(real_path)
+            or (real_path + b"/").startswith(self._not_compared)
+            or path.startswith(self._home_settings)
+        ):
             return
         await self.check(real_path, path)
 
@@ -66,5 +71,6 @@ class OutsideInputs:
             self._fail(
                 f"{readable(read.path)}, which the program reads, differs between its nodes or has changed since it"
                 " was first read, so the result would depend on where the ranks run. Link to it from the input"
-                f" directory, or if that does no harm, name its directory in --env {WRITABLE_VARIABLE}=DIR."
+                f" directory. If the difference does no harm, name its directory in --env {WRITABLE_VARIABLE}=DIR, or a"
+                " program in --site-software PATH."
             )

@@ -18,7 +18,7 @@ from pathlib import Path
 import msgspec
 
 from towline.host.elf import SYSTEM_LIBRARY_DIRS, system_places
-from towline.host.fingerprint import fingerprint_of, version_of
+from towline.host.fingerprint import build_of, fingerprint_now
 from towline.protocol.software import (
     LOGIN_FILE,
     MACHINES_PATH,
@@ -88,6 +88,15 @@ class NotTheSame(CannotShow):
         )
 
 
+class OtherBuild(CannotShow):
+    def __init__(self, path: str, site: str) -> None:
+        super().__init__(
+            f"the program ran {_shown(path)}, which did not go with the job, and {site} has another build of it than "
+            f"the machine where the job was submitted. Submit it again with --bring {_shown(path)}, or with the path "
+            f"of your own. If each site's build will do, give --site-software {_shown(path)}."
+        )
+
+
 def _shown(path: str) -> str:
     return os.fsencode(path).decode(errors="backslashreplace")
 
@@ -95,7 +104,7 @@ def _shown(path: str) -> str:
 def _remedy(path: str) -> str:
     return (
         f"Submit it again with --bring {_shown(path)}, or a directory above that. To leave it to each site, also where "
-        "it is missing, name it in --env TOWLINE_WRITABLE=PATH."
+        "it is missing, name it in --env TOWLINE_WRITABLE=PATH, or a program in --site-software PATH."
     )
 
 
@@ -126,6 +135,11 @@ class LeftBehind:
     def is_exact(self) -> bool:
         """Whether the survey can vouch for a site's files. A job with an older one goes on under the older rules."""
         return self.is_surveyed and bool(self._survey.disks)
+
+    @property
+    def knows_commands(self) -> bool:
+        """A job with an older survey goes on without the checks that came with the record of commands."""
+        return self.is_surveyed and self._survey.commands is not None
 
     def system_places(self, name: str, found_at: str | None) -> list[str]:
         """Where the submitter's loader looked for a library last. One of the job's programs has it at `found_at`."""
@@ -165,20 +179,32 @@ class LeftBehind:
         return path, names
 
     def was(self, path: str) -> Was:
+        """What the job must take the submitter to have had."""
         if not self.is_surveyed or is_of_the_machine(path):
             return Was.NOTHING
+        if (was := self.surveyed_as(path)) is not Was.UNKNOWN:
+            return was
+        child, names = self._nearest_listed(path)
+        identity = (names or {}).get(name_hash(os.path.basename(child)))
+        if _is_same(child, identity) or self.is_searched_by_site(path) or self._is_setting_in_sites_home(path):
+            return Was.NOTHING
+        return Was.UNKNOWN
+
+    def surveyed_as(self, path: str) -> Was:
+        """What the survey proves that the submitter had."""
         if self._listing(path) is not None:
             return Was.DIRECTORY
         child, names = self._nearest_listed(path)
         key = name_hash(os.path.basename(child))
         if names is not None and key not in names:
             return Was.NOTHING
-        identity = names[key] if names else None
         if child == path:
-            return Was.DIRECTORY if identity else Was.FILE
-        if _is_same(child, identity) or self.is_searched_by_site(path) or self._was_named_and_absent(path):
-            return Was.NOTHING
-        return Was.NOTHING if self._is_setting_in_sites_home(path) else Was.UNKNOWN
+            return Was.DIRECTORY if names and names[key] else Was.FILE
+        return Was.NOTHING if self._was_named_and_absent(path) else Was.UNKNOWN
+
+    def names_in(self, directory: str) -> Collection[bytes] | None:
+        """Their hashes, if the survey has them."""
+        return self._listing(directory)
 
     def _is_setting_in_sites_home(self, path: str) -> bool:
         """Whether a job looks there only because its HOME is the site's, as UCX does for its ucx.conf."""
@@ -228,10 +254,19 @@ class LeftBehind:
             if status.st_size != named.size_bytes:
                 raise NotTheSame(path, self.site, is_sure=True)
             if named.fingerprint:
-                if named.fingerprint != await asyncio.to_thread(fingerprint_of, os.fsencode(sites), version_of(status)):
+                if named.fingerprint != (await asyncio.to_thread(fingerprint_now, os.fsencode(sites))).hex():
                     raise NotTheSame(path, self.site, is_sure=True)
-            elif status.st_mtime_ns not in (named.mtime_ns, named.mtime_ns // 10**9 * 10**9):  # as a copy keeps it
+            elif self.knows_commands or status.st_mtime_ns not in (named.mtime_ns, named.mtime_ns // 10**9 * 10**9):
                 raise NotTheSame(path, self.site, is_sure=False)
+
+    async def require_same_build(self, path: str, sites: str, called: str) -> None:
+        """Raises if the submitter had a command of that name on PATH, and the site's is another."""
+        commands = self._survey.commands or {}
+        builds = [commands[key] for key in map(name_hash, {called, os.path.basename(path)}) if key in commands]
+        if builds and (SYSTEM_PATH.match(path) or not self.is_submitters(os.path.dirname(path))):
+            build = await asyncio.to_thread(build_of, sites)
+            if not any(build in each for each in builds):
+                raise OtherBuild(path, self.site)
 
     def is_in_home(self, path: str) -> bool:
         return self._home != "/" and path.startswith(self._home)

@@ -109,6 +109,7 @@ class Search:
         system = list(self._with_tuned_builds(self.view.left_behind.system_places(name, elsewhere)))
         at_site, missed = [], []
         for path in itertools.chain(self._with_tuned_builds(searched), system):
+            await self.view.note_read(path, own=self.own)
             found, links = self.view.peek(path, own=self.own)
             self.looked_in_job |= self.view.may_change(found, links)
             if found.where != "site":
@@ -146,6 +147,7 @@ class Search:
 
     async def _try(self, name: str, path: str, user: Loaded) -> Library | None:
         view = self.view
+        await view.note_read(path, own=self.own)
         found, links = view.peek(path, own=self.own)
         self.looked_in_job |= view.may_change(found, links)
         if not view.exists(found):

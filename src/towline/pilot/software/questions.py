@@ -34,9 +34,10 @@ from towline.pilot.software.left_behind import CannotShow, LeftBehind, Misled, N
 from towline.pilot.software.links import SHARED_LINKS
 from towline.pilot.software.sites_files import SitesFiles
 from towline.pilot.software.starting import Caller, Start, Starter
-from towline.pilot.software.view import Found, JobFiles, Use, View
+from towline.pilot.software.view import Found, JobFiles, LeftToSite, View
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.levels import Since
+from towline.protocol.looks import Use
 from towline.protocol.settings import MODULES_REMEDY, NO_MODULES, withheld_remedy
 from towline.protocol.software import (
     BUNDLE_PATH,
@@ -103,14 +104,14 @@ class JobSoftware:
         site = nodes[context.node].endpoint.site if nodes else "this site"
         left_behind = LeftBehind(bundle, site, env, has_own_system=bool(software.loaders))
         named = filter(None, context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":"))
-        sites_own = [*map(os.path.normpath, named), *map(str, (context.run_dir, context.data_dir, context.cache_dir))]
+        towlines = list(map(str, (context.run_dir, context.data_dir, context.cache_dir)))
         self._view = View(
             software,
             self._files,
             job,
             left_behind,
             roots=roots,
-            sites_own=sites_own,
+            left_to_site=LeftToSite(list(map(os.path.normpath, named)), context.launch.spec.site_software, towlines),
             input_path=context.launch.spec.input_path,
             stable=stable,
         )

@@ -1,19 +1,25 @@
 """What must hold before a job uses a file that it did not bring and that the site has.
 
-It must be the submitter's file, if they had one. And it must be the same on every node and after every move. The
-system's own software is exempt, since it differs between sites by design.
+It must be the submitter's file, if they had one. And it must be the same on every node and after every move. What
+differs between sites by design is exempt: whatever describes the machine, a site's compilers and the files of its own
+programs, and all that the job has left to the sites.
 """
 
 import os
 import re
+from collections.abc import Iterable
 
 from towline.host.elf import ELF_MAGIC
 from towline.pilot.software.left_behind import Was, is_of_the_machine
 from towline.pilot.software.view import Found, JobFiles, View
 from towline.protocol.levels import Since
-from towline.protocol.software import LIBC_DATA, SITES_COMMAND, SITES_TOOL, SYSTEM_PATH
+from towline.protocol.software import LIBC_DATA, MACHINES_COMMAND, SITES_COMMAND, SITES_TOOL, SYSTEM_PATH, TOOLS_HELPER
 
 _SOFTWARE = re.compile(r"/(usr|etc|s?bin|lib\w*)/")
+
+
+def _matches(names: Iterable[str], *patterns: re.Pattern[str]) -> bool:
+    return any(pattern.fullmatch(name) for name in names for pattern in patterns)
 
 
 class SitesFiles:
@@ -28,18 +34,26 @@ class SitesFiles:
             return
         path, left_behind, has_own_system = found.shown, self._left_behind, self._view.has_own_system
         is_installed = left_behind.is_in_sites_installation(path)
-        is_sites_software = SYSTEM_PATH.match(path) or (is_installed and not (own and has_own_system))
+        is_sites_software = self._is_systems(path, own=own) or (is_installed and not (own and has_own_system))
         is_sites_setting = left_behind.sites_setting(path, own=own) and not self._view.is_withheld(path)
         if left_behind.is_exact and not is_sites_setting and (left_behind.named(path) or not is_sites_software):
             await self._require_submitters(found)
         if own:
             is_data = has_own_system or self._is_strict
         else:
-            is_data = not (_SOFTWARE.match(path) or is_installed) and (has_own_system or self._is_users(path))
+            is_watched = has_own_system or left_behind.knows_commands or self._is_users(path)
+            is_data = is_watched and not (_SOFTWARE.match(path) or is_installed)
         if is_data and not self._is_code(found):
             await self._job.compare_between_nodes(os.fsencode(found.real))
 
-    async def check_program(self, found: Found) -> None:
+    def _is_systems(self, path: str, *, own: bool) -> bool:
+        """Whether the site's file will do though the submitter had one. The job's software needs its own data."""
+        if not self._left_behind.knows_commands:
+            return bool(SYSTEM_PATH.match(path))
+        return path.startswith("/etc/") if own and self._view.has_own_system else bool(_SOFTWARE.match(path))
+
+    async def check_program(self, found: Found, called: str) -> None:
+        """`called` is the last part of the path that the process gave, which may be the name of a link."""
         if not self._is_checked(found):
             return
         path, name, left_behind = found.shown, os.path.basename(found.shown), self._left_behind
@@ -51,7 +65,14 @@ class SitesFiles:
         is_personal = left_behind.is_in_home(path) or name.startswith("python")
         if not is_any_sites and (is_personal or not left_behind.is_in_sites_installation(path)):
             await self._require_submitters(found)
-        if self._is_strict and (SITES_TOOL.fullmatch(name) or not is_any_sites):
+        is_compared = self._is_strict and (SITES_TOOL.fullmatch(name) or not is_any_sites)
+        if left_behind.knows_commands:
+            is_tool = _matches((name, called), SITES_TOOL, TOOLS_HELPER)
+            is_command = not is_tool and not _matches((name, called), SITES_COMMAND, MACHINES_COMMAND)
+            if is_command:
+                await left_behind.require_same_build(path, found.real, called)
+            is_compared = is_compared or is_tool or is_command
+        if is_compared:
             await self._job.compare_between_nodes(os.fsencode(found.real))
 
     async def check_library(self, found: Found, *, own: bool) -> None:

@@ -1,7 +1,7 @@
 """What the loader is to be given when a process executes a program or opens a library.
 
-A program is the job's own if it lies in the bundle, the job's directory or $TMPDIR, or if the job put it in /dev/shm
-or below TOWLINE_WRITABLE. So is one there that equals such a program. It runs on the loader and C library that the job
+A program is the job's own if it lies in the bundle, the job's directory or $TMPDIR, if the job put it in /dev/shm, or
+if it lies below TOWLINE_WRITABLE and not below --site-software. It runs on the loader and C library that the job
 brought, if any. A site's program runs on the site's.
 """
 
@@ -129,14 +129,17 @@ class Starter:
         if chosen := self._software.wrappers.get(found.shown):
             found, argv0 = await view.find(chosen), chosen
             file = view.stable(found.real)
-        is_own = await view.is_own(found)
+        is_own = view.is_own(found)
         start = Start(file, [argv0], is_lasting=found.where == "bundle" or not (is_own or view.may_write(found)))
         await view.bring_for_loader(found, [])
         if not os.path.isfile(found.real) or not os.access(found.real, os.R_OK | os.X_OK):
             return Start(file, [argv0])  # the kernel's exec fails with its usual error
-        await self._sites_files.check_program(found)
+        await view.note_read(found.shown if view.left_behind.is_surveyed else found.real, own=True)
+        await self._sites_files.check_program(found, os.path.basename(name))
         with open(found.real, "rb") as opened:
             head = opened.read(FIRST_LINE_BYTES)
+        if view.on_look and not is_own and not view.left_behind.is_surveyed:
+            await self._note_needs(found, head, caller)
         if head.startswith(ELF_MAGIC):
             try:
                 program = Loaded(found.shown, read_linkage(found.real))
@@ -154,6 +157,17 @@ class Starter:
         if COMMAND_VARIABLE in start.env:
             start.env[COMMAND_VARIABLE] = os.path.basename(name)
         return start
+
+    async def _note_needs(self, found: Found, head: bytes, caller: Caller) -> None:
+        """Notes the interpreter and libraries of a program that runs where it lies, as the kernel starts it."""
+        view = self._view
+        with contextlib.suppress(OSError, ValueError):
+            if line := FIRST_LINE.match(os.fsdecode(head)):
+                await view.note_read(path := os.path.join(view.shown(caller.cwd), line[1]), own=True)
+                found = view.peek(path)[0]
+            program = Loaded(os.path.realpath(found.real), read_linkage(found.real))
+            await view.note_read(program.linkage.loader or program.path, own=True)  # it changes with the C library
+            await self._search(caller, own=False).add_needs([program])
 
     async def _start_binary(
         self, program: Loaded, found: Found, start: Start, caller: Caller, *, is_own: bool

@@ -4,14 +4,9 @@ The job's own directory comes first, then what its bundle holds, and then the si
 that was brought whole, the site's files are never seen.
 """
 
-import asyncio
-import contextlib
-import enum
 import errno
-import filecmp
 import os
 import re
-import stat
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,6 +14,7 @@ from typing import Literal, Protocol
 
 from towline.pilot.software.bundles import BundleFiles
 from towline.pilot.software.left_behind import LeftBehind, NotBrought, Was, is_of_the_machine
+from towline.protocol.looks import Use
 from towline.protocol.software import (
     BUNDLE_PATH,
     COPIES,
@@ -37,7 +33,6 @@ from towline.store.tree import MAX_LINKS, Directory, Entry, File, Symlink, is_wi
 _FOR_ALL_PROGRAMS = re.compile(r"/(usr/(local/)?)?s?bin(/|$)|/etc/|/usr/share/zoneinfo/")
 _MAMBAS_PROCESSES = "/.cache/mamba/proc"  # `mamba run` must list this folder, and cannot make it
 _KERNELS = ("/proc/", "/sys/", "/dev/")
-_MOST_VERDICTS = 10_000
 
 
 class JobFiles(Protocol):
@@ -49,11 +44,7 @@ class JobFiles(Protocol):
 
     def own_link(self, shown: bytes, /) -> bytes | None: ...
 
-    def programs_of_size(self, size_bytes: int, /) -> list[Path]: ...
-
     def has_made(self, path: bytes, /) -> bool: ...
-
-    async def has_written(self, real_path: bytes, /) -> bool: ...
 
     async def materialize(self, path: Path, /) -> None: ...
 
@@ -68,15 +59,6 @@ class JobFiles(Protocol):
     def add_glibcs(self, paths: Iterable[bytes], /) -> None: ...
 
 
-class Use(enum.IntFlag):
-    """What a call does at the end of its path. Mirrored in native/shim.h."""
-
-    FOLLOW = 0
-    KEEP_LINK = 1
-    READ = 2  # the file, or the names in the directory
-    MODULES = 4  # of those names, only the ones that Python can import. The proxy adds this
-
-
 @dataclass(frozen=True)
 class Found:
     """Where a path leads. If no file is there, the call that uses `real` fails as it should."""
@@ -86,10 +68,21 @@ class Found:
     real: str  # on this node
 
 
-def _is_equal(one: Path, other: str) -> bool:
-    with contextlib.suppress(FileNotFoundError, PermissionError):
-        return filecmp.cmp(one, other, shallow=False)
-    return False
+@dataclass(frozen=True)
+class LeftToSite:
+    """Paths at which the site's files are never judged."""
+
+    writable: list[str]  # by TOWLINE_WRITABLE. A program there is the job's, unless it is in `software` too
+    software: list[str]  # by --site-software
+    towlines: list[str]
+
+
+def _is_below(path: str, directories: Iterable[str]) -> bool:
+    return any(is_within(path, directory) for directory in directories)
+
+
+def _with_real_paths(paths: Sequence[str]) -> list[str]:
+    return list(dict.fromkeys((*paths, *map(os.path.realpath, paths))))
 
 
 class View:
@@ -101,15 +94,17 @@ class View:
         left_behind: LeftBehind,
         *,
         roots: Mapping[str, Path],
-        sites_own: list[str],
+        left_to_site: LeftToSite,
         input_path: str,
         stable: Callable[[str], str],
     ) -> None:
-        """`sites_own` are paths that are never judged. `stable` gives the name of a real path on every node."""
+        """`stable` gives the name of a real path on every node."""
         self._files, self._job, self.left_behind = files, job, left_behind
-        self._sites_own, self._input_path, self.stable = sites_own, input_path, stable
-        self._real_sites_own = list(map(os.path.realpath, sites_own))
-        self._verdicts: dict[tuple[str, int, int], bool] = {}  # of `is_own`, by path, size and time of change
+        self._input_path, self.stable = input_path, stable
+        self._sites_own = [*left_to_site.writable, *left_to_site.software, *left_to_site.towlines]
+        self._real_sites_own = list(map(os.path.realpath, self._sites_own))
+        self._writable, self._sites_software = map(_with_real_paths, (left_to_site.writable, left_to_site.software))
+        self.on_look: Callable[[Found, list[str], Use], Awaitable[None]] | None = None  # set for a job with a key
         self._links, self._whole = software.links, set(software.whole)
         self._withheld, self._listable = set(software.left_behind), set(software.listable)
         self.has_own_system, self._iconv_modules = bool(software.loaders), software.iconv_modules
@@ -143,37 +138,17 @@ class View:
         """Whether the job can make the path lead elsewhere."""
         return found.where == "job" or any(self._job.own_link(os.fsencode(link)) for link in links)
 
-    async def is_own(self, found: Found) -> bool:
-        """Whether the job has brought or made the program."""
+    def is_own(self, found: Found) -> bool:
+        """Whether the program is the job's. That follows from its place, and never from who may have put it there."""
         if found.where != "site" or self._job.has_made(os.fsencode(found.real)):
             return True
-        if not self.may_write(found):
-            return False
-        try:
-            status = os.stat(real := os.path.realpath(found.real))
-        except OSError:  # the kernel's exec will say why
-            return False
-        if (verdict := self._verdicts.get(key := (real, status.st_size, status.st_ctime_ns))) is None:
-            verdict = await self._job.has_written(os.fsencode(real)) or await self._is_own_copy(real, status.st_size)
-            self._verdicts[key] = verdict
-            if len(self._verdicts) > _MOST_VERDICTS:
-                self._verdicts.clear()
-        return verdict
+        paths = (found.shown, os.path.realpath(found.real))
+        is_sites = any(_is_below(path, self._sites_software) for path in paths)
+        return _is_below(paths[1], self._writable) and not is_sites
 
     def may_write(self, found: Found) -> bool:
         """Whether the job may put another file in the place of a site's, also by way of the site's links."""
-        real = os.path.realpath(found.real)
-        return self.is_left_to_site(found.shown) or any(is_within(real, each) for each in self._real_sites_own)
-
-    async def _is_own_copy(self, program: str, size_bytes: int) -> bool:
-        originals = self._job.programs_of_size(size_bytes)
-        for path in originals:
-            await self._job.materialize(path)
-        for name, entry in self._files.entries.items():
-            if isinstance(entry, File) and entry.size_bytes == size_bytes and entry.mode & stat.S_IXUSR:
-                await self._files.bring(name)
-                originals.append(self._files.path / name)
-        return await asyncio.to_thread(any, (_is_equal(path, program) for path in originals))
+        return self.is_left_to_site(found.shown) or _is_below(os.path.realpath(found.real), self._real_sites_own)
 
     def peek(self, path: str, use: Use = Use.FOLLOW, *, own: bool = True) -> tuple[Found, list[str]]:
         """Resolves a path without fetching or judging it, and returns the links on the way.
@@ -213,6 +188,9 @@ class View:
                     return place, text
         return place, None
 
+    def link_text(self, path: str) -> str | None:
+        return self._link_at(path, own=True)
+
     def _link_at(self, path: str, own: bool) -> str | None:
         if not self._is_visible(path, own):
             return self.left_behind.shared_link(path)
@@ -226,7 +204,7 @@ class View:
         return own or not SYSTEM_PATH.match(path) or bool(_FOR_ALL_PROGRAMS.match(path))
 
     def is_left_to_site(self, path: str) -> bool:
-        return any(is_within(path, directory) for directory in self._sites_own)
+        return _is_below(path, self._sites_own)
 
     def _is_brought(self, path: str, own: bool) -> bool:
         if not self._is_visible(path, own):
@@ -240,6 +218,9 @@ class View:
 
     def is_withheld(self, path: str) -> bool:
         return path in self._withheld
+
+    def went_in_part(self, directory: str) -> bool:
+        return directory in self._listable and not self._is_whole(directory)
 
     def _is_whole(self, path: str) -> bool:
         while path and path not in self._withheld:
@@ -277,6 +258,8 @@ class View:
     async def find(self, path: str, use: Use = Use.FOLLOW, *, own: bool = True) -> Found:
         """Fetches what the bundle has there. Raises NotBrought, or OSError with an error for the caller's call."""
         found, links = self.peek(path, use, own=own)
+        if self.on_look:
+            await self.on_look(found, links, use)
         if found.where == "bundle" and Use.READ in use and Use.MODULES not in use and self._lacks_names(found.shown):
             sites = found.shown if os.path.isdir(found.shown) else None
             if kinds := self.left_behind.check_listing(found.shown, sites):
@@ -294,7 +277,7 @@ class View:
 
     def _lacks_names(self, path: str) -> bool:
         """Whether it is a directory that was brought in part, and so lacks some of the submitter's names."""
-        if path not in self._listable or not self.left_behind.is_exact or self._is_whole(path):
+        if not self.went_in_part(path) or not self.left_behind.is_exact:
             return False
         children = (*self._files.children(COPIES + path), *self._links_in(path), *self._way_to_inputs(path))
         return not self.left_behind.had_only(path, [*map(os.path.basename, children), *NEVER_LISTED])
@@ -312,6 +295,11 @@ class View:
         if is_left and (os.path.lexists(path) or not self.exists(self.peek(path, use, own=own)[0])):
             return Found("site", path, path)
         return await self.find(path, use, own=own)
+
+    async def note_read(self, path: str, *, own: bool) -> None:
+        """For a file that the kernel or the loader reads or looks for, unseen."""
+        if self.on_look:
+            await self.on_look(*self.peek(path, own=own), Use.READ)
 
     async def bring(self, path: str, links: list[str], *, with_children: bool = False) -> None:
         files = self._files
