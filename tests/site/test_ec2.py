@@ -18,6 +18,7 @@ import time
 import boto3
 import msgspec
 import pytest
+from botocore.exceptions import ClientError
 from botocore.parsers import ResponseParserError
 from botocore.stub import Stubber
 from moto.ec2.exceptions import EC2ClientError
@@ -32,8 +33,9 @@ from towline.embedded import describe_local
 from towline.host.sightings import Sightings
 from towline.protocol.deployment import AgentConfig, Deployment, StoreConfig, Timing
 from towline.protocol.providers import Ec2Config, PilotRequest, SlurmConfig
-from towline.site.providers import handover, open_provider
+from towline.site.providers import ec2, handover, open_provider
 from towline.site.providers.base import QueueError, QueueRefusal
+from towline.store.server.s3 import S3Blobs
 
 
 class Metadata(http.server.BaseHTTPRequestHandler):
@@ -286,3 +288,58 @@ def test_a_pool_that_grants_part_of_a_gang_is_used_with_another_site(cloud, star
         assert client.status(id).incarnations[-1].sites == {"pool": 2, "cluster": 2}
         assert b"".join(client.logs(id)) == expected
     wait_until(lambda: not cloud.running())
+
+
+@pytest.mark.parametrize(
+    "fault", ["ends at once", "InsufficientVolumeCapacity", "InternalError", "InvalidSubnetID.NotFound"]
+)
+async def test_a_zone_that_fails_is_left_for_a_while(cloud, describe, monkeypatch, fault):
+    other = cloud.ec2.create_subnet(
+        VpcId=cloud.ec2.describe_subnets(SubnetIds=[cloud.subnet])["Subnets"][0]["VpcId"], CidrBlock="127.77.1.0/24"
+    )["Subnet"]["SubnetId"]
+    provider, asked = open_provider(describe(cloud.config(subnets=[cloud.subnet, other])), "here"), []
+
+    def answer(params, **_):
+        asked.append(params["SubnetId"])
+        if params["SubnetId"] == cloud.subnet and fault != "ends at once":
+            status = 400 if fault.startswith("Invalid") else 500
+            raise ClientError(
+                {"Error": {"Code": fault}, "ResponseMetadata": {"HTTPStatusCode": status}}, "RunInstances"
+            )
+
+    async def first_choice(id):
+        asked.clear()
+        with contextlib.suppress(QueueError):
+            await provider.submit(PilotRequest(id=id, nodes=1))
+        return asked[0]
+
+    provider._client.meta.events.register("before-parameter-build.ec2.RunInstances", answer)
+    assert await first_choice("p1") == cloud.subnet
+    if fault == "ends at once":
+        cloud.ec2.terminate_instances(InstanceIds=[instance["InstanceId"] for instance in cloud.running()])
+        assert [listed.state for listed in await provider.poll()] == ["ended"]
+    assert [await first_choice("p2"), await first_choice("p3")] == [other, other]
+    monkeypatch.setattr(ec2, "_FAILURE_LASTS_S", 0.0)
+    assert await first_choice("p4") == cloud.subnet
+
+
+async def test_renewed_keys_are_used_by_the_provider_and_the_store(cloud, describe, tmp_path, monkeypatch):
+    def renew(name):
+        (tmp_path / "keys").write_text(f"[default]\naws_access_key_id = {name}\naws_secret_access_key = made-up\n")
+
+    def signer(client):
+        return client._request_signer._credentials.access_key
+
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(tmp_path / "keys"))
+    renew("monday")
+    provider = open_provider(describe(cloud.config()), "here")
+    blobs = S3Blobs("s3://pool/towline", cloud.endpoint_url, "store-a-0")
+    assert (signer(provider._client), signer(blobs._s3)) == ("monday", "monday")
+    (tmp_path / "keys").write_text("[defa")
+    with pytest.raises(QueueError):
+        await provider.poll()
+    renew("tuesday")
+    assert await provider.poll() == []
+    assert (signer(provider._client), signer(blobs._s3)) == ("tuesday", "tuesday")

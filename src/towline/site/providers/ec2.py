@@ -10,18 +10,19 @@ import functools
 import hashlib
 import io
 import itertools
+import math
 import shlex
 import tarfile
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
-import boto3
 import botocore.config
 import msgspec
 from botocore.exceptions import ClientError
 from msgspec.structs import replace
 
+from towline.host.aws import RenewedClient
 from towline.host.clock import now_s
 from towline.host.sightings import Sightings
 from towline.net import sockets
@@ -37,6 +38,9 @@ _TAG = "towline-pilot"
 _LIVE_STATES = ["pending", "running", "stopping", "stopped"]
 _TRY_ANOTHER = {"InsufficientInstanceCapacity", "InsufficientCapacity", "SpotMaxPriceTooLow", "Unsupported"}
 _TRY_ANOTHER |= {"InsufficientFreeAddressesInSubnet", "MaxSpotInstanceCountExceeded", "UnfulfillableCapacity"}
+_TRY_ANOTHER |= {"InsufficientVolumeCapacity"}
+_FAILURE_LASTS_S = 900.0
+_Place = tuple[str, str]  # an instance type and a subnet
 T = TypeVar("T")
 
 # Calls to a silent API must not take the threads that the agent needs to save its state, for which launches wait.
@@ -54,7 +58,21 @@ class Ec2Provider:
             read_timeout=config.timeout_s / 2,
             retries={"mode": "standard", "max_attempts": 2},
         )
-        self._client = boto3.Session().client("ec2", config.region, endpoint_url=config.endpoint_url, config=limits)
+        self._renewed = RenewedClient(
+            lambda session: session.client("ec2", config.region, endpoint_url=config.endpoint_url, config=limits)
+        )
+        self._failed_at_s: dict[_Place, float] = {}
+        self._unproven: dict[str, _Place] = {}  # by name: workers that were launched, and have not yet come up
+
+    @property
+    def _client(self) -> Any:
+        return self._renewed.current()
+
+    def _places(self) -> list[_Place]:
+        """In the configured order, but those that have lately failed come last, the newest failure at the very end."""
+        recent = {place: at_s for place, at_s in self._failed_at_s.copy().items() if at_s > now_s() - _FAILURE_LASTS_S}
+        places = itertools.product(self._config.instance_types, self._config.subnets or [""])
+        return sorted(places, key=lambda place: recent.get(place, -math.inf))
 
     async def submit(self, request: PilotRequest) -> None:
         if request.nodes != 1:
@@ -63,16 +81,18 @@ class Ec2Provider:
 
     def _launch(self, request: PilotRequest) -> None:
         self._sightings.forget_old()
-        config, name, shortages = self._config, self._site.queue_name(request.id), []
-        for kind, subnet in itertools.product(config.instance_types, config.subnets or [""]):
+        name, shortages = self._site.queue_name(request.id), []
+        for kind, subnet in self._places():
             token = hashlib.sha256(f"{name} {kind} {subnet}".encode()).hexdigest()  # makes a repeat harmless
             try:
                 place = {"SubnetId": subnet} if subnet else {}
                 self._client.run_instances(
                     **self._launch_options(request), **place, InstanceType=kind, ClientToken=token
                 )
+                self._unproven[name] = kind, subnet
                 return
             except ClientError as error:
+                self._failed_at_s[kind, subnet] = now_s()
                 if error.response["Error"]["Code"] in _TRY_ANOTHER:
                     shortages.append(f"{kind}: {error.response['Error']['Code']}")
                 elif error.response["ResponseMetadata"]["HTTPStatusCode"] < 500:
@@ -162,6 +182,8 @@ HOME=$PWD "${{become[@]}}" {shlex.join(watcher)}{listen} -- {proxy}
             if state not in ("pending", "running"):
                 listed.state, listed.detail = "ended", f"EC2 says {state}: {reason.get('Message', 'no reason given')}"
                 listed.end = "preempted" if reason.get("Code", "").startswith("Server.SpotInstance") else None
+                if place := self._unproven.pop(name, None):
+                    self._failed_at_s[place] = now_s()
             elif address := instance.get("PrivateIpAddress"):
                 begun = self._handovers.pop(instance["InstanceId"], None)
                 handovers[instance["InstanceId"]] = begun or asyncio.create_task(self._hand_over(name, address))
@@ -189,7 +211,9 @@ HOME=$PWD "${{become[@]}}" {shlex.join(watcher)}{listen} -- {proxy}
                     sock = await sockets.connect(address, self._site.home.path)
                 with sock:
                     token = handover.token_for(self._credential, name)
-                    return await asyncio.to_thread(handover.give, sock, self._credential, token)
+                    await asyncio.to_thread(handover.give, sock, self._credential, token)
+                self._unproven.pop(name, None)
+                return
             await asyncio.sleep(_HANDOVER_RETRY_S)
 
     async def cancel(self, pilot: PilotId) -> None:
@@ -199,6 +223,7 @@ HOME=$PWD "${{become[@]}}" {shlex.join(watcher)}{listen} -- {proxy}
                 self._client.terminate_instances(InstanceIds=ids)
             self._sightings.note_end(pilot)
 
+        self._unproven.pop(self._site.queue_name(pilot), None)
         await _in_thread(terminate)
 
     def _instances(self, name: str, *filters: dict[str, Any]) -> list[dict[str, Any]]:

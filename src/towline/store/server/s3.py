@@ -11,12 +11,13 @@ import errno
 import hashlib
 import itertools
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any
 from urllib.parse import urlsplit
 
-import boto3
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
+from towline.host.aws import RenewedClient
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.store import BULK_BYTES
 from towline.store.api import MAX_CHUNK_BYTES, Data, digest_of
@@ -93,7 +94,11 @@ class S3Blobs:
             response_checksum_validation="when_required",
         )
         with _as_os_error():
-            self._s3 = boto3.client("s3", endpoint_url=endpoint, config=config)
+            self._renewed = RenewedClient(lambda session: session.client("s3", endpoint_url=endpoint, config=config))
+
+    @property
+    def _s3(self) -> Any:
+        return self._renewed.current()
 
     @property
     def pack_files(self) -> PackFiles:
