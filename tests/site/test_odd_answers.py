@@ -148,6 +148,14 @@ class Slurm:
         ("PartitionNodeLimit", "narrow", ("refused", 1)),
         ("InvalidAccount", "short,long", ("refused", None)),
         ("QOSMinCpuNotSatisfied", "long", ("refused", None)),
+        ("QOSMaxCpuMinutesPerJobLimit", "long", ("TimeLimit=60", None)),
+        ("AssocMaxNodeMinutesPerJob", "long", ("TimeLimit=60", None)),
+        ("AssocGrpCPUMinutesLimit", "long", ("TimeLimit=60", None)),
+        ("AssocGrpBillingMinutes", "long", ("TimeLimit=60", None)),
+        ("QOSGrpCPURunMinutesLimit", "long", ("TimeLimit=60", None)),
+        ("QOSGrpWallLimit", "long", ("TimeLimit=60", None)),
+        ("Reservation", "long", ("TimeMin=60", None)),
+        ("AssocGrpCpuLimit", "long", ("waits", None)),
     ],
 )
 async def test_a_slurm_pilot_is_changed_or_ended_only_if_no_partition_will_take_it(

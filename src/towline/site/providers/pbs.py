@@ -18,11 +18,13 @@ from towline.protocol.base import PilotId
 from towline.protocol.providers import Listed, PbsConfig, PilotRequest
 from towline.site.providers import shell
 from towline.site.providers.base import QueueError, QueueRefusal, Site
+from towline.site.providers.wall_times import SHRUNK_WALL_S, WallTimes
 
 _JOBS_PER_QSTAT = 500
 _JOB_HAS_GONE = ("Unknown Job Id", "Job has finished")
 _JOB_NUMBER = re.compile(r"(?<!\S)\d+")  # commands differ in how much of the server's name they add
 _HOPELESS = ("Can Never Run", "job held, too many failed attempts")
+_MEETS_A_BOUNDARY = re.compile(r"dedicated time boundary|would cross into|will cross into", re.I)
 
 
 class _Resources(msgspec.Struct):
@@ -55,6 +57,9 @@ class PbsProvider:
         self._at_server = "".join(queue.partition("@")[1:])
         self._submitted: dict[PilotId, int] = {}  # each pilot's node count, until the pilot has ended
         self._foreign: set[str] = set()  # the account's other jobs, which need not be asked about again
+        self._wall_times = WallTimes()
+        self._to_shrink: dict[str, str] = {}  # by job: the wall time that it has asked for
+        self._shrunk: set[str] = set()
 
     async def submit(self, request: PilotRequest) -> None:
         # pbsdsh gives each task a fresh environment, so every node runs the set-up lines itself.
@@ -62,8 +67,12 @@ class PbsProvider:
         task = f'setsid pbsdsh -n "$n" -- {shlex.quote(str(script))} "$n"'
         start = f"for ((n = 0; n < {request.nodes}; n++)); do {task} & done"
         batch = self._files.write_script(request.id, shell.batch_script(self._site, start), shell.BATCH_SCRIPT)
+
+        async def send(sized: PilotRequest) -> None:
+            (await shell.run(["qsub", *self._options(sized), "--", str(batch)], self._env)).check_submission()
+
         try:
-            (await shell.run(["qsub", *self._options(request), "--", str(batch)], self._env)).check_submission()
+            await self._wall_times.submit(request, send)
         except QueueRefusal:
             self._files.remove_script(request.id)
             raise
@@ -101,7 +110,17 @@ class PbsProvider:
             elif id in have_ended:
                 del self._submitted[id]
                 listing.append(Listed(id=id, state="ended", nodes=nodes, detail=self._files.last_words(id)))
+        self._shrunk &= set(own)
+        while self._to_shrink:
+            await self._let_shrink(*self._to_shrink.popitem())
         return listing
+
+    async def _let_shrink(self, job: str, wall_time: str) -> None:
+        """Lets PBS fit the pilot in before a dedicated time. Where the centre allows no such edit, the pilot waits."""
+        if job not in self._shrunk and (shell.parse_clock_s(wall_time) or 0) > SHRUNK_WALL_S:
+            self._shrunk.add(job)
+            span = f"min_walltime={SHRUNK_WALL_S},max_walltime={wall_time}"
+            await shell.run(["qalter", "-l", span, *self._addressed([job])], self._env)
 
     async def _select(self, *options: str) -> list[str]:
         where = ["-q", self._at_server] if self._at_server else []
@@ -151,6 +170,8 @@ class PbsProvider:
                 listed.state, listed.end, listed.detail = "ended", "refused", f"PBS says: {str(job.comment)[:200]}"
             else:
                 listed.detail = str(job.comment)[:200]
+                if _MEETS_A_BOUNDARY.search(listed.detail):
+                    self._to_shrink[job_id] = job.asked.walltime
             listing.append(listed)
         return listing
 

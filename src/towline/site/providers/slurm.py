@@ -19,6 +19,7 @@ from towline.protocol.site import LimitsCheck
 from towline.site.providers import shell
 from towline.site.providers.base import QueueError, Site
 from towline.site.providers.slurm_limits import Limits, compare, read_limits
+from towline.site.providers.wall_times import SHORTEST_WALL_S, SHRUNK_WALL_S, WallTimes
 
 _RUNNING = {"RUNNING", "COMPLETING", "RESIZING", "SIGNALING", "STAGE_OUT"}
 # A suspended job holds no processor, perhaps for hours, so its ranks are better off elsewhere.
@@ -32,19 +33,22 @@ _ENDED: dict[str, Literal["expired", "preempted", "lost"]] = {
 }
 _FORMAT = "%j|%T|%D|%L|%r"
 _HOPELESS = re.compile(
-    r"Partition(Config|TimeLimit|NodeLimit)|(QOS|Assoc)M\w*Per(Job|JobLimit|Node)|.*Reserved for maintenance.*"
+    r"Partition(Config|TimeLimit|NodeLimit)|(QOS|Assoc)M\w*Per(Job|JobLimit|Node)"
     r"|BadConstraints|Invalid(Account|QOS)|(Account|QOS)NotAllowed|QOSMin\w+"
     r"|Reservation(Invalid|Deleted| .* was deleted)"
 )
+_MEETS_A_RESERVATION = re.compile(r".*Reserved for maintenance.*|Reservation")
+_BEYOND_THE_ALLOCATION = re.compile(
+    r"(QOS|Assoc)Grp(\w*Minutes|Wall)(Limit)?"
+)  # what is left of it, or may run at once
 _OF_ONE_PARTITION = re.compile(r"Partition\w+|BadConstraints|(Account|QOS)NotAllowed")
 _USER_LIMIT = re.compile(r"QOSMax\w+PerUser(Limit)?")
 _STALE_REASON_S = 90.0  # a reason may outlast its cause until Slurm's next full pass
-_LIMIT_LASTS_S = 86400.0
+_ALLOCATION_LASTS_S = 3600.0  # other jobs end, and allocations are renewed
 # `--mem=0` grants all that Slurm counts on a node. Where it counts none, that is 1 MB.
 _LEAST_NODE_MEMORY = r"""$(scontrol --all -o show node "$SLURM_JOB_NODELIST" | tr ' ' '\n' | awk -F= '
 $1 == "RealMemory" { mb[++n] = $2 }  $1 == "MemSpecLimit" { mb[n] -= $2 }
 END { for (i in mb) if (!least || mb[i] < least) least = mb[i]; print (least > 1 ? least : 0) }')"""
-_SHORTEST_WALL_S = 600
 _NEW_REASON_WITHIN_S = 150.0  # Slurm looks at a pending job again every minute or two
 # A user's own defaults for these commands could hide pilots, submit a pilot as an array, or wait for ever.
 _PERSONAL = ("SQUEUE_", "SCANCEL_", "SINFO_", "SCONTROL_", "SRUN_", "SBATCH_WAIT", "SBATCH_ARRAY", "SBATCH_CLUSTERS")
@@ -79,7 +83,7 @@ class SlurmProvider:
     def __init__(self, site: Site, config: SlurmConfig) -> None:
         self._site, self._config, self._files = site, config, shell.PilotFiles(site)
         self._env = environment(config)
-        self._wall_limit_s, self._wall_limit_until_s = math.inf, 0.0
+        self._wall_times = WallTimes()
         self._over_limit_since_s: dict[PilotId, float] = {}
         self._shortened_at_s: dict[PilotId, float] = {}
 
@@ -93,6 +97,9 @@ class SlurmProvider:
 
     async def submit(self, request: PilotRequest) -> None:
         self._files.prepare()
+        await self._wall_times.submit(request, self._send)
+
+    async def _send(self, request: PilotRequest) -> None:
         (await shell.run(["sbatch", *self._options(request)], self._env, self._script(request))).check_submission()
 
     def _options(self, request: PilotRequest) -> list[str]:
@@ -104,7 +111,7 @@ class SlurmProvider:
             "cpus-per-task": site.slots_per_node,
             "threads-per-core": 1,  # or Slurm counts hardware threads, and gives half the cores
             "mem": memory_bytes and f"{memory_bytes >> 20}M",
-            "time": request.wall_s and math.ceil(min(request.wall_s, self._longest_s) / 60),
+            "time": request.wall_s and math.ceil(request.wall_s / 60),
             "signal": site.notice_s
             and config.notice_signal == "USR1"
             and "USR1@1",  # sent on preemption too, where the site has that enabled
@@ -144,7 +151,8 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
         for listed in listing:
             # With none of the user's jobs running, the pilot is over that limit by itself.
             is_over_limit = now_s() - self._over_limit_since_s.get(listed.id, math.inf) > _STALE_REASON_S
-            is_stuck = listed.state == "queued" and (is_over_limit or _HOPELESS.fullmatch(listed.detail))
+            causes = (_HOPELESS, _MEETS_A_RESERVATION, _BEYOND_THE_ALLOCATION)
+            is_stuck = listed.state == "queued" and (is_over_limit or any(c.fullmatch(listed.detail) for c in causes))
             if listed.detail.endswith(("FAILED", "COMPLETED")):
                 listed.detail += f"; {self._files.last_words(listed.id)}"
             elif is_stuck and listed.id not in self._shortened_at_s:
@@ -157,14 +165,6 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
             id: at_s for id, at_s in self._shortened_at_s.items() if at_s > now_s() - _NEW_REASON_WITHIN_S
         }
         return listing
-
-    @property
-    def _longest_s(self) -> float:
-        """The longest wall time that Slurm has lately been seen to allow."""
-        return self._wall_limit_s if now_s() < self._wall_limit_until_s else math.inf
-
-    def _note_longest(self, wall_s: float) -> None:
-        self._wall_limit_s, self._wall_limit_until_s = min(self._longest_s, wall_s), now_s() + _LIMIT_LASTS_S
 
     async def _mend(self, listed: Listed) -> None:
         """Shortens the pilot if that is what it needs, and marks it as refused if no partition will ever take it."""
@@ -182,20 +182,30 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
         )
         if has_choice and is_local and asked_s <= max(walls_s, default=-1):
             return
+        walls, can_be_halved = self._wall_times, asked_s >= 2 * SHORTEST_WALL_S
+        may_pass = _MEETS_A_RESERVATION.fullmatch(reason) or "RunMinutes" in reason
         if is_partitions:
-            self._note_longest(max(walls_s or [each.wall_s or math.inf for each in partitions]))
+            walls.note_longest(max(walls_s or [each.wall_s or math.inf for each in partitions]))
             listed.most_nodes = None if walls_s else max(each.nodes_per_job for each in partitions)
-        elif "MaxWallDuration" in reason and asked_s >= 2 * _SHORTEST_WALL_S:
-            self._note_longest(asked_s / 2)
+        elif _BEYOND_THE_ALLOCATION.fullmatch(reason):
+            if can_be_halved:
+                walls.note_longest(asked_s / 2, _ALLOCATION_LASTS_S)
+        elif ("MaxWallDuration" in reason or "MinutesPerJob" in reason) and can_be_halved:
+            walls.note_longest(asked_s / 2)
         elif ("PerJob" in reason or "PerUser" in reason) and listed.nodes > 1:
             listed.most_nodes = listed.nodes // 2
-        if "maintenance" in reason:  # a maintenance passes, so it sets no lasting limit
-            change = f"TimeMin={math.ceil(min(asked_s, 6 * _SHORTEST_WALL_S) / 60)}"
-        elif asked_s > self._longest_s and not listed.most_nodes:
-            change = f"TimeLimit={max(1, int(self._longest_s // 60))}"
+            if "MinutesPerJob" in reason:  # a narrower pilot may be longer
+                walls.forget()
+        if _MEETS_A_RESERVATION.fullmatch(reason):  # it passes, so it sets no lasting limit
+            change = f"TimeMin={math.ceil(min(asked_s, SHRUNK_WALL_S) / 60)}"
+        elif asked_s > walls.longest_s and not listed.most_nodes:
+            change = f"TimeLimit={max(1, int(walls.longest_s // 60))}"
         # Some centres allow no edits. The pilot is then refused, and the next request is shorter.
-        is_mended = change and not (await shell.run(["scontrol", "update", f"JobId={job}", change], self._env)).status
-        if not is_mended and "maintenance" not in reason:
+        if change and not (await shell.run(["scontrol", "update", f"JobId={job}", change], self._env)).status:
+            is_halved = change.startswith("TimeLimit") and not is_partitions
+            if is_halved and (await shell.run([*own, "--format=%r"], self._env)).check().strip() != reason:
+                del self._shortened_at_s[listed.id]  # Slurm has dropped the old reason, so the next one is news
+        elif not may_pass:
             listed.state, listed.end = "ended", "refused"
             narrower = f" (it may have {listed.most_nodes} nodes)" if listed.most_nodes else ""
             listed.detail = f"Slurm can never start it: {reason}{narrower}"
