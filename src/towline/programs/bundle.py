@@ -16,6 +16,7 @@ from towline.programs.elf import OPEN_MPI, OPEN_MPI_LIBRARY, Binary, find_librar
 from towline.programs.environment import Shell
 from towline.programs.installation import NO_BINARY, Installations
 from towline.programs.machine import Machine
+from towline.programs.mounts import read_mounts
 from towline.programs.mpi import Evidence, MpiChoice, open_mpi_parts
 from towline.programs.named_files import describe
 from towline.programs.neighbours import neighbours
@@ -372,8 +373,7 @@ def notes_for(contents: Collection[Contents], inputs: Collection[Path], machine:
 
 def _mount_points() -> bytes:
     """Without those that come and go, which would make each bundle a new one."""
-    rows = (line.split() for line in Path("/proc/self/mountinfo").read_bytes().splitlines())
-    devices = {row[4].replace(b"\\040", b" "): row[2] for row in rows if not row[4].startswith(_PASSING_MOUNTS)}
+    devices = {each.path: each.device for each in read_mounts() if not each.path.startswith(_PASSING_MOUNTS)}
     numbers: dict[bytes, int] = {}
     return msgspec.msgpack.encode(
         {path: numbers.setdefault(device, len(numbers) % 1024) for path, device in sorted(devices.items())}

@@ -18,6 +18,7 @@ import msgspec
 from towline.host.clock import now_s
 from towline.host.elf import SYSTEM_LIBRARY_DIRS, system_libraries
 from towline.programs import glibc
+from towline.programs.mounts import MountProbes
 from towline.protocol.software import (
     MACHINES_PATH,
     SECRET_PATH,
@@ -64,11 +65,14 @@ class _Surveyor:
         self.names = 0
         self.disks: dict[int, int] = {}  # by device
         self._subdirectories: dict[str, list[str]] = {}
+        self.mounts = MountProbes()
 
     def visit(self, directory: str) -> list[str]:
         """Lists the directory, unless that has been done. Returns its subdirectories."""
         if directory not in self._subdirectories:
             self._subdirectories[directory] = []
+            if not self.mounts.can_list(directory):
+                return []
             try:
                 with os.scandir(directory) as scan:
                     entries = sorted(itertools.islice(scan, MOST_NAMES_IN_ONE + 1), key=lambda entry: entry.name)
@@ -77,7 +81,8 @@ class _Surveyor:
             if len(entries) <= MOST_NAMES_IN_ONE:
                 folders = [entry for entry in entries if entry.is_dir(follow_symlinks=False)]
                 others = [entry for entry in entries if not entry.is_dir(follow_symlinks=False)]
-                listing = Listing(_hashes(folders), _identities(folders), _hashes(others), b"".join(_links(others)))
+                identities = _identities(folders, self.mounts)
+                listing = Listing(_hashes(folders), identities, _hashes(others), b"".join(_links(others)))
                 if directory in self._searched or _LISTED_BY_HABIT.fullmatch(directory):
                     listing.kinds = {os.fsencode(entry.name): kind_of(entry) for entry in entries}
                 known = (e for e, n in zip(folders, listing.identities, strict=True) if n != UNKNOWN_IDENTITY)
@@ -137,11 +142,15 @@ def _links(entries: Iterable[os.DirEntry[str]]) -> Iterator[bytes]:
             yield link_hash(entry.path)
 
 
-def _identities(folders: Sequence[os.DirEntry[str]]) -> list[int]:
+def _identities(folders: Sequence[os.DirEntry[str]], mounts: MountProbes) -> list[int]:
     """Each identity takes a trip to a file server, so none is recorded for a large directory such as /home."""
     with contextlib.suppress(OSError):
         if len(folders) <= _MOST_IDENTITIES:
-            return [identity_of(entry.stat(follow_symlinks=False)) for entry in folders]
+            silent = mounts.silent_among(entry.path for entry in folders)
+            return [
+                UNKNOWN_IDENTITY if entry.path in silent else identity_of(entry.stat(follow_symlinks=False))
+                for entry in folders
+            ]
     return [UNKNOWN_IDENTITY] * len(folders)
 
 
@@ -163,10 +172,8 @@ def survey(
     surveyor, known = _Surveyor(), {*whole, *map(str, inputs)}
     home = os.path.realpath(os.path.expanduser("~"))
     parents = sorted({str(path.parent) for path in inputs})
-    for path in {
-        Path(os.path.realpath(each))
-        for each in (home, *parents, *searched, *_SYSTEM, *library_dirs, "/dev/shm", "/tmp", _BUILDERS_HOMES)
-    }:
+    usual = filter(surveyor.mounts.can_list, (*_SYSTEM, "/dev/shm", "/tmp", _BUILDERS_HOMES))
+    for path in {Path(os.path.realpath(each)) for each in (home, *parents, *searched, *library_dirs, *usual)}:
         for directory in itertools.takewhile(lambda each: each not in known, map(str, (*reversed(path.parents), path))):
             surveyor.visit(directory)
     wanted = (tree for tree in (*_HEADERS, *sorted(trees)) if tree not in known)
