@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.simulation.rank_processes import RankProcesses
 from tests.support.scene import Scene
 from towline.coordinator import replica
 from towline.coordinator.leader import Leader
@@ -10,8 +9,7 @@ from towline.protocol import api
 from towline.protocol.base import Refusal
 
 
-def test_a_signal_that_comes_again_after_a_later_one_and_a_failover_is_sent_once(monkeypatch):
-    monkeypatch.setattr(RankProcesses, "signal_ranks", lambda *_: True, raising=False)
+def test_a_signal_that_comes_again_after_a_later_one_and_a_failover_is_sent_once():
     scene = Scene(replicas=3)
     job = scene.submit(steps=1000)
     scene.until_checkpoints(job, 1)
@@ -37,11 +35,10 @@ def test_an_unconfirmed_rerun_gives_advice_that_can_be_followed(monkeypatch):
     assert "--key" not in str(refused.value)
 
 
-def test_a_signal_that_comes_again_is_answered_as_it_was_the_first_time(monkeypatch):
-    monkeypatch.setattr(RankProcesses, "signal_ranks", lambda *_: True, raising=False)
+def test_a_signal_that_comes_again_is_answered_as_it_was_the_first_time():
     scene = Scene(replicas=3)
     ended, running = scene.submit(steps=30), scene.submit(steps=1000)
-    scene.until(lambda: all(scene.status(job).state == "running" for job in (ended, running)), step_s=0.5)
+    scene.until(lambda: len(scene.gangs) == 2 and all(gang.steps > 3 for gang in scene.gangs), step_s=0.5)
     assert scene.ask(api.SendSignal(key="first", ids=[ended], number=10)) == [ended]
     scene.until(lambda: scene.record(ended).outcome)
     second = api.SendSignal(key="second", ids=[ended, running], number=10)

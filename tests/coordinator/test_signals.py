@@ -4,6 +4,7 @@ import signal
 
 import pytest
 
+from tests.simulation import events
 from tests.simulation.rank_processes import RankProcesses
 from tests.support.scene import Scene
 from towline.protocol import api
@@ -12,20 +13,20 @@ from towline.protocol.base import Refusal
 
 @pytest.fixture
 def scene(monkeypatch):
-    """Notes the epoch and the step of each delivery. The ranks have a handler from step 5 on."""
-    scene = Scene("ab", compute="b")
+    """Notes the epoch and the step of each delivery."""
+    scene, deliver = Scene("ab", compute="b"), RankProcesses.signal_ranks
     scene.got = []
 
     def note(processes, number):
         scene.got.append((scene.gangs[-1].launch.incarnation.epoch, scene.gangs[-1].steps))
-        return True
+        return deliver(processes, number)
 
-    monkeypatch.setattr(RankProcesses, "signal_ranks", note, raising=False)
-    monkeypatch.setattr(RankProcesses, "are_ready_for", lambda *_: scene.gangs[-1].steps >= 5, raising=False)
+    monkeypatch.setattr(RankProcesses, "signal_ranks", note)
     return scene
 
 
 def send(scene, job):
+    scene.events.signals_sent[job] += 1
     return scene.ask(api.SendSignal(key=f"at {scene.kernel.now_s}", ids=[job], number=signal.SIGUSR1))
 
 
@@ -66,14 +67,24 @@ def test_a_signal_waits_while_no_checkpoint_can_count_and_the_ranks_run_on(scene
     assert len(scene.got) == 1
 
 
-def test_a_signal_whose_cut_is_lost_waits_for_a_handler(scene):
+def test_a_signal_whose_cut_is_lost_waits_until_the_ranks_have_caught_up(scene):
     job = start(scene, 30)
     send(scene, job)
     scene.kill_pilots()
-    scene.until(lambda: "waits until the ranks have a handler" in (scene.status(job).reason or ""), step_s=0.2)
+    scene.until(lambda: "waits while the ranks repeat the work" in (scene.status(job).reason or ""), step_s=0.2)
     scene.settle()
     [(epoch, step)] = scene.got
-    assert epoch == 2 and 5 <= step < 10
+    assert epoch == 2 and 28 <= step < 40
+
+
+def test_a_signal_waits_for_a_handler_that_comes_later_after_a_restart(scene, monkeypatch):
+    job = start(scene, 10)
+    send(scene, job)
+    scene.kill_pilots()
+    monkeypatch.setattr(events, "HANDLER_STEP", 50)
+    scene.until(lambda: "waits until the ranks have a handler" in (scene.status(job).reason or ""), step_s=0.2)
+    scene.settle()
+    assert scene.got in ([(2, 50)], [(2, 51)])
 
 
 @pytest.mark.parametrize("is_held", [False, True])

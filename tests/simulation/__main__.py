@@ -2,6 +2,7 @@
 
 import argparse
 import dataclasses
+import functools
 import gc
 import multiprocessing
 import os
@@ -21,11 +22,11 @@ def _give_up(*_: object) -> None:
     raise SystemExit(f"it has not ended in {SEED_LIMIT_S} s")  # which no task swallows
 
 
-def run_seed(seed: int) -> Summary | str:
+def run_seed(seed: int, events: int = 0) -> Summary | str:
     signal.signal(signal.SIGVTALRM, _give_up)
     signal.setitimer(signal.ITIMER_VIRTUAL, SEED_LIMIT_S)
     try:
-        return World(seed).run()
+        return World(seed).run(events)
     except (Exception, SystemExit) as error:
         place = traceback.extract_tb(error.__traceback__)[-1]
         return f"seed {seed}: {error!r}" + ("" if isinstance(error, Breach) else f" in {place.name}")
@@ -38,6 +39,7 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=300, help="how many")
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--processes", type=int, default=1)
+    parser.add_argument("--events", type=int, default=0, help="signals and puts for each job")
     parser.add_argument("--replay", type=int, metavar="SEED")
     args = parser.parse_args()
     if "PYTHONHASHSEED" not in os.environ:  # the order of a set of strings must be the same in a replay
@@ -45,11 +47,12 @@ def main() -> int:
     gc.freeze()
     gc.set_threshold(200_000)
     if args.replay is not None:
-        print(World(args.replay, trace=print).run())
+        print(World(args.replay, trace=print).run(args.events))
         return 0
     began_s, totals = time.monotonic(), Counter[str]()
     with multiprocessing.Pool(args.processes) as pool:
-        for result in pool.imap_unordered(run_seed, range(args.first, args.first + args.seeds), chunksize=2):
+        seeds = range(args.first, args.first + args.seeds)
+        for result in pool.imap_unordered(functools.partial(run_seed, events=args.events), seeds, chunksize=2):
             if isinstance(result, str):
                 print(result, flush=True)
             totals.update({"failed": 1} if isinstance(result, str) else {"passed": 1, **dataclasses.asdict(result)})

@@ -32,6 +32,10 @@ class Checker:
         """As committed."""
         return self._commits.history.jobs
 
+    def counted(self, job: JobId) -> list[Digest]:
+        """Every checkpoint that has ever counted."""
+        return self._commits.history.counted[job]
+
     def committed(self, changes: Mapping[str, bytes | None]) -> None:
         self._commits.judge(self._world.control.earlier[-1][1], changes)
 
@@ -176,12 +180,15 @@ class Checker:
                     state, right = self._stores.contents[job.output or ""].state, undisturbed_logs(spec)
                     same = (state.job, state.files, state.stdout, fails_at) == (name, right, right, -1)
                     require(same, f"job {name} ended with other output than an undisturbed run")
+                    self._world.events.judge(job)
                 elif job.outcome == "cancelled":
                     require(name in user.cancelled, f"job {name} was cancelled by nobody")
                     if job.output and job.kept:
                         last, saved = (self._stores.contents[root].state for root in (job.output, job.kept[-1].root))
                         is_newer = all(last.files[rank][0] >= lines for rank, (lines, _) in saved.files.items())
                         require(last.job == name and is_newer, f"cancelled job {name} kept files that lack saved work")
+                elif self._world.events.excuses_failure(job):
+                    pass
                 elif not ("destroyed" in (job.reason or "") and self._stores.was_destroyed(spec.inputs)):
                     require(fails_at >= 0 and "status 1" in (job.reason or ""), f"job {name} failed: {job.reason}")
                     require(job.retries_used == spec.retries, f"job {name} failed with retries left")

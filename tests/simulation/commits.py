@@ -36,7 +36,13 @@ class History:
 
     def needed(self) -> Iterator[tuple[JobId, Digest]]:
         for job in self.jobs.values():
-            for root in (self.specs[job.id].inputs, job.output, *(each.root for each in job.kept + job.missing)):
+            points = [0, *(each.number for each in job.kept + job.missing)]
+            puts = [
+                event.files
+                for event in job.events
+                if event.state == "waiting" or (event.state in ("tied", "done") and event.checkpoint in points)
+            ]
+            for root in (self.specs[job.id].inputs, job.output, *(each.root for each in job.kept + job.missing), *puts):
                 if root:
                     yield job.id, root
 
@@ -102,6 +108,10 @@ class Commits:
         require(follows or skips, f"job {job.id} went from epoch {old.epoch} to {job.epoch}")
         self._judge_checkpoints(old, job)
         self._judge_candidates(job)
+        uncopied = {event.key for event in old.events if event.state == "copying"}
+        for event in job.events:
+            if event.files and event.key in uncopied and event.state in ("waiting", "tied"):
+                self._require_durable(event.files, f"a put into job {job.id}")
         if job.run and job.run.incarnation.epoch > old.epoch:
             self._judge_new_epoch(job)
         if job.output and not old.output:

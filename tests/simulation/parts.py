@@ -12,6 +12,7 @@ from typing import Any, cast
 import msgspec
 
 from tests.simulation.disks import Disk
+from tests.simulation.events import Puts
 from tests.simulation.links import Place, pause
 from tests.simulation.program import EMPTY_LOG, Piece, decode_piece, joined
 from tests.simulation.ranks import HostedLaunch
@@ -150,6 +151,7 @@ class Workspace(_Part):
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context)
         self._stored: dict[bytes, Digest] = {}
+        self.puts = Puts(self._hosted, context.reader)
 
     async def start(self, saved: Sequence[Digest] | None) -> None:
         reader, hosted = self._context.reader, self._hosted
@@ -157,9 +159,10 @@ class Workspace(_Part):
             await reader.get_manifest(hosted.launch.spec.inputs)
             return
         whole = await load_pieces(reader, saved[1:])
-        hosted.files = {
-            rank: log for rank, log in whole.files.items() if hosted.gang.node_of.get(rank, 0) == hosted.index
-        }
+        hosted.files, hosted.events = (
+            {rank: each for rank, each in by_rank.items() if hosted.gang.node_of.get(rank, 0) == hosted.index}
+            for by_rank in (whole.files, whole.events)
+        )
         for rank, digest in whole.blocks.items():
             if rank in hosted.files:
                 self._stored[bytes(await reader.get(digest))] = digest
@@ -187,7 +190,7 @@ class Workspace(_Part):
 
     async def freeze(self) -> Frozen:
         await a_while(self._hosted, 0.3)
-        piece = piece_of(self._hosted, files=dict(self._hosted.files))
+        piece = piece_of(self._hosted, files=dict(self._hosted.files), events=dict(self._hosted.events))
         return _FrozenFiles(piece, self._stored, self._hosted.world.has_constant_files)
 
     def forget_stored(self) -> None:

@@ -37,6 +37,7 @@ class Piece(msgspec.Struct, omit_defaults=True):
     files: dict[int, Log] = {}
     blocks: dict[int, Digest] = {}  # the part of a file that seldom changes
     stdout: dict[int, Log] = {}
+    events: dict[int, list[tuple[str, int]]] = {}  # see `events.py`
 
 
 def decode_piece(payload: bytes) -> Piece:
@@ -46,7 +47,7 @@ def decode_piece(payload: bytes) -> Piece:
 def joined(pieces: list[Piece]) -> Piece:
     whole = Piece(pieces[0].job, sorted({instant for piece in pieces for instant in piece.instants}))
     for piece in pieces:
-        for field in ("images", "pages", "inboxes", "files", "blocks", "stdout"):
+        for field in ("images", "pages", "inboxes", "files", "blocks", "stdout", "events"):
             getattr(whole, field).update(getattr(piece, field))
     return whole
 

@@ -7,6 +7,7 @@ from typing import cast
 
 import msgspec
 
+from tests.simulation import events
 from tests.simulation.links import Place
 from tests.simulation.parts import (
     POLL_S,
@@ -108,6 +109,12 @@ class RankProcesses:
 
     async def come_to_rest(self) -> None:
         self._hosted.parked = True
+
+    def signal_ranks(self, number: int) -> bool:
+        return events.signal_ranks(self._hosted, number)
+
+    def are_ready_for(self, number: int) -> bool | None:
+        return events.are_ready(self._hosted)
 
     def release(self) -> None:
         if self._unreleased:

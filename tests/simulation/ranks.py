@@ -78,6 +78,7 @@ class HostedLaunch:
         self.inboxes: dict[int, list[int]] = {rank: [] for rank in self.own_ranks}
         self.files: dict[int, Log] = {}
         self.stdout: dict[int, Log] = {}
+        self.events: dict[int, list[tuple[str, int]]] = {}  # see `events.py`
         self.arriving = 0  # messages on their way here
         self.alive, self.parked = True, False
         self.ready = self.begun = False

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import functools
 import random
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
+from tests.simulation.events import steer
 from tests.simulation.kernel import Host
 from tests.simulation.links import Network
 from towline.net.leader import LeaderConnection
@@ -41,6 +43,7 @@ class Wish:
     own_restarts: bool = False
     max_time_s: float | None = None
     needs: tuple[JobId, ...] = ()
+    events: int = 0  # signals and puts
 
     def spec(self, inputs: Digest) -> JobSpec:
         return JobSpec(
@@ -100,10 +103,12 @@ class User:
         for job, wish in zip(self.jobs, self._wishes, strict=True):
             if wish.cancel_after_s is not None:
                 self._host.after(wish.cancel_after_s, self.cancel, job)
+            if wish.events:
+                self._host.spawn(functools.partial(steer, self._world, self, store, job, wish.events))
         while not await self._look(api.GetJobs(ids=self.jobs)):
             await asyncio.sleep(WATCH_S)
 
-    async def _ask(self, request: api.Request, reply: Any) -> Any:
+    async def ask(self, request: api.Request, reply: Any) -> Any:
         """Returns a refusal too. The answer may be lost."""
         try:
             async with asyncio.timeout(PATIENCE_S):
@@ -115,7 +120,7 @@ class User:
         return answer
 
     async def _submit(self, store: StoreClient) -> None:
-        plan = await self._ask(api.BeginUpload(key="key"), api.UploadPlan)
+        plan = await self.ask(api.BeginUpload(key="key"), api.UploadPlan)
         if isinstance(plan, Refusal):
             return self._world.checker.answered(self, plan)
         if not plan.sites:
@@ -126,7 +131,7 @@ class User:
         await writer.sync()
         self.specs = [wish.spec(inputs) for wish in self._wishes]
         await asyncio.sleep(self._kernel.random.expovariate(1.0))
-        answer = await self._ask(api.Submit(key="key", specs=self.specs, uploaded_to=site), list[JobId])
+        answer = await self.ask(api.Submit(key="key", specs=self.specs, uploaded_to=site), list[JobId])
         self._world.checker.answered(self, answer)
         if not isinstance(answer, Refusal):
             self.jobs = answer
@@ -135,7 +140,7 @@ class User:
         """Whether all have ended."""
         with contextlib.suppress(TimeoutError):
             known = self._world.checker.shown()
-            answer = await self._ask(request, list[JobStatus])
+            answer = await self.ask(request, list[JobStatus])
             if isinstance(answer, Refusal) and answer.code == "storage" and isinstance(request, api.Cancel):
                 return False
             self._world.checker.saw(answer, known)

@@ -3,12 +3,13 @@
 import itertools
 import random
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import cast
 
 from tests.simulation.agents import Agent
 from tests.simulation.breach import Breach
 from tests.simulation.checker import Checker
+from tests.simulation.events import EventChecker
 from tests.simulation.faults import Faults
 from tests.simulation.kernel import Kernel
 from tests.simulation.links import Port
@@ -48,6 +49,7 @@ class Summary:
     incarnations: int
     checkpoints: int
     terms: int
+    events: int
 
 
 def store_configs(count: int, *, direct: bool = False) -> list[StoreConfig]:
@@ -104,7 +106,7 @@ class World:
         self.terms = 0
         self.control = ControlStore()
         self.stores = Stores(self)
-        self.checker = Checker(self)
+        self.checker, self.events = Checker(self), EventChecker(self)
         self.gangs: list[Gang] = []
         self.aborted: set[JobId] = set()
         self.users: list[User] = []
@@ -122,18 +124,19 @@ class World:
         for agents in self.agents.values():
             agents[0].start(agents[0].saved[-1])
 
-    def run(self) -> Summary:
-        """Raises Breach, or whatever the code under test raises."""
+    def run(self, events: int = 0) -> Summary:
+        """Raises Breach, or whatever the code under test raises. Each job is sent so many signals and puts."""
         try:
-            return self._run()
+            return self._run(events)
         finally:
             self.kernel.close()
 
-    def _run(self) -> Summary:
+    def _run(self, events: int) -> Summary:
         kernel, draw = self.kernel, self.kernel.random
         slots = sum(site.node_limit * site.slots_per_node for site in self.deployment.sites.values())
         for index in range(draw.randint(1, 3)):
             wishes = [draw_wish(draw, slots) for _ in range(draw.randint(1, 2))]
+            wishes = [replace(wish, events=events) for wish in wishes]
             self.users.append(User(self, f"user{index}", wishes, draw.uniform(0, 20)))
         self.faults.storm(STORM_S)
         self.stormy = True
@@ -142,7 +145,8 @@ class World:
         self.settle()
         jobs = self.checker.jobs.values()
         incarnations, checkpoints = len(self.gangs), sum(len(job.checkpoints) for job in jobs)
-        return Summary(kernel.steps, kernel.now_s, self.faults.count, len(jobs), incarnations, checkpoints, self.terms)
+        counts = self.faults.count, len(jobs), incarnations, checkpoints, self.terms, self.events.count
+        return Summary(kernel.steps, kernel.now_s, *counts)
 
     def settle(self) -> None:
         until_s = self.kernel.now_s + CALM_S

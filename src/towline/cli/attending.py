@@ -104,6 +104,7 @@ class Attendant:
             else:
                 self._cancel(signal.Signals(event).name)
         self._showing.join(_LAST_LINES_S)
+        self._tell_missed_signals()
         return self._jobs, self._shown
 
     def _in_background(self, work: Callable[[], object]) -> None:
@@ -151,6 +152,12 @@ class Attendant:
             return note(f"{name} was not passed on: {error}")
         if missed:
             note(f"{name} was not passed on to job{'s' * (len(missed) > 1)} {as_ranges(missed)}: no ranks run")
+
+    def _tell_missed_signals(self) -> None:
+        missed = [(event, job.id) for job in self._jobs for event in job.events if event.signal and event.problem]
+        for what, problem in dict.fromkeys((event.what, event.problem) for event, _ in missed):
+            ids = {job for event, job in missed if (event.what, event.problem) == (what, problem)}
+            note(f"{what} was not passed on to job{'s' * (len(ids) > 1)} {as_ranges(ids)}: {problem}")
 
     def _watch_jobs(self) -> None:
         for jobs in self._client.watch(self._ids):

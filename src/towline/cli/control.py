@@ -1,14 +1,16 @@
 """Commands that steer jobs which have not ended."""
 
 import sys
+from collections import defaultdict
 from collections.abc import Sequence
 
 import click
 
-from towline.cli.common import as_ranges, connect, job_ids, note
+from towline.cli.common import as_ranges, connect, job_ids, note, progress_bar
 from towline.protocol.base import JobId
 from towline.protocol.jobs import ENDED, JobStatus
 
+_MOST_PATHS_NAMED = 5
 _ids = click.argument("ids", nargs=-1, required=True, callback=job_ids, metavar="ID...")
 
 
@@ -48,6 +50,27 @@ def priority(ids: list[JobId], to: int) -> None:
     """Change jobs' priority, within your fair share."""
     with connect() as client:
         _exit_if_ended(client.set_priority(ids, to))
+
+
+@click.command()
+@click.argument("ids", callback=lambda context, option, word: job_ids(context, option, [word]), metavar="ID")
+@click.argument("files", nargs=-1, required=True, type=click.Path(readable=False), metavar="FILE...")
+@click.option("--to", metavar="DIR", help="Place them by their names in this folder of the job's directory.")
+def put(ids: list[JobId], files: tuple[str, ...], to: str | None) -> None:
+    """Place files in a job's directory, and wait until no restart can lose them.
+
+    ID may stand for several jobs, as 7-306 and gyre:1-300 do. A file below the job's input directory keeps its place
+    there, and any other goes to the top. The ranks of a running job pause until a checkpoint counts.
+    """
+    with connect() as client, progress_bar("Sending") as progress:
+        placed = client.put(ids, files, progress, to=to, on_trouble=_note_trouble)
+    jobs: dict[str, list[JobId]] = defaultdict(list)
+    for job, each in placed.items():
+        paths = ", ".join(each.paths) if len(each.paths) <= _MOST_PATHS_NAMED else f"{len(each.paths):,} files"
+        point = f"checkpoint {each.checkpoint}" if each.checkpoint else "the start"
+        jobs[f"{paths}, from {point if len(placed) == 1 else 'now'} on"].append(job)
+    for what, alike in jobs.items():
+        note(f"job{'s' * (len(alike) > 1)} {as_ranges(alike)} {'have' if len(alike) > 1 else 'has'} {what}")
 
 
 def _note_trouble(job: JobStatus) -> None:

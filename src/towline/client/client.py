@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mappin
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
-from towline.client import download, looking, output, rescue, upload
+from towline.client import download, looking, output, putting, rescue, upload
 from towline.client.connection import Connection
 from towline.client.fetching.merging import OnConflict
 from towline.client.fetching.receipts import write_receipts
@@ -232,9 +232,30 @@ class Client:
         return [ended.get(job.id, job) for job in jobs]
 
     def signal(self, ids: Sequence[JobId], number: int) -> list[JobId]:
-        """Sends SIGUSR1 or SIGUSR2 to the jobs' ranks. Returns the jobs that get it: those that have started."""
+        """Sends SIGUSR1 or SIGUSR2 to the jobs' ranks. Returns the jobs that get it: those that have started.
+
+        The ranks get it once a checkpoint of them counts. A job's `events` show when that was, or why it never came.
+        """
         requests = (api.SendSignal(key=_once(), ids=batch, number=number) for batch in self._batches(ids))
         return [job for request in requests for job in self._call(request, list[JobId])]
+
+    def put(
+        self,
+        ids: Sequence[JobId],
+        files: Sequence[Path | str] | Path | str,
+        progress: Progress | None = None,
+        *,
+        to: str | None = None,
+        on_trouble: OnTrouble | None = None,
+    ) -> dict[JobId, putting.Placed]:
+        """Places files and directories in the jobs' directories, and returns once no restart can lose them.
+
+        A file below a job's input directory keeps its place there, and any other goes to the top. With `to`, all go
+        into that folder of the job. If a job does not get them, Refusal is raised once all the others have.
+        """
+        paths = list(map(Path, [files] if isinstance(files, Path | str) else files))
+        jobs = {job.id: job for job in self._run(find_jobs(self._session, listed(ids))).values()}
+        return self._run(putting.put(self._session, list(jobs.values()), paths, to, progress, on_trouble))
 
     def checkpoint(self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None) -> list[JobStatus]:
         """Returns once each job has a committed checkpoint that holds all its work so far.

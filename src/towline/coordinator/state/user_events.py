@@ -4,13 +4,14 @@
   no effect yet, and a later cut is tried.
 - Files are also tied to the checkpoint of a job that has no ranks, once no newer cut or exit can turn up.
 - Each signal gets a checkpoint of its own, and the ranks run between two, or the program would take them for one.
-- A job that has gone back to earlier work may be at a point where it has no handler yet. From then on a signal waits
-  until the ranks are ready for it.
+- An event that has no checkpoint yet when work is lost must not overtake what its user has seen. A stop file would come
+  before the `rm -f` that begins a script, and a signal before its handler. So it waits while the ranks catch up, and
+  from then on a signal also waits until they are ready for it. No tied event depends on the length of these waits.
 """
 
 import signal
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context, Stopwatch
@@ -29,13 +30,15 @@ _PENDING = ("copying", "waiting")
 # Between two signals the ranks run for as long as the user waited, up to these times.
 _LONGEST_GAP_S = 30.0  # if the first had yet to be delivered
 _LONGEST_LATER_GAP_S = 1.0
+_SETTLING_S = 300.0  # by then a program is taken to have set itself up, or to have reacted to an event
 
 
 @dataclass
 class _Times:
     """What only this leader knows of a job with events."""
 
-    since_signal: Stopwatch  # for how long the ranks have run since they got one
+    ran: Stopwatch  # for how long the ranks have run since they got a signal, or began to catch up
+    catch_up_s: dict[bool, float] = field(default_factory=dict)  # how long signals (True) and files wait for that
     retry_at_s: float = 0.0  # after a cut that could not count
     failures: int = 0
 
@@ -126,11 +129,36 @@ class UserEvents:
 
     def before_placement(self, job: Job) -> None:
         """The job's last incarnation can add nothing any more, and the next will start from the newest checkpoint."""
-        if job.run and job.run.started_at is not None and not _stands_at_checkpoint(job):
+        if job.run and not _stands_at_checkpoint(job):
             job.has_gone_back = True
+        for is_signal in (False, True):
+            if lost_s := self._to_catch_up_s(job, is_signal=is_signal):
+                times = self._times_of(job)
+                times.catch_up_s[is_signal] = max(times.catch_up_s.get(is_signal, 0.0), lost_s)
+                times.ran.reset()
         self._tie_ready(job)
-        if any(event.signal for event in due_events(job)):
-            self._times_of(job).since_signal.reset()
+
+    def _to_catch_up_s(self, job: Job, *, is_signal: bool) -> float:
+        """How much of the work that the last incarnation has lost must be done again before a new event."""
+        run = job.run
+        if run is None or job.holds_slots or run.started_at is None or _stands_at_checkpoint(job):
+            return 0.0
+        if any(event.state == "done" for event in due_events(job)):
+            most_s = _SETTLING_S
+        elif job.kept:
+            most_s = _SETTLING_S - job.progress_s if is_signal else 0.0
+        else:
+            most_s = _SETTLING_S if self._context.tables.specs[job.id].checkpoint == "process" else 0.0
+        span = self._context.tables.spans.get(f"{job.id}/{job.epoch}")
+        ended_at = span.end_s if span and span.end_s else self._context.unix_s
+        return max(0.0, min(ended_at - max([run.started_at, *run.counted_at]), most_s))
+
+    def _would_overtake(self, job: Job, event: UserEvent) -> bool:
+        """Whoever holds a job has chosen the point for its files."""
+        if job.held_by and event.files:
+            return False
+        is_signal = bool(event.signal)
+        return is_signal in self._times_of(job).catch_up_s or self._to_catch_up_s(job, is_signal=is_signal) > 0
 
     def holds_ranks(self, job: Job) -> bool:
         """Whether a cut for an event is under way. One that let the ranks run on would spoil it."""
@@ -138,7 +166,7 @@ class UserEvents:
         return run is not None and run.is_live and run.stay_parked and run.event_cut == run.asked_cut
 
     def advance(self, job: Job) -> None:
-        if not job.events:
+        if not job.events and job.id not in self._times:
             return
         if job.outcome:
             return self._give_up(job)
@@ -147,7 +175,9 @@ class UserEvents:
         run = job.run
         is_running = run is not None and run.phase == "running" and not run.stay_parked
         is_unsure = any(event.state == "tied" for event in job.events) or self._runs.hindrance(job)
-        self._times_of(job).since_signal.look(holds=is_running and not is_unsure)
+        times = self._times_of(job)
+        ran_s = times.ran.look(holds=is_running and not is_unsure)
+        times.catch_up_s = {is_signal: wait_s for is_signal, wait_s in times.catch_up_s.items() if ran_s < wait_s}
         if job.halting or job.ending:
             return
         if _stands_at_checkpoint(job) or _is_at_rest(job):
@@ -168,10 +198,10 @@ class UserEvents:
 
     def _ready(self, job: Job) -> Iterator[UserEvent]:
         """The events that the ranks could take now: all files, and the oldest signal."""
-        waiting = [event for event in job.events if event.state == "waiting"]
+        waiting = [event for event in job.events if event.state == "waiting" and not self._would_overtake(job, event)]
         yield from (event for event in waiting if event.files)
         event = next((each for each in waiting if each.signal), None)
-        if event and not awaited_signal(job) and self._times_of(job).since_signal.elapsed_s >= event.gap_s:
+        if event and not awaited_signal(job) and self._times_of(job).ran.elapsed_s >= event.gap_s:
             yield event
 
     def _tie_ready(self, job: Job) -> None:
@@ -180,7 +210,7 @@ class UserEvents:
             if event.signal and (not _stands_at_checkpoint(job) or any(each.signal for each in due_events(job))):
                 continue
             if event.signal:
-                self._times_of(job).since_signal.reset()
+                self._times_of(job).ran.reset()
             event.state, event.checkpoint = "tied", number
             job.events = [*(each for each in job.events if each is not event), event] if event.files else job.events
             job.missing = [each for each in job.missing if each.number < number]  # later ones lack the event
@@ -229,8 +259,11 @@ class UserEvents:
             return None
         if event.signal and awaited_signal(job):
             return f"{event.what} waits until the ranks have a handler for it, since a restart has set them back"
-        is_imaged = self._context.tables.specs[job.id].checkpoint == "process"
-        return f"{event.what} waits for a checkpoint" + ("" if is_imaged else ", which comes between two steps")
+        if self._context.tables.specs[job.id].checkpoint == "files":
+            return f"{event.what} waits for a checkpoint, which comes between two steps"
+        if self._would_overtake(job, event):
+            return f"{event.what} waits while the ranks repeat the work that a restart has lost"
+        return f"{event.what} waits for a checkpoint"
 
 
 def _require_room(jobs: list[Job]) -> None:

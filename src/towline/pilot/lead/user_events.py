@@ -19,7 +19,7 @@ from towline.protocol.user_events import UserEvent
 class UserEvents:
     def __init__(self, nodes: Gang, tasks: Tasks, report: Callable[[Report], None]) -> None:
         self._gang, self._tasks, self._report = nodes, tasks, report
-        self._delivery: asyncio.Task[None] | None = None
+        self._delivery: asyncio.Task[bool] | None = None
         self._due: dict[str, UserEvent] = {}
         self._known: set[str] = set()
         self._problems: dict[str, str] = {}  # as in `EventsTaken`
@@ -43,21 +43,27 @@ class UserEvents:
             events, self._due = list(self._due.values()), {}
             self._delivery = self._tasks.start(self._deliver(events, checkpoint))
             await self.finish()
-            if self._delivery.cancelled() or self._delivery.exception():
-                raise Refusal("a user's event could not be delivered", gang.PASSING)
+            if self._delivery.cancelled() or self._delivery.exception() or not self._delivery.result():
+                await asyncio.Event().wait()  # a node has reported that it is broken, and the ranks must not go on
 
     async def finish(self) -> None:
         """A delivery outlasts its caller, so that the output never finds files placed on only some nodes."""
         if self._delivery:
             await asyncio.wait([self._delivery])
 
-    async def _deliver(self, events: list[UserEvent], checkpoint: Digest | None) -> None:
-        problems = await self._place([event for event in events if event.files], checkpoint)
+    async def _deliver(self, events: list[UserEvent], checkpoint: Digest | None) -> bool:
+        try:
+            problems = await self._place([event for event in events if event.files], checkpoint)
+        except Refusal as refusal:
+            if refusal.code != gang.PASSING:
+                raise
+            return False
         for event in (event for event in events if event.signal):
             reached = await self._gang.ask_all(gang.SignalRanks(key=event.key, number=event.signal), bool)
             problems[event.key] = "" if any(reached) else "its ranks had ended"
         self._problems = problems
         self._tell()
+        return True
 
     async def _place(self, puts: list[UserEvent], checkpoint: Digest | None) -> dict[str, str]:
         plans = await self._gang.own.files.puts.plan(puts, checkpoint) if puts else []
