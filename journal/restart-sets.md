@@ -1,5 +1,7 @@
 # When a program's own restart set is whole: declared, then checked
 
+**This design was [deleted](markers-are-deleted.md).** What follows is its history.
+
 `--checkpoint files` without a marker inferred the end of a set from lulls in the program's writes: 357 lines of heuristics. They
 gave no torn set in 261 checkpoints, but three kinds of program could defeat them, since writes alone do not show whether a rest
 is the end of a set or its middle. The inference is gone. Its last version is at the `baseline` tag, in `pilot/restart_files.py`

@@ -4,6 +4,8 @@ Found by a model that tried to break the fix of [redirected-background-step-is-k
 
 **Cause.** That fix's wait for the monitor counted as the job's time, so the job failed and `after` never ran.
 
-**Fix.** A job with `--max-time` does not wait. Its `reason` names what was killed.
+**First fix.** A job with `--max-time` did not wait, and its `reason` named what was killed.
 
-**Test.** `tests/image/test_scripts.py`, `test_a_monitor_is_only_named_...`.
+**Now** it [waits](../background-processes.md), and the lead tells the coordinator to leave that time out.
+
+**Test.** `tests/cli/test_linger.py`.

@@ -2,7 +2,7 @@
 
 What is left of [mixed-restart-set-counts](mixed-restart-set-counts.md), found by the models that fixed it and tried to break it.
 
-**Open.** Holding the rank shows whether the marker waits for its write ([workers-initial-state-fails-the-job](workers-initial-state-fails-the-job.md)). That settles
+**Was open.** Holding the rank shows whether the marker waits for its write ([workers-initial-state-fails-the-job](workers-initial-state-fails-the-job.md)). That settles
 it for a file that is known to be a rank's state, by its number or by `--restart-files`. For any other, a marker that does not wait proves nothing: an
 output server's snapshot is written in just that way, and passing its sets over would fail a sound job. So from the second set on such a file is let through.
 
@@ -13,4 +13,5 @@ The same was shown for numbered files of which the marker's writer has none. By 
 and in a shared file for a part that is far smaller than the others, or
 if all other ranks are ahead and the marker's writer has only the first part.
 
-**Test.** `tests/known_issues/test_nodes.py`.
+**Closed** by [deleting the restart markers](../markers-are-deleted.md). A job with `--checkpoint files` is now cut only between steps, and a lost step runs again from its start.
+The tests of the markers went with them; `tests/pilot/test_scripts_at_random.py` and `test_between_steps.py` take their place.

@@ -4,7 +4,7 @@ Found by a model testing programs. After `exec >log 2>&1; gzip result &` the job
 
 **Cause.** Only the pipes of its output [said when a rank had ended](background-step-is-killed-half-way.md). MPICH's `mpiexec` also waits for what has inherited its other descriptors.
 
-**Fix** (`pilot/image/leftovers.py`). A rank, or the `after` step, then waits for its orphans too: for `patience_s`, and up to 10 times that while they compute. Time in which they are
+**First fix** (`pilot/image/leftovers.py`). A rank, or the `after` step, then waits for its orphans too: for `patience_s`, and up to 10 times that while they compute. Time in which they are
 parked or have no lease does not count, and an image keeps the time so far, so that moves cannot make the wait endless. What is killed at the job's end is named in `reason`.
 A refused cut ends the wait, and fails no job.
 
@@ -14,6 +14,8 @@ that a step which sets its title was missed. An orphan of no known rank now coun
 
 **Cost.** A job that leaves a monitor running ends 90 s later, or 15 minutes later if the monitor is busy.
 
-**Open** for a step that outlasts the wait, or gets none. Waiting for ever, as that `mpiexec` does, would hang every job that leaves a monitor running, and those complete today, as under Open MPI.
+**That left** a step that outlasted the wait, or got none, in a job that completed.
 
-**Tests.** `tests/image/test_scripts.py`; `tests/known_issues/test_nodes.py` for what is open.
+**Closed.** Every such process is now [waited for, and one that outlasts `--linger` fails the job](../background-processes.md).
+
+**Tests.** `tests/image/test_background.py`.

@@ -7,7 +7,7 @@ Found by a model testing real programs. After a hold, steps 481 to 500 of a Fort
 **Fixed** for stdio in the process that closes a marker, which is told to flush first (`native/files/streams.c`). `fflush(NULL)` would wait for a thread that reads
 stdin, and in a forked child would write the parent's lines twice. The test is `test_what_stdio_holds_is_written_before_a_marker_counts` in `tests/files/test_restart_sets.py`.
 
-**Open** for all other buffers, but no longer silent for files. After a restart the job's `reason` names the outputs that were open at the marker
+**Was open** for all other buffers, but no longer silent for files. After a restart the job's `reason` names the outputs that were open at the marker
 (`test_a_restart_names_the_open_files_whose_buffers_may_be_lost`). It does so also where they had been flushed, since nothing outside a runtime shows that its
 buffer is empty. It says nothing of stdout, or of an input to which nothing had been appended yet.
 
@@ -33,4 +33,5 @@ mended the case, on libgfortran 12 and 16 and on Python 3.13. Models that tried 
 A narrower version passed the first five cases. The sixth showed that counting another library's locks is not sound, and a hang or a wrong byte with no fault is
 worse than this bug. So all of it was taken out.
 
-**Test.** `tests/known_issues/test_nodes.py`.
+**Closed** by [deleting the restart markers](../markers-are-deleted.md). A job with `--checkpoint files` is now cut only between steps, and a lost step runs again from its start.
+The tests of the markers went with them; `tests/pilot/test_scripts_at_random.py` and `test_between_steps.py` take their place.

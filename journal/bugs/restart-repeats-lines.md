@@ -1,6 +1,6 @@
 # With `--checkpoint files`, lines between the state and its marker come twice
 
-**Open.** Found by a model that ran the known bugs. No fix is possible.
+**Was open.** Found by a model that ran the known bugs. No fix is possible.
 
 Take two programs that make the same calls up to the marker: both print `1 2 3` and write the same bytes. One resumes at step 3, and the
 other at step 4. The first needs the line `3` dropped from the capture, and the second needs it kept. Only the restart files' meaning
@@ -28,4 +28,5 @@ Both were killed in the `sleep` and started again. Their file calls and writes w
 them a wrong one. They differ only in what the first run would have printed next, which may come long after its pilot has ended. Dropping the overlap would thus
 take a true line from a program that runs rightly today.
 
-**Test.** `tests/known_issues/test_programs.py`.
+**Closed** by [deleting the restart markers](../markers-are-deleted.md). A job with `--checkpoint files` is now cut only between steps, and a lost step runs again from its start.
+The tests of the markers went with them; `tests/pilot/test_scripts_at_random.py` and `test_between_steps.py` take their place.

@@ -12,8 +12,9 @@ have added a copy to every job with such an array. The test is `test_a_series_of
 The rule that spared a grown file of up to 128 bytes lost short series too. A grown file is now spared only if it is a text that has kept its number of words
 (`test_a_short_series_that_gains_words_is_kept_although_its_next_run_is_as_long`).
 
-**Open.** Two versions cannot show which bytes stay, and a file with a new name for each set has only one. A series whose
+**Was open.** Two versions cannot show which bytes stay, and a file with a new name for each set has only one. A series whose
 records all shift at each set, with the newest first, changes its bytes as a status file does. By reading, so does one that shares its file with a larger
 part that is renewed. A restart by hand loses these records too.
 
-**Test.** `tests/known_issues/test_nodes.py`.
+**Closed** by [deleting the restart markers](../markers-are-deleted.md). A job with `--checkpoint files` is now cut only between steps, and a lost step runs again from its start.
+The tests of the markers went with them; `tests/pilot/test_scripts_at_random.py` and `test_between_steps.py` take their place.
