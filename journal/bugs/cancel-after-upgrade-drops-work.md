@@ -9,3 +9,5 @@ refused. With restart files it waits for the next set, and says so if none comes
 
 **Test.** `tests/coordinator/test_halts.py`, `..._is_asked_for_a_cut_and_not_to_halt`. The test that stood there asserted only that the job ended, and
 so hid the bug.
+
+**Since then,** programs of an earlier release are refused. [old-programs.md](../old-programs.md) says what became of this fix and its test.

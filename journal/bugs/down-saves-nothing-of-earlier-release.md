@@ -13,3 +13,5 @@ if it has not yet. Nothing can ask that release about the second copy with an ag
 **Options.** `towline checkpoint` would confirm the copy, but takes an admin's credential, which a site's home lacks.
 
 **Test.** `test_down_saves_the_jobs_on_the_local_pilots_of_a_release_that_still_runs` in `tests/upgrade/test_from_release.py`.
+
+**Since then,** programs of an earlier release are refused. [old-programs.md](../old-programs.md) says what became of this fix and its test.

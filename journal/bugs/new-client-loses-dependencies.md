@@ -12,3 +12,5 @@ upgrade completed without the files.
 closes the connection on a request that it does not know, and the client would retry until its patience ends.
 
 **Test.** `tests/cli/test_keys.py`, `test_what_an_older_coordinator_might_ignore_is_refused`.
+
+**Since then,** programs of an earlier release are refused. [old-programs.md](../old-programs.md) says what became of this fix and its test.

@@ -9,3 +9,5 @@ end. But their jobs may run for days, and waiting jobs got a whole site of new p
 wait for them, or for a `drain`. Moving the old jobs at once would keep the site full, but would make every upgrade cost each job a move.
 
 **Test.** The last two in `tests/scheduler/test_excess.py`.
+
+**Since then,** programs of an earlier release are refused. [old-programs.md](../old-programs.md) says what became of this fix and its test.

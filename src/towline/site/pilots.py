@@ -163,7 +163,10 @@ class Pilots:
             and pilot.starting_at_s is not None
             and now_s - pilot.starting_at_s > _START_PATIENCES * max(timing.patience_s, timing.lease_s) + setup_s
         ):
-            detail = f"it started, but only {len(pilot.nodes)} of its proxies reached the agent"
+            detail = (
+                f"it started, but only {len(pilot.nodes)} of its proxies reached the agent."
+                " The others may have no route to it, or run another release of Towline"
+            )
         else:
             self.wants_poll |= quiet and bool(pilot.nodes)
             if pilot.state == "running" and pilot.is_quiet != quiet:
