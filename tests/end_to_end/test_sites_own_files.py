@@ -62,6 +62,8 @@ def test_any_other_command_must_be_the_submitters_build_and_both_remedies_work(r
 def test_a_command_that_describes_the_machine_is_each_sites_own(run, top):
     write(top, {"in/name": "getconf PAGESIZE"})
     assert run(*UNNAMED, prefix=with_own_build(top, "/usr/bin/getconf")) == "4096\n"
+    write(top, {"in/name": "/usr/sbin/ldconfig --version"})
+    assert run(*UNNAMED, prefix=submitter_has("/usr/sbin", "echo >> ldconfig")).startswith("ldconfig")
 
 
 def test_a_sites_data_among_the_systems_directories_does_not_pass_for_the_submitters(run, top):

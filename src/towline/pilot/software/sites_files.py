@@ -16,6 +16,8 @@ from towline.protocol.levels import Since
 from towline.protocol.software import LIBC_DATA, MACHINES_COMMAND, SITES_COMMAND, SITES_TOOL, SYSTEM_PATH, TOOLS_HELPER
 
 _SOFTWARE = re.compile(r"/(usr|etc|s?bin|lib\w*)/")
+# The system's settings, and what a site's profile reads to set a login shell up.
+_SITES_SETTINGS = re.compile(r"/etc/|/usr/(local/)?(share/|lib\w*/)?(lmod|[mM]odules|modulefiles|bash-completion|zsh)/")
 
 
 def _matches(names: Iterable[str], *patterns: re.Pattern[str]) -> bool:
@@ -34,7 +36,7 @@ class SitesFiles:
             return
         path, left_behind, has_own_system = found.shown, self._left_behind, self._view.has_own_system
         is_installed = left_behind.is_in_sites_installation(path)
-        is_sites_software = self._is_systems(path, own=own) or (is_installed and not (own and has_own_system))
+        is_sites_software = self._is_systems(found, own=own) or (is_installed and not (own and has_own_system))
         is_sites_setting = left_behind.sites_setting(path, own=own) and not self._view.is_withheld(path)
         if left_behind.is_exact and not is_sites_setting and (left_behind.named(path) or not is_sites_software):
             await self._require_submitters(found)
@@ -46,11 +48,15 @@ class SitesFiles:
         if is_data and not self._is_code(found):
             await self._job.compare_between_nodes(os.fsencode(found.real))
 
-    def _is_systems(self, path: str, *, own: bool) -> bool:
+    def _is_systems(self, found: Found, *, own: bool) -> bool:
         """Whether the site's file will do though the submitter had one. The job's software needs its own data."""
+        path = found.shown
         if not self._left_behind.knows_commands:
             return bool(SYSTEM_PATH.match(path))
-        return path.startswith("/etc/") if own and self._view.has_own_system else bool(_SOFTWARE.match(path))
+        if not (own and self._view.has_own_system):
+            return bool(_SOFTWARE.match(path))
+        # A process opens a program before it runs it, and `check_program` then judges that.
+        return bool(_SITES_SETTINGS.match(path) or (SYSTEM_PATH.match(path) and self._is_code(found)))
 
     async def check_program(self, found: Found, called: str) -> None:
         """`called` is the last part of the path that the process gave, which may be the name of a link."""
