@@ -51,7 +51,7 @@ enum {
     UNWATCHED,
     IDENTIFY,
     LOCK_OUTSIDE,
-    NOT_IN_MEMORY,
+    NAMED_IN_MEMORY,
     MEND,
     COUNT_BLOCKS,
     MAKE_WRITABLE,
@@ -62,8 +62,8 @@ enum {
     WRITE_PROGRAM
 };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
-/* `to` of a request about a path; `from` is then the rank. MAY_READ is for an open that would keep a file's content. */
-enum { RANK_GIVEN = 1, RANK_GIVEN_NO_FILE, RANK_GIVEN_REMOVES, RANK_GIVEN_MAY_READ, RANK_GIVEN_RESIZES };
+/* `to` of a request about a path; `from` is then the rank. Earlier releases also send 3 to 5 for files. */
+enum { RANK_GIVEN = 1, RANK_GIVEN_NO_FILE };
 enum { LOCK_EXCLUSIVE = 1, LOCK_WHOLE_FILE = 2 };
 enum { SHARED_MAPPING, SPECIAL_FILE, NAMING_NAMELESS, TOO_MANY_FILES };
 struct request {
@@ -160,11 +160,12 @@ long run_removal(struct call *call, long (*handler)(struct call *));
 /* outside.c */
 long change_name_outside(struct call *call, int at, const char *path);
 long open_outside(struct call *call, const char *path, const struct stat *status);
-long on_opened(struct call *), read_empty_outside(struct call *call, const struct stat *status);
-long open_elsewhere(struct call *call, const struct stat *directory, int64_t sought), try_elsewhere(struct call *call);
-int is_unlisted(const char *name);
+long on_opened(struct call *);
+long open_elsewhere(struct call *call, const struct stat *directory);
+int is_closed_to_changes(int at, const char *path);
+int is_of_another_process(int fd, const char *given);
 /* After a call has found nothing at an absolute path. */
-void note_not_found(const char *path);
+void note_if_in_memory(const char *path);
 /* identities.c. Sets `found` to the entry of a file outside, or to null if it has none. Returns 0 or a verdict. */
 long identify(struct call *call, int at, const char *path, const struct stat *status, struct entry **found);
 /* intents.c. The first two come just before the change, under the lock that guards it. */

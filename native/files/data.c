@@ -38,7 +38,7 @@ static long perform_read(struct call *call, struct entry *entry, int fd) {
 static long on_read(struct call *call) {
     struct stat status;
     struct entry *entry = entry_of_fd(call->arg[0], &status);
-    if (!entry) return S_ISREG(status.st_mode) && !status.st_size ? read_empty_outside(call, &status) : PASS;
+    if (!entry) return PASS;
     int64_t version = entry->version;
     await_batch(entry);
     if (call->raced) hold(call, &entry->lock), version = entry->version;
@@ -236,7 +236,7 @@ long change_by_path(struct call *call, int kind, int at, const char *path, int f
     struct entry *entry = entry_of(&status);
     if (entry) return change(call, entry, &status, kind, at, path, flags, size);
     if (!S_ISREG(status.st_mode) || kind == TOUCHED) return PASS;
-    return consent_for_path(call, (struct request){WRITE_OUTSIDE, .to = RANK_GIVEN_RESIZES}, at, path) ?: PASS;
+    return consent_for_path(call, (struct request){WRITE_OUTSIDE}, at, path) ?: PASS;
 }
 
 long on_resize(struct call *call) {

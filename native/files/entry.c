@@ -251,10 +251,6 @@ static long perform_cancellable(struct call *call) {
     return result;
 }
 
-static inline int reads_attributes(long number) {
-    return number >= SYS_getxattr && number <= SYS_llistxattr && number != SYS_fgetxattr;
-}
-
 __attribute__((always_inline)) static inline long make_mapped_call(struct call *call) {
     long number = call->number;
     int changes_descriptors = number == SYS_close || number == SYS_close_range || number == SYS_dup2 ||
@@ -266,10 +262,10 @@ __attribute__((always_inline)) static inline long make_mapped_call(struct call *
     if (result == PASS) {
         call->result = result = call->cancels && may_have_threads() ? perform_cancellable(call) : perform(call);
         int may_be_outside = number == SYS_openat && !call->is_in_mount && !(call->arg[2] & (O_PATH | O_DIRECTORY));
+        if (may_be_outside && result >= 0 && is_of_another_process(result, (char *)call->arg[1]))
+            result = SYS(close, result) ?: -EACCES;
         if (may_be_outside && result >= 0) run(call, on_opened);
     }
-    if (result == -ENOENT && (number == SYS_unlinkat || reads_attributes(number)))
-        result = run(call, try_elsewhere);
     if (changes_descriptors) forget_descriptors(); /* again, as another thread may have begun a run meanwhile */
     return result;
 }

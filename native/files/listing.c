@@ -64,14 +64,12 @@ static long add_names(int fd, struct listing **listing) {
     }
 }
 
-/* `more` has the stand-ins for /dev/shm, or is negative. Its `.` and `..` are left out, and so are unlisted names. */
+/* `more` has the stand-ins for /dev/shm, or is negative. Its `.` and `..` are left out. */
 static long read_names(int fd, long more, struct listing **listing) {
     if (*listing) (*listing)->names_bytes = (*listing)->count = (*listing)->next = 0;
     long error = add_names(fd, listing);
     if (error || more < 0) return error;
-    long offset = 0;
-    for (; offset < (*listing)->names_bytes; offset += name_at(*listing, offset)->d_reclen)
-        if (is_unlisted(name_at(*listing, offset)->d_name)) *name_at(*listing, offset)->d_name = 0;
+    long offset = (*listing)->names_bytes;
     error = add_names(more, listing);
     for (; offset < (*listing)->names_bytes; offset += name_at(*listing, offset)->d_reclen)
         if (name_at(*listing, offset)->d_type == DT_DIR) *name_at(*listing, offset)->d_name = 0;
@@ -127,7 +125,7 @@ long on_list(struct call *call) {
     if (result || !directory) return result ?: PASS;
     int64_t position = SYS(lseek, fd, 0, SEEK_CUR);
     if (position < 0 || position >= AT_END) return position < 0 ? position : 0;
-    long more = directory->flags & OUTSIDE && directory->flags & UNLOCKED ? open_elsewhere(call, &status, 0) : PASS;
+    long more = directory->flags & OUTSIDE && directory->flags & UNLOCKED ? open_elsewhere(call, &status) : PASS;
     if (more == ASK) return ASK;
     if (!(directory->flags & OUTSIDE)) {
         note_read(directory, fd);

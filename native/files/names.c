@@ -48,7 +48,7 @@ __attribute__((noinline)) static long locate(struct call *call, int at, const ch
     place->name = name;
     place->parent = parent_for(&status, name);
     /* In a directory that has been removed, or may not be changed, the call fails by itself. */
-    if (!place->parent) return !status.st_nlink || SYS(faccessat, at, parent, W_OK) ? PASS : 0;
+    if (!place->parent) return !status.st_nlink || is_closed_to_changes(at, parent) ? PASS : 0;
     if (!place->entry && place->status.st_mode && !S_ISSOCK(place->status.st_mode) && *name != '.')
         return consent_for_path(call, (struct request){UNSEEN}, at, path) ?: AGAIN;
     return 0;

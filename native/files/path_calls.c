@@ -152,15 +152,16 @@ __attribute__((noinline)) static long map_arguments(struct call *call, long (*ma
             is_fetched |= mapped[i] & FETCHED && call->number != SYS_execve; /* execve fetches its files itself */
     }
     if (!is_fetched) shim_leave();
-    for (int i = 0; i < count && !error; i++)
+    for (int i = 0; i < count && !error; i++) {
+        if (mapped[i] & RESOLVED) note_if_in_memory(real[i]);
         if (mapped[i] & REWRITTEN) call->arg[arguments[i].path] = (long)real[i];
+    }
     if (!error && call->number == SYS_execve && is_unobserved((char *)call->arg[0]))
         return execute_with_real_paths(call, make);
     long result = error ?: make(call);
     if (is_fetched) shim_leave();
     if (result == -EINVAL && call->number == SYS_unlinkat && call->arg[2] == AT_REMOVEDIR && !ends_in_dot(given))
         return -EBUSY; /* the walk has added a dot, as the directory must stay */
-    if (!error && result == -ENOENT && mapped[0] & RESOLVED && arguments[0].use != NAMES) note_not_found(real[0]);
     return result;
 }
 

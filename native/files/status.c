@@ -87,7 +87,7 @@ static long on_stat(struct call *call) {
     uint64_t widenings = file_table->widenings;
     long result = perform(call);
     if (saw_widened_modes(widenings)) return AGAIN;
-    if (result) return call->is_unmapped ? NEEDS_MAPPING : result == -ENOENT ? try_elsewhere(call) : result;
+    if (result) return call->is_unmapped ? NEEDS_MAPPING : result;
     uid_t *user = extended ? &more->stx_uid : &status->st_uid;
     gid_t *group = extended ? &more->stx_gid : &status->st_gid;
     *user = shim_other_user(*user);

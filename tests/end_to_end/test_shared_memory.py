@@ -1,60 +1,99 @@
-"""Nodes that each have a /dev/shm of their own."""
+"""What a job does in /dev/shm gives one result, or one refusal, wherever its ranks are placed."""
+
+import json
+import random
+import re
+import shutil
 
 import pytest
 
 from tests.support.lab import running_lab, site, trace
+from towline.client import Client
+
+RANKS = 3
+# The sites that each placement may use. A node at `wide` has three slots, at `pair` two, and at `narrow` one.
+PLACEMENTS = ("wide", "pair", "narrow")
+USES = (
+    *("echo $turn > $f", "echo $turn >> $f", "cat $f", "cat <> $f", "stat -c %s - <> $f", "flock $f echo locked"),
+    *("[ -e $f ]", "[ -r $f ]", "stat -c %s $f", "chmod 600 $f", "rm $f", "rm -f $f", "mv $f $g", "ln $f $g"),
+    *("cp $f $g", "(cd /dev/shm; cat ${f##*/})", "./busybox cat $f", "./busybox rm $f", "./busybox ls /dev/shm"),
+    *("echo /dev/shm/t.*", "cat /dev/shm/t.*", "rm -f /dev/shm/t.*", "ls /dev/shm | grep ^t[.]"),
+)
 
 
-def test_a_listing_shows_another_nodes_file(tmp_path):
-    (inputs := tmp_path / "in").mkdir()
-    sites = (site(name, slots_per_node=1, node_limit=1, max_nodes_per_pilot=1) for name in ("east", "west"))
-    wait = "until [ -e {} ]; do sleep 0.1; done".format
-    stage = f"echo > /dev/shm/staged-table; touch staged; {wait('seen')}"
-    look = f"{wait('staged')}; echo /dev/shm/staged-*; touch seen"
-    with running_lab(tmp_path / "lab", trace(*sites), stores=1, gateways=1) as lab:
-        script = f"if [ $PMI_RANK = 0 ]; then {stage}; else {look}; fi"
-        assert lab.towline("run", "-n", 2, "--", "sh", "-c", script, cwd=inputs).stdout == "/dev/shm/staged-table\n"
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory):
+    slots = dict(zip(PLACEMENTS, (3, 2, 1), strict=True))
+    sites = (site(name, slots_per_node=n, node_limit=3, max_nodes_per_pilot=3) for name, n in slots.items())
+    with running_lab(tmp_path_factory.mktemp("shm") / "lab", trace(*sites), stores=1, gateways=1) as lab:
+        yield lab
 
 
-def printed_in_turns(tmp_path, *turns, shell="sh"):
-    """Two ranks, each on a node of its own, run the commands in turn. If the job fails, it gives the reason."""
-    (inputs := tmp_path / "in").mkdir()
-    sites = (site(name, slots_per_node=1, node_limit=1, max_nodes_per_pilot=1) for name in ("east", "west"))
-    with (inputs / "go").open("w") as script:
-        for at, turn in enumerate(turns):
-            wait = f"until [ -e turn{at} ]; do sleep 0.1; done" if at else ":"
-            script.write(f"if [ $PMI_RANK = {at % 2} ]; then {wait}; ({turn}) >> log; touch turn{at + 1}; fi\n")
-    with running_lab(tmp_path / "lab", trace(*sites), stores=1, gateways=1) as lab:
-        done = lab.towline("run", "-n", 2, "--", shell, "go", cwd=inputs, check=False)
-    return done.stderr if done.returncode else (inputs / "log").read_text().split()
+def outcomes(lab, inputs, scripts):
+    """For each script, a list of (rank, command), the set of its outcomes under all placements.
+
+    The ranks take their turns in order. An outcome is what they logged, or the name that the job was refused for.
+    """
+    inputs.mkdir()
+    shutil.copy(shutil.which("busybox"), inputs)
+    for number, turns in enumerate(scripts):
+        with (inputs / f"go{number}").open("w") as script:
+            for at, (rank, command) in enumerate(turns):
+                step = f"turn={at}; ({command}; echo $?) >> log 2> /dev/null; touch turn{at + 1}"
+                script.write(
+                    f"if [ $PMI_RANK = {rank} ]; then until [ -e turn{at} ]; do sleep 0.02; done; {step}; fi\n"
+                )
+            script.write(f"until [ -e turn{len(turns)} ]; do sleep 0.02; done; [ $PMI_RANK != 0 ] || cat log\n")
+    (inputs / "turn0").touch()
+    array = ["--array", f"0-{len(scripts) - 1}%1", "-n", RANKS]  # one at a time, so that each has its nodes to itself
+    submit = (["submit", "--json", "--site", name, *array, "--", "sh", "go{member}"] for name in PLACEMENTS)
+    jobs = [json.loads(lab.towline(*words, cwd=inputs).stdout)["jobs"] for words in submit]
+    with Client(lab.home) as client:
+
+        def outcome(job):
+            (status,) = client.wait([job], 250)
+            if status.state == "completed":
+                return " ".join(b"".join(client.logs(job)).decode().split())
+            return "refused" if re.match(r"two ranks use /dev/shm/t\.", status.reason) else status.reason
+
+        return [set(map(outcome, placed)) for placed in zip(*jobs, strict=True)]
 
 
-def test_rm_f_of_another_nodes_file_claims_it_once(tmp_path):
-    by_name = "[ -e /dev/shm/task.a ] && rm -f /dev/shm/task.a && echo a$PMI_RANK"
-    by_list = "cd /dev/shm; for task in $(ls | grep task); do rm -f $task; echo $task$PMI_RANK; done"
-    turns = ["touch /dev/shm/task.a", f": /dev/shm/*; {by_name}", f"{by_name}; echo > /dev/shm/task.b", by_list]
-    turns += [by_list, by_list, "echo > /dev/shm/task.b; echo /dev/shm/task.*"]
-    assert printed_in_turns(tmp_path, *turns) == ["a1", "task.b1", "/dev/shm/task.b"]
+def random_script(rng):
+    """A rank mostly uses names of its own, so that many scripts get far, and some to their end."""
+    turns = [(rank, f"echo first > /dev/shm/t.{rank}a") for rank in rng.sample(range(RANKS), rng.randint(1, RANKS))]
+    for _ in range(5):
+        rank = rng.randrange(RANKS)
+        f, g = (f"t.{rank if rng.random() < 0.8 else rng.randrange(RANKS)}{rng.choice('ab')}" for _ in "fg")
+        turns.append((rank, f"f=/dev/shm/{f} g=/dev/shm/{g}; {rng.choice(USES)}"))
+    return turns
 
 
-@pytest.mark.parametrize("shell", ["sh", "bash", "ksh93"])
-def test_rm_f_of_a_glob_leaves_another_node_what_it_has_staged(tmp_path, shell):
-    tidy, stage = "du /dev/shm/stage.* > /dev/null; rm -f /dev/shm/stage.*", "echo {0} > /dev/shm/stage.{0}".format
-    turns = stage(0), f"{stage(1)}; {tidy}", f"cat /dev/shm/stage.*; {stage(2)}", tidy, "cat /dev/shm/stage.2"
-    assert printed_in_turns(tmp_path, *turns, shell=shell) == ["0", "2"]
+def test_random_scripts_have_one_outcome_under_every_placement(lab, tmp_path):
+    scripts = [random_script(random.Random(seed)) for seed in range(16)]
+    found = outcomes(lab, tmp_path / "in", scripts)
+    assert [(script, seen) for script, seen in zip(scripts, found, strict=True) if len(seen) > 1] == []
+    assert {"refused"} in found and sum(seen != {"refused"} for seen in found) > 2
 
 
-def test_a_rank_that_creates_and_then_reads_another_nodes_file_fails_the_job(tmp_path):
-    turns = "echo 7 > /dev/shm/table", "cat <> /dev/shm/table; rm /dev/shm/table"
-    assert "two ranks use /dev/shm/table" in printed_in_turns(tmp_path, *turns)
+def test_another_ranks_use_is_refused_and_a_free_name_is_anyones(lab, tmp_path):
+    make, f = (0, "echo 0 > /dev/shm/t.f"), "/dev/shm/t.f"
+    uses = ("rm -f /dev/shm/t.?", f"echo 1 >> {f}", f"stat -c %s - <> {f}", f"[ -e {f} ]", f"./busybox cat {f}")
+    expected = [([make, (2, use)], "refused") for use in uses]
+    expected += [
+        ([make, (2, "echo /dev/shm/t.*")], f"0 {f} 0"),
+        ([make, (0, f"mv {f} {f}2"), (2, f"echo 2 > {f}; cat {f}"), (0, f"cat {f}2")], "0 0 2 0 0 0"),
+        ([make, (0, f"rm {f}"), (1, f"echo 1 > {f}"), (0, f"cat {f}")], "refused"),
+    ]
+    assert outcomes(lab, tmp_path / "in", [script for script, _ in expected]) == [{each} for _, each in expected]
 
 
-def test_one_that_fills_it_or_only_locks_it_does_not(tmp_path):
-    use = "cd /dev/shm; cat <> table; echo 7 >> table; flock lock cat table; : > other; : >> log; cat other log"
-    assert printed_in_turns(tmp_path, f"{use}; echo > lock; echo > other; echo > log", use) == ["7", "7"]
-
-
-def test_a_guarded_loop_that_tidies_up_leaves_another_nodes_file(tmp_path):
-    tidy = "for f in /dev/shm/model.*; do [ -e $f ] || continue; rm -f $f; done"
-    turns = "echo 0 > /dev/shm/model.0", f"echo 1 > /dev/shm/model.1; {tidy}", "cat /dev/shm/model.0"
-    assert printed_in_turns(tmp_path, *turns) == ["0"]
+def test_each_rank_may_have_a_pool_of_workers_and_shared_memory(lab, tmp_path):
+    (tmp_path / "pool.py").write_text(
+        "import multiprocessing as m\nfrom multiprocessing.shared_memory import SharedMemory\n"
+        "def look(name): return (seen := SharedMemory(name)).buf[0]\n"
+        "own = SharedMemory(create=True, size=1); own.buf[0] = 7\n"
+        "with m.Pool(2) as pool: print(*pool.map(look, [own.name] * 2))\nown.unlink()\n"
+    )
+    done = lab.towline("run", "--site", "pair", "-n", RANKS, "--", "/usr/bin/python3", "pool.py", cwd=tmp_path)
+    assert done.stdout == "7 7\n" * RANKS

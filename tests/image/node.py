@@ -12,6 +12,7 @@ from pathlib import Path
 
 from tests.support.memory_store import MemoryStore
 from towline.pilot.contracts import NodeContext, Stdio
+from towline.pilot.fence import NoFence
 from towline.pilot.image import Processes
 from towline.pilot.node.environment import build_environment
 from towline.pilot.page import NodePage
@@ -81,6 +82,7 @@ class Job:
             **dict.fromkeys(NodeContext.__dataclass_fields__)
             | {"launch": launch, "node": 0, "run_dir": self.run_dir, "data_dir": node, "cache_dir": node / "cache"}
             | {"page": NodePage(self.run_dir), "reader": self.store, "break_off": self.broken.append}
+            | {"fence": NoFence()}
         )
         self.processes = Processes(context, {"work": self.work, "bundle": self.bundle})
 

@@ -23,19 +23,6 @@ from towline.protocol.identity import Identity
 PROGRAMS = Path(__file__).with_name("programs")
 
 
-@known_issue("job-reads-other-users-output")
-def test_a_job_cannot_read_another_users_output_from_the_store(towline, tmp_path):
-    describe_local(towline.home, "a")
-    towline("up")
-    for name in ("ann", "bob"):
-        towline("add-user", name, tmp_path / name)
-    towline("run", "-n", 1, "--", "sh", "-c", "echo result-$((6 * 7))", TOWLINE_USER="ann")
-    search = 'grep -rhao "result-[0-9][0-9]" "$TOWLINE_WRITABLE"; true'
-    stores = f"TOWLINE_WRITABLE={towline.home}/sites/a/store-0"
-    found = towline("run", "-n", 1, "--env", stores, "--", "sh", "-c", search, TOWLINE_USER="bob").stdout
-    return "result-42" not in found
-
-
 @known_issue("old-releases-job-crashes-on-long-puts")
 def test_a_job_that_the_first_release_launched_survives_two_long_puts(tmp_path):
     home, hurry = tmp_path / "lab", tmp_path / "shared" / "hurry"

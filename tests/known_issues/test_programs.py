@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from tests.end_to_end.test_shared_memory import printed_in_turns
 from tests.known_issues.runner import known_issue
 from tests.other_mpis.installations import MPIS
 from tests.support.lab import site, trace, wait_until
@@ -162,22 +161,6 @@ def test_reads_of_another_sites_files_go_round_a_slow_gateway(start_lab, tmp_pat
 @known_issue("comm-join-fails-across-sites")
 def test_ranks_at_two_sites_join_through_a_socket(two_sites, tmp_path):
     return prints_right(two_sites(), tmp_path / "in", "join.c")
-
-
-@known_issue("forced-rm-leaves-shm-file-to-its-maker")
-def test_a_file_in_shared_memory_is_gone_for_its_maker_after_a_blind_rm_f(tmp_path):
-    turns = "touch /dev/shm/task", "rm -f /dev/shm/tas?", "[ -e /dev/shm/task ] || echo gone"
-    return printed_in_turns(tmp_path, *turns) == ["gone"]
-
-
-@known_issue("shm-file-opened-by-fortran-is-empty")
-def test_a_rank_that_appends_to_another_nodes_file_in_shared_memory_sees_it_all_or_fails(tmp_path):
-    return printed_in_turns(tmp_path, "echo 0 > /dev/shm/f", "echo 1 >> /dev/shm/f; cat /dev/shm/f") != ["1"]
-
-
-@known_issue("shm-file-opened-by-fortran-is-empty")
-def test_so_does_one_that_opens_it_and_only_asks_for_its_size(tmp_path):
-    return printed_in_turns(tmp_path, "echo 0 > /dev/shm/f", "stat -c %s - <> /dev/shm/f") != ["0"]
 
 
 @known_issue("stop-file-is-never-seen")

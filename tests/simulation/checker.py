@@ -9,6 +9,7 @@ from tests.simulation.breach import require
 from tests.simulation.commits import Commits
 from tests.simulation.program import EMPTY_LOG, Piece, arguments, undisturbed_logs
 from towline.coordinator.state.records import Job
+from towline.protocol.api import MOVING_BEHIND_FENCES
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
 
@@ -106,7 +107,7 @@ class Checker:
     def answered(self, user: "User", answer: list[JobId] | Refusal) -> None:
         if isinstance(answer, Refusal):
             may_be_lost = self._world.lost_a_disk or (user.specs and self._stores.was_damaged(user.specs[0].inputs))
-            excused = answer.code == "storage" or (answer.code == "lost" and may_be_lost)
+            excused = answer.code in ("storage", MOVING_BEHIND_FENCES) or (answer.code == "lost" and may_be_lost)
             require(excused, f"a sound submission was refused: {answer}")
         else:
             own = [job.id for job in self.jobs.values() if job.user == user.identity.name]

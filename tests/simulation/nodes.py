@@ -8,6 +8,7 @@ from tests.simulation import parts, ranks
 from tests.simulation.kernel import Host
 from tests.simulation.links import Network
 from tests.simulation.rank_processes import RankProcesses
+from towline.pilot.fence import NoFence
 from towline.pilot.node.part_makers import PartMakers
 from towline.pilot.node.peer_connections import PeerConnections
 from towline.pilot.node.prefetch import RestorePrefetch
@@ -25,6 +26,7 @@ if TYPE_CHECKING:
 _MAKERS = PartMakers(
     make_directory=lambda parent: parent,
     remove_directory=lambda _: None,
+    fence=lambda *_: NoFence(),
     missing_cpu_flags=lambda _: [],
     claim_cores=lambda *_: SimpleNamespace(cores=[], release=lambda: None),
     page=ranks.Page,

@@ -86,9 +86,12 @@ def export(site: str, directory: Path) -> None:
 @click.option("--admin", is_flag=True, help="May see and cancel everybody's jobs, and drain sites.")
 def add_user(name: str, directory: Path, admin: bool) -> None:
     """Issue a credential, and write a home for its holder in DIR."""
-    deploy.export_person(Home(default_home()), Identity("admin" if admin else "user", name), directory)
+    deploy.export_person(home := Home(default_home()), Identity("admin" if admin else "user", name), directory)
     note(f"give {directory} to {name}, to use as TOWLINE_HOME")
-    note("all jobs run under one account, so their programs can read other users' data, and others' can read theirs")
+    if home.deployment.users_trust_each_other:
+        note("users_trust_each_other is set, so their jobs can read other users' data, and others' can read theirs")
+    else:
+        note("once they submit, all jobs run behind a fence. `towline doctor` tells whether each site can make one")
 
 
 @click.command()

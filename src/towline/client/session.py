@@ -10,12 +10,13 @@ from typing import Any
 from towline.host.home import Home
 from towline.net.leader import LeaderConnection
 from towline.net.network import Network
-from towline.protocol.api import GetJobs, GetSites, SiteStatus
+from towline.protocol.api import MOVING_BEHIND_FENCES, GetJobs, GetSites, SiteStatus
 from towline.protocol.base import JobId, Message, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobStatus
 from towline.store.client import StoreClient
 
+_FENCE_TRIES, _FENCE_RETRY_S = 240, 0.5
 _DELAY_S = 4.0
 
 
@@ -43,7 +44,7 @@ def find_person(home: Home, name: str | None = None) -> Identity:
 
 
 class _TellingLeader(LeaderConnection):
-    """Calls `on_delay` if the first answer is slow to come."""
+    """Calls `on_delay` if the first answer is slow to come. Waits a while for others' jobs to be fenced."""
 
     on_delay: Callable[[], object] | None = None
 
@@ -51,6 +52,13 @@ class _TellingLeader(LeaderConnection):
         on_delay, self.on_delay = self.on_delay, None
         timer = on_delay and asyncio.get_running_loop().call_later(_DELAY_S, on_delay)
         try:
+            for _ in range(_FENCE_TRIES):
+                try:
+                    return await super().call(request, reply)
+                except Refusal as refusal:
+                    if refusal.code != MOVING_BEHIND_FENCES:
+                        raise
+                await asyncio.sleep(_FENCE_RETRY_S)
             return await super().call(request, reply)
         finally:
             if timer:

@@ -17,7 +17,7 @@ from towline.doctor.finding import Finding
 from towline.host.home import Home
 from towline.protocol.jobs import ENDED
 from towline.protocol.providers import ScriptSettings
-from towline.protocol.site import NodeInfo
+from towline.protocol.site import FENCE_REMEDY, NodeInfo
 
 _HALO = Path(__file__).parent.parent / "lab" / "halo.py"
 _SHAPE = {"id": "halo", "run_s": 8, "step_ms": 50, "state_bytes_per_rank": 1e6, "sent_bytes_per_rank_step": 1e5}
@@ -58,7 +58,11 @@ def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Find
                         well_at_s[site] = time.monotonic()
                     else:
                         is_lasting = time.monotonic() > well_at_s[site] + lasting_s
-                        is_refused = is_lasting or _has_failed_a_pilot(client, site, old_pilots)
+                        is_refused = (
+                            is_lasting
+                            or FENCE_REMEDY in str(problems[site])
+                            or _has_failed_a_pilot(client, site, old_pilots)
+                        )
                     if status.state in ENDED or is_refused or time.monotonic() > limits_s[site]:
                         del jobs[site]
                         if status.state == "completed":
@@ -101,6 +105,7 @@ def _judge_success(client: Client, site: str, status: JobStatus, kernel: str) ->
     pilots = [pilot for pilot in client.pilots(include_ended=True) if pilot.site == site]
     if infos := [pilot.first_node for pilot in pilots if pilot.first_node and pilot.first_node.cores]:
         yield from _judge_node(site, infos[-1])
+        yield _judge_fence(client.home, site, infos[-1])
     if status.checkpoints:
         text = f"its ranks were imaged, and the checkpoint counted at {' and '.join(status.checkpoints[-1].sites)}"
         yield Finding(site, "checkpoint", "ok", text)
@@ -127,7 +132,19 @@ def _judge_node(site: str, node: NodeInfo) -> Iterator[Finding]:
         yield Finding(site, "node_path", "warn", "it is RAM there, so a job's files take its ranks' memory", remedy)
 
 
+def _judge_fence(home: Home, site: str, node: NodeInfo) -> Finding:
+    """For a node that has run the test job."""
+    if home.deployment.users_trust_each_other:
+        return Finding(site, "fence", "skip", "users_trust_each_other is set, so a job can read other users' data")
+    if node.why_no_fence:
+        text = f"its nodes cannot make one ({node.why_no_fence}), so they take no job once there is a second user"
+        return Finding(site, "fence", "warn" if len(home.people()) > 1 else "skip", text, FENCE_REMEDY)
+    return Finding(site, "fence", "ok", "its nodes can keep one user's job from another's data")
+
+
 def _judge_failure(client: Client, site: str, status: JobStatus, problem: str | None) -> Finding:
+    if problem and FENCE_REMEDY in problem:
+        return Finding(site, "fence", "fail", problem.replace(f": {FENCE_REMEDY}", ""), FENCE_REMEDY)
     if problem and not status.incarnations:
         if "could not be submitted" in problem or "never start" in problem:
             config = client.home.deployment.sites[site]

@@ -156,6 +156,7 @@ def _site(trace: Trace, site: Site, options: Options, timing: Timing) -> SiteCon
         address=f"unix:lab/queues/{name}/socket", poll_s=timing.lease_s / 4, timeout_s=timing.lease_s
     )
     config.node_path = f"/tmp/{name}"
+    config.writable = options.shared
     config.agents = [
         AgentConfig(address=f"{addresses.agent(index)}:7100", path=f"sites/{name}/agent-{name}-{index}")
         for index in range(options.agents)

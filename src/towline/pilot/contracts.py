@@ -21,6 +21,7 @@ from typing import Protocol
 
 from towline.host.home import Home
 from towline.net.link import Link
+from towline.pilot.fence import NoFence
 from towline.pilot.page import NodePage
 from towline.protocol.base import Digest
 from towline.protocol.orders import Launch
@@ -64,6 +65,7 @@ class NodeContext:
     fail: Callable[[str], None]  # the program did something that Towline cannot run rightly: fail the job
     break_off: Callable[[str], None]  # this incarnation cannot go on, through no fault of the program
     software_reader: Reader | None = None  # unlike `reader`, it never waits for a checkpoint's copy to bring a chunk
+    fence: NoFence = field(default_factory=NoFence)  # whatever a path of the job's leads to is reached through it
 
 
 @dataclass

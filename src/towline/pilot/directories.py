@@ -23,9 +23,13 @@ MEMORY_PATH = Path("/dev/shm")
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 
+def account_name() -> str:
+    return f"towline-{os.getuid()}"
+
+
 def account_directory(parent: Path) -> Path:
     """Shared by this account's proxies on this host, and closed to everyone else."""
-    path = parent / f"towline-{os.getuid()}"
+    path = parent / account_name()
     path.mkdir(mode=0o700, parents=True, exist_ok=True)
     found = path.lstat()
     if not stat.S_ISDIR(found.st_mode) or found.st_uid != os.getuid() or found.st_mode & 0o022:

@@ -11,6 +11,7 @@ from towline.protocol.base import Digest, JobId, Message, PilotId, Record
 from towline.protocol.jobs import JobSpec, JobState, JobStatus
 from towline.protocol.site import LimitsCheck, NodeInfo
 
+MOVING_BEHIND_FENCES = "moving_behind_fences"  # the code of a refusal that passes by itself
 MAX_JOBS_PER_REQUEST = 5_000  # jobs that one request may create or change, so that one commit can hold them
 
 

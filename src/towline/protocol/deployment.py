@@ -15,6 +15,7 @@ from towline.protocol.providers import ProviderConfig
 
 DEPLOYMENT_VERSION = 1
 EMBEDDED = "embedded"  # the name of a deployment that was made because there was none
+USER_FIELD = "{user}"  # at the end of a path in a site's `writable`
 _LONGEST_S = 1e9
 
 Address = Annotated[str, msgspec.Meta(pattern=r"^(unix:.+|\S+:[0-9]{1,5})$")]
@@ -83,6 +84,10 @@ class SiteConfig(Config):
     gateways: list[GatewayConfig] = []
     stores: list[StoreConfig] = []
     node_path: str = "/tmp"  # on each compute node: where a proxy keeps working directories
+    # For fenced jobs: what they may read though it lies in a hidden place, what they may write, and what else to hide.
+    readable: list[str] = []
+    writable: list[str] = []
+    hidden: list[str] = []
     kind: Literal["batch", "on_demand"] = "batch"
     slots_per_node: Count = 1
     memory_per_node_bytes: int | None = None
@@ -147,6 +152,8 @@ class Deployment(Config):
         for name, site in self.sites.items():
             if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,31}", name):
                 yield f"{name!r} cannot name a site: use up to 32 letters, digits and _ . -"
+            if any(USER_FIELD in path.removesuffix(f"/{USER_FIELD}") for path in site.writable):
+                yield f"the site {name}: in `writable`, {USER_FIELD} can only be the last name of a path"
             if site.provider and not site.agents:
                 yield f"the site {name} has a provider, so it needs an agent"
             if len(self.sites) > 1 and site.provider and len(self.storage_sites) < 2:

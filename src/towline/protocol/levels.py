@@ -62,3 +62,4 @@ class Since:
     CHECKED_EXTERNAL32 = 5  # a type that the program's own MPI lays out otherwise in external32 fails the job
     CHECKED_RAW_CALLS = 5  # a program whose own system calls cannot be followed is refused, or kept off the node
     LINGER_LIMIT = 5  # a background process that outlasts --linger fails the job
+    OWNED_SHM_NAMES = 5  # any use of a name in /dev/shm by another rank than its maker fails the job, on any node

@@ -44,6 +44,7 @@ class Launch(Message):
     events: list[UserEvent] = []  # those that are tied to `resume`, which the ranks get before they go on
     placed_at: float = 0.0  # the time that filled templates get, on every node
     is_fenced: bool = False  # the deployment has other users, whose data its processes must not be able to read
+    predates_fence: bool = False  # it was submitted while jobs had no fence, and keeps what it may have counted on
 
 
 class EarlyLaunch(Message):

@@ -5,11 +5,15 @@ SiteOrders. An agent remembers the highest term that it has seen, and each job's
 """
 
 import math
+from collections.abc import Iterable
 from typing import Literal
 
 from towline.protocol.base import Endpoint, Incarnation, JobId, Message, PilotId, Record
 from towline.protocol.orders import Order, Report
 
+FENCE_REMEDY = (
+    "have user namespaces allowed there, or put `users_trust_each_other = true` at the top of deployment.toml"
+)
 UNMASKED = "no_cpuid_fault"  # among `cpu_flags`: the node cannot hide its features from a program
 
 PilotEnd = Literal["expired", "preempted", "lost", "released", "refused"]
@@ -30,8 +34,14 @@ class NodeInfo(Record):
     cores: int = 0  # the physical cores that the proxy may use
     fast_address: str | None = None  # a second place where the proxy listens, on a network that only nodes share
     works_in_memory: bool = False  # its `node_path` is RAM
-    can_fence: bool = False  # it can take a launch that `is_fenced`
+    why_no_fence: str = ""  # what keeps it from taking a launch that `is_fenced`, if anything does
     follows_raw_calls: bool = True  # its kernel lets the proxy see system calls that bypass the C library
+
+
+def cannot_fence(nodes: Iterable[NodeInfo]) -> str:
+    """Why these nodes take no job of a deployment with several users, and the remedy. Empty if they do."""
+    why = next((node.why_no_fence for node in nodes if node.why_no_fence), "")
+    return why and f"its nodes cannot keep one user's job from another's data ({why}): {FENCE_REMEDY}"
 
 
 class PilotNews(Record):

@@ -5,7 +5,7 @@ import math
 
 import msgspec
 
-from towline.protocol.site import UNMASKED, PilotNews
+from towline.protocol.site import UNMASKED, PilotNews, cannot_fence
 from towline.scheduler import baselines, costs, events, moves
 from towline.scheduler.admission import ranks_per_node, refusal
 from towline.scheduler.estimates import blend
@@ -35,6 +35,10 @@ class EventHandlers:
                 state.changed |= not isinstance(event, events.StorageChanged)
         elif isinstance(event, events.JobSubmitted):
             self._submitted(event)
+        elif isinstance(event, events.FencesNeeded):
+            state.needs_fences = state.changed = True
+            for pilot in state.pilots.values():
+                self._retire_if_unfenced(pilot)
         elif job := state.jobs.get(event.job):
             self._enter_for_job(job, event)
             job.measured.move_s = job.measured.margin_s = None
@@ -267,7 +271,9 @@ class EventHandlers:
         elif news.state == "running" and news.nodes:
             if not pilot.nodes:
                 self._pilot_started(pilot, news, predates_edit)
-                site.refusals, site.retry_at_s = 0, -math.inf
+                pilot.cannot_fence = cannot_fence(news.nodes)
+                if not self._retire_if_unfenced(pilot):
+                    site.refusals, site.retry_at_s = 0, -math.inf
                 if was_queued and site.node_limit:
                     self._check_node_limit(pilot)
             if news.ends_in_s is not None:
@@ -279,6 +285,13 @@ class EventHandlers:
                 pilot.silent_since_s, state.silent[pilot] = state.now_s - news.silent_for_s, None
             if news.warned and not pilot.warned:
                 self._pilot_warned(pilot)
+
+    def _retire_if_unfenced(self, pilot: Pilot) -> bool:
+        """Its site is asked again after ever longer waits, since other nodes there may differ, or be mended."""
+        if is_unfit := self._state.needs_fences and bool(pilot.cannot_fence):
+            pilot.retiring = True
+            self._refused(pilot.site, pilot.cannot_fence)
+        return is_unfit
 
     def _pilot_started(self, pilot: Pilot, news: PilotNews, predates_edit: bool) -> None:
         site, now_s = pilot.site, self._state.now_s

@@ -203,6 +203,10 @@ class StorageChanged(Record):
     freeable_bytes: int = 0  # of `used_bytes`, what would be deleted to make room for a cut
 
 
+class FencesNeeded(Record):
+    """From now on, a pilot whose nodes cannot fence a job is given back, and counts as a refusal of its site."""
+
+
 Event = (
     JobSubmitted
     | JobFound
@@ -223,4 +227,5 @@ Event = (
     | PilotChanged
     | SiteChanged
     | StorageChanged
+    | FencesNeeded
 )

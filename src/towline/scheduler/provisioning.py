@@ -99,6 +99,7 @@ class Provisioning:
             has_notice = pilot.warned and self._state.now_s < pilot.deadline_s  # the wall limit brings a signal too
             why = "it was given notice" if has_notice else "it is near its wall limit"
             why = "it fell silent" if pilot in self._state.silent else why
+            why = pilot.cannot_fence if self._state.needs_fences and pilot.cannot_fence else why
             self._state.release(pilot, f"it would exceed the site's {pilot.exceeds}" if pilot.exceeds else why)
 
     def _watch_queue(self, site: Site, refresh: bool) -> None:

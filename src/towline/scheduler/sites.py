@@ -57,6 +57,7 @@ class Pilot:
     warned: bool = False
     silent_since_s: float = math.inf  # since when one of its proxies has been silent
     retiring: bool = False  # it takes no more jobs
+    cannot_fence: str = ""  # the cause and the remedy
     exceeds: str = ""  # the site's limit that has no room for it
     was_used: bool = False
     idle_since_s: float = 0.0

@@ -32,6 +32,7 @@ class State:
         self.copies = min(2, sum(1 for config in sites.values() if config.stores))
 
         self.shares: Mapping[str, float] = {}
+        self.needs_fences = False
         self.now_s = -math.inf
         self.jobs: dict[JobId, Job] = {}
         self.users: dict[str, User] = {}

@@ -17,6 +17,7 @@ from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.dependencies import Gathered
 from towline.coordinator.state.experience import Experience
+from towline.coordinator.state.fencing import Fencing
 from towline.coordinator.state.instructions import AnnounceHalt, AnswerSubmission, Batch, Log, Resign
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.pilots import Pilots
@@ -31,7 +32,7 @@ from towline.coordinator.state.tables import Tables
 from towline.coordinator.state.traffic import Traffic
 from towline.coordinator.state.user_requests import UserRequests
 from towline.coordinator.state.views import Views
-from towline.protocol.api import NOT_ABOUT_JOBS, AcceptLoss, Request
+from towline.protocol.api import NOT_ABOUT_JOBS, AcceptLoss, BeginUpload, Request, Rerun, Submit
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.identity import Identity
@@ -81,6 +82,7 @@ class Coordinator:
         self._submissions = Submissions(context, replication, self._retention)
         self.views = Views(context, agents, replication, self._lifecycle, self._traffic)
         self._lifecycle.inherit()
+        self._fencing = Fencing(context, self._lifecycle)
         self.committed_statuses = CommittedStatuses(context, self.views)
         self._user_requests = UserRequests(
             context,
@@ -111,6 +113,8 @@ class Coordinator:
         self._rollback.require_current()
         if not isinstance(request, NOT_ABOUT_JOBS):
             self._rollback.require_checked()
+        if who.is_person and isinstance(request, BeginUpload | Submit | Rerun):
+            self._fencing.admit(who)
         return self._user_requests.answer(who, request)
 
     def ended_with_slots(self, who: Identity, names: list[JobId]) -> list[JobId]:
@@ -266,6 +270,7 @@ class Coordinator:
         self._maintenance.tick(self._lifecycle.runs)
         self._submissions.tick()
         self._lifecycle.tick()
+        self._fencing.tick()
         self._traffic.tick()
         self._experience.tick()
 

@@ -10,7 +10,7 @@ from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Pilot
 from towline.protocol.base import Endpoint, PilotId
 from towline.protocol.deployment import SiteConfig
-from towline.protocol.site import PilotNews, ReleasePilot, RequestPilot, SiteHello
+from towline.protocol.site import PilotNews, ReleasePilot, RequestPilot, SiteHello, cannot_fence
 from towline.scheduler.events import PilotChanged
 
 MAX_PAST_PILOTS = 20_000
@@ -172,6 +172,7 @@ class Pilots:
         if news.state == "running":
             pilot.slots = sum(node.slots for node in news.nodes)
             if pilot.started_at is None:
+                self._context.edit_site(pilot.site).cannot_fence = cannot_fence(news.nodes)
                 pilot.started_at = unix_s - news.age_s
         is_at_limit = pilot.deadline_at is not None and unix_s >= pilot.deadline_at - DEADLINE_SLACK_S
         if news.warned and not was_warned and not is_at_limit:  # the wall limit brings a signal too

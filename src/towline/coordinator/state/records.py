@@ -39,6 +39,10 @@ class Meta(Record):
     other_ids: list[str] = []  # of lost records of this deployment, which some agents still remember
     halt: Halt | None = None  # while they are behind
     accepted_halts: list[str] = []  # the ids of the newest, for which no store need stay set aside
+    first_person: str = ""  # to have submitted. This and the next three are `fencing.py`'s
+    is_shared: bool = False
+    fenced_from_job: int = 0  # the first job that was submitted while jobs get a fence; 0 while they get none
+    unfenced_epochs: dict[JobId, int] = {}  # of the jobs that had slots when that began
 
 
 class Run(Record, omit_defaults=True):
@@ -280,6 +284,7 @@ class Pilot(Record, omit_defaults=True):
 
 
 class Site(Record):
+    cannot_fence: str = ""  # why its newest pilot could fence no job, with the remedy
     drained: bool = False
     granted_slot_s: float = 0.0  # by pilots that have ended
     useful_slot_s: float = 0.0

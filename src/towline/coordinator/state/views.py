@@ -190,6 +190,7 @@ class Views:
         problems = [presence.problem if presence else None, storage.problem if storage else None]
         if presence and not presence.reachable and not self._agents.is_awaited(name):
             problems.insert(0, "its agent is out of reach")
+        problems.append(stored.cannot_fence if self._tables.meta.fenced_from_job else None)
         if stored.drained and (count := sum(job.has_left_work_at(name) for job in self._tables.jobs.values())):
             problems.append(f"not yet empty: the newest work of {count} job{'s' * (count > 1)} has no second copy yet")
         return SiteStatus(

@@ -85,35 +85,29 @@ class ShortOfRoom(_Change):
     """The sender waits until the unlinked files are dropped. `id` is 0."""
 
 
-class Semaphore(_Change):
-    """A process on the sender uses this named semaphore. `id` is 0."""
-
-    path: bytes
-
-
 class SoughtInMemory(_Change):
-    """A process on the sender has not found this file in /dev/shm, or as an answer, has made it. `id` is 0.
-
-    The path of /dev/shm itself asks for all such files. The empty path asks for none, so earlier releases ignore it.
-    """
+    """Asks whether a rank owns this name in /dev/shm. The path of /dev/shm itself asks for all names. `id` is 0."""
 
     path: bytes
-    is_answer: bool = False
-    size_bytes: int = 0
-    made_ns: int = 0
-    written: bytes = b""  # with the empty path: a key of `written_outside.py`
-    program: tuple[int, int] | None = None  # or news for `running.py`, and a file's id
+    question: int
 
 
-class RemovedInMemory(_Change):
-    """A process on the node `asker` wants this file in /dev/shm removed, or as an answer, it has been. `id` is 0.
+class FoundInMemory(_Change):
+    """The answer of a node where one does. `id` is 0."""
 
-    An answer to the node -1 takes the name out of all listings. Earlier releases ignore it.
-    """
-
-    path: bytes
     asker: int
-    is_answer: bool = False
+    question: int
+    sizes_bytes: dict[bytes, int]  # by path
+
+
+class Echo(_Change):
+    """Changes nothing. Its sender only waits until all nodes have applied it. `id` is 0."""
+
+
+class ProgramNews(_Change):
+    """About whether this file is being run."""
+
+    news: int  # see `running.py`
 
 
 class RefusedInCache(_Change):
@@ -140,7 +134,7 @@ class Stuck(_Change):
 
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
-_AboutOutside = Semaphore | ReadOutside | SoughtInMemory | RemovedInMemory | RefusedInCache
+_AboutOutside = ReadOutside | SoughtInMemory | FoundInMemory | RefusedInCache | Echo | ProgramNews
 _AboutClaims = Claimed | Recalled | Released
 Change = NameChange | ContentChange | _AboutClaims | Dropped | ShortOfRoom | Stuck | _AboutOutside
 

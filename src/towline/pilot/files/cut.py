@@ -251,10 +251,8 @@ class FrozenFiles:
                 await asyncio.sleep(0)
         part.fingerprint, part.cleared = fingerprint.digest(), self._cleared
         part.outside = self._outside.fingerprints if self._cuts.leads else {}
-        part.written_outside = self._outside.written if self._cuts.leads else []
         part.outside_ids, part.refused = self._outside.ids, self._outside.refused
         part.stand_ins, part.remarks = (self._stand_ins, self.remarks) if self._cuts.leads else ([], [])
-        part.shown_in_memory, part.marked_in_memory = self._outside.shown_in_memory, self._outside.marked_in_memory
         part.paths = self._replica.mounts.paths if self._cuts.leads else None
         return part, fresh
 

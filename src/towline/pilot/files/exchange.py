@@ -11,10 +11,10 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.files.changes import (
     Change,
     Created,
+    Echo,
     NameChange,
     Removed,
     Resized,
-    SoughtInMemory,
     Touched,
     Wrote,
     decode_changes,
@@ -159,7 +159,7 @@ class Exchange:
 
     async def round_trip(self) -> None:
         """As `settle`. By then this node has also applied what the others had sent, and they what it had applied."""
-        self.flush(SoughtInMemory(0, b""))
+        self.flush(Echo(0))
         await self.settle()
 
     async def wait_until_fetched(self, file_id: int, start: int, end: int) -> None:

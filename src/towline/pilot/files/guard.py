@@ -32,6 +32,8 @@ from towline.pilot.files.outside import Outside
 from towline.pilot.files.raw_paths import RawPaths, path_given, resolve
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.tracer import Tracer
+from towline.pilot.image.node_objects import is_shared_memory
+from towline.pilot.image.pids import rank_of
 
 _NOTICE, _RESPONSE = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _RECEIVE, _RESPOND, _GO_ON = 0xC0502100, 0xC0182101, 1
@@ -54,6 +56,7 @@ _MAKES: dict[Call, PathArguments] = {
     Call.LINKAT: (2, 3),
     Call.SYMLINKAT: (1, 2),
 }
+_MAKES_NO_FILE = _MAKES.keys() - {Call.LINK, Call.LINKAT}
 
 
 class Guard:
@@ -134,12 +137,16 @@ class Guard:
             await self._judge_transfer(thread, call, arguments)
             return 0
         mounts = self._replica.mounts
-        for path, certain in _changed_paths(thread, call, arguments, mounts):
+        for where in filter(None, (each.get(call) for each in (_OPENS, _REMOVES, _REPLACES, _MAKES))):
+            if is_shared_memory(path := resolve(thread, path_given(thread, where, arguments), False)):
+                await self._outside.memory.on_named(path, rank_of(thread))
+        for path, certain in _changed_paths(thread, call, arguments, mounts, self._outside.on_node):
+            rank = rank_of(thread) if is_shared_memory(path) else None
             if mounts.is_stand_in(path):
-                return self._outside.judge(mounts.shown_path(path), certain=certain) or errno.EROFS
+                return await self._outside.judge(mounts.shown_path(path), certain=certain) or errno.EROFS
             # What such calls do to names in the job's directory is found by `audit.py`, unless they undo it in time.
             if not self._outside.is_inside(path) and (
-                error := self._outside.judge(path, certain=certain, thread=thread)
+                error := await self._outside.judge(path, certain=certain, rank=rank, is_file=call not in _MAKES_NO_FILE)
             ):
                 return error
         return 0
@@ -168,28 +175,30 @@ def _respond(listener: int, response: bytes) -> None:
                 return
 
 
-def _changed_paths(thread: int, call: Call, arguments: Sequence[int], mounts: Mounts) -> Iterator[tuple[bytes, bool]]:
+def _changed_paths(
+    thread: int, call: Call, arguments: Sequence[int], mounts: Mounts, on_node: Callable[[bytes], bytes]
+) -> Iterator[tuple[bytes, bool]]:
     """The real paths that a call would change, and whether that is certain: a file that is opened may only be read."""
 
     def find(where: PathArguments, *, follow: bool = False) -> bytes:
         return resolve(thread, path_given(thread, where, arguments), follow, mounts)
 
     def may_change_name(path: bytes) -> bool:
-        return os.access(os.path.dirname(path), os.W_OK)
+        return os.access(on_node(os.path.dirname(path)), os.W_OK)
 
     if where := _OPENS.get(call):
         path = find(where, follow=True)
         flags = {Call.CREAT: os.O_CREAT | os.O_TRUNC, Call.TRUNCATE: os.O_TRUNC}.get(call) or arguments[where[1] + 1]
-        if not os.path.lexists(path):
+        if not os.path.lexists(here := on_node(path)):
             if flags & os.O_CREAT and may_change_name(path):
                 yield path, True
-        elif stat.S_ISREG(os.lstat(path).st_mode) and os.access(path, os.W_OK) and not flags & os.O_EXCL:
+        elif stat.S_ISREG(os.lstat(here).st_mode) and os.access(here, os.W_OK) and not flags & os.O_EXCL:
             yield path, bool(flags & (os.O_WRONLY | os.O_TRUNC))
     if where := _REMOVES.get(call):
-        if not os.path.lexists(path := find(where)):
+        if not os.path.lexists(on_node(path := find(where))):
             return
         yield from [(path, True)] if may_change_name(path) else []
     if where := _MAKES.get(call) or _REPLACES.get(call):
         path = find(where)
-        if may_change_name(path) and (call in _REPLACES or not os.path.lexists(path)):
+        if may_change_name(path) and (call in _REPLACES or not os.path.lexists(on_node(path))):
             yield path, True

@@ -65,7 +65,7 @@ class Identities:
         ids = dict(list(self._inherited.items())[-_MOST_CHANGED:])
         for path in self._changed:
             with contextlib.suppress(OSError):
-                entry = self._table.find((status := os.lstat(path)).st_dev, status.st_ino)
+                entry = self._table.find((status := os.lstat(self._outside.on_node(path))).st_dev, status.st_ino)
                 if entry and entry.id not in (0, id_of_path(path)):
                     ids[path] = entry.id
         return ids
@@ -81,7 +81,7 @@ class Identities:
         async with self._table.names:
             if path.startswith(b"/") and not tree.is_within(path, bytes(self._replica.root)):
                 try:
-                    self._add(path, os.lstat(path))
+                    self._add(path, os.lstat(self._outside.on_node(path)))
                 except OSError:  # removed meanwhile
                     return -errno.ENOENT
         return int(self._table.header.epoch)

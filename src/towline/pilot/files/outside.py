@@ -7,21 +7,17 @@ import re
 from pathlib import Path
 
 from towline.pilot.contracts import NodeContext
-from towline.pilot.files.changes import RefusedInCache, Semaphore
+from towline.pilot.files.changes import RefusedInCache
 from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.model import TOPS
-from towline.pilot.image.node_objects import NodeObjects, is_shared_memory
+from towline.pilot.files.shared_memory import SharedMemory, is_always_allowed
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.levels import LEVEL
 from towline.protocol.software import CACHES_FOLDER, KNOWN_CACHE, MACHINES_PATH
 
 _KERNEL = (b"/dev/", b"/proc/", b"/sys/")
 _SHARED_MEMORY = b"/dev/shm/"
-# Any other file that the job makes in shared memory is for one rank alone, since it moves with that rank's image.
-_SHARED_BY_RANKS = (b"sem.", b"mpich", b"__KMP", b"pym-", b"ucx")
-_SEMAPHORES, _PYTHON_SEMAPHORES = b"/dev/shm/sem.", b"/dev/shm/sem.mp-"  # Python's have random names
-_MOST_SEMAPHORES = 10_000
 _ANY_CACHE = re.compile(rb"/(__pycache__|\.cache|\.config|var/cache|compiled/v\d+\.\d+)(/|$)")
 _MOST_REFUSED = 5
 
@@ -38,13 +34,6 @@ def program_names(thread: int) -> set[bytes]:
     return set()
 
 
-def two_ranks_use(path: bytes) -> str:
-    return (
-        f"two ranks use {readable(path)}, but a move may put them on different nodes. Keep the file in $TMPDIR, which"
-        " all ranks share."
-    )
-
-
 class Outside:
     def __init__(self, context: NodeContext, root: Path, exchange: Exchange) -> None:
         self._fail, self._exchange, self._root = context.fail, exchange, bytes(root) + b"/"
@@ -53,8 +42,10 @@ class Outside:
         as_given = (os.fsencode(os.path.normpath(path)).rstrip(b"/") + b"/" for path in writable if path)
         self._named_as_given = (*self._writable, *as_given)  # the submitter's links may differ from this node's
         self._copies = re.compile(rb"^%b/bundle-\w+/root(?=/)" % re.escape(bytes(context.cache_dir.resolve())))
-        self._objects, self._first_rank = NodeObjects(context.run_dir), context.launch.nodes[context.node].ranks[0]
-        self._semaphores: dict[bytes, int] = {}  # the node that made each
+        self._first_rank = context.launch.nodes[context.node].ranks[0]
+        self._fence, self._site = context.fence, context.launch.nodes[context.node].endpoint.site
+        self.on_node, self.is_of_another_process = context.fence.on_node, context.fence.is_of_another_process
+        self.memory = SharedMemory(context, exchange, self.is_named)
         self._is_strict = context.launch.level >= LEVEL
         self.refused: list[bytes] = []  # the first paths below caches that the job could not change, on any node
 
@@ -70,17 +61,14 @@ class Outside:
         """Whether what is read there must be the same on every node."""
         return not self.is_inside(real_path) and not self.is_named(real_path)
 
-    def judge(
-        self, real_path: bytes, *, certain: bool = True, rank: int | None = None, is_file: bool = True, thread: int = 0
+    async def judge(
+        self, real_path: bytes, *, certain: bool = True, rank: int | None = None, is_file: bool = True
     ) -> int:
         """The error for a call that changes the path, or 0. Not `certain`: it only opens it for reading and writing."""
-        if self.is_one_ranks(real_path):
-            rank = self._first_rank if rank is None else rank
-            if is_file and not os.path.lexists(real_path):
-                self._objects.note_made(rank, real_path)
-            if self._objects.has_made(rank, real_path):
-                return 0
-            self.check_reader(real_path, rank)
+        if await self.memory.may_change(real_path, self._first_rank if rank is None else rank, is_file=is_file):
+            return 0
+        if self._fence.is_up and (error := self._judge_fenced(real_path, certain)):
+            return error
         if real_path.startswith(self._root):
             real_path = b"../" + real_path.removeprefix(self._root)
         elif self._allows(real_path):
@@ -102,6 +90,22 @@ class Outside:
                 f"the program tried to change {readable(real_path)}, which is outside its working directory and would"
                 " not survive a restart. Use a relative path, or $TMPDIR for scratch files. If it does no harm that"
                 f" changes there are repeated or left behind, name the directory in --env {WRITABLE_VARIABLE}=DIR."
+            )
+        return errno.EROFS
+
+    def _judge_fenced(self, path: bytes, certain: bool) -> int:
+        """Behind a fence all is read-only, so a process also asks about changes that would fail without it."""
+        if self._fence.may_write(path) or path.startswith(self._root):
+            return 0
+        if not os.access(path if os.path.exists(path) else os.path.dirname(path), os.W_OK):
+            return errno.EROFS
+        if not self._allows(path):
+            return 0
+        if certain and self.is_named(path):
+            self._fail(
+                f"the program tried to change {readable(path)}. The deployment has several users, so"
+                f" {WRITABLE_VARIABLE} makes writable only what the operator lists in `writable` under"
+                f" [sites.{self._site}] in deployment.toml. Use a relative path, or $TMPDIR for scratch files."
             )
         return errno.EROFS
 
@@ -137,46 +141,17 @@ class Outside:
             errno.EROFS if _ANY_CACHE.search(self._copies.sub(b"", directory)) and not self.is_named(directory) else 0
         )
 
-    def is_one_ranks(self, real_path: bytes) -> bool:
-        name = os.path.basename(real_path)
-        return is_shared_memory(real_path) and not name.startswith(_SHARED_BY_RANKS) and not self.is_named(real_path)
-
     def has_made(self, real_path: bytes) -> bool:
-        return self.is_one_ranks(real_path) and self._objects.has_made(None, real_path)
-
-    def check_reader(self, real_path: bytes, rank: int | None) -> None:
-        if rank is None or not self.is_one_ranks(real_path) or self._objects.has_made(rank, real_path):
-            return
-        if self._objects.has_made(None, real_path):
-            self._fail(two_ranks_use(real_path))
+        return self.memory.owner_here(real_path) is not None
 
     def is_named(self, real_path: bytes) -> bool:
         """Whether the job has said that what happens there does no harm."""
         return (real_path + b"/").startswith(self._writable)
 
-    def is_below_named(self, real_path: bytes) -> bool:
-        """As `is_named`, but neither for such a directory itself nor in the run directory."""
-        return real_path != b"/" and real_path.startswith(self._writable[1:])
-
     def _allows(self, real_path: bytes) -> bool:
         if self.is_named(real_path):
             return True
-        if real_path.startswith(_SEMAPHORES) and not real_path.startswith(_PYTHON_SEMAPHORES):
-            if real_path not in self._semaphores:
-                self._exchange.flush(Semaphore(0, real_path))
-            self.on_semaphore(real_path, self._exchange.node)
-        if real_path.startswith(_SHARED_MEMORY):
-            return real_path.removeprefix(_SHARED_MEMORY).startswith(_SHARED_BY_RANKS)
-        return real_path.startswith(_KERNEL)
-
-    def on_semaphore(self, path: bytes, node: int) -> None:
-        if self._semaphores.setdefault(path, node) != node:
-            self._fail(
-                f"ranks on two nodes use the named semaphore /{readable(path.removeprefix(_SEMAPHORES))}, which cannot"
-                " span nodes. Lock a file in the working directory instead."
-            )
-        if len(self._semaphores) > _MOST_SEMAPHORES:
-            del self._semaphores[next(iter(self._semaphores))]
+        return is_always_allowed(real_path) if real_path.startswith(_SHARED_MEMORY) else real_path.startswith(_KERNEL)
 
     def refuse_unknown(self) -> None:
         self._fail(

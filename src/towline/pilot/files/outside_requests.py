@@ -3,24 +3,19 @@
 import contextlib
 import errno
 import os
-import re
 
 from towline.pilot.files.errors import Unseen
 from towline.pilot.files.file_table import MAX_FILES, OUTSIDE, UNREAD, WRITABLE
 from towline.pilot.files.identities import Identities
-from towline.pilot.files.outside import Outside, command_words, program_names
+from towline.pilot.files.outside import Outside, program_names
 from towline.pilot.files.outside_inputs import OutsideInputs
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import ASK_AGAIN, Handlers, Kind, Request
-from towline.pilot.files.shared_memory import SharedMemory
-from towline.pilot.files.written_outside import WrittenOutside
 from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 
 _MOST_TO_REMEMBER = MAX_FILES // 2
-_NO_FILE, _REMOVES, _MAY_READ, _RESIZES = 2, 3, 4, 5  # RANK_GIVEN_* in native/files/call.h
+_NO_FILE = 2  # RANK_GIVEN_NO_FILE in native/files/call.h
 _OUTSIDE_NAME, _OUTSIDE_PERHAPS, _OUTSIDE_NAMELESS = 1, 2, 3
-_SURVEYORS = {b"du", b"find", b"ls", b"rm"}  # they `stat` whatever a listing or a glob has given them
-_FORCE = re.compile(rb"-[a-zA-Z]*f[a-zA-Z]*|--force")
 
 
 class OutsideRequests:
@@ -30,18 +25,16 @@ class OutsideRequests:
         outside: Outside,
         inputs: OutsideInputs,
         identities: Identities,
-        memory: SharedMemory,
-        written: WrittenOutside,
     ) -> None:
-        self._memory, self._written = memory, written
+        self._memory = outside.memory
         self._replica, self._outside, self._inputs, self._identities = replica, outside, inputs, identities
         self._header = replica.file_table.header
         self.handlers: Handlers = {
             Kind.WRITE_OUTSIDE: self._write,
             Kind.READ_OUTSIDE: self._read,
             Kind.IDENTIFY: lambda request: identities.identify(_path_of(request)),
-            Kind.NOT_IN_MEMORY: self._not_in_memory,
-            Kind.REMOVE_ELSEWHERE: self._remove_elsewhere,
+            Kind.NAMED_IN_MEMORY: self._named_in_memory,
+            Kind.REMOVE_ELSEWHERE: self._remove_stand_in,
             Kind.KILLED: self._killed,
         }
 
@@ -49,24 +42,16 @@ class OutsideRequests:
         self._outside.refuse_killed()
         return -errno.ECHILD
 
-    async def _not_in_memory(self, request: Request) -> int:
+    async def _named_in_memory(self, request: Request) -> int:
         if (path := _path_of(request)) == SHARED_MEMORY_DIR:
-            await self._memory.list_elsewhere()
-            if request.end < 0 and _SURVEYORS.isdisjoint(program_names(request.thread)):
-                self._memory.note_tested(-request.end)
-        elif b"rm" not in program_names(request.thread):  # which only tidies up, and may remove a stand-in
-            await self._memory.on_not_found(path)
-            return -errno.ENOENT
+            await self._memory.on_listed()
+        elif self._memory.is_strict or b"rm" not in program_names(request.thread):  # an older job may still tidy up
+            await self._memory.on_named(path, _rank_of(request))
         return int(self._header.epoch)
 
-    async def _remove_elsewhere(self, request: Request) -> int:
-        if b"rm" not in program_names(request.thread):
-            return await self._not_in_memory(request)
-        if any(map(_FORCE.fullmatch, words := command_words(request.thread)[1:])):
-            is_removed = await self._memory.remove_by_force(_path_of(request), request.thread, words)
-        else:
-            is_removed = await self._memory.remove_elsewhere(_path_of(request), request.thread)
-        return int(self._header.epoch) if is_removed else -errno.ENOENT
+    async def _remove_stand_in(self, _: Request) -> int:
+        """Only a process of an earlier release asks. The file stays its maker's, as on a cluster."""
+        return int(self._header.epoch)
 
     async def _write(self, request: Request) -> int:
         if request.detail == _OUTSIDE_NAMELESS:
@@ -81,28 +66,17 @@ class OutsideRequests:
                     raise Unseen(path.removeprefix(root), "created")
             return ASK_AGAIN
         rank, is_file = _rank_of(request), request.end != _NO_FILE
-        if error := self._outside.judge(path, certain=certain, rank=rank, is_file=is_file, thread=request.thread):
+        if error := await self._outside.judge(path, certain=certain, rank=rank, is_file=is_file):
             return -error
-        if request.end == _RESIZES or (is_name and request.end != _REMOVES):  # `touch` only opens a file
-            self._written.note(path)
-        if is_name and request.end == _MAY_READ:
-            self._memory.note_made_blank(path)
-        elif certain and request.end != _REMOVES:
-            self._memory.note_filled(path)
         if is_name:
             self._identities.note_changed(path)
-            self._memory.note_changed(path)
-        elif not self._outside.is_one_ranks(path):
+        elif not self._memory.may_be_owned(path):
             await self._remember(path, WRITABLE)
-        elif certain and request.given_path:  # on one machine, this would have made a removed file again
-            self._memory.list_again(path)
         return int(self._header.epoch)
 
     async def _read(self, request: Request) -> int:
         if is_shared_memory(real_path := request.real_path):
-            self._outside.check_reader(real_path, _rank_of(request))
-            if not request.given_path:
-                await self._memory.on_empty_read(real_path)
+            self._memory.on_opened(real_path, _rank_of(request))
         elif not self._outside.is_inside(real_path):
             if not self._outside.is_named(real_path):
                 with contextlib.suppress(OSError):  # removed meanwhile
@@ -115,7 +89,7 @@ class OutsideRequests:
         file_table = self._replica.file_table
         async with file_table.names:
             with contextlib.suppress(OSError):
-                if entry := file_table.find((status := os.stat(path)).st_dev, status.st_ino):
+                if entry := file_table.find((status := os.stat(self._outside.on_node(path))).st_dev, status.st_ino):
                     if not entry.flags & UNREAD or self._header.files < _MOST_TO_REMEMBER:
                         self._header.files += bool(entry.flags & UNREAD)
                         entry.flags = entry.flags & ~UNREAD | flags

@@ -6,6 +6,7 @@ stops a call that would get another answer.
 
 import asyncio
 import contextlib
+import errno
 import filecmp
 import os
 import re
@@ -21,6 +22,8 @@ from towline.pilot.files.outside import Outside
 from towline.pilot.files.outside_inputs import OutsideInputs
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.unobserved import reads_by_itself
+from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
+from towline.pilot.image.pids import rank_of
 from towline.protocol.software import MACHINES_PATH
 
 # From a path, whether a link at its end is followed, whether it is read, and whether the program is the job's own
@@ -60,11 +63,21 @@ class RawPaths:
             follows, reads = _use_of(number, arguments)
             reached = resolve(thread, path := path_given(thread, where, arguments), follows)
             is_jobs = self._outside.is_inside(reached + b"/") and not mounts.is_stand_in(reached)
+            is_withheld = reads and self._outside.is_of_another_process(reached)
+            if reached == SHARED_MEMORY_DIR and reads:
+                await self._outside.memory.on_listed_unseen(rank_of(thread))
+            elif is_shared_memory(reached):
+                await self._outside.memory.on_named(reached, rank_of(thread))
+        except OSError:  # the process has gone or cannot be read, or the call is about to fail by itself
+            return None
+        if is_withheld:
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES))
+        try:
             if is_jobs or _KERNELS.match(reached) or (own := _is_own_programs(thread, address)) is None:
                 return None
             if not given.startswith(b"/"):
                 path = os.path.join(resolve(thread, path[: -len(given)], True), given)
-        except OSError:  # the process has gone or cannot be read, or the call is about to fail by itself
+        except OSError:
             return None
         wanted = await self._find(reached if _KERNELS.match(path) else path, follows, reads, own)
         if reads and os.path.isfile(wanted) and self._outside.is_compared(real := os.path.realpath(wanted)):

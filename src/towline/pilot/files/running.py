@@ -8,7 +8,7 @@ import enum
 import errno
 from collections import Counter
 
-from towline.pilot.files.changes import SoughtInMemory
+from towline.pilot.files.changes import ProgramNews
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import MAY_RUN
 from towline.pilot.files.processes import processes_in, runs_code_of
@@ -63,7 +63,7 @@ class Running:
         return -errno.ETXTBSY if self._times_running[file_id] > times else int(self._replica.file_table.header.epoch)
 
     def _tell(self, news: _News, file_id: int) -> None:
-        self._exchange.flush(SoughtInMemory(0, b"", program=(news, file_id)))
+        self._exchange.flush(ProgramNews(file_id, news))
 
     def _runs_here(self, file_id: int) -> bool:
         if file_id not in self._started_here:

@@ -1,251 +1,180 @@
-"""Notices that a rank misses a file in /dev/shm which a rank on another node has made.
+"""Gives each name in /dev/shm one owner, so that a job's result does not depend on which ranks share a node.
 
-On one machine it would have found the file. A rank that goes on to make its own, as `cp` does after a look, has missed
-nothing, so it is given some time for that. No cut is taken meanwhile. An open that creates the file, but would not
-have emptied it, misses it too: that counts once the rank reads its blank one.
+The rank that makes a file there owns its name until the file is gone, and the file moves with that rank. If any other
+rank gives the name to a call, on any node, the job fails. A listing shows the files of all nodes, by way of stand-ins
+in the run directory, so that a glob fails in the same way.
 
-A process that lists /dev/shm is shown such files too, by way of empty ones of their size in the run directory. If
-it removes one, the maker's node removes the real file and says so, so that only one of several ranks succeeds.
+Nothing is announced or saved. A node that lacks a name asks all others. It first notes a name that it is about to
+make, so of two nodes that do so at once, at least one finds the other.
 
-`rm -f` cannot fail, so a script either relies on what it has seen before, or tidies up as if it had its node to itself.
-After a test of the name, it is like `rm`. Otherwise the name leaves all listings, but its maker can still use the file.
-If it names a file of its own node too, or that has had one of a like name, it tidies up, and no other node notices.
+A job of an earlier release may already have a file of one name on each node. It fails only if a rank misses another
+node's file, and does not make its own within a minute.
 """
 
 import asyncio
 import contextlib
+import itertools
 import os
-import re
-import time
-from collections.abc import Iterator, Sequence
-from pathlib import Path
+from collections.abc import Callable
+from dataclasses import dataclass
 
-from towline.host.tasks import Tasks
 from towline.pilot.contracts import CannotCut, NodeContext
-from towline.pilot.files.changes import RemovedInMemory, SoughtInMemory
+from towline.pilot.files.changes import FoundInMemory, SoughtInMemory
+from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
-from towline.pilot.files.outside import Outside, two_ranks_use
-from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, NodeObjects
+from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, NodeObjects, is_shared_memory
+from towline.protocol.levels import Since
 
+# Runtimes make these under random names, and work without them or for one process only.
+_OF_RUNTIMES = (b"sem.mp-", b"mpich", b"__KMP", b"pym-", b"ucx")
+_SEMAPHORE = b"sem."
 PATIENCE_S = 60.0
 _MOST_NAMES = 10_000
-_ELSEWHERE, _UNLISTED = "elsewhere", "unlisted"  # in native/files/outside.c
-_NO_NODE = -1
+_ELSEWHERE = "elsewhere"  # in native/files/outside.c
 
 
-def _stem(path: bytes) -> list[bytes]:
-    """The first word of its name, by which a glob would find it among its like."""
-    return re.findall(rb"[a-zA-Z]+", os.path.basename(path))[:1]
+@dataclass
+class _Maker:
+    rank: int
+    is_under_way: bool  # the file has not been seen yet
+
+
+def is_always_allowed(path: bytes) -> bool:
+    """Whether a change needs no owner. A semaphore that the job has not made is a person's, and there to be used."""
+    return path.removeprefix(SHARED_MEMORY_DIR + b"/").startswith((*_OF_RUNTIMES, _SEMAPHORE))
+
+
+def _two_ranks_use(path: bytes) -> str:
+    if (name := os.path.basename(path)).startswith(_SEMAPHORE):
+        return (
+            f"two ranks use the named semaphore /{readable(name.removeprefix(_SEMAPHORE))}, but a move may put them on"
+            " different nodes. Lock a file in the working directory instead."
+        )
+    return (
+        f"two ranks use {readable(path)}, but a move may put them on different nodes. Keep the file in $TMPDIR, which"
+        " all ranks share. If each is to have its own, put the rank in its name, and in any pattern for it."
+    )
 
 
 class SharedMemory:
-    def __init__(self, context: NodeContext, outside: Outside, exchange: Exchange, tasks: Tasks) -> None:
-        self._fail, self._outside, self._exchange, self._tasks = context.fail, outside, exchange, tasks
-        self._objects = NodeObjects(context.run_dir)
-        self._elsewhere, self._unlisted = context.run_dir / _ELSEWHERE, context.run_dir / _UNLISTED
+    def __init__(self, context: NodeContext, exchange: Exchange, is_named: Callable[[bytes], bool]) -> None:
+        """`is_named` tells the places in TOWLINE_WRITABLE, which are each node's own."""
+        self._fail, self._exchange, self._is_named = context.fail, exchange, is_named
+        self._on_node, self._objects = context.fence.on_node, NodeObjects(context.run_dir, context.fence)
+        self.is_strict = context.launch.level >= Since.OWNED_SHM_NAMES
+        self._elsewhere = bytes(context.run_dir / _ELSEWHERE)
+        self._makers: dict[bytes, _Maker] = {}  # of the latest names. The notes of `NodeObjects` have all
+        self._questions = itertools.count()
+        self._answers: dict[int, dict[bytes, int]] = {}  # for each open question: paths and sizes
         self._listing = asyncio.Lock()
-        self._listed: dict[bytes, SoughtInMemory] | None = None  # the other nodes' files, while they are asked for
-        self._shown: set[str] = set()
-        self._tested: set[str] = set()  # those of `_shown` that a process has then found by name
-        self._sought: set[bytes] = set()
-        self._missed: set[bytes] = set()
-        self._blank: dict[bytes, None] = {}  # made by an open that would have kept the content, and never written
-        self._own: dict[bytes, int] = {}  # when this node's ranks last made or removed each name
-        self._only_hidden: set[bytes] = set()  # those of `_own` where that was the removal of a stand-in
-        self._removing: list[tuple[bytes, int]] = []  # paths and threads, until the other nodes have answered
-        self._removers: dict[bytes, int] = {}  # the thread for which each was removed, until that removes the stand-in
+        self._missed: dict[bytes, asyncio.TimerHandle] = {}  # only in a job of an earlier release
 
-    @property
-    def shown(self) -> list[bytes]:
-        """The names that a process may have got from a listing, and may still use after a move."""
-        return [os.fsencode(name) for name in self._shown if (self._elsewhere / name).exists()]
+    def may_be_owned(self, path: bytes) -> bool:
+        return (
+            is_shared_memory(path) and not os.path.basename(path).startswith(_OF_RUNTIMES) and not self._is_named(path)
+        )
 
-    @property
-    def tested(self) -> list[bytes]:
-        return list(map(os.fsencode, self._tested & self._shown))
+    def owner_here(self, path: bytes) -> int | None:
+        if not self.may_be_owned(path):
+            return None
+        exists, maker = os.path.lexists(self._on_node(path)), self._makers.get(path)
+        if exists and not maker and (rank := self._objects.maker_of(path)) is not None:  # it was restored
+            maker = self._note(path, rank)
+        if maker and exists:
+            maker.is_under_way = False
+        return maker.rank if maker and (exists or maker.is_under_way) else None
 
-    @property
-    def unlisted(self) -> list[bytes]:
-        """This node's files that `rm -f` on another has taken out of the listings."""
-        return os.listdir(bytes(self._unlisted)) if self._unlisted.exists() else []
+    def _note(self, path: bytes, rank: int) -> _Maker:
+        if (earlier := self._makers.pop(path, None)) and earlier.rank != rank:
+            self._objects.forget(earlier.rank, path)
+        self._objects.note_made(rank, path)
+        maker = self._makers[path] = _Maker(rank, is_under_way=True)
+        if len(self._makers) > _MOST_NAMES:
+            del self._makers[next(iter(self._makers))]
+        return maker
 
-    def inherit_marks(self, tested: Sequence[bytes], unlisted: Sequence[bytes]) -> None:
-        self._tested.update(map(os.fsdecode, tested))
-        for name in unlisted:
-            self._unlist(name)
+    async def on_named(self, path: bytes, rank: int | None) -> None:
+        """A process is about to give the path to a call. `rank` is None for the first release's library."""
+        if not self.may_be_owned(path):
+            return
+        if self.owner_here(path) is not None:
+            if self.is_strict:
+                self.on_opened(path, rank)
+        elif await self._ask_others(path):  # even if the file is here: several nodes may be on one host
+            if self.is_strict:
+                self._fail(_two_ranks_use(path))
+            elif not (path in self._missed or path in self._makers or os.path.lexists(self._on_node(path))):
+                self._missed[path] = asyncio.get_running_loop().call_later(PATIENCE_S, self._fail, _two_ranks_use(path))
 
-    def inherit(self, shown: Sequence[bytes]) -> None:
-        """Any use of a stand-in asks the other nodes, so one whose file is gone does no harm."""
-        for stand_in in map(self._stand_in, shown):
-            self._elsewhere.mkdir(exist_ok=True)
-            stand_in.touch()
-            self._shown.add(stand_in.name)
+    def on_opened(self, path: bytes, rank: int | None) -> None:
+        is_checked = self.is_strict or not os.path.basename(path).startswith(_SEMAPHORE)
+        if is_checked and rank is not None and self.owner_here(path) not in (None, rank):
+            self._fail(_two_ranks_use(path))
 
-    def note_changed(self, path: bytes, time_ns: int = 0) -> None:
-        if self._outside.is_one_ranks(path):
-            self._own[path] = time_ns or time.time_ns()
-            if path not in self._blank:
-                self._missed.discard(path)
-            self._only_hidden.add(path) if time_ns else self._only_hidden.discard(path)
-            self.list_again(path)
-            if len(self._own) > _MOST_NAMES:
-                del self._own[oldest := next(iter(self._own))]
-                self._only_hidden.discard(oldest)
+    async def may_change(self, path: bytes, rank: int, *, is_file: bool) -> bool:
+        """Whether it is the rank's own file, or becomes that now. A link or a folder could not move with the rank."""
+        if not (is_file and self.may_be_owned(path)):
+            return False
+        self.on_opened(path, rank)
+        if not os.path.lexists(self._on_node(path)) and self.owner_here(path) is None:
+            self._note(path, rank)
+            if missed := self._missed.pop(path, None):
+                missed.cancel()
+            if (self.is_strict or os.path.basename(path).startswith(_SEMAPHORE)) and await self._ask_others(path):
+                self._fail(_two_ranks_use(path))
+        if is_own := self.owner_here(path) == rank:
+            self._objects.note_made(rank, path)  # a cut drops the note of a file that is not there yet
+        return is_own
 
-    def note_made_blank(self, path: bytes) -> None:
-        if self._outside.is_one_ranks(path) and (path not in self._own or path in self._blank):
-            if path not in self._blank:  # a look that came before has missed nothing
-                self._missed.discard(path)
-            self._blank[path] = None
-            if len(self._blank) > _MOST_NAMES:
-                del self._blank[next(iter(self._blank))]
-
-    def note_filled(self, path: bytes) -> None:
-        if path in self._blank:
-            del self._blank[path]
-            self._missed.discard(path)
-
-    async def on_empty_read(self, path: bytes) -> None:
-        if path in self._blank and path not in self._missed:
-            await self._seek(path)
-
-    def list_again(self, path: bytes) -> None:
-        self._unlisted_mark(path).unlink(missing_ok=True)
-
-    def _unlist(self, path: bytes) -> None:
-        self._unlisted.mkdir(exist_ok=True)
-        self._unlisted_mark(path).touch()
-
-    def _unlisted_mark(self, path: bytes) -> Path:
-        return self._unlisted / os.fsdecode(os.path.basename(path))
-
-    def note_tested(self, inode: int) -> None:
-        """A process has looked by name for the stand-in with this inode."""
-        with os.scandir(self._elsewhere) as stand_ins:
-            self._tested.update(each.name for each in stand_ins if each.inode() == inode)
-
-    async def on_not_found(self, path: bytes) -> None:
-        """Returns once every other node has said whether it has the file."""
-        if self._outside.is_one_ranks(path) and path not in self._own:
-            await self._seek(path)
-
-    async def _seek(self, path: bytes) -> None:
-        self._sought.add(path)
-        self._exchange.flush(SoughtInMemory(0, path))
-        await self._exchange.settle()
-        self._sought.discard(path)
-
-    async def list_elsewhere(self) -> None:
+    async def on_listed(self) -> None:
+        """Brings the stand-ins up to date, before a process reads the names in /dev/shm."""
         async with self._listing:
-            self._forget_removers()
-            self._listed = {}
-            self._exchange.flush(SoughtInMemory(0, SHARED_MEMORY_DIR))
-            await self._exchange.settle()
-            listed, self._listed = self._listed, None
-            self._elsewhere.mkdir(exist_ok=True)
-            changed_ns = self._elsewhere.stat().st_mtime_ns
-            for name in self._shown - set(os.listdir(self._elsewhere)):  # a process has removed it
-                self.note_changed(os.path.join(SHARED_MEMORY_DIR, os.fsencode(name)), changed_ns)
-            # On one machine, a change here would have replaced or removed a file that was made before it.
-            newer = (path for path, answer in listed.items() if answer.made_ns >= self._own.get(path, 0))
-            shown = (path for path in newer if path not in self._removers and not os.path.lexists(path))
-            sizes = {os.fsdecode(os.path.basename(path)): listed[path].size_bytes for path in shown}
-            gone, self._shown = self._shown - sizes.keys(), set(sizes)
-            self._tested &= self._shown
-            for name in gone:
-                (self._elsewhere / name).unlink(missing_ok=True)
+            found = await self._ask_others(SHARED_MEMORY_DIR)
+            sizes = {os.path.basename(path): found[path] for path in found if not os.path.lexists(self._on_node(path))}
+            os.makedirs(self._elsewhere, exist_ok=True)
+            for name in set(os.listdir(self._elsewhere)) - sizes.keys():
+                with contextlib.suppress(FileNotFoundError):
+                    os.unlink(os.path.join(self._elsewhere, name))
             for name, size_bytes in sizes.items():
-                with (self._elsewhere / name).open("ab") as file:
+                with open(os.path.join(self._elsewhere, name), "ab") as file:
                     file.truncate(size_bytes)
 
-    async def remove_by_force(self, path: bytes, thread: int, words: Sequence[bytes]) -> bool:
-        """As `remove_elsewhere`, for an `rm -f` with these arguments."""
-        others = {os.path.join(SHARED_MEMORY_DIR, word) for word in words} - {path}
-        own = (self._own.keys() - self._only_hidden) | {made for _, made in self._objects.made()}
-        if not own.isdisjoint(others) or _stem(path) in map(_stem, own - {path}):
-            return True
-        if self._stand_in(path).name in self._tested or path in self._removers:
-            return await self.remove_elsewhere(path, thread)
-        self._exchange.flush(RemovedInMemory(0, path, _NO_NODE, is_answer=True))
-        await self._exchange.settle()
-        return True
+    async def on_listed_unseen(self, rank: int | None) -> None:
+        """A static program opens /dev/shm, and cannot be shown stand-ins."""
+        if self.is_strict:
+            here = [path for _, path in self._objects.made() if self.owner_here(path) not in (None, rank)]
+            for path in here or await self._ask_others(SHARED_MEMORY_DIR):
+                self._fail(_two_ranks_use(path))
 
-    async def remove_elsewhere(self, path: bytes, thread: int) -> bool:
-        """Whether the thread may remove the stand-in. One that has missed the answer asks again, and gets the same."""
-        self._removing.append((path, thread))
+    async def _ask_others(self, path: bytes) -> dict[bytes, int]:
+        """The sizes of the files that ranks on other nodes own there. A node answers before it reports as settled."""
+        answers = self._answers[question := next(self._questions)] = dict[bytes, int]()
         try:
-            async with self._listing:
-                self._forget_removers()
-                if path not in self._removers and self._stand_in(path).exists():  # or the thread has given up
-                    self._exchange.flush(RemovedInMemory(0, path, self._exchange.node))
-                    await self._exchange.settle()
-                if path not in self._removers:
-                    self._drop_stand_in(path)
-                return self._removers.get(path) == thread
+            self._exchange.flush(SoughtInMemory(0, path, question))
+            await self._exchange.settle()
         finally:
-            self._removing.remove((path, thread))
+            del self._answers[question]
+        return answers
 
-    def on_removed(self, change: RemovedInMemory) -> None:
-        path = change.path
-        if change.is_answer and change.asker == self._exchange.node:
-            self._removers[path] = self._removing[0][1]  # the lock is taken in that order
-            self._shown.discard(self._stand_in(path).name)
-        elif change.asker == _NO_NODE and any(path == made for _, made in self._objects.made()):
-            self._unlist(path)
-        elif not change.is_answer and any(path == made for _, made in self._objects.made()):
-            with contextlib.suppress(OSError):  # a rank here was first
-                os.unlink(path)
-                self._own.pop(path, None)
-                self.list_again(path)
-                self._exchange.flush(RemovedInMemory(0, path, change.asker, is_answer=True))
+    def on_change(self, change: SoughtInMemory | FoundInMemory, origin: int) -> None:
+        if isinstance(change, FoundInMemory):
+            if change.asker == self._exchange.node and change.question in self._answers:
+                self._answers[change.question] |= change.sizes_bytes
+            return
+        paths = [path for _, path in self._objects.made()] if change.path == SHARED_MEMORY_DIR else [change.path]
+        if sizes_bytes := {path: self._size_bytes(path) for path in paths if self.owner_here(path) is not None}:
+            self._exchange.flush(FoundInMemory(0, origin, change.question, sizes_bytes))
+        elif self.is_strict and (former := self._makers.pop(change.path, None)):  # the asker may make it on this host
+            self._objects.forget(former.rank, change.path)
 
-    def _stand_in(self, path: bytes) -> Path:
-        return self._elsewhere / os.fsdecode(os.path.basename(path))
-
-    def _drop_stand_in(self, path: bytes) -> None:
-        self._stand_in(path).unlink(missing_ok=True)
-        self._shown.discard(self._stand_in(path).name)
-
-    def _forget_removers(self) -> None:
-        for path, thread in list(self._removers.items()):
-            if not (self._stand_in(path).exists() and os.path.exists(f"/proc/{thread}")):
-                self._drop_stand_in(path)
-                del self._removers[path]
-
-    def _answers(self) -> Iterator[SoughtInMemory]:
-        for _, path in self._objects.made():
-            with contextlib.suppress(OSError):  # removed meanwhile
-                if self._outside.is_one_ranks(path) and not self._unlisted_mark(path).exists():
-                    yield SoughtInMemory(0, path, True, os.path.getsize(path), made_ns=self._own.get(path, 0))
-
-    def on_change(self, change: SoughtInMemory) -> None:
-        path = change.path
-        if change.is_answer and self._listed is not None:
-            self._listed[path] = change
-        if path == SHARED_MEMORY_DIR:
-            self._exchange.flush(*self._answers())
-        elif not change.is_answer and os.path.lexists(path) and self._objects.has_made(None, path):
-            answer = SoughtInMemory(0, path, is_answer=True)
-            with contextlib.suppress(OSError):  # removed meanwhile
-                answer.size_bytes = os.lstat(path).st_size
-            self._exchange.flush(answer)
-        elif change.is_answer and path in self._sought and path not in self._missed and self._lacks(change):
-            self._missed.add(path)
-            self._tasks.start(self._fail_unless_made(path))
-
-    def _lacks(self, answer: SoughtInMemory) -> bool:
-        return answer.size_bytes > 0 if answer.path in self._blank else answer.path not in self._own
-
-    async def _fail_unless_made(self, path: bytes) -> None:
-        await asyncio.sleep(PATIENCE_S)
-        if path in self._missed:
-            self._fail(two_ranks_use(path))
+    def _size_bytes(self, path: bytes) -> int:
+        with contextlib.suppress(FileNotFoundError):
+            return os.lstat(self._on_node(path)).st_size
+        return 0
 
     def check(self, *, final: bool) -> None:
-        self._forget_removers()
-        if (self._removing or self._removers) and not final:  # restored, it would find no file, and nobody had won it
-            raise CannotCut("a process is removing another node's file in /dev/shm")
+        """At a cut."""
         for path in self._missed:
             if not final:
-                raise CannotCut(two_ranks_use(path))
-            self._fail(two_ranks_use(path))
+                raise CannotCut(_two_ranks_use(path))
+            self._fail(_two_ranks_use(path))

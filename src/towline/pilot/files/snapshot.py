@@ -71,9 +71,6 @@ class Part(Versioned):
     reserved: list[int] = []  # ids, as in `Inode.is_reserved`
     stand_ins: list[int] = []  # this and the next are as in `Model`
     remarks: list[str] = []
-    shown_in_memory: list[tuple[list[int], list[bytes]]] = []  # a node's ranks, and its `SharedMemory.shown`
-    marked_in_memory: list[tuple[list[int], list[bytes], list[bytes]]] = []  # likewise its `tested` and `unlisted`
-    written_outside: list[bytes] = []  # as `WrittenOutside.keys`
 
 
 Listing = list[tuple[int, Entry, History]]
@@ -86,9 +83,6 @@ class OutsideFacts:
     fingerprints: dict[bytes, bytes] = field(default_factory=dict)
     ids: dict[bytes, int] = field(default_factory=dict)
     refused: list[bytes] = field(default_factory=list)
-    shown_in_memory: list[tuple[list[int], list[bytes]]] = field(default_factory=list)
-    marked_in_memory: list[tuple[list[int], list[bytes], list[bytes]]] = field(default_factory=list)
-    written: list[bytes] = field(default_factory=list)
 
 
 @dataclass
@@ -150,9 +144,7 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     chunk_bytes = {chunk: size for part in parts for chunk, size in part.chunk_bytes.items()}
     cleared = {path for part in parts for path in part.cleared}
     outside_ids = {path: file_id for part in parts for path, file_id in part.outside_ids.items()}
-    shown_in_memory = [each for part in parts for each in part.shown_in_memory]
-    outside = OutsideFacts(lead.outside, outside_ids, lead.refused, shown_in_memory, written=lead.written_outside)
-    outside.marked_in_memory = [each for part in parts for each in part.marked_in_memory]
+    outside = OutsideFacts(lead.outside, outside_ids, lead.refused)
     saved = SavedFiles(
         listing, lead.paths, lead.rewritten, outside, lead.earlier, chunk_bytes, cleared, lead.emptied, lead.reserved
     )

@@ -5,7 +5,6 @@ import contextlib
 import errno
 import logging
 import os
-import stat
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
@@ -18,12 +17,12 @@ from towline.pilot.files.changes import (
     Change,
     Claimed,
     Dropped,
+    FoundInMemory,
+    ProgramNews,
     ReadOutside,
     Recalled,
     RefusedInCache,
     Released,
-    RemovedInMemory,
-    Semaphore,
     ShortOfRoom,
     SoughtInMemory,
     Stuck,
@@ -58,14 +57,12 @@ from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
 from towline.pilot.files.room import Room
 from towline.pilot.files.running import Running
-from towline.pilot.files.shared_memory import SharedMemory
 from towline.pilot.files.snapshot import OutsideFacts, get_inputs, get_saved, is_input
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.tracer import Tracer
 from towline.pilot.files.turn_requests import TurnRequests
 from towline.pilot.files.unlinked import Unlinked
 from towline.pilot.files.unobserved import is_code
-from towline.pilot.files.written_outside import WrittenOutside
 from towline.protocol.base import Digest
 from towline.protocol.levels import Since
 from towline.store.tree import Entry
@@ -96,9 +93,7 @@ class Workspace:
         exchange = self._exchange = Exchange(context, replica, content, cuts.preserve, tasks)
         self._token = TokenHolder(replica, exchange, tasks)
         self._outside = Outside(context, root, exchange)
-        self._written = WrittenOutside(self._outside, exchange)
         self._identities = Identities(replica, self._outside)
-        self._shared_memory = SharedMemory(context, self._outside, exchange, tasks)
         self._locks = Locks(replica, exchange, OutsideLocks(replica, self._identities), tasks)
         self._deadlocks = Deadlocks(replica, exchange)
         self._claims = Claims(replica, exchange)
@@ -122,9 +117,7 @@ class Workspace:
             **Room(replica, cuts, self._unlinked).handlers,
             **self._content_requests.handlers,
             **TurnRequests(file_table, self._token, self._locks, self._deadlocks).handlers,
-            **OutsideRequests(
-                replica, self._outside, self._inputs, self._identities, self._shared_memory, self._written
-            ).handlers,
+            **OutsideRequests(replica, self._outside, self._inputs, self._identities).handlers,
         }
         guard = Guard(replica, self._outside, self._raw_paths, tracer, self._content_requests.bring, tasks)
         self._requests = Requests(context, replica, exchange, guard, handlers, tasks)
@@ -139,13 +132,7 @@ class Workspace:
         files = await (get_saved(saved, context.reader) if saved else get_inputs(context.launch, context.reader))
         self._inputs.fingerprints |= files.outside.fingerprints
         self._identities.inherit(files.outside.ids)
-        self._written.add(files.outside.written)
         self._outside.refused += files.outside.refused
-        for ranks, shown in files.outside.shown_in_memory:
-            self._shared_memory.inherit(() if set(ranks).isdisjoint(self._ranks) else shown)
-        for ranks, tested, unlisted in files.outside.marked_in_memory:
-            if not set(ranks).isdisjoint(self._ranks):
-                self._shared_memory.inherit_marks(tested, unlisted)
         own = (context.run_dir, context.data_dir, context.cache_dir, NATIVE_DIR)
         self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, files, own)
         try:
@@ -196,18 +183,9 @@ class Workspace:
     def own_link(self, shown: bytes) -> bytes | None:
         return self._replica.mounts.own_link(shown)
 
-    def programs_of_size(self, size_bytes: int) -> list[Path]:
-        model = self._replica.model
-        alike = (each for each in model.inodes.values() if each.size == size_bytes and each.mode & stat.S_IXUSR)
-        return [self._replica.root / os.fsdecode(model.path(each.id)) for each in alike if stat.S_ISREG(each.mode)]
-
     def has_made(self, path: bytes) -> bool:
         """Whether it is a file in /dev/shm that one of the job's ranks has made."""
         return self._outside.has_made(path)
-
-    async def has_written(self, real_path: bytes) -> bool:
-        """Whether it is a file below TOWLINE_WRITABLE that the job has put there."""
-        return await self._written.includes(real_path)
 
     async def materialize(self, path: Path) -> None:
         """Brings a file's present content to this node, for a reader that does not ask, such as the loader.
@@ -315,12 +293,8 @@ class Workspace:
         await self._exchange.settle()
 
     async def freeze(self) -> Frozen:
-        self._shared_memory.check(final=self._cuts.final)
+        self._outside.memory.check(final=self._cuts.final)
         outside = OutsideFacts(self._inputs.fingerprints, self._identities.exceptions(), self._outside.refused)
-        outside.written = list(self._written.keys)
-        outside.shown_in_memory = [(self._ranks, shown)] if (shown := self._shared_memory.shown) else []
-        if any(marks := (self._shared_memory.tested, self._shared_memory.unlisted)):
-            outside.marked_in_memory = [(self._ranks, *marks)]
         return self._cuts.freeze(self._unlinked.unwanted(), outside)
 
     def thaw(self) -> None:
@@ -359,16 +333,10 @@ class Workspace:
             self._unlinked.on_dropped(change.id)
         elif isinstance(change, ShortOfRoom):
             self._unlinked.hurry()
-        elif isinstance(change, Semaphore):
-            self._outside.on_semaphore(change.path, origin)
-        elif isinstance(change, SoughtInMemory) and change.written:
-            self._written.add([change.written])
-        elif isinstance(change, SoughtInMemory) and change.program:
-            self._running.on_news(*change.program)
-        elif isinstance(change, SoughtInMemory):
-            self._shared_memory.on_change(change)
-        elif isinstance(change, RemovedInMemory):
-            self._shared_memory.on_removed(change)
+        elif isinstance(change, ProgramNews):
+            self._running.on_news(change.news, change.id)
+        elif isinstance(change, SoughtInMemory | FoundInMemory):
+            self._outside.memory.on_change(change, origin)
         elif isinstance(change, RefusedInCache):
             self._outside.on_refused(change.path)
         elif isinstance(change, ReadOutside):

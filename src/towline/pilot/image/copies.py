@@ -17,6 +17,7 @@ import msgspec
 
 from towline.host.fingerprint import COSTLY_BYTES, Version, fingerprint_of
 from towline.pilot.contracts import CannotCut
+from towline.pilot.fence import NoFence
 from towline.pilot.image import sparse
 from towline.pilot.image.records import FileCopy, LacksFile
 from towline.protocol.base import Digest
@@ -52,8 +53,8 @@ async def get_file(reader: Reader, chunks: Iterable[Digest], file: BinaryIO) -> 
 
 
 class Copies:
-    def __init__(self, reader: Reader, cache_dir: Path) -> None:
-        self._reader = reader
+    def __init__(self, reader: Reader, cache_dir: Path, fence: NoFence) -> None:
+        self._reader, self._fence = reader, fence
         self._directory = cache_dir / "mapped"
         self._stored: dict[tuple[bytes, Version], FileCopy] = {}
         self._found: dict[tuple[bytes, str], asyncio.Task[bytes]] = {}
@@ -79,7 +80,7 @@ class Copies:
         changed = CannotCut(f"{os.fsdecode(path)} changed while it was being saved")
         size_bytes = version[2]
         try:
-            with open(path, "rb") as file:
+            with open(self._fence.open(path, os.O_RDONLY), "rb") as file:
                 chunks = await put_file(writer, file) if size_bytes <= MAX_COPY_BYTES else None
             fingerprint = await asyncio.to_thread(fingerprint_of, path, version)
             if _version_of(os.stat(path)) != version:
@@ -100,7 +101,7 @@ class Copies:
     async def _find(self, copy: FileCopy) -> bytes:
         cached = self._directory / copy.fingerprint
         async with self._few_at_once:
-            for path in (copy.path, bytes(cached)):
+            for path in filter(self._fence.may_read, (copy.path, bytes(cached))):
                 if version := await asyncio.to_thread(_matching_version, path, copy):
                     if copy.chunks is None:  # spares the next cut reading all of it
                         self._stored[path, version] = msgspec.structs.replace(copy, modified=(version[1], version[3]))

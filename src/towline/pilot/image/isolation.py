@@ -4,6 +4,7 @@ import contextlib
 import os
 from collections.abc import Container, Iterable
 
+from towline.pilot.fence import NoFence
 from towline.pilot.image import procfs
 from towline.pilot.image.refusals import UnknownState
 
@@ -26,8 +27,8 @@ def _filters(status: dict[bytes, bytes]) -> int:
 
 
 class Isolation:
-    def __init__(self) -> None:
-        self._links = _links(os.getpid())
+    def __init__(self, fence: NoFence) -> None:
+        self._links = {name: fence.namespace(name) or target for name, target in _links(os.getpid()).items()}
         status = procfs.table(os.getpid(), "status")
         self._names = list(_LINKS) if int(status[b"CapEff"], 16) else ["ns/user"]
         self._filters = _filters(status) + _OUR_FILTERS

@@ -100,12 +100,13 @@ class OpenFiles:
         """
         paths = set(made)
         if inodes := {inode for _, inode in self._in_shared_memory}:
-            paths.update(entry.path for entry in os.scandir(SHARED_MEMORY_DIR) if entry.inode() in inodes)
+            entries = os.scandir(self.roots.fence.on_node(SHARED_MEMORY_DIR))
+            paths.update(os.path.join(SHARED_MEMORY_DIR, each.name) for each in entries if each.inode() in inodes)
         for path in sorted(paths):
-            found = os.stat(path)
+            found = os.stat(here := self.roots.fence.on_node(path))
             number = image.shared_memory_names[path] = self.number_unnamed(identity(found), path, writable=path in made)
             image.shared_memory_status[number] = FileStatus.of(found)
-            self.unnamed[number] = self.unnamed[number] or self._spill(os.fsdecode(path))
+            self.unnamed[number] = self.unnamed[number] or self._spill(os.fsdecode(here))
         image.borrowed_names = sorted(paths - self.node.made_in_shared_memory)
 
     def note(self, remote: RemoteProcess, hidden: Container[int]) -> list[Descriptor]:

@@ -13,6 +13,7 @@ from typing import Protocol
 
 from towline.host.mpich import library_dirs, own_libraries
 from towline.host.native import NATIVE_DIR
+from towline.pilot.fence import NoFence
 from towline.pilot.image.layout import RUN_DIR
 from towline.pilot.image.records import CannotRestore, Place
 from towline.pilot.software.view import JobFiles
@@ -36,7 +37,8 @@ def _below(path: bytes, directory: bytes) -> bytes | None:
 class Roots:
     """The directories whose contents others save and roll back."""
 
-    def __init__(self, roots: Mapping[str, Path], lazy_files: LazyFiles | None) -> None:
+    def __init__(self, roots: Mapping[str, Path], lazy_files: LazyFiles | None, fence: NoFence) -> None:
+        self.fence = fence  # whatever a process is given must be opened through it
         self._roots = {name: os.fsencode(path.resolve()) for name, path in roots.items()}
         self._lazy_files = lazy_files
 

@@ -117,27 +117,28 @@ class Processes:
 
     def __init__(self, context: NodeContext, roots: Mapping[str, Path], lazy_files: LazyFiles | None = None) -> None:
         self._context = context
-        self._roots, self._lazy_files = Roots(roots, lazy_files), lazy_files
+        self._roots, self._lazy_files = Roots(roots, lazy_files, context.fence), lazy_files
         writable = context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")
         self._writable = tuple(os.fsencode(os.path.realpath(path)).rstrip(b"/") + b"/" for path in writable if path)
         self._stable = StablePaths(context.run_dir, roots)
         self._settings = read_settings(roots.get("bundle"))
         self._software = JobSoftware(context, roots, lazy_files, self._stable.of_path)
-        self._copies = Copies(context.reader, context.cache_dir)
+        cache_dir = context.data_dir if context.fence.is_up else context.cache_dir  # the latter serves all users
+        self._copies = Copies(context.reader, cache_dir, context.fence)
         self._threads = ThreadPoolExecutor(_THREADS, "image")
         # A second thread would take the interpreter's lock from the first at each system call, which slows both.
         self._describing = ThreadPoolExecutor(1, "image")
         self._rank_parent = RankParent(
-            context.run_dir, lambda: context.break_off("the ranks' parent process was killed")
+            context.run_dir, context.fence, lambda: context.break_off("the ranks' parent process was killed")
         )
         self._patience = Patience(context.launch.repeats, _longest_pilot_s(context))
         self._stored_pages = StoredPages()
-        self._objects = NodeObjects(context.run_dir)
+        self._objects = NodeObjects(context.run_dir, context.fence)
         self._names = SharedMemoryNames(context)
         self._generation = first_generation(context.node)
         self._window: Window | None = None
         self._saved: SavedNodes | None = None
-        self._isolation = Isolation()
+        self._isolation = Isolation(context.fence)
         self._ranks: dict[int, _Rank] = {}
         self._helpers: set[int] = set()  # what `before` had left running when it ended, or when that was restored
         self.left_behind: list[str] = []

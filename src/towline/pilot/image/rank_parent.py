@@ -13,6 +13,7 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from towline.host.descriptors import memfd_create
+from towline.pilot.fence.fence import NoFence, python_environment
 from towline.pilot.image import layout, limits
 from towline.protocol.settings import ProcessSettings
 
@@ -30,7 +31,7 @@ def _soft_limits(settings: ProcessSettings | None, stack_bytes: int | None) -> d
 class RankParent:
     """`on_lost` is called if the rank parent dies before `close`. The processes that it started die with it."""
 
-    def __init__(self, run_dir: Path, on_lost: Callable[[], None]) -> None:
+    def __init__(self, run_dir: Path, fence: NoFence, on_lost: Callable[[], None]) -> None:
         self._run_dir = run_dir
         self._on_lost = on_lost
         self._loop = asyncio.get_running_loop()
@@ -40,11 +41,12 @@ class RankParent:
         self._channel, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         with theirs:
             self._process = subprocess.Popen(
-                [sys.executable, "-I", "-S", str(Path(__file__).with_name("rank_parent_main.py"))],
+                [*fence.entry, sys.executable, "-I", "-S", str(Path(__file__).with_name("rank_parent_main.py"))],
                 stdin=theirs.fileno(),
                 stdout=subprocess.DEVNULL,
                 cwd="/",
-                env={name: os.environ[name] for name in ("LD_LIBRARY_PATH",) if name in os.environ},
+                env=python_environment(),
+                pass_fds=fence.entry_fds,
                 start_new_session=True,
             )
         self.pid = self._process.pid

@@ -12,6 +12,7 @@ from functools import cache
 
 import numpy as np
 
+from towline.pilot.fence import NoFence
 from towline.pilot.image import layout, limits, procfs
 from towline.pilot.image.filling import Filling
 from towline.pilot.image.layout import SCRATCH_START
@@ -71,6 +72,7 @@ def map_memory(
     locate: Callable[[Place], bytes],
     unnamed: Sequence[int],
     kept: Sequence[Stretch],
+    fence: NoFence,
 ) -> None:
     """Of what the process has from the one that it was forked from, only `kept` stays."""
     for start, size_bytes in _without(0, layout.USER_SPACE_END, sorted([*kept, _RESTORER])):
@@ -87,9 +89,10 @@ def map_memory(
         elif mapping.source:
             if held != (mapping.source, mapping.opened_for_writing):
                 held = (mapping.source, mapping.opened_for_writing)
-                opener = open_despite_modes if mapping.source.root else os.open
-                access = os.O_RDWR if mapping.opened_for_writing else os.O_RDONLY
-                _give_as_first(remote, opener(locate(mapping.source), access))
+                path, access = locate(mapping.source), os.O_RDWR if mapping.opened_for_writing else os.O_RDONLY
+                _give_as_first(
+                    remote, open_despite_modes(path, access, fence) if mapping.source.root else fence.open(path, access)
+                )
             for start, size_bytes in _without(mapping.start, mapping.start + mapping.size_bytes, kept):
                 remote.post(Call.MMAP, start, size_bytes, place[2], flags, 0, mapping.offset + start - mapping.start)
         else:
@@ -124,9 +127,9 @@ def _has_huge_pages() -> bool:
     return os.path.exists("/sys/kernel/mm/transparent_hugepage")
 
 
-def change_directory(remote: RemoteProcess, path: bytes) -> None:
+def change_directory(remote: RemoteProcess, path: bytes, fence: NoFence) -> None:
     try:
-        fd = open_despite_modes(path, os.O_PATH | os.O_DIRECTORY)
+        fd = open_despite_modes(path, os.O_PATH | os.O_DIRECTORY, fence)
     except FileNotFoundError:
         raise CannotRestore(f"the job's current directory, {os.fsdecode(path)}, does not exist here") from None
     _give_as_first(remote, fd)

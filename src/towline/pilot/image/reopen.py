@@ -17,10 +17,20 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
+from towline.pilot.fence import NoFence
 from towline.pilot.image import epolls, event_files, procfs
 from towline.pilot.image.layout import SCRATCH_START
 from towline.pilot.image.paths import Roots
-from towline.pilot.image.records import CannotRestore, Descriptor, Lock, NodeIsBusy, OpenFile, Pipe, RankImage
+from towline.pilot.image.records import (
+    CannotRestore,
+    Descriptor,
+    LacksFile,
+    Lock,
+    NodeIsBusy,
+    OpenFile,
+    Pipe,
+    RankImage,
+)
 from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.sockets import reconnect
 from towline.pilot.image.writable_files import WritableFiles
@@ -52,8 +62,11 @@ def reopen_all(
                 path = b"/proc/self/fd/%d" % (pipes if file.kind == "pipe" else unnamed)[file.number].fileno()
             elif file.place:
                 path = copies[file.place.path] if file.kind == "copy" else roots.path(file.place)
-            if file.may_be_absent:
-                path = _make_again(file, path, unnamed, writable, stack)
+            if file.may_be_absent and not roots.fence.may_write(path):
+                path = _only_read(file, path, unnamed, roots.fence)
+            elif file.may_be_absent:
+                here = roots.fence.on_node(path)
+                path = path if (found := _make_again(file, here, unnamed, writable, stack)) == here else found
             if file.kind == "socket":
                 fd = sockets[file.number].detach()
                 os.set_blocking(fd, not file.flags & os.O_NONBLOCK)
@@ -63,7 +76,13 @@ def reopen_all(
                 fd = event_files.open_process(file, host_pids.get(file.number))
             else:
                 holder = users[index][0][0].pid
-                fd = _open(file, path, stdio, host_pids.get(file.number, holder) if file.kind == "kernel" else holder)
+                fd = _open(
+                    file,
+                    path,
+                    stdio,
+                    host_pids.get(file.number, holder) if file.kind == "kernel" else holder,
+                    roots.fence,
+                )
             try:
                 for remote, descriptor in users[index]:
                     remote.give(fd, descriptor.number, close_on_exec=descriptor.close_on_exec)
@@ -96,6 +115,18 @@ def _listen(remote: RemoteProcess, fd: int, address: bytes) -> None:
     remote.call(Call.LISTEN, fd, socket.SOMAXCONN)
 
 
+def _only_read(file: OpenFile, path: bytes, unnamed: Sequence[BinaryIO], fence: NoFence) -> bytes:
+    """For a place that the job has named in TOWLINE_WRITABLE, and that it may not change behind this node's fence."""
+    if file.flags & os.O_ACCMODE == os.O_RDONLY and file.spare is not None:
+        return b"/proc/self/fd/%d" % unnamed[file.spare].fileno()
+    if file.flags & os.O_ACCMODE == os.O_RDONLY and fence.may_read(path) and os.path.exists(path):
+        return path
+    raise LacksFile(
+        f"the job has {os.fsdecode(path)} open, which is not among this site's `writable` in deployment.toml. Have it"
+        " listed there, or keep the job to the sites that list it"
+    )
+
+
 def _make_again(
     file: OpenFile, path: bytes, unnamed: Sequence[BinaryIO], writable: WritableFiles, stack: contextlib.ExitStack
 ) -> bytes:
@@ -109,10 +140,10 @@ def _make_again(
     return writable.find_again(path, file.flags, file.status, empty) or path
 
 
-def open_despite_modes(path: bytes, flags: int) -> int:
+def open_despite_modes(path: bytes, flags: int, fence: NoFence) -> int:
     """For the job's own files. A program may go on using one after it has taken away its own right to open it."""
     with contextlib.suppress(PermissionError):
-        return os.open(path, flags)
+        return fence.open(path, flags)
     with _changing_modes, contextlib.ExitStack() as stack:
         for each in (*reversed(Path(os.fsdecode(path)).parents), Path(os.fsdecode(path))):
             mode = each.stat().st_mode
@@ -120,7 +151,7 @@ def open_despite_modes(path: bytes, flags: int) -> int:
             if not os.access(each, os.R_OK | os.W_OK if is_last else os.X_OK):
                 each.chmod(mode | (0o700 if stat.S_ISDIR(mode) else 0o600))
                 stack.callback(each.chmod, mode)
-        return os.open(path, flags)
+        return fence.open(path, flags)
 
 
 def _refill(pipe: Pipe) -> BinaryIO:
@@ -142,7 +173,7 @@ def _refill(pipe: Pipe) -> BinaryIO:
         os.close(write_end)
 
 
-def _open(file: OpenFile, path: bytes, stdio: Sequence[int], pid: int) -> int:
+def _open(file: OpenFile, path: bytes, stdio: Sequence[int], pid: int, fence: NoFence) -> int:
     if file.kind == "stdio":
         if file.flags & (os.O_NONBLOCK | os.O_APPEND) and stat.S_ISFIFO(os.fstat(stdio[file.number]).st_mode):
             return os.open(f"/proc/self/fd/{stdio[file.number]}", file.flags & ~_ONLY_AT_FIRST_OPEN)
@@ -161,11 +192,19 @@ def _open(file: OpenFile, path: bytes, stdio: Sequence[int], pid: int) -> int:
             return os.dup(epoll.fileno())
     if file.kind == "kernel":  # it describes the host, so it is right for it to change or to be gone
         path = path.replace(b"/proc/self/", b"/proc/%d/" % pid)
-        path = path if os.path.exists(path) else os.fsencode(os.devnull)
+        real = os.path.realpath(path) if fence.is_up else path
+        path = (
+            real if os.path.exists(real) and not fence.is_of_another_process(real + b"/") else os.fsencode(os.devnull)
+        )
     # In the first release's images, only the flags show a writable file of the user's that may be absent.
     create = os.O_CREAT if file.kind == "path" and file.place and not file.place.root and file.flags & 3 else 0
     flags = file.flags & ~_ONLY_AT_FIRST_OPEN
-    fd = open_despite_modes(path, flags) if file.place and file.place.root else os.open(path, flags | create, 0o666)
+    if path.startswith(b"/proc/self/fd/"):  # the proxy has made it, and it has no name
+        fd = os.open(path, flags)
+    elif file.place and file.place.root:
+        fd = open_despite_modes(path, flags, fence)
+    else:
+        fd = fence.open(path, flags | create)
     if file.offset > 0:
         os.lseek(fd, file.offset, os.SEEK_SET)
     while file.offset < 0 and procfs.read_directory(fd):

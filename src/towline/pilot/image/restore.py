@@ -184,6 +184,7 @@ class Restoration:
         else:
             await get_file(self.context.reader, chunks, file)
         if borrowed:
+            borrowed = self.context.fence.on_node(borrowed)
             path = await self._run(
                 self.writable.find_again, borrowed, os.O_RDWR, image.shared_memory_status[number], file
             )
@@ -218,15 +219,18 @@ class Restoration:
 
         for place in {mapping.source for mapping in state.mappings if mapping.source and mapping.source.root}:
             await self.roots.materialize(place)
+        fence = self.context.fence
         limits.lift_for_restore(remote.pid)
         filling = await self._run(filling_for, remote, state, self._windows)
         kept = await self._run(stretches_in_common, state, template[0], template[1].addresses()) if template else []
-        await self._run(rebuild.map_memory, remote, state, filling, locate, [file.fileno() for file in unnamed], kept)
+        await self._run(
+            rebuild.map_memory, remote, state, filling, locate, [file.fileno() for file in unnamed], kept, fence
+        )
         if template:
             await self._run(inherit, filling, template[1], kept)
-        if state.cwd_may_be_absent:
-            await self._run(functools.partial(os.makedirs, state.cwd.path, exist_ok=True))
-        await self._run(rebuild.change_directory, remote, self.roots.path(state.cwd))
+        if state.cwd_may_be_absent and fence.may_write(state.cwd.path):
+            await self._run(functools.partial(os.makedirs, fence.on_node(state.cwd.path), exist_ok=True))
+        await self._run(rebuild.change_directory, remote, self.roots.path(state.cwd), fence)
         await self._run(remote.give, self._windows.buffer.fd, WINDOWS_FD)
         await self._fill(filling)
         remote.post(Call.CLOSE, WINDOWS_FD)

@@ -5,6 +5,7 @@
 - A name belongs to the incarnation that has begun, and that noted it last. A name that none has noted is a person's.
 - A restored file gets its name only when the incarnation begins, since the one before may still be running here.
 - A name is removed only by its owner, by a later incarnation of that job, or to make way once the owner has died.
+- A fenced incarnation has a /dev/shm of its own, so it keeps that directory to itself.
 """
 
 import contextlib
@@ -20,7 +21,7 @@ from typing import BinaryIO
 
 from towline.pilot.contracts import NodeContext
 from towline.pilot.directories import MEMORY_PATH, account_directory, remove_tree, try_lock
-from towline.pilot.image.node_objects import NOTES, NodeObjects
+from towline.pilot.image.node_objects import NOTES, SHARED_MEMORY_DIR, NodeObjects
 from towline.pilot.image.records import CannotRestore, NameInUse
 
 _BEGUN = "begun"  # a link whose text is the epoch
@@ -37,7 +38,7 @@ class _Owner:
 
 @dataclass(frozen=True)
 class _Restored:
-    draft: str
+    draft: bytes
     paths: Sequence[bytes]
     may_go_unnamed: bool
 
@@ -47,7 +48,8 @@ class SharedMemoryNames:
         launch = self._launch = context.launch
         job = (context.home and context.home.path, launch.incarnation.job, launch.spec.inputs)
         self._job = hashlib.blake2s(ascii(job).encode(), digest_size=8).hexdigest()
-        self._all = account_directory(MEMORY_PATH) / "names"
+        self._fence, self._on_node = context.fence, context.fence.on_node
+        self._all = (context.run_dir if self._fence.is_up else account_directory(MEMORY_PATH)) / "names"
         self._all.mkdir(exist_ok=True)
         with self._turn():
             self._own = Path(tempfile.mkdtemp(prefix=f"{self._job}-", dir=self._all))
@@ -55,7 +57,7 @@ class SharedMemoryNames:
             fcntl.flock(self._lock, fcntl.LOCK_EX)
         (self._own / NOTES).mkdir()
         (context.run_dir / NOTES).symlink_to(self._own / NOTES)
-        self._objects = NodeObjects(self._own)
+        self._objects = NodeObjects(self._own, self._fence)
         self._restored: list[_Restored] = []
         self._has_begun = self._is_closed = False
 
@@ -81,7 +83,9 @@ class SharedMemoryNames:
                 if (lock := try_lock(directory)) is not None:
                     os.close(lock)
                     dead.add(directory)
-                for note, path in NodeObjects(directory).made() if (directory / _BEGUN).is_symlink() else ():
+                for note, path in (
+                    NodeObjects(directory, self._fence).made() if (directory / _BEGUN).is_symlink() else ()
+                ):
                     with contextlib.suppress(FileNotFoundError):
                         owner = _Owner(directory, lock is None, note, os.stat(note).st_mtime_ns)
                         if path not in owners or owners[path].noted_ns < owner.noted_ns:
@@ -97,7 +101,7 @@ class SharedMemoryNames:
         return False
 
     def _is_free(self, path: bytes, owner: _Owner | None) -> bool:
-        return not owner.is_alive or self._is_predecessor(owner) if owner else not os.path.lexists(path)
+        return not owner.is_alive or self._is_predecessor(owner) if owner else not os.path.lexists(self._on_node(path))
 
     def _check(self, owners: dict[bytes, _Owner]) -> None:
         wanted: set[bytes] = set()
@@ -113,7 +117,7 @@ class SharedMemoryNames:
 
     def make_again(self, rank: int, paths: Sequence[bytes], *, may_go_unnamed: bool) -> BinaryIO:
         """An empty file that will have these names. With `may_go_unnamed`, it does without those that are taken."""
-        fd, draft = tempfile.mkstemp(dir=self._own)
+        fd, draft = tempfile.mkstemp(dir=self._on_node(SHARED_MEMORY_DIR) if self._fence.is_up else bytes(self._own))
         self._restored.append(_Restored(draft, paths, may_go_unnamed))
         for path in paths:
             self._objects.note_made(rank, path)
@@ -133,12 +137,12 @@ class SharedMemoryNames:
             wanted = {path for file in self._restored for path in file.paths}
             for path, owner in owners.items():
                 if self._is_predecessor(owner) or (path in wanted and not owner.is_alive):
-                    _remove(path, owner.note)
+                    _remove(self._on_node(path), owner.note)
             for note, path in self._objects.made():  # those that exist by now are somebody else's
                 os.unlink(note)
                 wanted.discard(path)
             for file in self._restored:
-                _name(file.draft, [path for path in file.paths if path in wanted])
+                _name(file.draft, [self._on_node(path) for path in file.paths if path in wanted])
             for note, _ in self._objects.made():
                 os.utime(note)
             (self._own / _BEGUN).symlink_to(str(self._launch.incarnation.epoch))
@@ -152,7 +156,7 @@ class SharedMemoryNames:
         with self._turn():
             for path, owner in self._owners().items():
                 if owner.directory == self._own:
-                    _remove(path, owner.note)
+                    _remove(self._on_node(path), owner.note)
             remove_tree(self._own)
         os.close(self._lock)
 
@@ -163,7 +167,7 @@ def _remove(*paths: bytes) -> None:
             os.unlink(path)
 
 
-def _name(draft: str, paths: Sequence[bytes]) -> None:
+def _name(draft: bytes, paths: Sequence[bytes]) -> None:
     """It is renamed, so that /proc shows the name for what the processes have open."""
     for path in paths[1:]:
         os.link(draft, path)

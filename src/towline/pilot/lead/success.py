@@ -39,7 +39,7 @@ async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
     """Returns what is wrong, if the text is not found."""
     files, reader = nodes.own.files, nodes.own.context.reader
     matches = (files.cwd / name for name in sorted(glob.glob(pattern, root_dir=files.cwd, recursive=True)))
-    paths = [path.resolve() for path in matches if path.is_file()]
+    paths = [path.resolve() for path in matches if path.is_file() and nodes.own.context.fence.may_read(bytes(path))]
     if not paths:
         return f"no file matches {pattern}"
     entries = (await read_tree(reader, nodes.launch.spec.inputs)).entries

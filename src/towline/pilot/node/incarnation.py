@@ -89,7 +89,9 @@ class NodeIncarnation:
             fail=lambda text: self._fail(Failure(text=text)),
             break_off=self._break_here,
             software_reader=self._source,
+            fence=makers.fence(node_resources.home, launch, node),
         )
+        self._cleanup.callback(self.context.fence.close)
         self._output = makers.output(self.context.data_dir / "output", self.context.reader, self._break_here)
         self._cleanup.callback(self._output.close)
         self.context.peers.listen(gang.PURPOSE, self._serve_lead)
@@ -245,6 +247,7 @@ class NodeIncarnation:
 
     async def _open_rank_processes(self) -> None:
         bundle = await self._unpack_bundle()
+        await self.context.fence.build(self.context.run_dir, self.context.data_dir, bundle)
         self._rank_processes = self.makers.rank_processes(
             self.context, self.files, self.fabric, self._output, self._claim, bundle
         )

@@ -6,15 +6,18 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from towline.host.cpu import missing_flags
+from towline.host.home import Home
 from towline.pilot.contracts import NodeContext
 from towline.pilot.directories import remove_tree
 from towline.pilot.fabric import Fabric
+from towline.pilot.fence import NoFence, fence_for
 from towline.pilot.files import Workspace, merge
 from towline.pilot.node.cores import CoreClaim
 from towline.pilot.node.output import Output
 from towline.pilot.node.rank_processes import RankProcesses
 from towline.pilot.page import NodePage
 from towline.protocol.base import Digest
+from towline.protocol.orders import Launch
 from towline.store.api import Reader, Writer
 
 
@@ -28,6 +31,7 @@ class PartMakers:
     remove_directory: Callable[[Path], None] = remove_tree
     missing_cpu_flags: Callable[[Sequence[str]], Sequence[str]] = missing_flags
     claim_cores: Callable[[int, int], CoreClaim] = CoreClaim
+    fence: Callable[[Home, Launch, int], NoFence] = fence_for
     page: Callable[[Path, int], NodePage] = NodePage
     output: Callable[[Path, Reader, Callable[[str], None]], Output] = Output
     files: Callable[[NodeContext], Workspace] = Workspace

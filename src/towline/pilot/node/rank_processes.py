@@ -181,7 +181,10 @@ class RankProcesses:
     @contextlib.contextmanager
     def _stdio(self, rank: int) -> Iterator[Stdio]:
         source = self._stdin if rank == 0 and self._stdin.exists() else Path(os.devnull)  # a program may remove it
-        fds = (os.open(source, os.O_RDONLY | job_input.MARK * (source == self._stdin)), *self._output.open_pipes(rank))
+        if not (fence := self._context.fence).may_read(bytes(source)):
+            raise PermissionError(errno.EACCES, "its stdin leads to a place that is hidden from the job")
+        stdin = fence.open(bytes(source), os.O_RDONLY | job_input.MARK * (source == self._stdin))
+        fds = (stdin, *self._output.open_pipes(rank))
         try:
             yield Stdio(*fds)
         finally:

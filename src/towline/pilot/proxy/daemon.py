@@ -25,6 +25,7 @@ from towline.net.interfaces import address_faster_than, fastest_address
 from towline.net.network import Network
 from towline.net.sockets import UNIX, join_address, split_address
 from towline.pilot.directories import MEMORY_PATH, HeldDirectory
+from towline.pilot.fence import why_no_fence
 from towline.pilot.node.peer_connections import PeerConnections
 from towline.pilot.node.prefetch import RestorePrefetch
 from towline.pilot.node.resources import NodeResources
@@ -84,6 +85,7 @@ async def serve(args: argparse.Namespace) -> None:
         raise Refusal(f"{home.file} has no site {args.site} with an agent")
     network = Network(home, Identity("proxy", "node", args.site))
     async with contextlib.AsyncExitStack() as stack:
+        trial_fence = asyncio.ensure_future(why_no_fence(home, args.site))
         held = []
         for parent in (MEMORY_PATH, home.resolve(os.path.expandvars(site.node_path))):
             held.append(directory := HeldDirectory(parent))
@@ -118,6 +120,7 @@ async def serve(args: argparse.Namespace) -> None:
         is_chosen_here = not (args.listen or address.startswith(UNIX))
         if is_chosen_here and (faster := address_faster_than(split_address(address)[0])):
             info.fast_address = stack.enter_context(await network.listen(join_address(faster, 0), proxy.answer)).address
+        info.why_no_fence = await trial_fence
         await proxy.run(info)
 
 

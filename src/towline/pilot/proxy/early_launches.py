@@ -88,7 +88,9 @@ class EarlyLaunches:
     def hand_over(self, launch: Launch, node: int) -> HostedLaunch | None:
         """Returns what was built for the launch. If nothing was, it makes room for it."""
         job = launch.incarnation.job
-        if (early := self._early.get(job)) and early.hosted and early.order.launch.early == launch.early:
+        early = self._early.get(job)
+        built = early and early.hosted and early.hosted.on_node.context.launch
+        if early and built and (early.order.launch.early, built.is_fenced) == (launch.early, launch.is_fenced):
             del self._early[job]
             self._note_end(launch.early, True)
             early.expiry.cancel()

@@ -80,6 +80,16 @@ class NotBrought(CannotShow):
         )
 
 
+class Hidden(NotBrought):
+    def __init__(self, path: str, site: str) -> None:
+        CannotShow.__init__(
+            self,
+            f"the program looked for {_shown(path)}, which is hidden from jobs at {site}, since the deployment has "
+            f"several users. Submit it again with --bring {_shown(path)}, or have the operator list a directory above "
+            f"it in `readable` or `writable` under [sites.{site}] in deployment.toml.",
+        )
+
+
 class NotTheSame(CannotShow):
     def __init__(self, path: str, site: str, *, is_sure: bool) -> None:
         super().__init__(

@@ -17,6 +17,7 @@ from towline.host.tasks import together
 from towline.pilot.software.left_behind import Was
 from towline.pilot.software.sites_files import SitesFiles
 from towline.pilot.software.view import Found, View
+from towline.protocol.looks import Use
 from towline.protocol.software import Software
 
 NO_FILE = Loaded("/", Linkage(X86_64))
@@ -152,6 +153,8 @@ class Search:
         self.looked_in_job |= view.may_change(found, links)
         if not view.exists(found):
             return None
+        if found.where == "site":
+            view.hidden.judge(found.real, Use.READ)
         await view.bring_for_loader(found, links)
         await self.sites_files.check_library(found, own=self.own)
         directory, _ = view.peek(os.path.dirname(path), own=self.own)
@@ -163,7 +166,7 @@ class Search:
         if found.where == "site" or not os.path.exists(real):
             shown, file = (path, path) if found.real == path else (found.shown, view.stable(found.real))
         try:
-            linkage = read_linkage(found.real)
+            linkage = read_linkage(view.on_node(found))
         except (OSError, ValueError):  # the loader will say what is wrong with it
             linkage = NO_FILE.linkage
         if linkage.machine != X86_64 and "/" not in name:

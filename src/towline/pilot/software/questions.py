@@ -114,6 +114,7 @@ class JobSoftware:
             left_to_site=LeftToSite(list(map(os.path.normpath, named)), context.launch.spec.site_software, towlines),
             input_path=context.launch.spec.input_path,
             stable=stable,
+            fence=context.fence,
         )
         self._sites_files = SitesFiles(self._view, job, context.launch.level)
         self._starter = Starter(software, self._view, self._sites_files, bundle, context.run_dir, context.launch)
@@ -125,7 +126,7 @@ class JobSoftware:
             (context.run_dir / ICONV_LINK).symlink_to(f"{bundle}/{COPIES}{software.iconv_modules}")
         if "GCONV_PATH" in software.env:  # an image does not show whether the process has read the list of modules
             self._always_restored.append(COPIES + software.iconv_modules)
-        if left_behind.is_surveyed:
+        if left_behind.is_surveyed or context.fence.is_up:
             (context.run_dir / _ALL_PATHS).touch()
         self._note_withheld((submitter := read_submitter(bundle)).withheld)
         if submitter.watches_python:

@@ -132,17 +132,17 @@ class Starter:
         is_own = view.is_own(found)
         start = Start(file, [argv0], is_lasting=found.where == "bundle" or not (is_own or view.may_write(found)))
         await view.bring_for_loader(found, [])
-        if not os.path.isfile(found.real) or not os.access(found.real, os.R_OK | os.X_OK):
+        if not os.path.isfile(here := view.on_node(found)) or not os.access(here, os.R_OK | os.X_OK):
             return Start(file, [argv0])  # the kernel's exec fails with its usual error
         await view.note_read(found.shown if view.left_behind.is_surveyed else found.real, own=True)
         await self._sites_files.check_program(found, os.path.basename(name))
-        with open(found.real, "rb") as opened:
+        with open(here, "rb") as opened:
             head = opened.read(FIRST_LINE_BYTES)
         if view.on_look and not is_own and not view.left_behind.is_surveyed:
             await self._note_needs(found, head, caller)
         if head.startswith(ELF_MAGIC):
             try:
-                program = Loaded(found.shown, read_linkage(found.real))
+                program = Loaded(found.shown, read_linkage(here))
             except ValueError:
                 return start
             if program.linkage.loader:
@@ -313,6 +313,6 @@ class Starter:
         found, links = self._view.peek(path)
         try:
             await self._view.bring_for_loader(found, links)
-            return Loaded(self._view.shown(path), read_linkage(found.real), needed_by)
+            return Loaded(self._view.shown(path), read_linkage(self._view.on_node(found)), needed_by)
         except (FileNotFoundError, ValueError):  # removed or rewritten since
             return needed_by

@@ -12,7 +12,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, Protocol
 
+from towline.pilot.fence import NoFence
 from towline.pilot.software.bundles import BundleFiles
+from towline.pilot.software.hidden import HiddenPlaces
 from towline.pilot.software.left_behind import LeftBehind, NotBrought, Was, is_of_the_machine
 from towline.protocol.looks import Use
 from towline.protocol.software import (
@@ -97,9 +99,11 @@ class View:
         left_to_site: LeftToSite,
         input_path: str,
         stable: Callable[[str], str],
+        fence: NoFence,
     ) -> None:
         """`stable` gives the name of a real path on every node."""
         self._files, self._job, self.left_behind = files, job, left_behind
+        self._fence, self.hidden = fence, HiddenPlaces(fence, left_behind)
         self._input_path, self.stable = input_path, stable
         self._sites_own = [*left_to_site.writable, *left_to_site.software, *left_to_site.towlines]
         self._real_sites_own = list(map(os.path.realpath, self._sites_own))
@@ -230,7 +234,13 @@ class View:
         return False
 
     def exists(self, found: Found) -> bool:
-        return COPIES + found.shown in self._files.entries if found.where == "bundle" else os.path.exists(found.real)
+        if found.where == "bundle":
+            return COPIES + found.shown in self._files.entries
+        return os.path.exists(self.on_node(found))
+
+    def on_node(self, found: Found) -> str:
+        """The path at which the proxy can read it."""
+        return os.fsdecode(self._fence.on_node(os.fsencode(found.real))) if found.where == "site" else found.real
 
     def was(self, path: str, *, own: bool) -> Was:
         """What the submitter had at a path that did not go with the job."""
@@ -258,10 +268,11 @@ class View:
     async def find(self, path: str, use: Use = Use.FOLLOW, *, own: bool = True) -> Found:
         """Fetches what the bundle has there. Raises NotBrought, or OSError with an error for the caller's call."""
         found, links = self.peek(path, use, own=own)
-        if self.on_look:
-            await self.on_look(found, links, use)
+        await self._note_look(found, links, use)
         if found.where == "bundle" and Use.READ in use and Use.MODULES not in use and self._lacks_names(found.shown):
-            sites = found.shown if os.path.isdir(found.shown) else None
+            sites = (
+                found.shown if os.path.isdir(found.shown) and self._fence.may_read(os.fsencode(found.shown)) else None
+            )
             if kinds := self.left_behind.check_listing(found.shown, sites):
                 return self._only_names(found.shown, kinds, sites)
             if sites:
@@ -269,7 +280,7 @@ class View:
         if found.where == "bundle":
             await self.bring(found.shown, links, with_children=Use.READ in use)
         try:
-            return self._judge(found, use, own) if found.where == "site" else found
+            return self._judge_with_fence(found, use, own) if found.where == "site" else found
         except NotBrought:
             if own:
                 raise
@@ -293,13 +304,21 @@ class View:
         """As `find`, but where the job has left a directory to the sites, their files come first."""
         is_left = self.is_left_to_site(os.path.normpath(path))
         if is_left and (os.path.lexists(path) or not self.exists(self.peek(path, use, own=own)[0])):
-            return Found("site", path, path)
+            directory = self.hidden.judge(path, use, is_wanted=True)
+            return self._stand_in(path, directory) if directory else Found("site", path, path)
         return await self.find(path, use, own=own)
 
     async def note_read(self, path: str, *, own: bool) -> None:
         """For a file that the kernel or the loader reads or looks for, unseen."""
         if self.on_look:
-            await self.on_look(*self.peek(path, own=own), Use.READ)
+            await self._note_look(*self.peek(path, own=own), Use.READ)
+
+    async def _note_look(self, found: Found, links: list[str], use: Use) -> None:
+        """A look holds a hash of the content, so none is taken at what is hidden."""
+        if not self.on_look:
+            return
+        if found.where != "site" or self._fence.may_read(os.fsencode(found.real)) or not os.path.lexists(found.real):
+            await self.on_look(found, links, use)
 
     async def bring(self, path: str, links: list[str], *, with_children: bool = False) -> None:
         files = self._files
@@ -333,6 +352,15 @@ class View:
             await self._job.materialize(Path(found.real))
         elif found.where == "bundle":
             await self.bring(found.shown, links)
+
+    def _judge_with_fence(self, found: Found, use: Use, own: bool) -> Found:
+        directory = self.hidden.judge(found.real, use)
+        if directory == found.real:
+            return self._stand_in(found.shown, found.shown)
+        judged = self._judge(found, use, own)
+        if judged.where == "site" and judged.real != found.real:
+            self.hidden.judge(judged.real, use)
+        return self._stand_in(found.shown, os.path.dirname(found.shown)) if directory and judged == found else judged
 
     def _judge(self, found: Found, use: Use, own: bool) -> Found:
         path, is_here = found.shown, os.path.lexists(found.real)
