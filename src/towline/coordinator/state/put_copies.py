@@ -44,15 +44,20 @@ class PutCopies:
             return f"the files cannot be stored at {context.deployment.copies} sites: {put.copying.trouble}"
         return None
 
+    def leave(self, job: JobId, key: str) -> None:
+        """The job waits for the copy no longer. The upload ends in the commit in which the last one leaves."""
+        put = self._puts.setdefault(key, _Put())
+        put.jobs.discard(job)
+        if not put.jobs:
+            if copying := self._puts.pop(key).copying:
+                self._replication.end(copying)
+            self._retention.close_upload(key)
+            self._context.garbage_marks += 1
+
     def tick(self) -> None:
-        """Ends the copies that no job waits for any more."""
         context = self._context
-        for key, put in list(self._puts.items()):
-            jobs = filter(None, map(context.tables.jobs.get, put.jobs))
-            put.jobs = {job.id for job in jobs for each in job.events if (each.key, each.state) == (key, "copying")}
-            context.due.update(dict.fromkeys(put.jobs))
-            if not put.jobs:
-                if copying := self._puts.pop(key).copying:
-                    self._replication.end(copying)
-                self._retention.close_upload(key)
-                context.garbage_marks += 1
+        for key, job in [(key, job) for key, put in self._puts.items() for job in put.jobs]:
+            if job in context.tables.jobs:
+                context.due[job] = None
+            else:
+                self.leave(job, key)

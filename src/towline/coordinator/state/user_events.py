@@ -116,7 +116,14 @@ class UserEvents:
         event.state, event.problem = "done", ""
         self._context.save(job)
 
+    def _note_durable(self, job: Job, event: UserEvent) -> None:
+        event.state = "waiting"
+        self.copies.leave(job.id, event.key)
+        self._context.save(job)
+
     def _miss(self, job: Job, event: UserEvent, problem: str) -> None:
+        if event.state == "copying":
+            self.copies.leave(job.id, event.key)
         event.state, event.problem = "missed", problem
         self._context.garbage_marks += bool(event.files)
         self._tell_missed(job, event)
@@ -189,8 +196,7 @@ class UserEvents:
 
     def _follow(self, job: Job, event: UserEvent) -> None:
         if event.state == "copying" and (problem := self.copies.follow(job, event)) is not None:
-            event.state = "waiting"
-            self._miss(job, event, problem) if problem else self._context.save(job)
+            self._miss(job, event, problem) if problem else self._note_durable(job, event)
         elif event.state == "waiting" and event.files and self._replication.is_lost(event.files):
             self._miss(job, event, "every copy of the files has been destroyed")
         elif event.state == "tied" and (event.checkpoint or 0) < newest_checkpoint(job):
