@@ -1,9 +1,10 @@
-# A pipe that a calling script may read too does not reach the job
+# A pipe that a calling script might read too did not reach the job
 
-What is left of [sh-here-document-is-dropped](sh-here-document-is-dropped.md), which lists the tries.
+What was left of [sh-here-document-is-dropped](sh-here-document-is-dropped.md), which lists the earlier tries.
 
-**Open.** If a script that calls `read` or sources a file is given the pipe, or under dash gives one of its own functions a here-document, nothing shows whether the bytes are
-a loop's or the job's. A pipe that is still being written when a script passes it on may never end. `submit` says that the job does not get it. The other way round,
-a dash loop's job still gets a copy of the list if the same script gives `submit` a here-document that begins with an expansion.
+**Cause.** If a script that calls `read` or sources a file is given the pipe, or under dash gives one of its own functions a here-document, nothing shows whether the bytes are
+a loop's or the job's. `submit` guessed from the script's text, and the job read nothing.
 
-**Test.** `tests/known_issues/test_programs.py`.
+**Fix.** [Both get the bytes](../cells-and-standard-input.md). Where that cannot be, a job that reads its input fails.
+
+**Test.** `tests/cli/test_rewording.py` and `tests/cli/test_stdin.py`.

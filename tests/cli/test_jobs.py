@@ -22,7 +22,7 @@ def states(towline):
 def test_an_array_from_submission_to_removal(towline, tmp_path):
     towline.script("job.sh", 'echo "wind $1"; echo "$1" > wind; [ "$TOWLINE_MEMBER" != 2 ]')
     (towline.cwd / "winds.csv").write_text("wind\n5\n10\n[bold]15\n")
-    (towline.cwd / "gyre.toml").write_text('command = "./job.sh {wind}"\nranks = 1\nparameters = "winds.csv"\n')
+    (towline.cwd / "gyre.toml").write_text('command = "./job.sh {wind:text}"\nranks = 1\nparameters = "winds.csv"\n')
     assert "./job.sh 10" in towline("submit", "--dry-run", "gyre.toml").stdout
     assert submit(towline, "--key", "k", "gyre.toml") == submit(towline, "gyre.toml", "--key", "k") == ["1", "2", "3"]
     assert "job 2 failed" in towline("wait", "1-3", status=1).stderr
@@ -147,7 +147,7 @@ def test_more_jobs_than_fit_one_request_are_cancelled_and_removed(towline):
     assert states(towline) == {}
 
 
-def test_submit_takes_a_redirected_file_but_nothing_from_a_loop(towline):
+def test_submit_takes_a_redirected_file_and_copies_the_rest_of_a_loops_list(towline):
     (towline.cwd / "deck").write_text("a\nb\n")
     script = """
         towline submit -n 1 -- cat < deck
@@ -160,11 +160,10 @@ def test_submit_takes_a_redirected_file_but_nothing_from_a_loop(towline):
         cat deck | while read line; do mapfile id < <(towline submit -n 1 -- sh -c "echo $line; cat"); done
     """
     env = towline.env | {"PATH": f"{towline.program.parent}:{towline.env['PATH']}"}
-    said = subprocess.run(["bash", "-ec", script], cwd=towline.cwd, env=env, capture_output=True, text=True, check=True)
+    subprocess.run(["bash", "-ec", script], cwd=towline.cwd, env=env, check=True)
     towline("wait", "1-12")
     got = [" ".join(towline("logs", job).stdout.split()) for job in range(1, 13)]
-    assert got == ["a b", "a", "b", "piped", "here", "a b", *"ababab"]
-    assert said.stderr.count("does not get this pipe") == 2
+    assert got == ["a b", "a b", "b", "piped", "here", "a b", *["a b", "b"] * 3]
 
 
 @pytest.mark.parametrize("shell", ["ksh", "bash", "dash"])
@@ -226,7 +225,7 @@ printf 'c\\nd\\n' | while read line; do timeout 100 ./send; done
     for shell in ("dash", "bash"):
         ids = subprocess.check_output([shell, "-e", "script"], cwd=towline.cwd, env=env, text=True, input="").split()
         towline("wait", *ids)
-        assert [towline("logs", job).stdout.strip() for job in ids] == ["plain", "30000", "wrapped", "a", "b", "", ""]
+        assert [towline("logs", job).stdout.strip() for job in ids] == ["plain", "30000", "wrapped", "a", "b", "d", ""]
 
 
 @pytest.mark.parametrize(
@@ -237,13 +236,13 @@ printf 'c\\nd\\n' | while read line; do timeout 100 ./send; done
         ("bash", ". ./library; each < <(printf 'a\\nb\\n'); true"),
     ],
 )
-def test_no_job_gets_the_rest_of_a_loops_list(towline, shell, script):
+def test_a_loop_keeps_its_list_though_its_jobs_get_the_rest(towline, shell, script):
     towline.script("library", "each() { while read x; do $T submit -n 1 -- cat; done; }")
     towline.script("script", script)
     env = towline.env | {"T": str(towline.program)}
     ids = subprocess.check_output([shell, "-e", "script"], cwd=towline.cwd, env=env, text=True, input="").split()
     towline("wait", *ids)
-    assert [towline("logs", job).stdout for job in ids] == ["", ""]
+    assert [towline("logs", job).stdout for job in ids] == ["b\n", ""]
 
 
 def test_a_table_may_be_piped_in(towline):

@@ -195,7 +195,7 @@ def test_mistakes_are_refused_at_submission(user, option, text, message):
 
 
 def test_each_member_gets_its_namelist_and_the_template_stays(user, tmp_path):
-    template = b" &PARM01\r\n ! caf\xe9\r\n viscAh={viscosity:.1e}, name='{name}', n={member:03} ${HOME} /\r\n"
+    template = b" &PARM01\r\n ! caf\xe9\r\n viscAh={viscosity:.1e}, name='{name:text}', n={member:03} ${HOME} /\r\n"
     (user.cwd / "data").write_bytes(template)
     (user.cwd / "data").chmod(0o640)
     (tmp_path / "other.in").write_text("{member}")

@@ -1,4 +1,5 @@
 import datetime
+import subprocess
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -156,10 +157,10 @@ def test_a_mistake_in_a_job_file_is_named_with_its_line(tmp_path, line, message)
 
 def test_placeholders_leave_other_braces_alone_and_never_become_shell_code():
     values = {"member": "3", "label": "a; rm -r ."}
-    assert fill("awk '{{print}}' ${member} {member}", values, shell=True) == "awk '{print}' ${member} 3"
+    assert fill("awk '{{print}}' ${member} {member}", values, may_be_code=True) == "awk '{print}' ${member} 3"
     assert fill("{label}", values) == "a; rm -r ."
-    with pytest.raises(Refusal, match="TOWLINE_PARAMETER_LABEL"):
-        fill("echo {label}", values, shell=True)
+    with pytest.raises(Refusal, match=r"\{label:quoted\}.*\{label:text\}"):
+        fill("echo {label}", values, may_be_code=True)
     with pytest.raises(Refusal, match=r"Did you mean \{member\}"):
         fill("{membr}", values)
     with pytest.raises(Refusal, match="no column 'depth'"):
@@ -217,19 +218,54 @@ def test_placeholders_are_formatted_or_refused():
         ["env", "-Secho {a}"],
         ["python3", "-c", "print('{a}')"],
         ["awk", "BEGIN {{print}} {a}"],
+        ["sh", "evaluates-its-argument", "{a}"],
+        ["./model", "{a:03}"],
     ],
 )
 def test_a_cell_never_becomes_code(argv):
     with pytest.raises(Refusal, match="taken for code"):
         fill_command(argv, {"a": "x; touch bad"})
-    assert "{a}" not in fill_command(argv, {"a": "1.5"})[-1]
+    assert "1.5" in fill_command(argv, {"a": "1.5"})[-1]
+
+
+@pytest.mark.parametrize("argv", [["./model", "-c", "{a:text}"], ["sh", "-c", 'echo "$1"', "sh", "{a:text}"]])
+def test_a_cell_may_be_any_text_as_an_argument(argv):
+    assert fill_command(argv, {"a": "x; touch bad"})[-1] == "x; touch bad"
 
 
 @pytest.mark.parametrize(
-    "argv", [["./model", "-c", "{a}"], ["sh", "-c", 'echo "$1"', "sh", "{a}"], ["sh", "go", "{a}"]]
-)
-def test_a_cell_may_be_any_text_as_an_argument(argv):
-    assert fill_command(argv, {"a": "x; touch bad"})[-1] == "x; touch bad"
+    "value",
+    ["-1.5e+03", "2d3", ".true.", "1,2,3", "50%", "../in/run_7.nc", "/a~1/b", "2024-01-31T06:00:00Z", "31/01/2024",
+     "Køge", "東京", "15°C", "me@site", "k=v"],
+)  # fmt: skip
+def test_numbers_paths_dates_and_names_are_plain(value):
+    assert fill_command(["sh", "-c", "x={a}"], {"a": value})[-1] == f"x={value}"
+
+
+@given(st.text(st.sampled_from(list("ab1~:=/é °\u00a0\n'\"\\$`*?[{}#!^;&|<>()")), min_size=1, max_size=4))
+@settings(deadline=None, max_examples=60)
+def test_a_shell_gets_a_plain_or_quoted_value_as_it_stands(value):
+    for placeholder in ("{a}", "{a:quoted}"):
+        try:
+            code = fill(f'x={placeholder}; printf "%s|" "$x" {placeholder}', {"a": value}, may_be_code=True)
+        except Refusal:
+            assert placeholder == "{a}"
+        else:
+            assert subprocess.check_output(["bash", "-c", code]) == f"{value}|{value}|".encode()
+
+
+def test_a_date_with_its_time_is_taken_where_no_shell_would_split_it():
+    values = {"t": "2024-01-31 06:00:00"}
+    for text in ("{t}", "--start={t}", "start='{t}',", './model "{t}"'):
+        assert fill(text, values, may_be_code=True) == text.format(**values)
+    for text in ("./model {t}", "start={t}", "start={t}\n"):
+        with pytest.raises(Refusal, match="could be split"):
+            fill(text, values, may_be_code=True)
+
+
+def test_paths_names_and_variables_take_any_value(tmp_path):
+    (member,) = expand(job_in(tmp_path, "a\nNorth Sea (old)\n", command="true", name="{a}", env={"SEA": "{a}"}))
+    assert member.spec.name == member.spec.env["SEA"] == "North Sea (old)"
 
 
 def test_a_table_of_one_column_keeps_its_punctuation(tmp_path):
@@ -274,55 +310,21 @@ def test_what_cannot_work_is_refused_before_anything_is_sent(tmp_path):
         ("set.py.in:set.py", "", "true"),
         ("go", "", "sh -c '. ./go && true'"),
         ("go", "", "./driver"),
+        ("p.env", "", """sh -c '. "./$0.env"' p"""),
+        ("data", "", "cat data"),
     ],
 )
 def test_a_cell_never_becomes_code_in_a_template(tmp_path, template, start, command):
     for name, text in {template.partition(":")[0]: start + "x={a}\n", "driver": "#!/bin/sh\n. ./go\n"}.items():
         (tmp_path / name).write_text(text)
         (tmp_path / name).chmod(0o755)
-    with pytest.raises(Refusal, match=r"in the template .* would be taken for code"):
+    with pytest.raises(Refusal, match=r"in the template .* could be split or taken for code"):
         expand(job_in(tmp_path, "a\nx & touch bad\n", command=command, templates=[template]))
     assert expand(job_in(tmp_path, "a\n1.5e3\n", command=command, templates=[template]))[0].filled
 
 
-@pytest.mark.parametrize(
-    ("line", "is_code"),
-    [
-        ('source "$(dirname "$0")/p.env"', True),
-        (". `dirname $0`/p.env", True),
-        ('. "$(cd "$(dirname "$0")" && pwd)"/p.env', True),
-        ("CFG=p.env; . ./$CFG", True),
-        ('cfg="$(dirname "$0")/p.env"\nsource "${cfg}"', True),
-        ('cfg=${1:-p.env}; . "$cfg"', True),
-        ('eval "$(cat p.env)"', True),
-        ("source <(grep -v x p.env)", True),
-        ("for f in a *.env; do . ./$f; done", True),
-        ('. "$(dirname "$0")/other.sh"; cat "$(pwd)/p.env"', False),
-        ('eval "$(true)"; cat p.env', False),
-        ("f=p.env; . ./$file; python3 read.py $f", False),
-        ("for f in *.sh; do . ./$f; done; for g in *.env; do cat $g; done", False),
-        ("for f in conf.d/*; do . $f; done", False),
-        ("f=p.env; grep . $f", False),
-        ("for f in *.sh; do . ./$f; done; for f in *.env; do cat $f; done", False),
-        ("for f in *.env; do cat $f; done; for f in *.sh; do . ./$f; done", False),
-        ("f=p.env; cat $f; f=other.sh; . ./$f", False),
-        ("f=p.env; [ -f my.env ] && f=my.env; . ./$f", True),
-        ("eval $(grep nx= p.env)", False),
-    ],
-)
-def test_a_template_is_code_if_a_script_sources_it_in_any_usual_way(tmp_path, line, is_code):
-    (tmp_path / "p.env").write_text("x={a}\n")
-    (tmp_path / "go.sh").write_text(f"{line}\n")
-    job = job_in(tmp_path, "a\nx & touch bad\n", command="bash go.sh", templates=["p.env"])
-    if is_code:
-        with pytest.raises(Refusal, match="would be taken for code"):
-            expand(job)
-    else:
-        assert expand(job)[0].filled
-
-
-def test_a_template_that_is_data_takes_any_text(tmp_path):
-    (tmp_path / "data").write_text("levels = {a}\n")
+def test_a_template_takes_any_text_where_it_says_so(tmp_path):
+    (tmp_path / "data").write_text("levels = {a:text}\n")
     (tmp_path / "driver").write_text("#!/bin/sh\ncat ./data\npython3 model.py data\n")
     for name in ("data", "driver"):
         (tmp_path / name).chmod(0o755)
@@ -330,7 +332,7 @@ def test_a_template_that_is_data_takes_any_text(tmp_path):
     assert member.filled[b"data"][1] == b"levels = 1, 2\n"
 
 
-@pytest.mark.parametrize("form", [":8", ":>8", ":8.3", ":s", "!r"])
+@pytest.mark.parametrize("form", [":8", ":>8", ":8.3", ":s", "!r", ":text"])
 def test_a_misspelt_column_is_refused_whatever_its_format(form):
     with pytest.raises(Refusal, match=r"Did you mean \{visc\}"):
         fill(f"{{visk{form}}}", {"member": "1", "visc": "5"})
@@ -409,7 +411,7 @@ def test_a_variable_that_a_shell_would_change_is_refused_unless_it_is_in_single_
 
 def test_a_command_of_very_many_words_is_filled():
     names = [f"day{number}.nc" for number in range(60_000)]  # which took hours when each word looked at all before it
-    assert fill_command(["./merge", *names, "{a}"], {"a": "x y"}) == ["./merge", *names, "x y"]
+    assert fill_command(["./merge", *names, "{a:text}"], {"a": "x y"}) == ["./merge", *names, "x y"]
 
 
 def test_a_job_takes_the_numbers_and_paths_that_a_script_has(tmp_path):

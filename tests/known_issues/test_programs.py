@@ -206,17 +206,6 @@ def test_an_edit_of_a_file_that_only_the_program_names_is_no_repeat(towline):
     return statuses[1] == 1
 
 
-@known_issue("computed-name-sources-a-cell")
-def test_a_cell_stays_text_in_a_template_that_is_sourced_by_a_computed_name(towline):
-    towline.script("go", '. "./$1.env"')
-    (towline.cwd / "p.env").write_text("x={a}\n")
-    (towline.cwd / "table.csv").write_text("a\n1 && echo ran\n")
-    command = [towline.program, "run", "-n", "1", "--parameters", "table.csv", "--template", "p.env", "./go", "p"]
-    return (
-        b"ran" not in subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"", capture_output=True).stdout
-    )
-
-
 @known_issue("step-loses-exported-functions")
 def test_a_steps_bash_script_has_the_exported_functions(towline):
     (towline.cwd / "setup").write_text("scale > factor || true\n")
@@ -231,11 +220,3 @@ def test_an_old_log_that_is_unpacked_without_its_time_shows_no_success(towline):
     command = [towline.program, "run", "-n", "1", "--success-text", "END", "--success-file", "log"]
     command += ["sh", "-c", "zcat old.gz > log"]
     return subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"").returncode == 1
-
-
-@known_issue("looping-script-keeps-its-pipe")
-def test_a_here_document_for_a_function_of_a_dash_script_that_also_reads_reaches_the_job(towline):
-    script = f"echo | read line; go() {{ {towline.program} submit -n 1 -- cat; }}\ngo <<END\ndeck\nEND\ntrue"
-    subprocess.run(["dash", "-ec", script], cwd=towline.cwd, env=towline.env, check=True)
-    towline("wait", "last")
-    return towline("logs", "last").stdout == "deck\n"

@@ -25,7 +25,16 @@ from towline.cli.common import (
 from towline.cli.custody import Custody
 from towline.cli.files import note_fetched, note_set_aside
 from towline.cli.job_options import OptionsFirst, build_job, job_options
-from towline.cli.stdin import is_stdin, names_of_stdin, own_stdin, refuse_late_stdin, saved_stdin
+from towline.cli.stdin import (
+    Stdin,
+    has_input,
+    is_callers_stdin,
+    is_stdin,
+    names_of_stdin,
+    own_stdin,
+    refuse_late_stdin,
+    saved_stdin,
+)
 from towline.client import Client, Job
 from towline.client.members import Member, expand
 from towline.client.placeholders import fill
@@ -33,7 +42,7 @@ from towline.client.session import default_home
 from towline.embedded import create_embedded, temporary_deployment
 from towline.host.home import Home
 from towline.programs.environment import Shell
-from towline.protocol.base import JobId
+from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import JobSpec
 
 
@@ -48,8 +57,7 @@ def run(output: str | None, **options: Any) -> None:
     job = build_job(**options)
     interrupt_on_signals()
     with contextlib.ExitStack() as stack:
-        if takes_stdin := not (job.stdin or is_stdin(job.parameters)):
-            job.stdin = _stdin_for(job, saved_stdin())
+        may_come_late = _take_stdin(job, options["stdin"], saved_stdin())
         home, lifeline = Home(default_home()), None
         if not home.file.exists():
             home, lifeline = stack.enter_context(temporary_deployment(_slots(job)))
@@ -70,7 +78,7 @@ def run(output: str | None, **options: Any) -> None:
             jobs, output_was_shown = attendant.wait()
         with custody.delivering(ids, output_was_shown=output_was_shown):
             _bring_back(client, dict(zip(ids, destinations, strict=True)), whole=bool(output))
-        if takes_stdin:
+        if may_come_late:
             refuse_late_stdin()
         exit_by_outcome(jobs, delivered=output_was_shown)
 
@@ -82,9 +90,7 @@ def run(output: str | None, **options: Any) -> None:
 def submit(dry_run: bool, as_json: bool, **options: Any) -> None:
     """Queue a job or an array, and return once it is safely stored."""
     job = build_job(**options)
-    if not (job.stdin or is_stdin(job.parameters)):
-        job.stdin = _stdin_for(job, own_stdin())
-    members = _expand(job)
+    members = _expand(job, _take_stdin(job, options["stdin"], own_stdin(has_key=bool(job.key))))
     if not Home(default_home()).file.exists():
         if dry_run:
             return _show_plan([member.spec for member in members], as_json)
@@ -100,7 +106,33 @@ def submit(dry_run: bool, as_json: bool, **options: Any) -> None:
             note("this deployment has one site, so it keeps one copy of a job's data")
 
 
-def _stdin_for(job: Job, copy: contextlib.AbstractContextManager[str | None]) -> str | None:
+def _take_stdin(job: Job, option: str | None, taking: contextlib.AbstractContextManager[Stdin]) -> str:
+    """Sets `job.stdin` from this process's own. If that is withheld from the job, returns why."""
+    if is_stdin(job.parameters):
+        return ""
+    if option in ("-", "/dev/stdin"):
+        taking = saved_stdin(to_its_end=True)
+    elif job.stdin:
+        if not option:
+            _refuse_second_stdin(job, job.stdin)
+        return ""
+    name, taken = _name_of_stdin(job), click.get_current_context().with_resource(taking)
+    job.stdin = name or taken.path
+    return taken.withheld
+
+
+def _refuse_second_stdin(job: Job, name: str) -> None:
+    if not has_input() or any(is_stdin(os.path.join(top, name)) for top in (job.input, job.stdin_from)):
+        return
+    if is_callers_stdin():  # such as a loop's list
+        return note(f"the job reads {name}, as its job file says, and not the standard input of this command")
+    raise Refusal(
+        f"the job file gives {name} as standard input, and this command has another. Choose with --stdin FILE, or"
+        " add </dev/null"
+    )
+
+
+def _name_of_stdin(job: Job) -> str | None:
     """`< FILE` is `--stdin FILE` if the job may make its own version of that file before the ranks start.
 
     A pattern of `input_from` that merely matches it is no sign of that: the user may have edited it for this run.
@@ -109,8 +141,7 @@ def _stdin_for(job: Job, copy: contextlib.AbstractContextManager[str | None]) ->
     words = set(re.split(r"[\s:;&|<>()'\"/=]+", " ".join([job.before or "", *job.templates, *job.input_from])))
     meant = [name for name in names if os.path.basename(name) in words]
     meant += names if job.changes_its_inputs and not job.input_from else []
-    copied = click.get_current_context().with_resource(copy)
-    return meant[0] if meant else copied
+    return meant[0] if meant else None
 
 
 def show_submitted(ids: Sequence[JobId], as_json: bool) -> None:
@@ -135,9 +166,9 @@ def _show_plan(specs: Sequence[JobSpec], as_json: bool) -> None:
     note(f"{len(specs)} job{'s' * (len(specs) > 1)} would be submitted")
 
 
-def _expand(job: Job) -> list[Member]:
+def _expand(job: Job, withheld_stdin: str = "") -> list[Member]:
     home = Home(default_home())
-    return expand(job, home.deployment if home.file.exists() else None)
+    return expand(job, home.deployment if home.file.exists() else None, withheld_stdin)
 
 
 def _slots(job: Job) -> int:

@@ -13,10 +13,10 @@ from typing import Any, Literal, TypeVar
 
 import msgspec
 
-from towline.client.placeholders import which_are_code
 from towline.client.units import parse_array, parse_duration, parse_size
 from towline.host.text import read_text
 from towline.host.toml import read_toml
+from towline.programs.shell_text import SHELL
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import PROJECT_NAME
 
@@ -37,6 +37,7 @@ _QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""", re.DOTALL)
 _WORD = re.compile(rf"(?:{_QUOTED.pattern}|\S)+", re.DOTALL)
 _EXPANSION = re.compile(r"`|\$(?=[\w{(])")
 _SHELL_SIGN = re.compile(rf"[<>|&;*?]|\[(?=.+\])|\{{(?=[^{{}}]*(,|\.\.)[^{{}}]*\}})|^[~#]|{_EXPANSION.pattern}")
+_SHELL_WITH_CODE = re.compile(rf"(^|[ /]){SHELL}( -\w+)* -\w*c\w*$")
 _SIGN_IN_VALUE = re.compile(r"\$(?=[A-Za-z_{(])|(?<![^:])~(?=/|$)")
 
 
@@ -122,7 +123,9 @@ def _shell_sign(command: str) -> str | None:
         return "a line that may be another command, since no backslash continues the one before"
     if re.search(r"\s:\s+--?np?\b", bare):
         raise ValueError("`command` is one program, and has `: -n`. Give each of several as one of `programs`")
-    for word, is_code in zip(_WORD.findall(command), which_are_code(shlex.split(command)), strict=False):
+    words = _WORD.findall(command)
+    for at, word in enumerate(words):
+        is_code = bool(_SHELL_WITH_CODE.search(" ".join(words[:at])))  # that shell expands it, with the job's variables
         if sign := _SHELL_SIGN.search(_QUOTED.sub("_", word)):
             return f"an unquoted {sign[0]}"
         for quoted in _QUOTED.findall(word):

@@ -50,8 +50,8 @@ class Member:
     staying: frozenset[Path] = frozenset()  # under a key: what it will use outside its inputs, where that is not sent
 
 
-def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
-    """Without a deployment, the job is taken to run on this machine."""
+def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str = "") -> list[Member]:
+    """Without a deployment, the job is taken to run on this machine. `withheld_stdin` is as in `Submitter`."""
     machine = Machine()
     providers = [site.provider for site in deployment.sites.values()] if deployment else []
     sites_add_commands = any(isinstance(each, ScriptSettings) and each.setup for each in providers)
@@ -63,7 +63,11 @@ def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
         raise Refusal(f"{open_mpi} is no installation of Open MPI: it has no lib/libmpi.so.40")
     scope = Scope(elsewhere and job.software != "site", open_mpi, elsewhere, _sites_software(job))
     planned, total_bytes, templates = list[tuple[Member, Contents]](), 0, Templates(job.templates)
-    for number, parameters in _rows(job).items():
+    rows = _rows(job)
+    numbers = [number for number in rows if number is not None]
+    machine.shell.array = [len(numbers), min(numbers), max(numbers)] if numbers else []
+    machine.shell.withheld_stdin = withheld_stdin
+    for number, parameters in rows.items():
         try:
             planned.append(_member(job, number, parameters, machine, scope, templates, is_judged_here))
             member, values = planned[-1][0], _values(number, parameters)
@@ -134,8 +138,8 @@ def _member(
 ) -> tuple[Member, Contents]:
     values = _values(number, parameters)
 
-    def optional(text: str | None, *, shell: bool = False) -> str | None:
-        return fill(text, values, shell=shell) if text else None
+    def optional(text: str | None, *, may_be_code: bool = False) -> str | None:
+        return fill(text, values, may_be_code=may_be_code) if text else None
 
     directory = named = Path(fill(job.input, values))
     if not directory.is_dir():
@@ -151,7 +155,7 @@ def _member(
     for program, command in zip(programs, job.commands, strict=True):
         program.cores_per_rank = command.cores_per_rank
         program.memory_per_rank_bytes = parse_size(command.memory_per_rank) if command.memory_per_rank else None
-    before, after = optional(job.before, shell=True), optional(job.after, shell=True)
+    before, after = optional(job.before, may_be_code=True), optional(job.after, may_be_code=True)
     resolver.add_command_line([before or "", after or ""])
     if stdin := optional(job.stdin):
         may_be_made = job.changes_its_inputs
@@ -161,6 +165,8 @@ def _member(
         stdin = str(source.relative_to(directory)) if source.is_relative_to(directory) else None
         if not source.is_file() and not (stdin and may_be_made):
             raise Refusal(f"the file {source}, for standard input, does not exist")
+        if source.is_relative_to("/proc/self/fd"):
+            templates.refuse_unfilled(source, values)
         if not stdin:
             bundle.stdin = source
     mpi = resolver.finish()
@@ -170,6 +176,7 @@ def _member(
     texts = [before or "", after or "", *(word for program in programs for word in program.argv)]
     _refuse_empty_cells(parameters, texts, resolver.code, directory, job.parameters or "")
     machine.shell.refuse_secrets(resolver.code, lambda: resolver.imported(texts), directory, texts, env)
+    machine.shell.refuse_queue_variables(resolver.code, texts, env)
     env = machine.shell.tuning | resolver.variables() | env
     success = optional(job.success_text)
     spec = JobSpec(
@@ -205,9 +212,7 @@ def _member(
         after=after,
         success=SuccessCheck(text=success, file=optional(job.success_file)) if success else None,
     )
-    lines = [before or "", after or "", *(" ".join(program.argv) for program in programs)]
-    lines += [f"{programs[0].argv[-1]} < {stdin}"] if stdin else []
-    filled = templates.fill(directory, values, lines, resolver.code)
+    filled = templates.fill(directory, values)
     member = Member(spec, directory, {}, named, filled, code=resolver.code)
     if job.key and not scope.elsewhere:
         member.staying = _outside_inputs(resolver.code | resolver.imported(texts), texts, directory, env)

@@ -1,12 +1,15 @@
-"""Fills `{member}` and `{column}` into a job's texts. A value is always text: it never becomes part of a command."""
+"""Fills `{member}` and `{column}` into a job's texts.
+
+Nothing shows which texts will be run as code, since a script may source any file and evaluate any argument. So a
+command or a template takes only plain values, unless the placeholder says `:text` or `:quoted`.
+"""
 
 import difflib
 import functools
 import itertools
-import os
 import re
 import shlex
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from decimal import Decimal, InvalidOperation
 
 from towline.client.table import Column, column_name
@@ -17,16 +20,10 @@ Values = Mapping[str, str | None]  # None: the member's cell is empty
 _HEADING = r"[A-Za-z_](?:[\w -]|[./](?=\w))*(?:\([^{}():!\n]+\)|\[[^{}\[\]:!\n]+\])?"  # perhaps with a unit
 _WORDS = re.compile(r"[\w -]+")
 _FORMAT = re.compile(r"\+?(0?[1-9]\d?)?(d|(\.\d\d?)?[eEfg])")
-_ANY_FORMAT = re.compile(r"(.?[<>=^])?[-+]?#?\d*[,_]?(\.\d+)?[a-zA-Z%]?")  # all that Python takes
-INTERPRETER = re.compile(
-    r"((ba|da|z|m?k|t?c|fi|a)?sh|i?python|pypy|perl|ruby|node|julia|R|Rscript|lua|tclsh|php"
-    r"|octave(-cli)?|matlab|gnuplot|idl|gdl|ncl|grads|gdb|expect)[\d.]*"
-)
-_CODE_FOLLOWS = re.compile(r"-\w*[ceES]\w*|--(command|commands|eval|eval-command|print|split-string)")
-_CODE_ATTACHED = re.compile(r"-[ceS]|--(command|eval|split-string)=")
-_RUNS_NEXT = {"matlab": "-r", "php": "-r", "node": "-p"}  # flags that mean something else to other programs
-_TAKES_A_VALUE = re.compile(r"[-+]\w*[oO]|--(rcfile|init-file)")  # a shell's options, as in -o pipefail
-_ALL_CODE = re.compile(r"eval|ssh|watch|parallel|[gmn]?awk|g?sed|sqlite3")  # their first word, at least, is code
+_ANY_FORMAT = re.compile(r"text|quoted|(.?[<>=^])?[-+]?#?\d*[,_]?(\.\d+)?[a-zA-Z%]?")  # ours, and all of Python's
+# No shell splits, expands or runs any of these. Digits and letters of all scripts are among them.
+_PLAIN = re.compile(r"(?:[\w@%+=:,./-]|(?<=\w)~|[^\x00-\x9f\s])+")
+_DATE_AND_TIME = re.compile(r"\d+[-/.]\d+[-/.]\d+ \d+:\d\d[\d:.+Z-]*")  # as spreadsheets write them
 
 
 @functools.lru_cache(maxsize=16)
@@ -42,10 +39,10 @@ def _squeezed(heading: str) -> str:
     return "".join(heading.lower().split())
 
 
-def fill(text: str, values: Values, *, shell: bool = False) -> str:
+def fill(text: str, values: Values, *, may_be_code: bool = False) -> str:
     """Replaces `{name}` and `{name:FORMAT}`, and `{{word}}` by `{word}` where that would not be kept as it is.
 
-    Other braces are kept.
+    Other braces are kept. A text that Towline itself reads, such as a path or a name, takes any value.
     """
     if "{" not in text:
         return text
@@ -69,16 +66,25 @@ def fill(text: str, values: Values, *, shell: bool = False) -> str:
             return found[0]
         if (value := values[name]) is None:
             raise Refusal(f"the table has no value for {found[0]}")
-        if mark:
-            value = _format(found[0], value, form if mark == ":" else "")
-        if shell and shlex.quote(value) != value:
+        if mark == ":" and form in ("text", "quoted"):
+            return shlex.quote(value) if form == "quoted" else value
+        shown = _format(found[0], value, form if mark == ":" else "") if mark else value
+        if may_be_code and not (_PLAIN.fullmatch(value) or (_DATE_AND_TIME.fullmatch(value) and _stands_apart(found))):
             raise Refusal(
-                f"the value {value!r} of {found[0]} would be taken for code there. "
-                f'Use the variable instead, in a shell "$TOWLINE_PARAMETER_{name.upper()}"'
+                f"the value {value!r} of {found[0]} has a space or a sign, so it could be split or taken for code."
+                f" Write {{{heading}:quoted}} where a shell reads it, or {{{heading}:text}} to fill it in as it stands"
             )
-        return value
+        return shown
 
     return _placeholders(tuple(signed)).sub(replace, text)
+
+
+def _stands_apart(found: re.Match[str]) -> bool:
+    """Whether no reader splits it at a space: it is the whole word, an option's value, or has quotes around it."""
+    start, end, text = *found.span(), found.string
+    if end == len(text):
+        return bool(re.fullmatch(r"(--?[\w-]+=)?", text[:start]))
+    return text[start - 1 : start] == text[end] and text[end] in "'\""
 
 
 def columns_named_in(text: str) -> set[str]:
@@ -90,27 +96,7 @@ def fill_command(argv: list[str], values: Values) -> list[str]:
     for word, following in itertools.pairwise(argv):
         if (opened := re.search(r"\{(\w+)$", word)) and column_name(f"{opened[1]} {following}") in values:
             raise Refusal(f"a space splits the word {word} {following}: write _ in place of the space")
-    return [fill(word, values, shell=is_code) for word, is_code in zip(argv, which_are_code(argv), strict=True)]
-
-
-def which_are_code(argv: list[str]) -> Iterator[bool]:
-    """For each word, whether a shell or an interpreter will run it, whatever launchers stand before it."""
-    all_is_code = has_interpreter = follows_interpreter = code_follows = False
-    own_flags, flags = set[str | None](), set[str]()  # the latter are those that only options have followed
-    for before, word in itertools.pairwise(["", *argv]):
-        # After an unknown program, such as `flock FILE -c`, only what reads like a command line counts.
-        is_announced = (" " in word or has_interpreter) and (code_follows or not own_flags.isdisjoint(flags))
-        is_attached = (" " in word or follows_interpreter) and bool(_CODE_ATTACHED.match(word))
-        yield all_is_code or is_announced or is_attached
-        program = os.path.basename(word)
-        all_is_code |= bool(_ALL_CODE.fullmatch(program))
-        follows_interpreter = bool(INTERPRETER.fullmatch(program))
-        has_interpreter |= follows_interpreter
-        own_flags.add(_RUNS_NEXT.get(program))
-        if not (word.startswith(("-", "+")) or _TAKES_A_VALUE.fullmatch(before)):
-            flags, code_follows = set(), False
-        flags.add(word)
-        code_follows |= bool(_CODE_FOLLOWS.fullmatch(word))
+    return [fill(word, values, may_be_code=True) for word in argv]
 
 
 def _format(placeholder: str, value: str, form: str) -> str:
@@ -118,7 +104,7 @@ def _format(placeholder: str, value: str, form: str) -> str:
         return value.zfill(int(padded[1]))
     if not _FORMAT.fullmatch(form):
         raise Refusal(
-            f"{placeholder} has a format that is not known. Write one such as :03, :3d, :.2f or :.3e. "
+            f"{placeholder} has a format that is not known. Write one such as :03, :3d, :.2f, :.3e or :text. "
             f"If the braces are meant, write {{{placeholder}}}"
         )
     try:

@@ -11,15 +11,17 @@ import os
 import pwd
 import re
 import resource
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 
-from towline.host.elf import ELF_MAGIC
+from towline.host.elf import ELF_MAGIC, is_elf
+from towline.programs.queue_names import refuse_empty_variables
 from towline.programs.text_inputs import text_inputs
 from towline.programs.tools import preloaded
 from towline.protocol.base import Refusal
+from towline.protocol.queue_variables import ALWAYS_TRUE, QUEUE_VARIABLE, SIGN_OF_A_QUEUE, Facts, true_variables
 from towline.protocol.settings import SETTINGS_VERSION, ProcessSettings, Submitter, decode_settings, withheld_remedy
 from towline.protocol.software import SYSTEM_PATH
 
@@ -57,6 +59,13 @@ _OF_THIS_MACHINE = re.compile(
     r"|LD_(AUDIT|BIND_NO[TW]|DEBUG(_OUTPUT)?|DYNAMIC_WEAK|HWCAP_MASK|ORIGIN_PATH|POINTER_GUARD|PROFILE(_OUTPUT)?|RUN_PATH"
     r"|SHOW_AUXV|TRACE_\w+|USE_LOAD_BIAS|VERBOSE|WARN|ASSUME_KERNEL|PREFER_MAP_32BIT_EXEC|LIBRARY_PATH_\w+|PRELOAD_\w+)"
     r"|GLIBC_TUNABLES|LOCPATH|GCONV_PATH"
+)
+# As under `mpiexec`, a job that is submitted within a queue's job keeps these.
+_OF_THE_QUEUES_DIRECTORY = frozenset(true_variables(Facts(directory="")))
+# MPI libraries ask for these to find their launcher, whatever the job does.
+_PROBED_BY_LIBRARIES = re.compile(
+    r"SLURM_(\w*NODELIST|STEP\w*|SRUN_\w+|PMI\w*|MPI_TYPE|CPU_BIND\w*|DIST\w+|JOB_CPUS_PER_NODE|TASKS_PER_NODE|GTIDS"
+    r"|WORKING_CLUSTER|JOB_UID)|SLURMD_\w+|PBS_(NODEFILE|TASKNUM)|LSB_\w*HOST\w*|PE_HOSTFILE|(FLUX|PALS|ALPS)_\w+"
 )
 # Logins set these too, and so do models. Each stays behind only with the kind of value that a login gives it.
 _SET_BY_LOGINS: dict[str, Callable[[str], object]] = {
@@ -160,6 +169,8 @@ def lasting_settings(data: bytes) -> bytes:
 
 
 def _is_of_this_machine(name: str, value: str) -> bool:
+    if name in _OF_THE_QUEUES_DIRECTORY:
+        return False
     return bool(_SET_BY_LOGINS[name](value) if name in _SET_BY_LOGINS else _OF_THIS_MACHINE.fullmatch(name))
 
 
@@ -180,6 +191,11 @@ class Shell:
         self.env = {name: value for name, value in portable.items() if name not in self.secrets}
         self.tuning = {name: v for name, v in sorted(self.env.items()) if _TUNING.fullmatch(name) and v.isprintable()}
         self.umask = _umask()
+        self.array: list[int] = []  # this and the next are as in `Submitter`
+        self.withheld_stdin = ""
+        # The job has true values of some of the queue's variables. Under `mpiexec` it would have had the others too.
+        left = set(filter(QUEUE_VARIABLE.fullmatch, os.environ.keys() - self.env.keys())) - ALWAYS_TRUE
+        self._of_the_queue = frozenset(name for name in left if not SIGN_OF_A_QUEUE.fullmatch(name)) - self.secrets
         self._modules_in = functools.cache(_modules_in)
         self._secrets_in_inputs = functools.cache(self._find_secrets_in_inputs)
 
@@ -207,8 +223,11 @@ class Shell:
 
     def notes(self, command_dirs: Iterable[str], *, with_home: bool) -> Submitter:
         """The content of a bundle's SUBMITTER_FILE."""
+        watched = (name for name in sorted(self._of_the_queue) if not _PROBED_BY_LIBRARIES.fullmatch(name))
         submitter = Submitter(
-            withheld=sorted(map(os.fsencode, self.secrets)),
+            withheld=list(map(os.fsencode, (*sorted(self.secrets), *watched))),
+            array=self.array,
+            withheld_stdin=self.withheld_stdin,
             watches_python=True,
             command_dirs=list(map(os.fsencode, command_dirs)),
         )
@@ -239,6 +258,16 @@ class Shell:
         for user, names in (*uses, *self._secrets_in_inputs(inputs)):
             for name in sorted(names & secrets):
                 raise Refusal(f"{user} names the variable {name}, {withheld_remedy(name)}")
+
+    def refuse_queue_variables(self, code: Collection[Path], texts: Sequence[str], given: Mapping[str, str]) -> None:
+        """Refuses a job that would read one of a queue's variables as empty."""
+        of_arrays = true_variables(Facts(member=0, members=0, first_member=0, last_member=0)) if self.array else {}
+        refuse_empty_variables(code, texts, {*self.env, *ALWAYS_TRUE, *of_arrays}, given)
+        # A binary is caught when it asks, but for these. A library's question cannot be told from its own.
+        unwatched = frozenset(filter(_PROBED_BY_LIBRARIES.fullmatch, self._of_the_queue)).difference(given)
+        for path in sorted(filter(is_elf, code)) if unwatched else ():
+            for name in sorted(_named_in(path, path.stat().st_mtime_ns, unwatched)):
+                raise Refusal(f"{path} names the variable {name}, {withheld_remedy(name)}")
 
     def _find_secrets_in_inputs(self, directory: Path) -> list[tuple[str, frozenset[str]]]:
         found = ((str(path), _words_among(self.secrets, text)) for path, text in text_inputs(directory))

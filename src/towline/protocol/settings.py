@@ -4,6 +4,7 @@ It is a file of the job's bundle, so an array stores it once and no status shows
 """
 
 from towline.protocol.base import Record, Versioned
+from towline.protocol.queue_variables import QUEUE_VARIABLE, queue_remedy
 from towline.protocol.versions import decode_versioned
 
 SETTINGS_VERSION = 1
@@ -31,18 +32,22 @@ def decode_settings(data: bytes) -> ProcessSettings:
 class Submitter(Record):
     """What the processes do not inherit, but may ask for. It is no part of the id by which a repeat is recognised."""
 
-    withheld: list[bytes] = []  # the names of the variables that stayed behind as secrets
+    withheld: list[bytes] = []  # the names of the variables that stayed behind: secrets, and a queue's
     user: bytes = b""  # the submitter's account and its home, if the job has their paths
     home: bytes = b""
     command_dirs: list[bytes] = []  # where the job's own commands lie, if its PATH is the site's
     watches_python: bool = False  # see pilot/software/in_python.py. A job from before that meets no new check
     watches_modules: bool = False  # its scripts name `module load` where it may never run
+    array: list[int] = []  # the number of members, the first and the last
+    withheld_stdin: str = ""  # why the job lacks what may have been its input. See pilot/node/withheld_stdin.py
     lacks_mpi: bool = (
         False  # nothing that it is seen to run is linked with one, so its scripts may be written for any launcher
     )
 
 
 def withheld_remedy(name: str) -> str:
+    if QUEUE_VARIABLE.fullmatch(name):
+        return queue_remedy(name)
     return (
         "which is set and looks like a secret. A job's variables are stored and sent to other sites. Pass it with "
         f"--env {name}, or leave it out with --env {name}= or `unset`"

@@ -14,7 +14,7 @@ from towline.pilot.image.records import OpenFile
 from towline.pilot.image.refusals import Unsupported
 
 _SYS_TIMERFD_CREATE, _SYS_TIMERFD_SETTIME, _SYS_TIMERFD_GETTIME, _SYS_PIDFD_OPEN = 283, 286, 287, 434
-_SYS_INOTIFY_ADD_WATCH, _SYS_INOTIFY_INIT1 = 254, 294
+SYS_INOTIFY_ADD_WATCH, SYS_INOTIFY_INIT1 = 254, 294
 _SET_TICKS, _SET_NEXT_WATCH = 0x40085400, 0x40044900
 _WATCH = re.compile(rb"inotify wd:(\w+) ino:(\w+) sdev:(\w+) mask:(\w+)")
 _SETTING_BYTES = 32
@@ -75,9 +75,9 @@ def note_watches(file: OpenFile, borrowed_fd: int, pid: int, roots: Roots) -> No
 
 
 def open_watches(file: OpenFile, roots: Roots) -> int:
-    fd = procfs.system_call(_SYS_INOTIFY_INIT1, os.O_CLOEXEC | file.flags & os.O_NONBLOCK)
+    fd = procfs.system_call(SYS_INOTIFY_INIT1, os.O_CLOEXEC | file.flags & os.O_NONBLOCK)
     for number, place, mask in sorted(file.watched, key=lambda watch: watch[0]):
         path = ctypes.create_string_buffer(roots.path(place))
         fcntl.ioctl(fd, _SET_NEXT_WATCH, number)
-        procfs.system_call(_SYS_INOTIFY_ADD_WATCH, fd, ctypes.addressof(path), mask)
+        procfs.system_call(SYS_INOTIFY_ADD_WATCH, fd, ctypes.addressof(path), mask)
     return fd

@@ -10,6 +10,7 @@ from towline.pilot.fabric.other_mpis import adapted, open_mpis_ranks
 from towline.pilot.software.bundles import read_settings, read_software, read_submitter
 from towline.protocol.deployment import EMBEDDED, Deployment
 from towline.protocol.jobs import JobSpec, Program
+from towline.protocol.queue_variables import QUEUE_VARIABLE, one_rank_a_node, true_variables
 from towline.protocol.settings import NO_MODULES
 from towline.protocol.software import RUN_PATH, FirstSoftware
 
@@ -81,7 +82,16 @@ def build_environment(
     if bundle and read_submitter(bundle).lacks_mpi and rank is not None:
         env = open_mpis_ranks(env) | env
     env |= {name: value for name, value in (("LD_PRELOAD", preloads), ("LD_LIBRARY_PATH", libraries)) if value}
-    return env
+    return _with_queue_variables(env, spec, read_submitter(bundle).array if bundle else [], rank)
+
+
+def _with_queue_variables(env: dict[str, str], spec: JobSpec, array: list[int], rank: int | None) -> dict[str, str]:
+    """What came from the submitter stays. `--env NAME=` leaves one unset, since a program may parse an empty one."""
+    cores = spec.cores_per_rank if rank is None else spec.size_at(rank).cores
+    ranks = int(env.get("PMI_SIZE") or sum(program.ranks for program in spec.programs))
+    facts = one_rank_a_node(int(env.get("PMI_RANK") or 0), ranks, cores, spec.name, spec.input_path, spec.member, array)
+    env = true_variables(facts) | env
+    return {name: value for name, value in env.items() if value or not QUEUE_VARIABLE.fullmatch(name)}
 
 
 def find_executable(program: Program, cwd: Path, bundle: Path | None, env: Mapping[str, str]) -> Path:
