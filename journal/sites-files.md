@@ -6,7 +6,7 @@ Only the chosen options were built.
 
 | Evidence that it is the submitter's | Verdict |
 |---|---|
-| Size and time of every surveyed file | A `stat` for each, and two small files written in one clock tick are alike. Used only for named files beyond 1 GiB. |
+| Size and time of every surveyed file | A `stat` for each, and two small files written in one clock tick are alike. It was used for named files beyond 1 GiB, until [that gave a wrong answer](sites-commands.md). |
 | A hash of every small file nearby | Slow, and a short secret can be guessed from its hash. |
 | The directory's inode and time | Lost as soon as anybody adds a file, which would fail jobs on shared file systems. |
 | **The directory's file system and inode** | Chosen. |

@@ -4,6 +4,4 @@ Found by a model that tried to break the fix of [unpacked-program-gets-sites-lib
 
 **Cause.** That fix noted any attempt to change a path below `TOWLINE_WRITABLE`, and `mv` first tries to rename onto `DIR` itself.
 
-**Fix.** Such an attempt is no longer noted.
-
-**Test.** `tests/files/test_refusals.py`.
+**Fix.** Such an attempt was no longer noted. The notes have since been deleted, and their test with them.

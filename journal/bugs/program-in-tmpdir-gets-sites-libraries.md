@@ -12,9 +12,7 @@ That alone would have broken a script that compiles in `$TMPDIR` at a site with 
 that needs a newer glibc than the job brought runs on the site's. It cannot be a build that ran for the submitter. A first version compared it with
 `libc.so.6` alone, which is wrong for releases that add a symbol version only to `libm`.
 
-Below `TOWLINE_WRITABLE`, where the site's own programs may lie too, a program is the job's if it equals an executable file among the job's or in its bundle.
-What that misses is [unpacked-program-gets-sites-libraries](unpacked-program-gets-sites-libraries.md).
+For programs below `TOWLINE_WRITABLE`, see [unpacked-program-gets-sites-libraries](unpacked-program-gets-sites-libraries.md).
 
-**Tests.** `test_a_copy_in_a_writable_directory_is_told_from_a_sites_program`,
-`test_a_copy_of_a_program_keeps_the_jobs_libraries` and `test_a_program_that_needs_a_newer_glibc_than_the_jobs_runs_on_the_sites` in
+**Tests.** `test_a_copy_of_a_program_keeps_the_jobs_libraries` and `test_a_program_that_needs_a_newer_glibc_than_the_jobs_runs_on_the_sites` in
 `tests/end_to_end/test_libraries.py`. The second imitates the newer glibc with a made-up symbol version.

@@ -7,21 +7,17 @@ one that the job built there, or moved there from its directory.
 
 | Option | Result |
 |---|---|
-| Compare it with the job's executable files | Kept. It covers `cp`, but needs the original. |
-| Note what the job writes there | Kept (`pilot/files/written_outside.py`). All nodes and each cut get the first and the latest 10,000 names. A folder that the job makes stands for all in it. |
+| Compare it with the job's executable files | Built first, and later deleted. It covers `cp`, but needs the original. |
+| Note what the job writes there | Built next, and later deleted. All nodes and each cut got the first and the latest 10,000 names. A folder that the job makes stood for all in it. |
 | Follow its run path | Built and undone. A site's build can name a folder of the bundle too, as in the test of the first option. |
-| Take every program there for the job's, or fail at each unknown one | Not built: a site's installation would get the submitter's libraries, or stop running. |
+| **Take every program there for the job's** | At first rejected, since a site's installation would get the submitter's libraries. Chosen in the end, together with `--site-software`. |
 | Take a file that is newer than the job for its own | Not built: it compares two machines' clocks, and a pilot's `setup` may install the site's software. |
 
-The notes ride on a message that earlier releases ignore, since a new kind would need a new protocol level. An answer about a program there is no longer kept for
-later starts, as the job may replace the file.
+The notes missed a program that another job, a static tool or a lost incarnation had written, and they had a bug of their own ([mv-makes-sites-programs-the-jobs](mv-makes-sites-programs-the-jobs.md)).
 
-At first any attempt to change a path was noted. A model that tried to break that found that `mv FILE DIR/`, and `touch`, made a site's programs the job's. Now only a
-new name or an emptied file counts.
+**Fix.** One variable meant two things, so it became two. A program below `TOWLINE_WRITABLE` is the job's, and one below `--site-software` is the site's, whoever wrote either.
 
-**Cost.** Each start of a site's program there asks the proxy, and the first on a node takes a round trip. A site's program that the job copies there is now the job's, as in `$TMPDIR`.
+**Cost.** A job from before the upgrade cannot have the new option, so a site's program that it starts from there now gets the job's libraries. Keeping the notes for such jobs
+would have kept all the code. The changelog says to let them finish first.
 
-**Open** for a program whose writing left no note: that of another job, of a static tool, or of an incarnation that was lost before its next cut.
-Nothing tells it from a site's installation.
-
-**Tests.** `tests/end_to_end/test_libraries.py` and `tests/files/test_refusals.py`; `tests/known_issues/test_programs.py` for what is open.
+**Tests.** `tests/end_to_end/test_libraries.py`, `test_a_program_in_a_writable_directory_...` and `test_a_ranks_program_may_be_one_that_only_the_sites_have`.
