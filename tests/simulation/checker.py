@@ -8,10 +8,11 @@ from msgspec.structs import replace
 from tests.simulation.breach import require
 from tests.simulation.commits import Commits
 from tests.simulation.program import EMPTY_LOG, Piece, arguments, undisturbed_logs
+from tests.simulation.ranks import COMPUTE_S
 from towline.coordinator.state.records import Job
 from towline.protocol.api import MOVING_BEHIND_FENCES
 from towline.protocol.base import Digest, JobId, Refusal
-from towline.protocol.jobs import ENDED, JobStatus
+from towline.protocol.jobs import ENDED, JobSpec, JobStatus
 
 if TYPE_CHECKING:
     from tests.simulation.ranks import Gang, HostedLaunch
@@ -188,7 +189,7 @@ class Checker:
                         last, saved = (self._stores.contents[root].state for root in (job.output, job.kept[-1].root))
                         is_newer = all(last.files[rank][0] >= lines for rank, (lines, _) in saved.files.items())
                         require(last.job == name and is_newer, f"cancelled job {name} kept files that lack saved work")
-                elif self._world.events.excuses_failure(job):
+                elif self._world.events.excuses_failure(job) or self._has_too_long_a_step(job, spec):
                     pass
                 elif not ("destroyed" in (job.reason or "") and self._stores.was_destroyed(spec.inputs)):
                     require(fails_at >= 0 and "status 1" in (job.reason or ""), f"job {name} failed: {job.reason}")
@@ -196,6 +197,13 @@ class Checker:
                 require(fails_at >= 0 or not job.retries_used, f"job {name} used a retry through no fault of its own")
                 if job.output is None and job.run and job.run.started_at is not None:
                     self._judge_loss(job)
+
+    def _has_too_long_a_step(self, job: Job, spec: JobSpec) -> bool:
+        """Whether it has failed for that, and its step may indeed outlast a site's wall limit."""
+        longest_s = arguments(spec)[0] * (COMPUTE_S[1] + self._world.transit_s)
+        limits_s = filter(None, (site.wall_limit_s for site in self._world.deployment.sites.values()))
+        is_named = spec.checkpoint == "files" and "reached no checkpoint" in (job.reason or "")
+        return is_named and any(limit_s < longest_s for limit_s in limits_s)
 
     def _judge_loss(self, job: Job) -> None:
         """A job that has ended without its files has its last step in a checkpoint, or says that it has not."""
