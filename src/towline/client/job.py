@@ -28,6 +28,7 @@ _PARSERS: dict[str, Callable[[str], object]] = {
     "max_time": parse_duration,
     "checkpoint_every": parse_duration,
     "max_uncopied": parse_duration,
+    "linger": parse_duration,
     "memory_per_rank": parse_size,
 }
 REMOVED_SETTINGS = ("restart_marker", "markers_per_rank", "marker_ranks", "restart_files")
@@ -97,7 +98,7 @@ def _check_values(described: "Command | Job") -> None:
     """Checks that values parse and fit the 64-bit numbers of a message. The coordinator checks the real limits."""
     for field, value in msgspec.structs.asdict(described).items():
         try:
-            if field in _PARSERS and value is not None and not (value := _PARSERS[field](value)):
+            if field in _PARSERS and value is not None and not (value := _PARSERS[field](value)) and field != "linger":
                 raise ValueError("it must be above zero")
         except ValueError as error:
             raise ValueError(f"`{field}`: {error}") from None
@@ -192,6 +193,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     stdin_from: str = "."  # where a relative `stdin` is looked for besides `input`; `load` sets it
     before: str | None = None
     after: str | None = None
+    linger: str | None = None
     success_text: str | None = None
     success_file: str | None = None
     key: str | None = None

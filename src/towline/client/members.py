@@ -199,6 +199,7 @@ def _member(
         compiled_for=compiled_for(resolver.own_builds()),
         any_vendor=job.vendors == "any" if job.vendors else not (before or after) and resolver.suits_any_vendor(),
         max_time_s=parse_duration(job.max_time) if job.max_time else None,
+        linger_s=parse_duration(job.linger) if job.linger else None,
         max_slowdown=job.max_slowdown,
         max_uncopied_s=parse_duration(job.max_uncopied) if job.max_uncopied else None,
         cores_per_rank=job.cores_per_rank,
