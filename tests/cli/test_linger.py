@@ -39,3 +39,8 @@ def test_the_options_of_the_restart_markers_are_refused_with_the_upgrade_step(to
         assert f"{option} has been removed" in refused.stderr and "docs/legs.md" in refused.stderr
     (towline.cwd / "job.toml").write_text('command = "true"\nranks = 1\nrestart_marker = "done"\n')
     assert "line 3: `restart_marker` has been removed" in towline("submit", "job.toml", status=1).stderr
+
+
+def test_run_names_what_was_killed_since_its_history_may_be_gone(towline):
+    done = towline("run", "-n", 1, "--", "sh", "-c", "sleep 9999 &")
+    assert "sleep still ran in the background" in done.stderr

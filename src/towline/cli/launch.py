@@ -43,7 +43,9 @@ from towline.embedded import create_embedded, temporary_deployment
 from towline.host.home import Home
 from towline.programs.environment import Shell
 from towline.protocol.base import JobId, Refusal
-from towline.protocol.jobs import JobSpec
+from towline.protocol.jobs import JobSpec, JobStatus
+
+_MOST_HISTORIES_READ = 10
 
 
 @click.command(context_settings={"allow_interspersed_args": False})
@@ -78,6 +80,7 @@ def run(output: str | None, **options: Any) -> None:
             jobs, output_was_shown = attendant.wait()
         with custody.delivering(ids, output_was_shown=output_was_shown):
             _bring_back(client, dict(zip(ids, destinations, strict=True)), whole=bool(output))
+        _name_killed_processes(client, jobs)
         if may_come_late:
             refuse_late_stdin()
         exit_by_outcome(jobs, delivered=output_was_shown)
@@ -197,6 +200,14 @@ def _output_of(member: Member, output: str) -> Path:
     path = Path(fill(output, member.values))
     has_member = Path(fill(output, {**member.values, "member": "-1"})) != path
     return path if member.spec.member is None or has_member else path / str(member.spec.member)
+
+
+def _name_killed_processes(client: Client, jobs: Sequence[JobStatus]) -> None:
+    """With no deployment, the history that names them ends with this command."""
+    with contextlib.suppress(Refusal):  # the results have been delivered
+        for job in jobs[:_MOST_HISTORIES_READ]:
+            for line in [line for line in client.story(job.id) if line.kind == "killed"][-1:]:
+                note(f"job {job.id}: {line.text}")
 
 
 def _bring_back(client: Client, destinations: dict[JobId, Path], *, whole: bool) -> None:
