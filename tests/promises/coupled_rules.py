@@ -1,17 +1,14 @@
 """Judges users' signals, and what `ls` and `cat` showed."""
 
 import itertools
-import statistics
 from collections import Counter
 
-from tests.promises.steering_rules import AFTERMATH_S, is_calm
+from tests.promises.steering_rules import is_calm
 from tests.promises.workload import LINKED_LOG, own_input
 
-# A signal is owed to a rank that made this many steps later than this time after it was taken. No lease is that long.
+# A signal is owed to a rank that made this many steps later than this time after it was due. No lease is that long.
 _DELIVERY_STEPS, _DELIVERY_S = 5, 6.0
-_REPEAT_FACTOR = 1.05  # a repeated signal comes this much later than it first did
-_LONGEST_STEP_S = 4.0  # a longer wait between two notes is a pause, of which no more is repeated
-_RECORDED_S = 1.0  # by then the coordinator knows when a signal came
+_RETRY_S = 15.0  # by when a cut is tried again, after a fault has kept one from counting
 
 
 def coupled_breaches(record, submission):
@@ -25,8 +22,8 @@ def coupled_breaches(record, submission):
             yield 0, f"{process} got the signals {dict(got)}, but its user sent {dict(asked)}"
         if missed := owed_signals(record, job, process) - got:
             yield 0, f"{process} ran on without the signals {sorted(missed)}"
-        if early := early_repeats(record, job, process):
-            yield 0, f"{process} got the signals {early} sooner into its run than they first came"
+        if moved := moved_signals(record, job, process):
+            yield 0, f"{process} did not get the signals {moved} at the step at which they first came"
         if overtaking := overtaking_signals(record, job, process):
             yield 0, f"{process} got the signals {overtaking} ahead of one that was sent before"
     for listing in record.all("ls", job):
@@ -44,67 +41,54 @@ def coupled_breaches(record, submission):
 
 
 def owed_signals(record, job, process):
-    """Only this process's own steps count, since a restored one has to be sent the signal again.
-
-    A signal that an earlier life got is due as far into the run as it came then. Any other is due at once, unless one
-    that was sent before it is not due yet and has not come.
-    """
+    """The signals whose first delivery is late. Each needs a checkpoint, and a restart must first repeat lost work."""
     steps_s = [note.at_s for note in process.notes if note.kind == "p"]
-    got_s = {note.peer: note.at_s for note in process.history() if note.kind == "u"}
-    taken_s = {taken.number: taken.at_s for taken in record.all("signal taken", job)}
-    lives, owed, turn_s = record.notes(job).processes.values(), Counter(), process.born_s
-    for asked in record.all("signal asked", job):
-        due_s = max(turn_s, process.born_s + _REPEAT_FACTOR * _first_came_after_s(asked.number, lives, process))
-        late_s = max(due_s, taken_s.get(asked.number, float("inf"))) + _DELIVERY_S
-        if sum(at_s > late_s for at_s in steps_s) >= _DELIVERY_STEPS:
-            owed[asked.number] += 1
-        turn_s = max(turn_s, min(due_s, got_s.get(asked.number, due_s)))
+    lost_s = max((_lost_s(life, process) for life in _lives(record, job, process)), default=0.0)
+    owed, turn_s, last_s = Counter(), process.born_s + lost_s, None
+    for taken in record.all("signal taken", job):
+        is_inherited = any(
+            (note.kind, note.peer) == ("u", taken.number) for note in process.history()[: process.inherited]
+        )
+        gap_s = 0.0 if last_s is None or is_inherited else min(taken.at_s - last_s, 30.0)
+        turn_s, last_s = max(turn_s + gap_s, taken.at_s), taken.at_s
+        late_s = (at_s for at_s in steps_s if at_s > turn_s + _DELIVERY_S)
+        if sum(is_calm(record, at_s - _DELIVERY_S - _RETRY_S, at_s) for at_s in late_s) >= _DELIVERY_STEPS:
+            owed[taken.number] += 1
     return owed
 
 
-def early_repeats(record, job, process):
-    """The first run surely took a usual step's time for each step that it made well clear of any fault."""
-    early, past = [], process.history()[: process.inherited]
-    for repeat in [note for note in process.notes if note.kind == "u"]:
-        own_rank = [each for each in record.notes(job).processes.values() if each.rank == process.rank]
-        first, life = _first_delivery(repeat.peer, own_rank)
-        if life is process or life.history()[: process.inherited] != past:  # or its checkpoint is of another run
-            continue
-        steps_s = [
-            note.at_s for note in life.history()[process.inherited :] if note.kind == "p" and note.at_s < first.at_s
-        ]
-        gaps = list(itertools.pairwise(steps_s))
-        if gaps and is_calm(record, first.at_s - AFTERMATH_S, first.at_s + _RECORDED_S):
-            usual_s = statistics.median(later - earlier for earlier, later in gaps)
-            ran_s = sum(
-                min(later - earlier, usual_s)
-                for earlier, later in gaps
-                if is_calm(record, earlier - AFTERMATH_S, later)
-            )
-            resumed_s = process.born_s - _LONGEST_STEP_S  # it notes its birth only when its step goes on
-            early += [repeat.peer] * (repeat.at_s - resumed_s < ran_s)
-    return early
+def _lost_s(life, process):
+    """At most how long an earlier life has run on from where this process begins."""
+    if life.born_s >= process.born_s or not life.notes:
+        return 0.0
+    kept_s = max([life.born_s, *(note.at_s for note in process.history()[: process.inherited])])
+    return max(0.0, min(life.notes[-1].at_s + _DELIVERY_S, process.born_s) - kept_s)
+
+
+def moved_signals(record, job, process):
+    """Once any life of a rank has had a signal, every later one has it at that step, whatever the faults.
+
+    A signal that another thread takes may be noted one step later.
+    """
+    first_steps = {}
+    for life in sorted(_lives(record, job, process), key=lambda each: -each.born_s):
+        first_steps |= _steps_of_signals(life) if life.born_s < process.born_s else {}
+    got, steps = _steps_of_signals(process), sum(note.kind == "p" for note in process.history())
+    return [number for number, step in first_steps.items() if abs(got.get(number, max(step, steps)) - step) > 1]
 
 
 def overtaking_signals(record, job, process):
     """A rank notes its signals once a step, in the order of their numbers, so only whole steps tell their order."""
-    history = process.history()
-    steps = itertools.accumulate(note.kind == "p" for note in history)
-    got = {note.peer: step for note, step in zip(history, steps, strict=True) if note.kind == "u"}
+    got = _steps_of_signals(process)
     taken = [each.number for each in record.all("signal taken", job) if each.number in got]
     return [later for earlier, later in itertools.combinations(taken, 2) if got[later] < got[earlier]]
 
 
-def _first_delivery(number, lives):
-    firsts = [(note, each) for each in lives for note in each.notes if (note.kind, note.peer) == ("u", number)]
-    return min(firsts, key=lambda pair: pair[0].at_s, default=(None, None))
+def _steps_of_signals(process):
+    history = process.history()
+    steps = itertools.accumulate(note.kind == "p" for note in history)
+    return {note.peer: step for note, step in zip(history, steps, strict=True) if note.kind == "u"}
 
 
-def _first_came_after_s(number, lives, process):
-    """For how long the first life that got the signal had run since the step from which this process goes on."""
-    note, life = _first_delivery(number, lives)
-    if not note or note.at_s > process.born_s:
-        return 0.0
-    step = sum(each.kind == "p" for each in process.history()[: process.inherited])
-    steps_s = [each.at_s for each in life.history() if each.kind == "p" and each.peer >= step and each.at_s < note.at_s]
-    return sum(min(later - earlier, _LONGEST_STEP_S) for earlier, later in itertools.pairwise([*steps_s, note.at_s]))
+def _lives(record, job, process):
+    return [each for each in record.notes(job).processes.values() if each.rank == process.rank]

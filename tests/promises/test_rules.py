@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import blake3
 import pytest
 
-from tests.promises.coupled_rules import early_repeats, overtaking_signals, owed_signals
+from tests.promises.coupled_rules import moved_signals, overtaking_signals, owed_signals
 from tests.promises.disks import look_at
 from tests.promises.notes import Note, Process
 from tests.promises.steering_rules import owed_steps
@@ -36,32 +36,37 @@ def record_of(lives, sent=()):
 
 
 @pytest.mark.parametrize(
-    ("pause_s", "steps", "got", "owed"),
+    ("steps", "got_after_s", "moved"),
     [
-        pytest.param(0, 40, [], set(), id="the repeat is not due, and the newer signal waits behind it"),
-        pytest.param(0, 55, [], {OLD, NEW}, id="the repeat is late"),
-        pytest.param(100, 58, [], {OLD, NEW}, id="a pause in the first life excuses little"),
-        pytest.param(0, 20, [(OLD, 1002)], {NEW}, id="nothing is left for the newer signal to wait for"),
+        pytest.param(20, 0.5, [], id="it comes at once"),
+        pytest.param(20, 2.5, [OLD], id="it comes two steps late"),
+        pytest.param(1, None, [], id="the life ends before it could note it"),
+        pytest.param(2, None, [OLD], id="it never comes"),
     ],
 )
-def test_a_signal_is_owed_as_far_into_the_run_as_it_first_came(pause_s, steps, got, owed):
-    first = life(0, 50, pause_s=pause_s, got=[(OLD, 45.5 + pause_s)])
-    second = life(1000, steps, first, first_step=5, got=got)
-    record = record_of([first, second], [(OLD, 45 + pause_s), (NEW, 1001)])
-    assert set(owed_signals(record, "job", second)) == owed
+def test_a_repeated_signal_is_owed_at_the_very_step_at_which_it_first_came(steps, got_after_s, moved):
+    first = life(0, 50, got=[(OLD, 45.5)])
+    second = life(1000, steps, first, first_step=45, got=[(OLD, 1000 + got_after_s)] if got_after_s else [])
+    assert moved_signals(record_of([first, second], [(OLD, 45)]), "job", second) == moved
 
 
-def test_a_signal_that_no_life_has_got_is_owed_at_once():
+def test_a_repeat_may_not_come_at_an_earlier_step_either():
+    first = life(0, 50, got=[(OLD, 45.5)])
+    second = life(1000, 50, first, first_step=5, got=[(OLD, 1003)])
+    assert moved_signals(record_of([first, second], [(OLD, 45)]), "job", second) == [OLD]
+
+
+@pytest.mark.parametrize(("steps", "owed"), [(10, set()), (11, {NEW})])
+def test_a_first_signal_is_owed_at_once(steps, owed):
+    rank = life(1000, steps)
+    assert set(owed_signals(record_of([rank], [(NEW, 1000)]), "job", rank)) == owed
+
+
+@pytest.mark.parametrize(("steps", "owed"), [(50, set()), (62, {NEW})])
+def test_a_signal_that_no_life_has_got_is_owed_once_the_lost_work_is_done_again(steps, owed):
     first = life(0, 50)
-    second = life(1000, 11, first, first_step=5)
-    assert set(owed_signals(record_of([first, second], [(NEW, 500)]), "job", second)) == {NEW}
-
-
-@pytest.mark.parametrize(("pause_s", "after_s", "early"), [(0, 3, [OLD]), (0, 33, [OLD]), (0, 41, []), (100, 41, [])])
-def test_a_repeat_may_not_come_sooner_into_the_run_than_the_signal_first_did(pause_s, after_s, early):
-    first = life(0, 50, pause_s=pause_s, got=[(OLD, 45.5 + pause_s)])
-    second = life(1000, 50, first, first_step=5, got=[(OLD, 1000 + after_s)])
-    assert early_repeats(record_of([first, second], [(OLD, 45 + pause_s)]), "job", second) == early
+    second = life(1000, steps, first, first_step=5)
+    assert set(owed_signals(record_of([first, second], [(NEW, 500)]), "job", second)) == owed
 
 
 @pytest.mark.parametrize(("new_at_s", "overtaking"), [(8.5, [NEW]), (9.4, []), (12.5, [])])

@@ -108,7 +108,8 @@ class UserEvents:
         sent_at, job.has_gone_back = [*job.signals_sent_at, *[0.0] * len(job.signals)], True
         for index, number in list(enumerate(job.signals))[had:]:
             if number:
-                self._add_signal(job, f"former {job.epoch} {index}", number, sent_at[index])
+                key = f"former {job.epoch} {index}"
+                self._add_signal(job, key, number, sent_at[index] or float(index))  # if unknown, a second apart
         job.signals, job.signals_sent_at = job.signals[:had], sent_at[:had]
         self._context.save(job)
 
