@@ -285,16 +285,29 @@ __attribute__((noinline)) static long make_link(struct call *call) {
     return result == -EXDEV ? link_inward(a[0], (char *)a[1], a[2], (char *)a[3], a[4]) : result;
 }
 
+/* The program's file, as `stat` showed it at the start. Its number is the same on every node. */
+static struct stat own_program;
+
+/* A link to the process's executable is followed by the program's name, which may have come to mean another file. */
+__attribute__((noinline)) static int leads_to_replaced_program(const char *link) {
+    static const char reason[] = "towline: a program used its own /proc/PID/exe after its file was replaced or "
+                                 "removed. Leave the file in place while it runs\n";
+    char program[PATH_MAX / 4] = "";
+    struct stat now;
+    if (!own_program.st_ino || readlink(link, program, sizeof program - 1) < 0 || strcmp(program, shim_program()))
+        return 0;
+    if (!stat(program, &now) && now.st_ino == own_program.st_ino && now.st_size == own_program.st_size &&
+        !memcmp(&now.st_mtim, &own_program.st_mtim, sizeof now.st_mtim))
+        return 0;
+    SYS(write, STDERR_FILENO, reason, strlen(reason));
+    return 1;
+}
+
 /* The kernel takes the loader or the restorer for a process's executable. The link is read through this library. */
 __attribute__((noinline)) static long execute_link(struct call *call) {
+    if (leads_to_replaced_program((char *)call->arg[0])) return -ENOENT;
     char program[PATH_MAX / 4] = "", kernels[sizeof program] = "";
     long length = readlink((char *)call->arg[0], program, sizeof program);
-    if (*program && !strcmp(program, shim_program()) && shim_program_is_replaced()) {
-        static const char reason[] = "towline: a program ran its own /proc/PID/exe after its file was replaced or "
-                                     "removed. Leave the file in place while it runs\n";
-        SYS(write, STDERR_FILENO, reason, strlen(reason));
-        return -ENOENT;
-    }
     SYS(readlink, call->arg[0], kernels, sizeof kernels - 1);
     if (length > 0 && length < (long)sizeof program && strcmp(program, kernels) && !access(program, X_OK))
         call->arg[0] = (long)program;
@@ -313,6 +326,9 @@ __attribute__((always_inline)) static inline long make_call(struct call *call, i
         return make_mapped_call(call); /* in this frame, for speed */
     if (call->number == SYS_linkat) return make_link(call);
     if (call->number == SYS_execve && is_link_to_executable((char *)call->arg[0])) return execute_link(call);
+    if (call->number == SYS_openat && is_link_to_executable((char *)call->arg[1]) &&
+        leads_to_replaced_program((char *)call->arg[1]))
+        return -ENOENT;
     if (host_name_call && host_name_call(call->number, call->arg, &call->result)) return call->result;
     return needs_no_mapping(call) ? make_path_call(call) : with_mapped_paths(call, make_path_call);
 }
@@ -474,4 +490,8 @@ __attribute__((constructor)) EXPORT void files_start(int count, char **arguments
     pthread_atfork(0, 0, note_own_pid);
     patch_libc();
     SYS(setrlimit, RLIMIT_CORE, &(struct rlimit){0}); /* the kernel would write a core file unseen */
+}
+
+__attribute__((constructor)) static void note_own_program(void) {
+    if (file_table && *shim_program()) stat(shim_program(), &own_program);
 }

@@ -2,11 +2,8 @@
  */
 #include "software.h"
 #include <elf.h>
-#include <fcntl.h>
 #include <limits.h>
-#include <link.h>
 #include <linux/prctl.h>
-#include <sys/auxv.h>
 
 static char program[PATH_MAX]; /* empty in a site's program */
 static char executable[PATH_MAX];
@@ -94,29 +91,6 @@ void set_up_identity(int argc, char **argv, char **env) {
 }
 
 const char *shim_executable(void) { return executable; }
-
-static int differs_from_file(const void *loaded, size_t bytes, int fd, off_t offset) {
-    char stored[1024];
-    bytes = bytes < sizeof stored ? bytes : sizeof stored;
-    return pread(fd, stored, bytes, offset) != (ssize_t)bytes || memcmp(stored, loaded, bytes);
-}
-
-/* Compares the table of segments and the notes, which hold the build's id. A file has another inode on each node. */
-int shim_program_is_replaced(void) {
-    const Elf64_Phdr *segments = (void *)getauxval(AT_PHDR), *end = segments + getauxval(AT_PHNUM);
-    Elf64_Ehdr header = {0};
-    int fd = open(program, O_RDONLY | O_CLOEXEC);
-    if (fd < 0) return errno == ENOENT;
-    int differs = pread(fd, &header, sizeof header, 0) != sizeof header ||
-                  differs_from_file(segments, (end - segments) * sizeof *end, fd, header.e_phoff);
-    for (const Elf64_Phdr *each = segments; each < end && !differs; each++) {
-        const char *loaded = (char *)_r_debug.r_map->l_addr + each->p_vaddr;
-        if (each->p_type == PT_NOTE && is_readable((long)loaded))
-            differs = differs_from_file(loaded, each->p_memsz, fd, each->p_offset);
-    }
-    close(fd);
-    return differs;
-}
 
 EXPORT ssize_t readlink(const char *path, char *target, size_t size) {
     if (!*executable || strcmp(path, "/proc/self/exe")) return NEXT(readlink)(path, target, size);

@@ -244,7 +244,10 @@ async def test_a_monitor_knows_its_children_again_after_moves(tmp_path):
 async def test_inline_calls_and_ptrace_find_processes_by_the_ids_that_the_job_knows(tmp_path, moved):
     program = build("raw_ids.c", tmp_path)
     async with Rig(tmp_path / "rig") as rig:
-        nodes, spec = await rig.add_nodes("a", "a"), await rig.spec(2, str(program), str(tmp_path / "gate"))
+        nodes, spec = (
+            await rig.add_nodes("a", "a"),
+            await rig.spec(2, str(program), str(tmp_path / "gate"), allows_raw_calls=True),
+        )
         await (run := rig.launch(spec, nodes)).report(Started)
         if moved:
             checkpoint = await run.cut()
@@ -258,7 +261,7 @@ async def test_inline_calls_and_ptrace_find_processes_by_the_ids_that_the_job_kn
 async def test_an_inline_call_whose_id_cannot_be_changed_fails_the_job(tmp_path):
     program = build("raw_ids.c", tmp_path)
     async with Rig(tmp_path / "rig") as rig:
-        spec = await rig.spec(2, str(program), str(tmp_path), "traced")
+        spec = await rig.spec(2, str(program), str(tmp_path), "traced", allows_raw_calls=True)
         failure = (await rig.launch(spec, await rig.add_nodes("a", "a")).report(Exited)).failure
     assert "named the process" in failure and "Use the C library's function" in failure
 
@@ -295,18 +298,21 @@ async def test_a_process_that_exits_after_a_move_frees_its_robust_mutex(tmp_path
     assert await output_after_move(tmp_path, build("shared_mutex.c", tmp_path)) == "1\n"
 
 
-async def runs_itself_after(tmp_path, command):
+async def uses_itself_after(tmp_path, command, how):
     (inputs := tmp_path / "inputs").mkdir()
-    build("runs_itself.c", inputs, "-DVERSION=2").rename(inputs / "new")
-    build("runs_itself.c", inputs, "-DVERSION=1").rename(inputs / "old")
-    script = f"[ $PMI_RANK = 1 ] || ./old 'sleep 0.3; {command}' 2>&1"
+    build("runs_itself.c", inputs, "-DVERSION=2", "-Wl,--build-id=none").rename(inputs / "new")
+    build("runs_itself.c", inputs, "-DVERSION=1", "-Wl,--build-id=none").rename(inputs / "old")
+    script = f"[ $PMI_RANK = 1 ] || ./old 'sleep 0.3; {command}' {how} 2>&1"
     return (await run_with_moves(tmp_path, inputs, "sh", "-c", script))[0]
 
 
-async def test_a_program_runs_itself_though_its_file_was_copied(tmp_path):
-    assert await runs_itself_after(tmp_path, "cp old copy; mv copy old") == "version 1\n"
+@pytest.mark.parametrize("how", ["run", "read"])
+async def test_a_program_finds_itself_after_a_move(tmp_path, how):
+    assert await uses_itself_after(tmp_path, "cp old copy; chmod 700 old", how) == "version 1\n"
 
 
-@pytest.mark.parametrize("command", ["mv new old", "rm old"])
-async def test_a_program_that_runs_itself_never_gets_another(tmp_path, command):
-    assert "after its file was replaced or removed. Leave" in await runs_itself_after(tmp_path, command)
+@pytest.mark.parametrize("how", ["run", "read"])
+@pytest.mark.parametrize("command", ["mv new old", "rm old", "rm old; cp new old"])
+async def test_a_program_that_runs_or_reads_itself_never_gets_another(tmp_path, command, how):
+    printed = await uses_itself_after(tmp_path, command, how)
+    assert "after its file was replaced or removed. Leave" in printed and "version" not in printed

@@ -3,18 +3,13 @@
 import asyncio
 import functools
 import tempfile
-from pathlib import Path
 
 from tests.files.nodes import running_job
-from tests.files.test_unobserved import build_with_path
 from tests.image.node import Job
 from tests.image.test_parking import hidden_pause_lasts
-from tests.image.test_scripts import runs_itself_after
 from tests.known_issues.runner import known_issue
 from tests.pilot.test_moves import damage_store, started_with_data
 from tests.support.rig import Rig
-from towline.pilot.files import filters, tracer
-from towline.pilot.image import owner
 from towline.pilot.image.pids import PidTable, first_generation, next_generation
 from towline.store.api import StoreError
 
@@ -33,37 +28,10 @@ async def test_a_write_through_a_link_to_a_file_outside_reaches_it_or_fails_the_
         return printed == "new\n" or bool(job.failures)
 
 
-@known_issue("old-kernel-lets-raw-call-see-site")
-@in_a_loop
-async def test_a_raw_look_on_an_old_kernel_finds_the_jobs_copy_or_fails_the_job(tmp_path, monkeypatch):
-    monkeypatch.setattr(filters, "can_notify", lambda: False)
-    async with running_job(tmp_path) as job:
-        (job.inputs / "data").touch()
-        finder = build_with_path(tmp_path, job.inputs / "data", "raw(SYS_stat, PATH, &status, 0) ?: status.st_size")
-        (rank,) = await job.start(1)
-        return await rank.shell(f"printf 1234567 > data; {finder} || echo $?") == "7\n" or bool(job.failures)
-
-
-@known_issue("untraced-tool-sees-the-node")
-@in_a_loop
-async def test_a_static_program_that_cannot_be_traced_sees_the_ranks_first_account(tmp_path, monkeypatch):
-    monkeypatch.setattr(tracer, "_ptrace", lambda *_: -1)
-    async with running_job(tmp_path) as job:
-        (rank,) = await job.start(1)
-        owner.publish(Path(job.environment(0)["TOWLINE_RUN_DIR"]), 0, (4242, 4343))
-        return await rank.shell("busybox id -u") == "4242\n"
-
-
 @known_issue("many-nodes-share-process-ids")
 def test_300_like_nodes_with_young_processes_give_out_different_ids_after_a_move():
     held = [first_generation(node) for node in range(300)]
     return len({PidTable(next_generation(node, held[-1], held)).program_pid(1000) for node in range(300)}) == 300
-
-
-@known_issue("replaced-program-cannot-run-itself")
-@in_a_loop
-async def test_a_program_whose_file_was_replaced_runs_itself(tmp_path):
-    return await runs_itself_after(tmp_path, "mv new old") == "version 1\n"
 
 
 @known_issue("checkpoint-ends-undecoded-wait")

@@ -69,16 +69,6 @@ def test_a_process_that_is_killed_after_a_move_frees_its_robust_mutex(two_sites,
     return prints_right_after_move(two_sites(), tmp_path / "in", "shared_mutex.c")
 
 
-@known_issue("raw-call-gives-the-nodes-id")
-def test_an_inline_system_call_gives_the_id_of_a_rank_on_the_second_node(two_sites, tmp_path):
-    return prints_right(two_sites(), tmp_path / "in", "raw_pid.c")
-
-
-@known_issue("raw-call-at-loaders-offset-sees-site")
-def test_a_raw_call_at_the_loaders_offset_finds_an_input(two_sites, tmp_path):
-    return prints_right(two_sites(), tmp_path / "in", "raw_call.c")
-
-
 @known_issue("dynamic-window-is-not-checked")
 def test_a_put_outside_a_dynamic_window_changes_nothing(two_sites, tmp_path):
     return prints_right(two_sites(), tmp_path / "in", "dynamic_window.c")

@@ -49,6 +49,7 @@ _OPTIONS = [
         "--site", "sites", metavar="NAME", multiple=True, shell_complete=site_names, help="Run only here. Repeatable."
     ),
     click.option("--vendors", type=click.Choice(["one", "any"]), help="Whether it may move between Intel and AMD."),
+    click.option("--raw-calls", type=click.Choice(["check", "allow"]), help="Whether unfollowed system calls may run."),
     click.option("--max-slowdown", type=float, metavar="X", help="Never span sites at a higher cost. 1: never span."),
     click.option("--max-uncopied", metavar="D", help="The most work that may be saved at one site only."),
     click.option("--priority", type=int, metavar="N", help="Higher goes first, within your fair share."),

@@ -34,6 +34,7 @@ _PARSERS: dict[str, Callable[[str], object]] = {
 REMOVED_SETTINGS = ("restart_marker", "markers_per_rank", "marker_ranks", "restart_files")
 _LISTS = ("bring", "site_software", "sites", "templates", "needs", "input_from")
 _CHOICES = {"software": ("mine", "site"), "checkpoint": ("process", "files"), "vendors": ("one", "any")}
+_CHOICES |= {"raw_calls": ("check", "allow")}
 _QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""", re.DOTALL)
 _WORD = re.compile(rf"(?:{_QUOTED.pattern}|\S)+", re.DOTALL)
 _EXPANSION = re.compile(r"`|\$(?=[\w{(])")
@@ -185,6 +186,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     memory_per_rank: str | None = None
     sites: list[str] = []
     vendors: Literal["one", "any"] | None = None
+    raw_calls: Literal["check", "allow"] = "check"
     max_slowdown: float | None = None
     max_uncopied: str | None = None
     priority: int = 0

@@ -15,6 +15,7 @@ from towline.client.placeholders import Values, columns_named_in, fill, fill_com
 from towline.client.table import read_parameters
 from towline.client.templates import MAX_TEMPLATE_BYTES, Templates
 from towline.client.units import parse_array, parse_duration, parse_size
+from towline.host.raw_calls import refuse_untranslated_calls
 from towline.programs.bundle import Bundle, Contents, Scope, files_of, identify, notes_for
 from towline.programs.instructions import compiled_for
 from towline.programs.machine import Machine
@@ -170,6 +171,8 @@ def _member(
         if not stdin:
             bundle.stdin = source
     mpi = resolver.finish()
+    if scope.elsewhere and job.raw_calls == "check":  # nodes check too, but only after the wait in a queue
+        refuse_untranslated_calls(resolver.own_builds())
     which = machine.which_for(env, directory)
     _check_step("before", before, directory, which, is_judged_here)
     _check_step("after", after, directory, which, is_judged_here)
@@ -198,6 +201,7 @@ def _member(
         checkpoint_every_s=parse_duration(job.checkpoint_every) if job.checkpoint_every else None,
         compiled_for=compiled_for(resolver.own_builds()),
         any_vendor=job.vendors == "any" if job.vendors else not (before or after) and resolver.suits_any_vendor(),
+        allows_raw_calls=job.raw_calls == "allow",
         max_time_s=parse_duration(job.max_time) if job.max_time else None,
         linger_s=parse_duration(job.linger) if job.linger else None,
         max_slowdown=job.max_slowdown,

@@ -13,6 +13,7 @@ import subprocess
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 ELF_MAGIC = b"\x7fELF"
 X86_64 = 62
@@ -26,14 +27,27 @@ _LEVELS = {
     "x86-64-v4": "avx512f avx512bw avx512cd avx512dq avx512vl",
 }
 
-_HEADER, _SEGMENT, _TAG = struct.Struct("<4xB11xHH12xQ14xHH"), struct.Struct("<I4xQQ8xQ"), struct.Struct("<qQ")
-_CLASS_64, _ET_DYN = 2, 3
+_HEADER, _SEGMENT, _TAG = struct.Struct("<4xB11xHH12xQ14xHH"), struct.Struct("<IIQQ8xQ"), struct.Struct("<qQ")
+_SECTIONS, _SECTION = struct.Struct("<40xQ10xHH"), struct.Struct("<8xQ8xQQ")
+_CLASS_64, _ET_DYN, _PF_X, _SHF_EXECINSTR = 2, 3, 1, 4
 _PT_LOAD, _PT_DYNAMIC, _PT_INTERP = 1, 2, 3
 _DT_NEEDED, _DT_STRTAB, _DT_RPATH, _DT_RUNPATH, _DT_FLAGS_1, _DF_1_PIE = 1, 5, 15, 29, 0x6FFFFFFB, 0x8000000
 _DT_STRSZ, _DT_SONAME = 10, 14
 _ORIGIN = re.compile(r"\$(ORIGIN\b|\{ORIGIN\})")
 _GLIBC_VERSION = re.compile(rb"\0GLIBC_2\.(\d{1,3})")
 _CACHE_LINE = re.compile(r"^\s+(\S+) \(libc6,x86-64(?:, OS ABI[^)]*)?\) => (/.*)$", re.MULTILINE)
+
+
+class Segment(NamedTuple):
+    kind: int
+    flags: int
+    offset: int
+    address: int
+    size_bytes: int  # in the file
+
+    @property
+    def is_code(self) -> bool:
+        return self.kind == _PT_LOAD and bool(self.flags & _PF_X)
 
 
 @dataclass(frozen=True)
@@ -119,22 +133,44 @@ def _read(path: str, version: tuple[int, ...]) -> Linkage:
             raise ValueError(str(error)) from None
 
 
+def segments_of(data: mmap.mmap | bytes) -> list[Segment]:
+    """Empty for a file that is not for x86-64. Raises ValueError for one that is damaged, or is no ELF file."""
+    try:
+        width, _, machine, table_at, entry_bytes, count = _HEADER.unpack_from(data)
+        if data[:4] != ELF_MAGIC:
+            raise ValueError("it is no ELF file")
+        if width != _CLASS_64 or machine != X86_64:
+            return []
+        segments = [Segment(*_SEGMENT.unpack_from(data, table_at + number * entry_bytes)) for number in range(count)]
+    except (struct.error, OverflowError) as error:
+        raise ValueError(str(error)) from None
+    if any(each.offset + each.size_bytes > len(data) for each in segments if each.size_bytes):
+        raise ValueError("a segment runs past the end of the file")
+    return segments
+
+
+def code_of(data: mmap.mmap | bytes) -> list[range]:
+    """The offsets that hold instructions. A segment of code can hold constants too, which only the sections tell."""
+    loaded = [range(each.offset, each.offset + each.size_bytes) for each in segments_of(data) if each.is_code]
+    table_at, entry_bytes, count = _SECTIONS.unpack_from(data)
+    if not loaded or not count or entry_bytes < _SECTION.size or table_at + count * entry_bytes > len(data):
+        return loaded
+    sections = (_SECTION.unpack_from(data, table_at + number * entry_bytes) for number in range(count))
+    return [range(at, at + size) for flags, at, size in sections if flags & _SHF_EXECINSTR and at + size <= len(data)]
+
+
 def parse_linkage(data: mmap.mmap | bytes) -> Linkage:
-    width, kind, machine, table_at, entry_bytes, count = _HEADER.unpack_from(data)
-    if data[:4] != ELF_MAGIC:
-        raise ValueError("it is no ELF file")
+    segments = segments_of(data)
+    width, kind, machine, *_ = _HEADER.unpack_from(data)
     if width != _CLASS_64 or machine != X86_64:
         return Linkage(0 if machine == X86_64 else machine)
-    segments = [_SEGMENT.unpack_from(data, table_at + number * entry_bytes) for number in range(count)]
-    if any(offset + size > len(data) for _, offset, _, size in segments if size):
-        raise ValueError("a segment runs past the end of the file")
 
     def text_at(offset: int) -> str:
         return os.fsdecode(data[offset : data.find(b"\0", offset)])
 
-    loader = next((text_at(offset) for what, offset, _, _ in segments if what == _PT_INTERP), None)
+    loader = next((text_at(offset) for what, _, offset, _, _ in segments if what == _PT_INTERP), None)
     tags: dict[int, list[int]] = {}
-    for _, offset, _, size in (segment for segment in segments if segment[0] == _PT_DYNAMIC):
+    for _, _, offset, _, size in (segment for segment in segments if segment.kind == _PT_DYNAMIC):
         for tag, value in _TAG.iter_unpack(data[offset : offset + size]):
             if not tag:
                 break
@@ -143,7 +179,9 @@ def parse_linkage(data: mmap.mmap | bytes) -> Linkage:
         return Linkage(machine, loader)
     address = tags[_DT_STRTAB][0]
     places = [
-        at + address - start for what, at, start, size in segments if what == _PT_LOAD and 0 <= address - start < size
+        each.offset + address - each.address
+        for each in segments
+        if each.kind == _PT_LOAD and 0 <= address - each.address < each.size_bytes
     ]
     if not places:
         raise ValueError("its table of names lies in no segment")

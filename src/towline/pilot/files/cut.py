@@ -252,6 +252,7 @@ class FrozenFiles:
         part.fingerprint, part.cleared = fingerprint.digest(), self._cleared
         part.outside = self._outside.fingerprints if self._cuts.leads else {}
         part.outside_ids, part.refused = self._outside.ids, self._outside.refused
+        part.raw_calls = self._outside.raw_calls
         part.stand_ins, part.remarks = (self._stand_ins, self.remarks) if self._cuts.leads else ([], [])
         part.paths = self._replica.mounts.paths if self._cuts.leads else None
         return part, fresh

@@ -16,10 +16,10 @@ import struct
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
+from towline.host.raw_calls import MARK as MARK
 from towline.pilot.image.pids import NOBODY
 from towline.pilot.system_calls import FIRST_X32_CALL, absent_ranges
 
-MARK = 0x546F776C696E65  # SHIM_MARK in native/image/syscall.h
 _GUARDED = 800  # in native/files/guard.c
 
 _LOAD, _IF_EQUAL, _IF_AT_LEAST, _IF_ANY_BIT, _RETURN, _JUMP = 0x20, 0x15, 0x35, 0x45, 0x06, 0x05

@@ -69,6 +69,7 @@ class Part(Versioned):
     outside_ids: dict[bytes, int] = {}  # by path: the inode numbers that `identities.py` could not work out again
     refused: list[bytes] = []  # see `Outside.refused`
     reserved: list[int] = []  # ids, as in `Inode.is_reserved`
+    raw_calls: list[tuple[int, int, bytes]] = []  # see `RawCalls.admitted`
     stand_ins: list[int] = []  # this and the next are as in `Model`
     remarks: list[str] = []
 
@@ -83,6 +84,7 @@ class OutsideFacts:
     fingerprints: dict[bytes, bytes] = field(default_factory=dict)
     ids: dict[bytes, int] = field(default_factory=dict)
     refused: list[bytes] = field(default_factory=list)
+    raw_calls: list[tuple[int, int, bytes]] = field(default_factory=list)
 
 
 @dataclass
@@ -144,7 +146,7 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     chunk_bytes = {chunk: size for part in parts for chunk, size in part.chunk_bytes.items()}
     cleared = {path for part in parts for path in part.cleared}
     outside_ids = {path: file_id for part in parts for path, file_id in part.outside_ids.items()}
-    outside = OutsideFacts(lead.outside, outside_ids, lead.refused)
+    outside = OutsideFacts(lead.outside, outside_ids, lead.refused, [each for part in parts for each in part.raw_calls])
     saved = SavedFiles(
         listing, lead.paths, lead.rewritten, outside, lead.earlier, chunk_bytes, cleared, lead.emptied, lead.reserved
     )

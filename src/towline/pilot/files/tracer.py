@@ -123,6 +123,11 @@ class Tracer:
                 raise Unaimed(known[0])
 
 
+def seize(process: int) -> bool:
+    """Whether this thread may trace the process, which it then does until either ends."""
+    return bool(_ptrace(_SEIZE, process, 0, 0) == 0)
+
+
 def _follow_call(thread: int, address: int, stopped: concurrent.futures.Future[bool]) -> None:
     """If a signal comes first, the thread is let go, and the filter holds its call again afterwards."""
     if _ptrace(_SEIZE, thread, 0, _MARK_CALLS):

@@ -52,6 +52,7 @@ from towline.pilot.files.outside_locks import OutsideLocks
 from towline.pilot.files.outside_requests import OutsideRequests
 from towline.pilot.files.packing import Repacking
 from towline.pilot.files.puts import Puts
+from towline.pilot.files.raw_calls import RawCalls
 from towline.pilot.files.raw_paths import Finder, RawPaths
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
@@ -102,6 +103,7 @@ class Workspace:
         file_table.set_changeable(self._outside.changeable)
         self._raw_paths = RawPaths(replica, self._outside, self._inputs)
         self._glibc_calls, self._has_own_system = GlibcCalls(), False
+        self._raw_calls = RawCalls(context, self._glibc_calls)
         self._restored_ids: Collection[int] = ()
         self.add_glibcs([SYSTEMS_LOADER])
 
@@ -133,6 +135,7 @@ class Workspace:
         self._inputs.fingerprints |= files.outside.fingerprints
         self._identities.inherit(files.outside.ids)
         self._outside.refused += files.outside.refused
+        await self._raw_calls.readmit(files.outside.raw_calls)
         own = (context.run_dir, context.data_dir, context.cache_dir, NATIVE_DIR)
         self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, files, own)
         try:
@@ -200,6 +203,10 @@ class Workspace:
         """For a site's file that a process reads. The job fails if another node has read other bytes there."""
         with contextlib.suppress(OSError):
             await self._inputs.check(path, os.path.normpath(path))
+
+    async def admit_code(self, real: str, shown: str) -> None:
+        """For a program or a library that is about to be loaded. See `RawCalls.admit`."""
+        await self._raw_calls.admit(real, shown)
 
     def follow_raw_calls(self, find: Finder, own_loaders: Sequence[bytes]) -> None:
         """`own_loaders` are those that the job has brought."""
@@ -295,6 +302,7 @@ class Workspace:
     async def freeze(self) -> Frozen:
         self._outside.memory.check(final=self._cuts.final)
         outside = OutsideFacts(self._inputs.fingerprints, self._identities.exceptions(), self._outside.refused)
+        outside.raw_calls = self._raw_calls.admitted
         return self._cuts.freeze(self._unlinked.unwanted(), outside)
 
     def thaw(self) -> None:

@@ -52,6 +52,8 @@ class JobFiles(Protocol):
 
     async def compare_between_nodes(self, path: bytes, /) -> None: ...
 
+    async def admit_code(self, real: str, shown: str, /) -> None: ...
+
     def follow_raw_calls(
         self, find: Callable[[bytes, bool, bool, bool], Awaitable[bytes]], own_loaders: Sequence[bytes], /
     ) -> None: ...
@@ -352,6 +354,7 @@ class View:
             await self._job.materialize(Path(found.real))
         elif found.where == "bundle":
             await self.bring(found.shown, links)
+        await self._job.admit_code(found.real, found.shown)
 
     def _judge_with_fence(self, found: Found, use: Use, own: bool) -> Found:
         directory = self.hidden.judge(found.real, use)
