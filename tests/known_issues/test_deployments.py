@@ -2,10 +2,7 @@
 
 import contextlib
 import shutil
-import subprocess
 from pathlib import Path
-
-from cryptography import x509
 
 from tests.cli.test_processors import start_with_an_older_site
 from tests.known_issues.runner import known_issue
@@ -14,10 +11,8 @@ from tests.support.lab import wait_until
 from tests.support.scenario import compile_into
 from tests.upgrade.releases import Job, install_release, write_trace
 from towline import lab as labs
-from towline.embedded import describe_local
 from towline.host.home import Home
 from towline.net import credentials
-from towline.net.revocation import decode_list, list_file
 from towline.protocol.identity import Identity
 
 PROGRAMS = Path(__file__).with_name("programs")
@@ -43,34 +38,6 @@ def test_a_job_that_the_first_release_launched_survives_two_long_puts(tmp_path):
         hurry.touch()
         wait_until(lambda: job.status(new)["state"] in ("completed", "failed"), 200)
         return job.status(new)["state"] == "completed"
-
-
-@known_issue("old-daemons-accept-revoked-credential")
-def test_the_daemons_of_an_earlier_release_refuse_a_person_whom_a_restored_home_has_revoked(towline, tmp_path):
-    old = Command(towline.home, towline.cwd, install_release("7f5d46f", tmp_path / "release", tmp_path / "built"))
-    old("submit", "-n", 1, "--", "true")
-    old("add-user", "ann", tmp_path / "ann")
-    kept = {file: file.read_bytes() for file in towline.home.glob("credentials/*ann*")}
-    old("status", TOWLINE_USER="ann")
-    for file in kept:  # as in a backup from before
-        file.unlink()
-    towline("add-user", "ann", tmp_path / "again")
-    towline("revoke", "ann")
-    for file, content in kept.items():
-        file.write_bytes(content)
-    return subprocess.run([old.program, "status"], env=old.env | {"TOWLINE_USER": "ann"}).returncode != 0
-
-
-@known_issue("old-daemons-accept-revoked-credential")
-def test_the_list_that_etcd_reads_names_a_coordinators_credential_that_the_home_never_had(tmp_path, monkeypatch):
-    home, holder, serial = describe_local(tmp_path, "a"), Identity("coordinator", "0", "a"), x509.random_serial_number()
-    own = home.credential(holder).read_bytes()
-    with monkeypatch.context() as patch:
-        patch.setattr(credentials, "_current_serial", lambda *_: serial)  # as `7f5d46f` issued them
-        credentials.issue(home, holder)
-    home.credential(holder).write_bytes(own)
-    credentials.revoke(home, [home.credential(holder)])
-    return serial in decode_list(list_file(home).read_bytes(), home.authority.read_bytes())[1]
 
 
 @known_issue("exit-132-passes-for-sigill")

@@ -130,14 +130,29 @@ async def test_a_home_from_a_backup_passes_over_an_admin_who_was_revoked_since(s
     assert not await is_served(admin, ANN) and await is_served(admin, BOB)
 
 
-async def test_it_says_so_if_that_credential_may_have_a_random_serial_number(stores, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(credentials, "_current_serial", lambda *_: x509.random_serial_number())
-        credentials.issue(stores.home, ANN)
+async def test_it_does_so_though_both_credentials_have_random_serial_numbers(stores, monkeypatch):
+    monkeypatch.setattr(credentials, "_current_serial", lambda *_: x509.random_serial_number())
+    credentials.issue(stores.home, ANN)
     admin, backup = copy_of(stores.home, "admin"), copy_of(stores.home, "backup")
-    await deploy.revoke(admin, [ANN])
-    with pytest.raises(Refusal, match="from a backup, and user-ann was revoked since"):
-        await deploy.revoke(backup, [ANN])
+    credentials.issue(admin, ANN)
+    monkeypatch.undo()
+    assert await is_served(admin, ANN)
+    await deploy.revoke(backup, [ANN])
+    assert not await is_served(admin, ANN)
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_etcd_is_in_doubt_only_for_coordinators_of_an_authority_that_drew_serial_numbers(home, is_revoked):
+    coordinator, store = Identity("coordinator", "0", "a"), Identity("store", "0", "a")
+    credentials.revoke(home, [home.credential(store)])
+    assert not deploy.etcd_may_still_admit(home, [coordinator])
+    credentials.issue(home, store, serial=2**158 + 1)
+    if is_revoked:
+        credentials.issue(home, ANN, serial=2**158 + 2)
+        credentials.revoke(home, [home.credential(ANN)])
+        home.credential(store).unlink()
+    assert deploy.etcd_may_still_admit(home, [coordinator])
+    assert not deploy.etcd_may_still_admit(home, [store, ANN])
 
 
 @pytest.mark.parametrize("again_at_random", [False, True])

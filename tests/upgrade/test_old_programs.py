@@ -91,3 +91,27 @@ def test_clients_and_daemons_refuse_each_other_and_down_still_saves_the_jobs(old
         hurry.touch()
         new("wait", 1)
     assert starts.read_text() == "once\n"
+
+
+@pytest.mark.timeout(900)
+def test_revoke_fails_for_as_long_as_anything_may_accept_the_credential(commit, old, new, tmp_path):
+    with contextlib.ExitStack() as stack:
+        stack.callback(new, "down")
+        old("submit", "-n", 1, "--", "true")
+        old("add-user", "ann", tmp_path / "ann")
+        anns = {file: file.read_bytes() for file in new.home.glob("credentials/*ann*")}
+        for file in anns:  # as in a backup from before
+            file.unlink()
+        new("add-user", "ann", tmp_path / "again")
+        refusal = new("revoke", "ann", status=1).stderr
+        assert f"coordinator-local-0 has not been told: coordinator-local-0 {REFUSAL}" in refusal and REMEDY in refusal
+
+        new("down")
+        new("up")
+        new("revoke")
+        for file, content in anns.items():
+            file.write_bytes(content)
+        assert "revoked" in new("status", status=1, TOWLINE_USER="ann").stderr
+        drew_serials = commit != "eda2cb8"
+        said = new("revoke", "coordinator-local-0", status=int(drew_serials)).stderr
+        assert "has a new credential" in said and ("replace all credentials" in said) == drew_serials

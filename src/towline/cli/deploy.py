@@ -123,7 +123,15 @@ def revoke(name: str | None) -> None:
         keep_revoking.start(home)
         note("a process on this host goes on trying until a coordinator has been told")
     if missed:
-        sys.exit("towline: those learn of it from any daemon that knows. To try them again: towline revoke")
+        note("those accept the credential until a daemon that knows tells them. To try them again: towline revoke")
+    if etcd_may_admit := deploy.etcd_may_still_admit(home, holders):
+        note(
+            "an earlier release drew the serial numbers of this deployment's credentials at random. If it issued that"
+            " coordinator one that this home never had, etcd may still accept it. To be sure, replace all credentials,"
+            " as operations.md says"
+        )
+    if missed or etcd_may_admit:
+        sys.exit(1)
 
 
 @click.command()

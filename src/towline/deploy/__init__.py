@@ -2,12 +2,13 @@
 
 from towline.deploy.daemons import services_here, start_services
 from towline.deploy.description import FIRST_PORT, PROVIDER_TEMPLATES, SitePlan, initialise
-from towline.deploy.holders import export_person, export_site, holders_named, revoke
+from towline.deploy.holders import etcd_may_still_admit, export_person, export_site, holders_named, revoke
 
 __all__ = [
     "FIRST_PORT",
     "PROVIDER_TEMPLATES",
     "SitePlan",
+    "etcd_may_still_admit",
     "export_person",
     "export_site",
     "holders_named",

@@ -78,6 +78,14 @@ def holders_named(home: Home, name: str) -> list[Identity]:
     return found
 
 
+def etcd_may_still_admit(home: Home, holders: Sequence[Identity]) -> bool:
+    """etcd admits coordinators, and refuses one only by a serial number that is on its list.
+
+    If an earlier release drew those at random, the holder may have a credential whose number this home never had.
+    """
+    return any(each.role == "coordinator" for each in holders) and credentials.drew_serials_at_random(home)
+
+
 async def revoke(home: Home, holders: Sequence[Identity]) -> dict[Service, str]:
     """Revokes the credentials, and returns the other daemons that could not be told, each with the reason.
 
@@ -92,17 +100,10 @@ async def revoke(home: Home, holders: Sequence[Identity]) -> dict[Service, str]:
             break
     admins.sort(key=lambda each: (each not in holders and credentials.is_revoked(home, each), each in holders))
     held = [each for each in holders if home.credential(each).exists()]
-    unknown = [str(each) for each in held if credentials.has_unknown_successor(home, each)]
     if holders or revocations_of(home).lacks_some:
         credentials.revoke(home, map(home.credential, held), [each for each in holders if each not in held])
     admin = admins[0] if admins else Identity("admin", getpass.getuser())
     issue_all(home, admin.name)
     others = [each for each in daemons if each.identity not in holders]
     missed = await revocation_push.tell(Network(home, admin), others, _TELL_LIMIT_S)
-    if unknown:
-        raise Refusal(
-            f"this home is from a backup, and {', '.join(unknown)} was revoked since. A newer credential of that name "
-            "is revoked now. But if an earlier release of Towline issued it, etcd and that release's daemons still "
-            "accept it: then replace all, as operations.md says"
-        )
     return {each: reason for each, reason in (unheard | missed).items() if each in others}

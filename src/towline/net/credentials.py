@@ -21,7 +21,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from towline.host.disk import replace_file
 from towline.host.home import Home
-from towline.net.revocation import MAX_REVOKED, is_random, list_file, revocations_of, serials_of
+from towline.net.revocation import MAX_REVOKED, SERIAL_BYTES, is_random, list_file, revocations_of, serials_of
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.identity import Identity, Role
@@ -141,9 +141,11 @@ def replace_revoked(home: Home, identities: Iterable[Identity]) -> None:
                 issue(home, identity, _hosts(home.deployment, identity))
 
 
-def has_unknown_successor(home: Home, identity: Identity) -> bool:
-    """Whether the home's credential is revoked already, and is from a release that drew serial numbers at random."""
-    return is_revoked(home, identity) and is_random(identity, _read(home.credential(identity))[1])
+def drew_serials_at_random(home: Home) -> bool:
+    """Whether a release that did so has issued credentials under this authority. Each is held still, or revoked."""
+    if any(serial >> 8 * SERIAL_BYTES for serial in revocations_of(home).serials):  # nearly all of those are longer
+        return True
+    return any(is_random(*_read(home.credential(identity))) for identity in held(home))
 
 
 def revoke(home: Home, files: Iterable[Path], unheld: Iterable[Identity] = ()) -> None:

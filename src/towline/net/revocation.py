@@ -32,6 +32,7 @@ from towline.protocol.identity import Identity
 log = logging.getLogger(__name__)
 
 MAX_REVOKED = 1000
+SERIAL_BYTES = 19
 MAX_LIST_BYTES = 60_000  # what one flight of a handshake holds
 
 _peers: weakref.WeakKeyDictionary[socket.socket, set[tuple[Identity, int]]] = weakref.WeakKeyDictionary()
@@ -44,7 +45,9 @@ def list_file(home: Home) -> Path:
 def serials_of(identity: Identity) -> Iterator[int]:
     """Those of its credentials, in the order in which they are issued."""
     for count in itertools.count():
-        yield int.from_bytes(blake3(repr((identity.role, identity.site, identity.name, count)).encode()).digest(19))
+        yield int.from_bytes(
+            blake3(repr((identity.role, identity.site, identity.name, count)).encode()).digest(SERIAL_BYTES)
+        )
 
 
 @functools.lru_cache(MAX_REVOKED)
