@@ -95,6 +95,7 @@ async def fetch(
 
     await for_each(range(len(places)), fetch_one, _JOBS_AT_ONCE)
     await asyncio.to_thread(prune_records)
+    _refuse_if_missed(shared, set_aside)
     counts = shared.written_files, shared.present_files, shared.copies.downloaded_bytes
     return Fetched(jobs, set_aside, *counts, shared.notes)
 
@@ -109,7 +110,19 @@ async def update_inputs(
     _, set_aside = await at_newest(session, job, lambda job: _write(session, shared, job, directory))
     for note in shared.notes:
         tell(note)
+    _refuse_if_missed(shared, set_aside)
     return set_aside
+
+
+def _refuse_if_missed(shared: Fetch, set_aside: list[Path]) -> None:
+    if shared.missed:
+        yours = "".join(f". Your version of a file is now {path}" for path in set_aside)
+        raise Refusal(
+            f"the job changed and then removed {', '.join(map(os.fsdecode, shared.missed))}, which was too large to"
+            " keep, so a hard link to it from elsewhere lacks that change. If it is needed, run the job with a symbolic"
+            f" link to that file, or without removing it. All else has been written{yours}",
+            "missed_link",
+        )
 
 
 async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Path) -> list[Path]:

@@ -23,7 +23,8 @@ _FORMAT = re.compile(r"\+?(0?[1-9]\d?)?(d|(\.\d\d?)?[eEfg])")
 _ANY_FORMAT = re.compile(r"text|quoted|(.?[<>=^])?[-+]?#?\d*[,_]?(\.\d+)?[a-zA-Z%]?")  # ours, and all of Python's
 # No shell splits, expands or runs any of these. Digits and letters of all scripts are among them.
 _PLAIN = re.compile(r"(?:[\w@%+=:,./-]|(?<=\w)~|[^\x00-\x9f\s])+")
-_DATE_AND_TIME = re.compile(r"\d+[-/.]\d+[-/.]\d+ \d+:\d\d[\d:.+Z-]*")  # as spreadsheets write them
+# As spreadsheets write them, perhaps with a time.
+_DATE = re.compile(r"(\d+[-/.]\d+[-/.]\d+|\d\d? [A-Z][a-z]{2} \d{4})( \d+:\d\d[\d:.+Z-]*)?")
 
 
 @functools.lru_cache(maxsize=16)
@@ -69,7 +70,7 @@ def fill(text: str, values: Values, *, may_be_code: bool = False) -> str:
         if mark == ":" and form in ("text", "quoted"):
             return shlex.quote(value) if form == "quoted" else value
         shown = _format(found[0], value, form if mark == ":" else "") if mark else value
-        if may_be_code and not (_PLAIN.fullmatch(value) or (_DATE_AND_TIME.fullmatch(value) and _stands_apart(found))):
+        if may_be_code and not (_PLAIN.fullmatch(value) or (_DATE.fullmatch(value) and _stands_apart(found))):
             raise Refusal(
                 f"the value {value!r} of {found[0]} has a space or a sign, so it could be split or taken for code."
                 f" Write {{{heading}:quoted}} where a shell reads it, or {{{heading}:text}} to fill it in as it stands"

@@ -105,6 +105,7 @@ class Tree(msgspec.Struct):
     given: list[int] = []  # in inputs only: those of `supplied` that came from another job
     # In a job's output only:
     nameless: list[Nameless] = []
+    unkept: list[int] = []  # indexes in the job's inputs of those that would be `nameless`, but were too large
     linked_symlinks: dict[int, int] = {}  # by index: the earlier symbolic link that is the same inode
     passed_on: list[int] = []  # in inputs only: those of `supplied` that another job had filled, and not in `given`
     # In inputs only: submitted files that were replaced by another job's, or dropped since that job removed them.

@@ -57,6 +57,7 @@ class Fetch:
     patterns: Patterns = field(default_factory=Patterns)
     copies: LocalCopies = field(default_factory=LocalCopies)
     notes: list[str] = field(default_factory=list)  # for the user
+    missed: list[bytes] = field(default_factory=list)  # inputs whose hard links from elsewhere lack the job's change
     done_bytes: int = 0
     total_bytes: int = 0
     written_files: int = 0
@@ -113,6 +114,8 @@ async def write_job(
                     f"{os.fsdecode(real)} was left alone: it is newer than the one that the job got from another job"
                     for real in plan.outdated
                 ]
+                if planner.updates and not fetch.patterns:
+                    fetch.missed += planner.linked_from_elsewhere(view.unkept)
                 return set_aside
 
 

@@ -6,7 +6,7 @@ import functools
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -357,6 +357,16 @@ class Planner:
             return False
         # A submitted file's links from elsewhere see the job's changes. A link to a fetched file is the user's backup.
         return origin >= 0 or (status is not None and status.st_nlink == len(here))
+
+    def linked_from_elsewhere(self, inodes: Iterable[int]) -> list[bytes]:
+        """A name of each of these inputs that has a hard link which the job did not know."""
+        names = (real for inode in sorted(inodes) for real in self._sent_names.get(inode, ())[:1])
+        found = ((real, self._plan.found[real]) for real in names)
+        return [
+            real
+            for real, status in found
+            if status and status.st_nlink > len(self.names_of(real)) and _inode_of(status)
+        ]
 
     def _plan_nameless(self, item: Item) -> None:
         """Changes the submitted inode before it loses its names, if it has a hard link from elsewhere."""

@@ -104,6 +104,7 @@ class View:
             for each in output.nameless
             if each.origin not in self._supplied
         ]
+        self.unkept = set(output.unkept) - self._supplied - {each.origin for each in output.nameless}
         self.has_set_id_input = any(isinstance(each, File) and each.mode & _SET_ID for each in inputs.entries)
         self._patterns = patterns or Patterns()
         self._dropped: set[bytes] = set()  # earlier results

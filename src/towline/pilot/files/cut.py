@@ -34,7 +34,7 @@ from towline.pilot.files.model import (
 )
 from towline.pilot.files.packing import Packer, Repacking
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.snapshot import PART_VERSION, History, OutsideFacts, Part, is_input
+from towline.pilot.files.snapshot import PART_VERSION, History, OutsideFacts, Part, is_changed_input, is_input
 from towline.pilot.files.spans import END, Spans
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Writer
@@ -87,7 +87,7 @@ class FrozenFiles:
     def __init__(self, cuts: Cuts, unwanted: set[int], outside: OutsideFacts) -> None:
         self._cuts, self._replica, self._unwanted, self._outside = cuts, cuts.replica, unwanted, outside
         self._view, self._number = self._replica.model.view(), self._replica.fresh.cuts
-        self._cleared = list(self._replica.cleared.paths)
+        self._cleared, self._unkept = list(self._replica.cleared.paths), set(self._replica.model.unkept)
         self._stand_ins, self.remarks = list(self._replica.model.stand_ins), list(self._replica.model.remarks)
         self._frozen_ns = max(time.time_ns(), self._replica.file_table.header.latest_ns)
         self._in_place: dict[int, Spans[None]] = {}  # what is still needed from a file itself
@@ -225,6 +225,7 @@ class FrozenFiles:
         first_paths: dict[int, bytes] = {}
         for count, (path, inode) in enumerate(self._view.walk()):
             if inode.id in self._unwanted or (self._cuts.final and not _is_for_output(path, inode)):
+                self._unkept.update([inode.id] * (path.startswith(UNLINKED_TOP) and is_changed_input(inode)))
                 continue
             first_path = first_paths.setdefault(inode.id, path)
             data_bytes = 0
@@ -249,6 +250,7 @@ class FrozenFiles:
                 part.read_ns[inode.id] = read_ns
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
+        part.unkept = sorted(self._unkept) if self._cuts.leads else []
         part.fingerprint, part.cleared = fingerprint.digest(), self._cleared
         part.outside = self._outside.fingerprints if self._cuts.leads else {}
         part.outside_ids, part.refused = self._outside.ids, self._outside.refused

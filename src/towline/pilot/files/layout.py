@@ -45,6 +45,7 @@ def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]
     for file_id in saved.rewritten:
         if file_id in model.inodes:
             model.inodes[file_id].is_rewritten = True
+    model.unkept = set(saved.unkept)
     for file_id in model.inodes.keys() & saved.emptied:
         model.inodes[file_id].was_emptied = True
     for file_id in model.inodes.keys() & saved.reserved:

@@ -126,6 +126,7 @@ class Model:
     def __init__(self) -> None:
         self.inodes = {ROOT: Inode(ROOT, stat.S_IFDIR | 0o700, 0, 0, 0, 0)}
         self.restricted: set[int] = set()  # those whose mode keeps their owner from reading, writing or searching
+        self.unkept: set[int] = set()  # inputs that the job changed and then removed, and that were too large to keep
         self.stand_ins: set[int] = set()  # copies in the place of hard links to files outside, until they are changed
         self.remarks: list[str] = []  # for the job's owner: where its result may differ from a plain run's
         self.latest_ns = 0  # of all changes

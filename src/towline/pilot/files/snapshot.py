@@ -1,6 +1,7 @@
 """What a cut stores of the files. Each node stores the bytes that it wrote, and the first one also the listing."""
 
 import asyncio
+import stat
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Annotated
@@ -9,7 +10,7 @@ import msgspec
 
 from towline.pilot.files.cleared import covered_by
 from towline.pilot.files.last_set import Earlier, copies_of
-from towline.pilot.files.model import OUTPUT_TOPS, SCRATCH, SUBMITTER, TOPS, UNLINKED_TOP, WORK
+from towline.pilot.files.model import OUTPUT_TOPS, SCRATCH, SUBMITTER, TOPS, UNLINKED_TOP, WORK, Inode
 from towline.pilot.files.mounts import SHOWN_ROOT
 from towline.protocol.base import Digest, Versioned
 from towline.protocol.orders import Launch
@@ -66,6 +67,7 @@ class Part(Versioned):
     chunk_bytes: dict[Digest, int] = {}  # the sizes of the chunks that `extents` use only in part
     cleared: list[bytes] = []  # see `cleared.py`
     emptied: list[int] = []  # ids of inputs, as in `Inode.was_emptied`
+    unkept: list[int] = []  # as in `Model`
     outside_ids: dict[bytes, int] = {}  # by path: the inode numbers that `identities.py` could not work out again
     refused: list[bytes] = []  # see `Outside.refused`
     reserved: list[int] = []  # ids, as in `Inode.is_reserved`
@@ -98,12 +100,17 @@ class SavedFiles:
     cleared: set[bytes] = field(default_factory=set)
     emptied: Sequence[int] = ()
     reserved: Sequence[int] = ()
+    unkept: Sequence[int] = ()
     stand_ins: Sequence[int] = ()
     remarks: Sequence[str] = ()
 
 
 def is_input(file_id: int) -> bool:
     return file_id < _MOST_INPUTS
+
+
+def is_changed_input(inode: Inode) -> bool:
+    return is_input(inode.id) and stat.S_ISREG(inode.mode) and inode.mtime_ns != inode.btime_ns
 
 
 def input_index(file_id: int) -> int:
@@ -151,6 +158,7 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
         listing, lead.paths, lead.rewritten, outside, lead.earlier, chunk_bytes, cleared, lead.emptied, lead.reserved
     )
     saved.stand_ins, saved.remarks = lead.stand_ins, lead.remarks
+    saved.unkept = lead.unkept
     return saved
 
 
@@ -223,11 +231,11 @@ async def merge(parts: Sequence[Digest], reader: Reader, writer: Writer) -> Dige
     """The working directory and its links' targets as one tree, from what every node stored at one cut."""
     saved = await _get_parts(parts, reader)
     tree, rewritten, shown_work = Tree([], saved.paths), set(saved.rewritten), SHOWN_ROOT + b"/" + _WORK
-    is_cleared = covered_by(saved.cleared)
+    is_cleared, tree.unkept = covered_by(saved.cleared), sorted(map(input_index, saved.unkept))
     first_indexes: dict[int, int] = {}  # of the symbolic links, by id
     for file_id, entry, history in await _with_earlier_versions(saved, reader):
-        is_changed_input = isinstance(entry, File) and is_input(file_id) and entry.mtime_ns != history.btime_ns
-        if isinstance(entry, File) and is_changed_input and saved.paths and entry.path.startswith(UNLINKED_TOP):
+        was_changed = isinstance(entry, File) and is_input(file_id) and entry.mtime_ns != history.btime_ns
+        if isinstance(entry, File) and was_changed and saved.paths and entry.path.startswith(UNLINKED_TOP):
             entry.path = b"nameless"
             tree.nameless.append(Nameless(entry, input_index(file_id), file_id in rewritten))
         if isinstance(entry, File) and file_id not in rewritten and not is_input(file_id) and is_cleared(entry.path):

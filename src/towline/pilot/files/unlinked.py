@@ -16,7 +16,7 @@ from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import MAX_FILES
 from towline.pilot.files.model import MOST_NAMELESS_INPUT_BYTES, UNLINKED, unlinked_name
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.snapshot import is_input
+from towline.pilot.files.snapshot import is_changed_input
 
 _SWEEP_EVERY_S, _HURRIED_SWEEP_EVERY_S, _HURRY_S = 0.5, 0.02, 2.0
 _MOST_IN_A_PAUSE = 64
@@ -38,6 +38,9 @@ class Unlinked:
 
     def on_dropped(self, file_id: int) -> None:
         self._drops[file_id] += 1
+        model = self._replica.model
+        if (inode := model.inodes.get(file_id)) and is_changed_input(inode):
+            model.unkept.add(file_id)
 
     def unwanted(self) -> set[int]:
         return {file_id for file_id, drops in self._drops.items() if drops == self._exchange.nodes}
@@ -108,8 +111,8 @@ class Unlinked:
 
     def _changed_inputs(self) -> set[int]:
         """These go into the output, since the submitter may have a hard link to one. The smallest come first."""
-        inodes = [self._replica.model.inodes[file_id] for file_id in self.files() if is_input(file_id)]
-        changed = sorted((inode.size, inode.id) for inode in inodes if inode.mtime_ns != inode.btime_ns)
+        inodes = [self._replica.model.inodes[file_id] for file_id in self.files()]
+        changed = sorted((inode.size, inode.id) for inode in inodes if is_changed_input(inode))
         totals = itertools.accumulate(size for size, _ in changed)
         return {each[1] for each, total in zip(changed, totals, strict=True) if total <= MOST_NAMELESS_INPUT_BYTES}
 
