@@ -192,6 +192,7 @@ class JobStatus(Record):
     ended_at: float | None = None
     exit_status: int | None = None
     inputs: Stored | None = None
+    bundle: Stored | None = None  # only under a key that the user chose, for a repeat to be compared with
     snapshot: Stored | None = None  # the final output, else the newest checkpoint
     partial: bool = False  # `snapshot` holds the files as they stood when the job failed or was cancelled
     checkpoint: Stored | None = None  # the newest, unless the job has completed

@@ -63,3 +63,5 @@ class Since:
     CHECKED_RAW_CALLS = 5  # a program whose own system calls cannot be followed is refused, or kept off the node
     LINGER_LIMIT = 5  # a background process that outlasts --linger fails the job
     OWNED_SHM_NAMES = 5  # any use of a name in /dev/shm by another rank than its maker fails the job, on any node
+    NO_DROPPED_WRITES = 5  # a write to a hard link's copy, or below a cache that is not known, fails the job
+    RECORDED_LOOKS = 5  # a job with a user's key records what it sees outside its directory

@@ -95,6 +95,7 @@ class Views:
             ended_at=job.ended_at,
             exit_status=job.exit_status,
             inputs=self._replication.stored(spec.inputs),
+            bundle=self._replication.stored(spec.bundle) if spec.bundle and spec.content_id else None,
             snapshot=self._replication.stored(snapshot) if snapshot else None,
             partial=job.output is not None and job.outcome != "completed",
             checkpoint=self._replication.stored(job.kept[-1].root) if job.kept else None,
