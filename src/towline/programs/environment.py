@@ -259,10 +259,14 @@ class Shell:
             for name in sorted(names & secrets):
                 raise Refusal(f"{user} names the variable {name}, {withheld_remedy(name)}")
 
+    @functools.cached_property
+    def _queues_with_values(self) -> set[str]:
+        of_arrays = Facts(member=0, members=0, first_member=0, last_member=0) if self.array else Facts()
+        return {*filter(QUEUE_VARIABLE.fullmatch, self.env), *ALWAYS_TRUE, *true_variables(of_arrays)}
+
     def refuse_queue_variables(self, code: Collection[Path], texts: Sequence[str], given: Mapping[str, str]) -> None:
         """Refuses a job that would read one of a queue's variables as empty."""
-        of_arrays = true_variables(Facts(member=0, members=0, first_member=0, last_member=0)) if self.array else {}
-        refuse_empty_variables(code, texts, {*self.env, *ALWAYS_TRUE, *of_arrays}, given)
+        refuse_empty_variables(code, texts, self._queues_with_values, given)
         # A binary is caught when it asks, but for these. A library's question cannot be told from its own.
         unwatched = frozenset(filter(_PROBED_BY_LIBRARIES.fullmatch, self._of_the_queue)).difference(given)
         for path in sorted(filter(is_elf, code)) if unwatched else ():
