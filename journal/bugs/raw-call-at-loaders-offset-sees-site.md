@@ -1,6 +1,6 @@
 # A raw `openat` at the loader's offset in a page sees the site's files
 
-**Open.** Found by a model that ran the known bugs, with a program that arranges it. By chance it hits about one raw call site in 3,000.
+**Until it was fixed.** Found by a model that ran the known bugs, with a program that arranges it. By chance it hits about one raw call site in 3,000.
 
 **Cause.** A seccomp filter outlives `exec`, so it knows the loader's calls only by their number and their offset in a page.
 
@@ -25,4 +25,6 @@ The third was built too: a program of the job's with the bytes of a `syscall` wa
 It was undone, since tracing stops a process twice at every call. Of 146 dynamically linked programs of over 1 MiB on a Debian 12 machine, 140 have those bytes in their code, and 5
 have them at one of the loader's offsets. It also missed libraries, a rank's first process and any restored one.
 
-**Test.** `tests/known_issues/test_programs.py`.
+**Fix.** Such a binary is found by decoding it, and is refused or kept off the node. See [raw-calls.md](../raw-calls.md).
+
+**Test.** `tests/image/test_raw_calls.py`.

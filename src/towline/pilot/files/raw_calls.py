@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import errno
 import functools
 import os
 import subprocess
 from collections.abc import Iterable
+from typing import NoReturn
 
 from towline.host.elf import read_linkage
 from towline.host.raw_calls import REMEDY, raw_calls, untranslated_call
@@ -33,7 +35,7 @@ class RawCalls:
         return [(*site, shown) for site, shown in self._admitted.items()]
 
     async def admit(self, real: str, shown: str) -> None:
-        """If the binary cannot run here, this never returns, so the process that asked waits until it is killed."""
+        """If the binary cannot run here, this ends the job or the incarnation, and raises PermissionError."""
         try:
             status = os.stat(real)
         except OSError:  # the loader will say so
@@ -45,10 +47,10 @@ class RawCalls:
     async def _examine(self, real: str, shown: str) -> None:
         if reason := await asyncio.to_thread(untranslated_call, real, shown):
             self._context.fail(reason)
-            await asyncio.Future[None]()
+            raise PermissionError(errno.EACCES, reason)
         is_traced = os.path.basename(shown) != _LISTS_LIBRARIES and _is_static_or_go(real)
         if is_traced and not await asyncio.to_thread(_can_trace):
-            await self._leave_site(f"{shown} is a static or Go program, which needs ptrace, and the node forbids that")
+            self._leave_site(f"{shown} is a static or Go program, which needs ptrace, and the node forbids that")
         on_files = ((call.number, call.page_offset) for call in raw_calls(real) if call.number in _USE_FILES)
         await self.readmit((number or 0, offset, os.fsencode(shown)) for number, offset in on_files)
 
@@ -57,15 +59,15 @@ class RawCalls:
         for number, offset, shown in calls:
             what = f"{readable(shown)} uses a file by a system call of its own, which cannot be followed"
             if not filters.can_notify():
-                await self._leave_site(f"{what} on a kernel before Linux 5.8")
+                self._leave_site(f"{what} on a kernel before Linux 5.8")
             if (number, offset) in self._glibc_calls.of_loaders():
-                await self._leave_site(f"{what}, since it lies at the same offset in its page as one of the loader's")
+                self._leave_site(f"{what}, since it lies at the same offset in its page as one of the loader's")
             self._admitted[number, offset] = shown
 
-    async def _leave_site(self, reason: str) -> None:
+    def _leave_site(self, reason: str) -> NoReturn:
         avoid_site = self._context.break_off
         avoid_site(f"{reason}. Use the C library's functions in a dynamically linked program, or {REMEDY}")
-        await asyncio.Future[None]()
+        raise PermissionError(errno.EACCES, reason)
 
 
 def _is_static_or_go(path: str) -> bool:
