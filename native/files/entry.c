@@ -318,6 +318,11 @@ static int is_link_to_executable(const char *path) {
     return path && !strncmp(path, "/proc/", 6) && !strcmp(strrchr(path, '/'), "/exe");
 }
 
+static int is_look(long number) {
+    return number == SYS_openat || number == SYS_newfstatat || number == SYS_statx || number == SYS_execve ||
+           number == SYS_access || number == SYS_faccessat || number == SYS_faccessat2;
+}
+
 __attribute__((always_inline)) static inline long make_call(struct call *call, int cancels) {
     await_earlier_changes();
     to_at_form(call);
@@ -330,7 +335,11 @@ __attribute__((always_inline)) static inline long make_call(struct call *call, i
         leads_to_replaced_program((char *)call->arg[1]))
         return -ENOENT;
     if (host_name_call && host_name_call(call->number, call->arg, &call->result)) return call->result;
-    return needs_no_mapping(call) ? make_path_call(call) : with_mapped_paths(call, make_path_call);
+    long number = call->number;
+    const char *path = (char *)call->arg[number != SYS_access && number != SYS_execve];
+    long result = needs_no_mapping(call) ? make_path_call(call) : with_mapped_paths(call, make_path_call);
+    if (result == -ENOENT && is_look(number)) note_sought(path);
+    return result;
 }
 
 /* Kernels before 5.8 take no flags. There, a job's effective user is its real one, and a link is open to all. */
@@ -399,6 +408,7 @@ __attribute__((used)) IN_ONE_FRAME static long stat_from_libc(long a, long b, lo
     call.is_unmapped = !is_known && *path != '/' && may_try_unmapped(call.arg[0], path);
     int may_try = call.is_unmapped || (is_known && (call.is_in_mount || !may_lead_to_proc(path)));
     long result = may_try ? run_stat(&call) : NEEDS_MAPPING;
+    if (result == -ENOENT) note_sought(path);
     if (result != NEEDS_MAPPING) return with_errno(result);
     return from_libc(a, b, c, d, 0, 0, code | (call.is_unmapped ? TRIED_UNMAPPED : 0), 0, 0);
 }

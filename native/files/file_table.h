@@ -13,7 +13,7 @@
 #include <stdint.h>
 
 enum { SLOTS = 1 << 20, MAX_FILES = 750000, LOG_BYTES = 8 << 20, BLOCK_BYTES = 1 << 16, MAX_NODES = 1 << 14 };
-enum { LINK_NAMES = 1 << 16, PATH_FACTS = 1 << 15 };
+enum { LINK_NAMES = 1 << 16, PATH_FACTS = 1 << 15, SOUGHT_NAMES = 1 << 12 };
 enum { FILTERS = 2, FILTER_STEPS = 254, WRITE_INTENTS = 256, FLAG_BYTES = 1024 };
 enum { NO_TOKEN, SHARED_TOKEN, EXCLUSIVE_TOKEN };
 enum { USED = 1, USED_SHARED_MAPPING = 2 }; /* such a mapping can be made writable, which only the file's time shows */
@@ -100,6 +100,12 @@ struct naming_intent { /* the last one, which may long be finished */
 };
 SIZE_IN_PYTHON(sizeof(struct write_intent), 64, towline.pilot.files.file_table.WriteIntent);
 
+struct sought { /* see pilot/files/sought.py */
+    int64_t time_ns;
+    char name[56]; /* a longer one is cut short */
+};
+SIZE_IN_PYTHON(sizeof(struct sought), 64, towline.pilot.files.file_table.SoughtName);
+
 struct file_table {
     struct lock names, log_lock;
     _Atomic uint64_t log_head, log_tail, doorbell;
@@ -130,6 +136,7 @@ struct file_table {
     _Atomic uint64_t path_facts[PATH_FACTS];
     struct write_intent write_intents[WRITE_INTENTS];
     struct naming_intent naming_intent;
+    struct sought sought[SOUGHT_NAMES]; /* by hash */
 };
 SIZE_IN_PYTHON(sizeof(struct entry), 128, towline.pilot.files.file_table.Entry);
 SIZE_IN_PYTHON(sizeof(struct attributes), 64, towline.pilot.files.file_table.Attributes);

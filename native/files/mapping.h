@@ -30,6 +30,8 @@ int leads_into_mount(const char *path, char *out, long room);
 const char *link_on_disk(const char *text, char room[PATH_MAX]);
 /* Whether it is known already that the kernel takes all of the call's paths to the right places. */
 int needs_no_mapping(struct call *call);
+/* After a look for a path that does not exist. */
+void note_sought(const char *path);
 /* Whether the kernel's result for the path stands if it lies in a mount. */
 int may_try_unmapped(int at, const char *path);
 /* Maps the call's paths, if it has any, and makes it with `make`. */

@@ -187,19 +187,6 @@ def test_a_file_that_is_edited_during_the_run_is_not_overwritten(towline):
     assert (towline.cwd / "notes.yours").read_text() == "edited by hand\n"
 
 
-def test_a_stop_file_that_cannot_reach_the_job_is_named_while_it_runs(towline):
-    command, pipe = [TOWLINE, "run", "-n", "1", "--", "sh", "-c", "echo started; sleep 600"], subprocess.PIPE
-    with subprocess.Popen(
-        command, cwd=towline.cwd, env=towline.env, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe, text=True
-    ) as run:
-        assert run.stdout.readline() == "started\n"
-        (towline.cwd / "STOP").touch()
-        said = next(line for line in run.stderr if "STOP" in line)
-        run.terminate()
-        run.communicate()
-    assert "the job does not see it" in said and "Ctrl-C" in said
-
-
 @pytest.mark.parametrize("maker", ["--array 7 --template in", "--before 'echo 7 > in'"])
 def test_a_redirected_input_is_read_as_the_job_has_made_it(towline, maker):
     (towline.cwd / "in").write_text("{member}\n")

@@ -64,7 +64,9 @@ class Attendant:
         self._waits: dict[JobId, tuple[str, float]] = {}
         self._told: dict[str, float] = {}  # when each state was last explained
         self._full_since_s: float | None = None
-        self._late_inputs = LateInputs(inputs.values())
+        self._late_inputs = LateInputs(
+            inputs, None if client.home.path == Home(default_home()).path else client.home.path
+        )
         self._showing = threading.Thread(target=self._show_output, daemon=True)
 
     @contextlib.contextmanager

@@ -10,6 +10,7 @@ from pathlib import Path
 import click
 
 from towline.cli.common import connect, harmless, job_ids, json_option, note, print_json, progress_bar
+from towline.cli.late_inputs import note_missed_inputs
 from towline.client.download import Fetched
 from towline.client.looking import committed_name
 from towline.client.places import places_in
@@ -34,7 +35,9 @@ def fetch(
     if append and replace:
         raise click.UsageError("Give --append or --replace, not both")
     with connect() as client:
-        places = places_in(directory, list({job.id: job for job in client.jobs(ids)}.values()))
+        jobs = list({job.id: job for job in client.jobs(ids)}.values())
+        places = places_in(directory, jobs)
+        note_missed_inputs(client, jobs)
         with progress_bar("Fetching") as progress:
             fetched = client.fetch_all(
                 places, progress, include=include, exclude=exclude, append=append, replace=replace

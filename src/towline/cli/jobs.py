@@ -18,6 +18,7 @@ from towline.cli.common import (
     show_live,
     size,
 )
+from towline.cli.late_inputs import note_missed_inputs
 from towline.cli.launch import show_submitted
 from towline.protocol.base import JobId, Refusal
 
@@ -33,10 +34,12 @@ def wait(ids: list[JobId], timeout_s: float | None) -> None:
     """Wait for jobs to end. Exits 0 if all completed, 1 if not, 124 on time-out."""
     with connect() as client:
         try:
-            exit_by_outcome(client.wait(ids, timeout_s))
+            jobs = client.wait(ids, timeout_s)
         except TimeoutError:
             note("the time ran out before every job had ended")
             sys.exit(_TIMED_OUT)
+        note_missed_inputs(client, jobs)
+        exit_by_outcome(jobs)
 
 
 @click.command()

@@ -1,43 +1,68 @@
-"""Tells the user of `run` that a file made since the submission, such as a stop file, does not reach the job."""
+"""Tells users of files that they have made in an input directory since the submission, which the job does not see."""
 
 import contextlib
 import os
-from collections.abc import Iterable
+import shlex
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from towline.cli.common import note
+from towline.cli.common import as_ranges, note
+from towline.client import Client
+from towline.client.late_inputs import directories_below
+from towline.protocol.base import JobId
+from towline.protocol.jobs import JobStatus
 
-_MOST_DIRECTORIES = 16
+_MOST_INPUT_DIRECTORIES, _MOST_FOLDERS_IN_EACH = 16, 100
+_MOST_NAMED = 3
+
+
+def note_missed_inputs(client: Client, jobs: Sequence[JobStatus], since: float | None = None) -> bool:
+    """Returns whether a job has looked for such a file."""
+    by_path: dict[Path, list[JobId]] = {}
+    for job, paths in client.missed_inputs(jobs, since).items():
+        for path in paths:
+            by_path.setdefault(path, []).append(job)
+    for path, ids in list(by_path.items())[:_MOST_NAMED]:
+        note(
+            f"job{'s' * (len(ids) > 1)} {as_ranges(ids)} looked for {path} and did not find it, since it was made after"
+            " the submission. Make it first, or send it with `towline put` before the job needs it"
+        )
+    return bool(by_path)
 
 
 class LateInputs:
-    """Only the top of each input directory is watched, and only the first such file is named."""
+    """For `run`: names the first few such files as they appear, while there is time to put them."""
 
-    def __init__(self, directories: Iterable[Path]) -> None:
-        watched = list(dict.fromkeys(directories))[:_MOST_DIRECTORIES]
-        self._known = {directory: (_version(directory), _names(directory)) for directory in watched}
+    def __init__(self, inputs: Mapping[JobId, Path], home: Path | None) -> None:
+        """`home` is the deployment's, if other commands would not find that by themselves."""
+        self._prefix = f"TOWLINE_HOME={shlex.quote(str(home))} " if home else ""
+        self._jobs: dict[Path, list[JobId]] = {}
+        for job, top in inputs.items():
+            self._jobs.setdefault(top, []).append(job)
+        self._known = {
+            (top, directory): (0, set(names))
+            for top in list(self._jobs)[:_MOST_INPUT_DIRECTORIES]
+            for directory, names in directories_below(str(top), _MOST_FOLDERS_IN_EACH)
+        }
+        self._to_name = _MOST_NAMED
 
     def look(self) -> None:
-        for directory, (version, names) in self._known.items():
-            if (now := _version(directory)) == version:
-                continue
-            self._known[directory] = now, names
-            for name in sorted(_names(directory) - names):
-                self._known = {}
-                return note(
-                    f"{directory / name} was made after the submission, so the job does not see it: it works on a copy."
-                    " To stop it, press Ctrl-C, or send `run` SIGUSR1 or SIGUSR2 if the program heeds one"
-                )
+        for (top, directory), (version, known) in self._known.items() if self._to_name else ():
+            with contextlib.suppress(OSError):
+                if (now := os.stat(directory).st_mtime_ns) != version:
+                    names = set(os.listdir(directory))
+                    self._known[top, directory] = now, known | names
+                    for name in sorted(filter(_is_users, names - known))[: self._to_name]:
+                        self._tell(self._jobs[top], os.path.join(directory, name))
+
+    def _tell(self, jobs: list[JobId], path: str) -> None:
+        self._to_name -= 1
+        note(
+            f"{path} was made after the submission, so the job does not see it: it works on a copy. To send it, run"
+            f" {self._prefix}towline put {as_ranges(jobs)} {shlex.quote(path)}"
+        )
 
 
-def _version(directory: Path) -> int:
-    with contextlib.suppress(OSError):
-        return directory.stat().st_mtime_ns
-    return 0
-
-
-def _names(directory: Path) -> set[str]:
-    """Without those that editors and fetches make."""
-    with contextlib.suppress(OSError):
-        return {name for name in os.listdir(directory) if not name.startswith((".", "#")) and not name.endswith("~")}
-    return set()
+def _is_users(name: str) -> bool:
+    """Not one that an editor or a fetch makes."""
+    return not name.startswith((".", "#")) and not name.endswith("~")

@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import shlex
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -25,6 +26,7 @@ from towline.cli.common import (
 from towline.cli.custody import Custody
 from towline.cli.files import note_fetched, note_set_aside
 from towline.cli.job_options import OptionsFirst, build_job, job_options
+from towline.cli.late_inputs import note_missed_inputs
 from towline.cli.stdin import (
     Stdin,
     has_input,
@@ -58,6 +60,7 @@ def run(output: str | None, **options: Any) -> None:
     """
     job = build_job(**options)
     interrupt_on_signals()
+    began_at = time.time()
     with contextlib.ExitStack() as stack:
         may_come_late = _take_stdin(job, options["stdin"], saved_stdin())
         home, lifeline = Home(default_home()), None
@@ -79,11 +82,12 @@ def run(output: str | None, **options: Any) -> None:
         with custody.running(ids):
             jobs, output_was_shown = attendant.wait()
         with custody.delivering(ids, output_was_shown=output_was_shown):
+            has_missed_input = note_missed_inputs(client, jobs, began_at)
             _bring_back(client, dict(zip(ids, destinations, strict=True)), whole=bool(output))
         _name_killed_processes(client, jobs)
         if may_come_late:
             refuse_late_stdin()
-        exit_by_outcome(jobs, delivered=output_was_shown)
+        exit_by_outcome(jobs, delivered=output_was_shown and not has_missed_input)
 
 
 @click.command(cls=OptionsFirst)

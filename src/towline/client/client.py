@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mappin
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
-from towline.client import download, looking, output, putting, rescue, upload
+from towline.client import download, late_inputs, looking, output, putting, rescue, upload
 from towline.client.connection import Connection
 from towline.client.fetching.merging import OnConflict
 from towline.client.fetching.receipts import write_receipts
@@ -256,6 +256,13 @@ class Client:
         paths = list(map(Path, [files] if isinstance(files, Path | str) else files))
         jobs = {job.id: job for job in self._run(find_jobs(self._session, listed(ids))).values()}
         return self._run(putting.put(self._session, list(jobs.values()), paths, to, progress, on_trouble))
+
+    def missed_inputs(self, jobs: Sequence[JobStatus], since: float | None = None) -> dict[JobId, list[Path]]:
+        """The files that each job has looked for in vain, though they were in its input directory by then.
+
+        Those were made after its submission, or after the Unix time `since`. Only this machine's files are known.
+        """
+        return self._run(late_inputs.missed_inputs(self._session, jobs, since))
 
     def checkpoint(self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None) -> list[JobStatus]:
         """Returns once each job has a committed checkpoint that holds all its work so far.

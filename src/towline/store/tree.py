@@ -26,6 +26,7 @@ TREE_VERSION = 2  # 1 had no `SubmitterPaths`, and is still written for a tree w
 MAX_PATH_BYTES = 4095
 MAX_NAME_BYTES = 255
 MAX_LINKS = 40  # that one path may lead through, as in Linux
+SOUGHT_NAME_BYTES, WAS_PUT = 55, 2**62  # see `Tree.sought`
 _IN_THREAD_FROM_ENTRIES = 500
 
 Progress = Callable[[int, int], None]  # bytes done, bytes in all
@@ -110,6 +111,9 @@ class Tree(msgspec.Struct):
     passed_on: list[int] = []  # in inputs only: those of `supplied` that another job had filled, and not in `given`
     # In inputs only: submitted files that were replaced by another job's, or dropped since that job removed them.
     displaced: list[Directory | File | Symlink] = []
+    # In a job's output only: when it last looked in vain for a file of each name, in Unix nanoseconds, or WAS_PUT.
+    # A longer name is cut to SOUGHT_NAME_BYTES.
+    sought: dict[bytes, int] = {}
 
     @property
     def inside(self) -> list[Entry]:

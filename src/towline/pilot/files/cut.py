@@ -35,6 +35,7 @@ from towline.pilot.files.model import (
 from towline.pilot.files.packing import Packer, Repacking
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.snapshot import PART_VERSION, History, OutsideFacts, Part, is_changed_input, is_input
+from towline.pilot.files.sought import Sought
 from towline.pilot.files.spans import END, Spans
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Writer
@@ -49,10 +50,16 @@ class Cuts:
     """All cuts that are frozen and not yet stored."""
 
     def __init__(
-        self, replica: Replica, repacking: Repacking, *, leads: bool, on_error: Callable[[CannotFollow], None]
+        self,
+        replica: Replica,
+        repacking: Repacking,
+        *,
+        sought: Sought,
+        leads: bool,
+        on_error: Callable[[CannotFollow], None],
     ) -> None:
         self.replica, self.leads, self.on_error = replica, leads, on_error
-        self.repacking = repacking
+        self.repacking, self.sought = repacking, sought
         self.final = False  # the next cuts are the output, which has no scratch files
         self.earlier: list[File] = []  # see `last_set.py`
         self.frozen: list[FrozenFiles] = []
@@ -251,7 +258,7 @@ class FrozenFiles:
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
         part.unkept = sorted(self._unkept) if self._cuts.leads else []
-        part.fingerprint, part.cleared = fingerprint.digest(), self._cleared
+        part.fingerprint, part.cleared, part.sought = fingerprint.digest(), self._cleared, self._cuts.sought.so_far()
         part.outside = self._outside.fingerprints if self._cuts.leads else {}
         part.outside_ids, part.refused = self._outside.ids, self._outside.refused
         part.raw_calls = self._outside.raw_calls

@@ -16,6 +16,7 @@ from typing import Final
 
 from towline.host.native import NATIVE_DIR
 from towline.store.times import mtime_of
+from towline.store.tree import SOUGHT_NAME_BYTES
 
 SLOTS, MAX_FILES, LOG_BYTES, BLOCK_BYTES, MAX_NODES = 1 << 20, 750_000, 8 << 20, 1 << 16, 1 << 14
 STALE, FOREIGN, QUIET, SOLE, OUTSIDE, UNLOCKED, MAPPED, WRITABLE, UNREAD, BROUGHT = (1 << bit for bit in range(10))
@@ -158,6 +159,10 @@ class WriteIntent(ctypes.Structure):
     _fields_ = (("thread", c_int32), ("id", c_uint64), ("start", c_int64), ("end", c_int64), ("unused", c_uint8 * 32))
 
 
+class SoughtName(ctypes.Structure):
+    _fields_ = (("time_ns", ctypes.c_int64), ("name", ctypes.c_char * (SOUGHT_NAME_BYTES + 1)))
+
+
 class _Filter(ctypes.Structure):
     _fields_ = (("flags", c_uint64), ("length", c_uint64), ("code", c_uint64 * 254))
 
@@ -187,6 +192,7 @@ class _Trailer(ctypes.Structure):
         ("path_facts", c_uint64 * (1 << 15)),
         ("write_intents", WriteIntent * 256),
         ("naming_intent", c_uint8 * (_RECORD.size + 2 * _NAME_BYTES)),
+        ("sought", SoughtName * (1 << 12)),
     )
 
 

@@ -18,6 +18,7 @@ from towline.pilot.files.layout import set_content
 from towline.pilot.files.model import ROOT, is_library
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.snapshot import path_in_job
+from towline.pilot.files.sought import Sought
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.gang import PlaceFiles
 from towline.protocol.user_events import UserEvent
@@ -27,8 +28,8 @@ from towline.store.tree_put import read_destination, read_put
 
 
 class Puts:
-    def __init__(self, context: NodeContext, replica: Replica, content: Content) -> None:
-        self._context, self._replica, self._content = context, replica, content
+    def __init__(self, context: NodeContext, replica: Replica, content: Content, sought: Sought) -> None:
+        self._context, self._replica, self._content, self._sought = context, replica, content, sought
 
     async def plan(self, events: Sequence[UserEvent], checkpoint: Digest | None) -> list[PlaceFiles | Refusal]:
         """On the lead's node, for the puts that are tied to the checkpoint."""
@@ -59,6 +60,7 @@ class Puts:
     def _make(self, put: PlaceFiles, path: bytes, entry: Named) -> int:
         replica, model, parent = self._replica, self._replica.model, ROOT
         *directories, name = path_in_job(path).split(b"/")
+        self._sought.note_put(name)
         for directory in directories:
             parent = model.inodes[parent].children[directory]
         if old_id := model.inodes[parent].children.get(name):

@@ -12,6 +12,7 @@ from towline.pilot.files.cleared import covered_by
 from towline.pilot.files.last_set import Earlier, copies_of
 from towline.pilot.files.model import OUTPUT_TOPS, SCRATCH, SUBMITTER, TOPS, UNLINKED_TOP, WORK, Inode
 from towline.pilot.files.mounts import SHOWN_ROOT
+from towline.pilot.files.sought import newest_looks
 from towline.protocol.base import Digest, Versioned
 from towline.protocol.orders import Launch
 from towline.protocol.versions import decode_versioned
@@ -66,6 +67,7 @@ class Part(Versioned):
     earlier: Earlier = msgspec.field(default_factory=Earlier)
     chunk_bytes: dict[Digest, int] = {}  # the sizes of the chunks that `extents` use only in part
     cleared: list[bytes] = []  # see `cleared.py`
+    sought: dict[bytes, int] = {}  # see `sought.py`
     emptied: list[int] = []  # ids of inputs, as in `Inode.was_emptied`
     unkept: list[int] = []  # as in `Model`
     outside_ids: dict[bytes, int] = {}  # by path: the inode numbers that `identities.py` could not work out again
@@ -100,6 +102,7 @@ class SavedFiles:
     cleared: set[bytes] = field(default_factory=set)
     emptied: Sequence[int] = ()
     reserved: Sequence[int] = ()
+    sought: dict[bytes, int] = field(default_factory=dict)
     unkept: Sequence[int] = ()
     stand_ins: Sequence[int] = ()
     remarks: Sequence[str] = ()
@@ -159,6 +162,7 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     )
     saved.stand_ins, saved.remarks = lead.stand_ins, lead.remarks
     saved.unkept = lead.unkept
+    saved.sought = newest_looks(part.sought for part in parts)
     return saved
 
 
@@ -230,7 +234,11 @@ async def _with_earlier_versions(saved: SavedFiles, reader: Reader) -> Listing:
 async def merge(parts: Sequence[Digest], reader: Reader, writer: Writer) -> Digest:
     """The working directory and its links' targets as one tree, from what every node stored at one cut."""
     saved = await _get_parts(parts, reader)
-    tree, rewritten, shown_work = Tree([], saved.paths), set(saved.rewritten), SHOWN_ROOT + b"/" + _WORK
+    tree, rewritten, shown_work = (
+        Tree([], saved.paths, sought=saved.sought),
+        set(saved.rewritten),
+        SHOWN_ROOT + b"/" + _WORK,
+    )
     is_cleared, tree.unkept = covered_by(saved.cleared), sorted(map(input_index, saved.unkept))
     first_indexes: dict[int, int] = {}  # of the symbolic links, by id
     for file_id, entry, history in await _with_earlier_versions(saved, reader):

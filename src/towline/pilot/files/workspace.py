@@ -59,6 +59,7 @@ from towline.pilot.files.requests import Requests
 from towline.pilot.files.room import Room
 from towline.pilot.files.running import Running
 from towline.pilot.files.snapshot import OutsideFacts, get_inputs, get_saved, is_input
+from towline.pilot.files.sought import Sought
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.tracer import Tracer
 from towline.pilot.files.turn_requests import TurnRequests
@@ -88,9 +89,11 @@ class Workspace:
         tasks = self._tasks = Tasks(self._on_error)
         replica = self._replica = Replica(root, file_table)
         repacking = Repacking(replica, context.reader, context.launch.spec.inputs)
-        cuts = self._cuts = Cuts(replica, repacking, leads=context.node == 0, on_error=self._on_error)
+        cuts = self._cuts = Cuts(
+            replica, repacking, sought=Sought(file_table), leads=context.node == 0, on_error=self._on_error
+        )
         content = self._content = Content(context, replica, cuts.preserve, tasks)
-        self.looking, self.puts = Looking(replica, content), Puts(context, replica, content)
+        self.looking, self.puts = Looking(replica, content), Puts(context, replica, content, cuts.sought)
         exchange = self._exchange = Exchange(context, replica, content, cuts.preserve, tasks)
         self._token = TokenHolder(replica, exchange, tasks)
         self._outside = Outside(context, root, exchange)
@@ -146,6 +149,7 @@ class Workspace:
         if saved and context.node == 0:
             self._cuts.repacking.inherit(files)
             replica.cleared.paths |= files.cleared
+            self._cuts.sought.earlier |= files.sought
         if spec.restart_marker and context.node == 0:
             entries = (entry for _, entry, _ in files.listing)
             self._cuts.earlier = await versions_to_keep(context.launch, files.earlier, entries, context.reader)

@@ -1,0 +1,68 @@
+"""A file that is made in the input directory after the submission never passes as absent in silence."""
+
+import contextlib
+import re
+import shlex
+import subprocess
+
+import pytest
+
+from tests.support.command import TOWLINE
+
+
+@contextlib.contextmanager
+def running(towline, script):
+    command, pipe = [TOWLINE, "run", "-n", "1", "--", "sh", "-c", f"echo started; {script}"], subprocess.PIPE
+    with subprocess.Popen(
+        command, cwd=towline.cwd, env=towline.env, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe, text=True
+    ) as run:
+        try:
+            assert run.stdout.readline() == "started\n"
+            yield run
+        finally:
+            run.terminate()
+
+
+def follow_advice(towline, run, name):
+    said = next(line for line in run.stderr if name in line)
+    command = re.search("run (.*)", said)[1].replace("towline put", f"{shlex.quote(str(TOWLINE))} put")
+    subprocess.run(command, shell=True, env=towline.env, check=True)
+
+
+def test_run_names_a_stop_file_and_the_command_that_sends_it(towline):
+    (towline.cwd / "control").mkdir()
+    with running(towline, "until [ -e control/STOP ]; do sleep 0.05; done; rm control/STOP; ! cat control/STOP") as run:
+        (towline.cwd / "control/STOP").touch()
+        follow_advice(towline, run, "control/STOP")
+        assert run.wait(60) == 0, run.stderr.read()
+
+
+@pytest.mark.parametrize(
+    ("look", "status"),
+    [("cat forcing/2020.nc", 1), ("test -r $PWD/forcing/2020.nc", 1), ("ls forcing/2020.nc", 1), ("cat other", 0)],
+)
+def test_run_fails_only_if_the_job_has_looked_for_such_a_file(towline, look, status):
+    (towline.cwd / "forcing").mkdir()
+    with running(towline, f"cat notes; until [ -e GO ]; do sleep 0.05; done; {look} || echo default") as run:
+        while "notes" not in run.stderr.readline():
+            pass
+        for name in ("forcing/2020.nc", "notes", "GO"):
+            (towline.cwd / name).write_text("late")
+        follow_advice(towline, run, "GO")
+        said = run.stderr.read()
+        assert (run.wait(60), run.stdout.read()) == (status, "default\n")
+    assert ("2020.nc and did not find it" in said, "notes and did not" in said) == (bool(status), False)
+
+
+def test_wait_and_fetch_name_a_file_that_was_looked_for_before_a_restart(towline, tmp_path):
+    wait_for = "until [ -e {} ]; do sleep 0.05; done".format
+    script = f"{wait_for('one')}; test -e forcing.nc; touch looked; {wait_for('two')}"
+    job = towline("submit", "-n", 1, "--", "sh", "-c", script).stdout.strip()
+    for path in (towline.cwd / "forcing.nc", towline.cwd / "unused", tmp_path / "one", tmp_path / "two"):
+        path.touch()
+    towline("put", job, tmp_path / "one")
+    while "looked" not in towline("ls", job).stdout:
+        pass
+    towline("hold", job), towline("put", job, tmp_path / "two"), towline("release", job)
+    for said in (towline("wait", job).stderr, towline("fetch", job, tmp_path / "out").stderr):
+        assert f"job {job} looked for {towline.cwd}/forcing.nc" in said and "unused" not in said
