@@ -3,8 +3,14 @@
 A lead from a model that read the fix of [hard-link-to-input-fails](hard-link-to-input-fails.md). It repeats: after `ln /data/a b; echo new >> b`, the job reads the old bytes
 in `/data/a`, and so does its owner afterwards.
 
-**Open.** The link is a copy, since nothing outside may change. Making it a symbolic link was built: the write then fails the job. It was undone, since the test
-of the copy then fails, and a model that links a template and overwrites it runs rightly today. The job's `reason` now names the link, so it is no longer silent
-(`test_a_job_says_so_if_it_changes_a_hard_link_to_a_file_outside`).
+**Cause.** The link is a copy, since nothing outside may change.
 
-**Test.** `tests/known_issues/test_nodes.py`.
+| Option | Result |
+|---|---|
+| Make it a symbolic link | Built and undone: it is no longer a regular file, which the test of the copy checks. |
+| Name the link in the job's `reason` | Built. The job still completed, and scripts read only the exit status. |
+| **Fail the job at the first write** | Chosen. A model that links a template and overwrites it now fails too, but under `mpiexec` it destroys its template, and `cp` mends it. |
+
+A change of mode or times does not fail the job, since `ln ../model . && chmod +x model` is ordinary. A job that an earlier release launched goes on as before.
+
+**Test.** `tests/files/test_sharing.py`, `test_a_job_fails_if_it_changes_a_hard_link_to_a_file_outside`.

@@ -25,16 +25,17 @@ async def test_a_file_written_on_one_node_is_read_on_the_others(job):
     assert (await job.fetch() / "note").read_text() == "from b"
 
 
-async def test_a_job_says_so_if_it_changes_a_hard_link_to_a_file_outside(job):
+async def test_a_job_fails_if_it_changes_a_hard_link_to_a_file_outside(job):
     _, b = await job.start(2)
     with tempfile.NamedTemporaryFile(dir="/var/tmp") as original:
         original.write(b"old"), original.flush()
         await b.shell(f"ln {original.name} read; ln {original.name} written; cat read; rm read")
     _, b = await job.start(2, await job.cut())
-    assert not job.spaces[0].remark
+    assert not job.failures
     await b.shell("echo new >> written")
-    await job.start(1, await job.cut())
-    assert "changed written, which it had made as a hard link" in job.spaces[0].remark
+    await job.spaces[1].flush()
+    assert all("changed written, which it had made as a hard link" in text for text in job.failures) and job.failures
+    job.failures.clear()
 
 
 async def test_the_count_of_bytes_left_to_read_includes_another_nodes_last_writes(job):

@@ -2,9 +2,7 @@
 
 import asyncio
 import functools
-import tempfile
 
-from tests.files.nodes import running_job
 from tests.image.node import Job
 from tests.image.test_parking import hidden_pause_lasts
 from tests.known_issues.runner import known_issue
@@ -16,16 +14,6 @@ from towline.store.api import StoreError
 
 def in_a_loop(test):
     return functools.wraps(test)(lambda *args, **kwargs: asyncio.run(test(*args, **kwargs)))
-
-
-@known_issue("write-through-hard-link-misses-original")
-@in_a_loop
-async def test_a_write_through_a_link_to_a_file_outside_reaches_it_or_fails_the_job(tmp_path):
-    async with running_job(tmp_path) as job:
-        (rank,) = await job.start(1)
-        with tempfile.NamedTemporaryFile(dir="/var/tmp") as original:
-            printed = await rank.shell(f"ln {original.name} link; echo new >> link || true; cat {original.name}")
-        return printed == "new\n" or bool(job.failures)
 
 
 @known_issue("many-nodes-share-process-ids")

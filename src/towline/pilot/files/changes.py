@@ -110,12 +110,6 @@ class ProgramNews(_Change):
     news: int  # see `running.py`
 
 
-class RefusedInCache(_Change):
-    """A process on the sender was not allowed to change this path, and went on. `id` is 0."""
-
-    path: bytes
-
-
 class ReadOutside(_Change):
     """A process on the sender has opened this file, which is not the job's. `id` is 0."""
 
@@ -134,7 +128,7 @@ class Stuck(_Change):
 
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
-_AboutOutside = ReadOutside | SoughtInMemory | FoundInMemory | RefusedInCache | Echo | ProgramNews
+_AboutOutside = ReadOutside | SoughtInMemory | FoundInMemory | Echo | ProgramNews
 _AboutClaims = Claimed | Recalled | Released
 Change = NameChange | ContentChange | _AboutClaims | Dropped | ShortOfRoom | Stuck | _AboutOutside
 

@@ -95,7 +95,7 @@ class FrozenFiles:
         self._cuts, self._replica, self._unwanted, self._outside = cuts, cuts.replica, unwanted, outside
         self._view, self._number = self._replica.model.view(), self._replica.fresh.cuts
         self._cleared, self._unkept = list(self._replica.cleared.paths), set(self._replica.model.unkept)
-        self._stand_ins, self.remarks = list(self._replica.model.stand_ins), list(self._replica.model.remarks)
+        self._stand_ins = list(self._replica.model.stand_ins)
         self._frozen_ns = max(time.time_ns(), self._replica.file_table.header.latest_ns)
         self._in_place: dict[int, Spans[None]] = {}  # what is still needed from a file itself
         self._aside: dict[int, Spans[int]] = {}  # what to add to an offset in a file, to get that in the spool
@@ -260,9 +260,9 @@ class FrozenFiles:
         part.unkept = sorted(self._unkept) if self._cuts.leads else []
         part.fingerprint, part.cleared, part.sought = fingerprint.digest(), self._cleared, self._cuts.sought.so_far()
         part.outside = self._outside.fingerprints if self._cuts.leads else {}
-        part.outside_ids, part.refused = self._outside.ids, self._outside.refused
+        part.outside_ids = self._outside.ids
         part.raw_calls = self._outside.raw_calls
-        part.stand_ins, part.remarks = (self._stand_ins, self.remarks) if self._cuts.leads else ([], [])
+        part.stand_ins = self._stand_ins if self._cuts.leads else []
         part.paths = self._replica.mounts.paths if self._cuts.leads else None
         return part, fresh
 

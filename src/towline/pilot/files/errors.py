@@ -17,13 +17,6 @@ def readable(path: bytes) -> str:
     return name.decode(errors="backslashreplace")
 
 
-def changed_a_copy(path: bytes) -> str:
-    return (
-        f"the program changed {readable(path)}, which it had made as a hard link to a file outside. That link was a"
-        " copy, so the file outside did not change. If it should, link to it from the input directory."
-    )
-
-
 class CannotFollow(Exception):
     """Running the job again would end in the same way."""
 

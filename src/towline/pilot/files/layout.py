@@ -50,7 +50,7 @@ def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]
         model.inodes[file_id].was_emptied = True
     for file_id in model.inodes.keys() & saved.reserved:
         model.inodes[file_id].is_reserved = True
-    model.stand_ins, model.remarks = set(saved.stand_ins), list(saved.remarks)
+    model.stand_ins = set(saved.stand_ins)
     if saved.paths:
         _nest_working_directory(replica, saved.paths.directory)
         replica.mounts.write_table()

@@ -1,12 +1,11 @@
 """The job's files as every node knows them: names, sizes, and who holds each byte. Nothing here touches a disk."""
 
 import stat
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
 from towline.pilot.files.changes import Created, Linked, NameChange, Removed, Resized, Touched, Wrote
-from towline.pilot.files.errors import changed_a_copy
 from towline.pilot.files.spans import END, Spans
 from towline.protocol.base import Digest
 
@@ -19,7 +18,7 @@ UNLINKED_TOP = TOPS[UNLINKED] + b"/"
 MOST_NAMELESS_INPUT_BYTES = 32 << 20  # in all, of the inputs that are kept after the job has changed and removed them
 SCRATCH_TOP = TOPS[SCRATCH] + b"/"
 _PAGE_BYTES = 4096
-_MOST_REMARKS = 4
+
 _LINK_DRAFT = b".link-"  # in native/files/links_inward.c
 
 
@@ -128,14 +127,10 @@ class Model:
         self.restricted: set[int] = set()  # those whose mode keeps their owner from reading, writing or searching
         self.unkept: set[int] = set()  # inputs that the job changed and then removed, and that were too large to keep
         self.stand_ins: set[int] = set()  # copies in the place of hard links to files outside, until they are changed
-        self.remarks: list[str] = []  # for the job's owner: where its result may differ from a plain run's
+        self.on_stand_in_changed: Callable[[bytes], None] = lambda path: None
         self.latest_ns = 0  # of all changes
         self.views: list[View] = []
         self.watched: dict[int, list[Spans[None]]] = {}  # by file: each gets the ranges that are written or cut off
-
-    def add_remark(self, text: str) -> None:
-        if text not in self.remarks and len(self.remarks) < _MOST_REMARKS:
-            self.remarks.append(text)
 
     def view(self) -> View:
         """Kept up until it is removed from `views`."""
@@ -201,7 +196,7 @@ class Model:
         inode = self.note_modified(change.id, change.time_ns)
         if change.id in self.stand_ins:
             self.stand_ins.remove(change.id)
-            self.add_remark(changed_a_copy(self.path(change.id)))
+            self.on_stand_in_changed(self.path(change.id))
         for changed in self.watched.get(change.id, ()) if self.watched else ():
             changed.set(*((change.start, change.end) if isinstance(change, Wrote) else (change.size, END)), None)
         if (change.start if isinstance(change, Wrote) else change.size) > inode.size:

@@ -7,36 +7,29 @@ import re
 from pathlib import Path
 
 from towline.pilot.contracts import NodeContext
-from towline.pilot.files.changes import RefusedInCache
 from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.model import TOPS
 from towline.pilot.files.shared_memory import SharedMemory, is_always_allowed
 from towline.protocol.jobs import WRITABLE_VARIABLE
-from towline.protocol.levels import LEVEL
-from towline.protocol.software import CACHES_FOLDER, KNOWN_CACHE, MACHINES_PATH
+from towline.protocol.levels import Since
+from towline.protocol.software import CACHES_FOLDER, KNOWN_CACHE
 
 _KERNEL = (b"/dev/", b"/proc/", b"/sys/")
 _SHARED_MEMORY = b"/dev/shm/"
 _ANY_CACHE = re.compile(rb"/(__pycache__|\.cache|\.config|var/cache|compiled/v\d+\.\d+)(/|$)")
-_MOST_REFUSED = 5
-
-
-def command_words(thread: int) -> list[bytes]:
-    with contextlib.suppress(OSError):  # it has gone
-        return Path(f"/proc/{thread}/cmdline").read_bytes().split(b"\0")
-    return [b""]
 
 
 def program_names(thread: int) -> set[bytes]:
     with contextlib.suppress(OSError):  # it has gone
-        return {os.path.basename(command_words(thread)[0]), Path(f"/proc/{thread}/comm").read_bytes().strip()}
+        called = Path(f"/proc/{thread}/cmdline").read_bytes().partition(b"\0")[0]
+        return {os.path.basename(called), Path(f"/proc/{thread}/comm").read_bytes().strip()}
     return set()
 
 
 class Outside:
     def __init__(self, context: NodeContext, root: Path, exchange: Exchange) -> None:
-        self._fail, self._exchange, self._root = context.fail, exchange, bytes(root) + b"/"
+        self._fail, self._root = context.fail, bytes(root) + b"/"
         writable = [str(context.run_dir), *context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")]
         self._writable = tuple(os.fsencode(os.path.realpath(path)).rstrip(b"/") + b"/" for path in writable if path)
         as_given = (os.fsencode(os.path.normpath(path)).rstrip(b"/") + b"/" for path in writable if path)
@@ -46,8 +39,7 @@ class Outside:
         self._fence, self._site = context.fence, context.launch.nodes[context.node].endpoint.site
         self.on_node, self.is_of_another_process = context.fence.on_node, context.fence.is_of_another_process
         self.memory = SharedMemory(context, exchange, self.is_named)
-        self._is_strict = context.launch.level >= LEVEL
-        self.refused: list[bytes] = []  # the first paths below caches that the job could not change, on any node
+        self._is_strict = context.launch.level >= Since.NO_DROPPED_WRITES
 
     @property
     def changeable(self) -> tuple[bytes, ...]:
@@ -74,9 +66,8 @@ class Outside:
         elif self._allows(real_path):
             return 0
         real_path, is_brought = self._copies.subn(b"", real_path)
-        if not (is_brought or is_file or real_path.startswith(b"../")) and CACHES_FOLDER.fullmatch(
-            os.fsdecode(real_path)
-        ):
+        makes_real_folder = not (is_brought or is_file or real_path.startswith(b"../"))
+        if makes_real_folder and CACHES_FOLDER.fullmatch(os.fsdecode(real_path)):
             return 0  # only the next call shows whether a known cache is being made, or a place for a result
         if not certain or self._may_do_without(real_path):
             return errno.EROFS
@@ -113,33 +104,21 @@ class Outside:
         """The owner of a known cache does. Anything else may be a result, whose loss a script may not notice."""
         if self._is_strict:
             return bool(KNOWN_CACHE.fullmatch(os.fsdecode(path)))
-        if not (_ANY_CACHE.search(path) or (path + b"/").startswith(self._named_as_given)):
-            return False
-        if not MACHINES_PATH.fullmatch(os.fsdecode(path)) and self.on_refused(path):
-            self._exchange.flush(RefusedInCache(0, path))
-        return True
+        return bool(_ANY_CACHE.search(path)) or (path + b"/").startswith(self._named_as_given)
 
-    def on_refused(self, path: bytes) -> bool:
-        """Returns whether the path is noted now."""
-        if is_new := path not in self.refused and len(self.refused) < _MOST_REFUSED:
-            self.refused.append(path)
-        return is_new
-
-    @property
-    def remark(self) -> str:
-        if not self.refused:
-            return ""
-        return (
-            f"the program could not write {', '.join(map(readable, self.refused))}, since caches outside its working"
-            " directory are read-only, as is what went with the job. If that matters, use a relative path, or for a"
-            f" cache at the site --env {WRITABLE_VARIABLE}=DIR."
-        )
+    def on_link_changed(self, path: bytes) -> None:
+        """The job has written to a file that it made as a hard link to one outside, and that is only a copy."""
+        if self._is_strict:
+            self._fail(
+                f"the program changed {readable(path)}, which it had made as a hard link to a file outside its working"
+                " directory. Such a file cannot change. Use cp if it is not meant to, and otherwise link to it from the"
+                " input directory."
+            )
 
     def judge_nameless(self, directory: bytes) -> int:
         """The error for making a file with no name there, or 0. It is made among the job's own files in any case."""
-        return (
-            errno.EROFS if _ANY_CACHE.search(self._copies.sub(b"", directory)) and not self.is_named(directory) else 0
-        )
+        is_cache = _ANY_CACHE.search(self._copies.sub(b"", directory))
+        return errno.EROFS if is_cache and not self.is_named(directory) else 0
 
     def has_made(self, real_path: bytes) -> bool:
         return self.memory.owner_here(real_path) is not None

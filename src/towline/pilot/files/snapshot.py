@@ -71,11 +71,9 @@ class Part(Versioned):
     emptied: list[int] = []  # ids of inputs, as in `Inode.was_emptied`
     unkept: list[int] = []  # as in `Model`
     outside_ids: dict[bytes, int] = {}  # by path: the inode numbers that `identities.py` could not work out again
-    refused: list[bytes] = []  # see `Outside.refused`
     reserved: list[int] = []  # ids, as in `Inode.is_reserved`
     raw_calls: list[tuple[int, int, bytes]] = []  # see `RawCalls.admitted`
-    stand_ins: list[int] = []  # this and the next are as in `Model`
-    remarks: list[str] = []
+    stand_ins: list[int] = []  # as in `Model`
 
 
 Listing = list[tuple[int, Entry, History]]
@@ -87,7 +85,6 @@ class OutsideFacts:
 
     fingerprints: dict[bytes, bytes] = field(default_factory=dict)
     ids: dict[bytes, int] = field(default_factory=dict)
-    refused: list[bytes] = field(default_factory=list)
     raw_calls: list[tuple[int, int, bytes]] = field(default_factory=list)
 
 
@@ -105,7 +102,6 @@ class SavedFiles:
     sought: dict[bytes, int] = field(default_factory=dict)
     unkept: Sequence[int] = ()
     stand_ins: Sequence[int] = ()
-    remarks: Sequence[str] = ()
 
 
 def is_input(file_id: int) -> bool:
@@ -156,11 +152,11 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     chunk_bytes = {chunk: size for part in parts for chunk, size in part.chunk_bytes.items()}
     cleared = {path for part in parts for path in part.cleared}
     outside_ids = {path: file_id for part in parts for path, file_id in part.outside_ids.items()}
-    outside = OutsideFacts(lead.outside, outside_ids, lead.refused, [each for part in parts for each in part.raw_calls])
+    outside = OutsideFacts(lead.outside, outside_ids, [each for part in parts for each in part.raw_calls])
     saved = SavedFiles(
         listing, lead.paths, lead.rewritten, outside, lead.earlier, chunk_bytes, cleared, lead.emptied, lead.reserved
     )
-    saved.stand_ins, saved.remarks = lead.stand_ins, lead.remarks
+    saved.stand_ins = lead.stand_ins
     saved.unkept = lead.unkept
     saved.sought = newest_looks(part.sought for part in parts)
     return saved

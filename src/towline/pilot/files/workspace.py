@@ -21,7 +21,6 @@ from towline.pilot.files.changes import (
     ProgramNews,
     ReadOutside,
     Recalled,
-    RefusedInCache,
     Released,
     ShortOfRoom,
     SoughtInMemory,
@@ -79,6 +78,8 @@ _SMALL_BYTES, _SMALL_BYTES_ACROSS_SITES = 16 << 10, 1 << 10  # a file up to this
 class Workspace:
     """Implements `Part`. `roots` and `cwd` are real paths on this node, which processes are not shown."""
 
+    remark = ""  # nothing about files is left for a completed job's owner to be told
+
     def __init__(self, context: NodeContext) -> None:
         self._context, self._ranks = context, list(context.launch.nodes[context.node].ranks)
         root = context.data_dir.resolve() / "files"
@@ -97,6 +98,7 @@ class Workspace:
         exchange = self._exchange = Exchange(context, replica, content, cuts.preserve, tasks)
         self._token = TokenHolder(replica, exchange, tasks)
         self._outside = Outside(context, root, exchange)
+        replica.model.on_stand_in_changed = self._outside.on_link_changed
         self._identities = Identities(replica, self._outside)
         self._locks = Locks(replica, exchange, OutsideLocks(replica, self._identities), tasks)
         self._deadlocks = Deadlocks(replica, exchange)
@@ -137,7 +139,6 @@ class Workspace:
         files = await (get_saved(saved, context.reader) if saved else get_inputs(context.launch, context.reader))
         self._inputs.fingerprints |= files.outside.fingerprints
         self._identities.inherit(files.outside.ids)
-        self._outside.refused += files.outside.refused
         await self._raw_calls.readmit(files.outside.raw_calls)
         own = (context.run_dir, context.data_dir, context.cache_dir, NATIVE_DIR)
         self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, files, own)
@@ -268,15 +269,6 @@ class Workspace:
         """The paths of the site's data that any node has read."""
         return list(self._inputs.fingerprints)
 
-    @property
-    def remark(self) -> str:
-        """For the job's owner, once the output is stored."""
-        return "\n".join(filter(None, (self._outside.remark, *self._replica.model.remarks)))
-
-    def add_remark(self, text: str) -> None:
-        """On the first node."""
-        self._replica.model.add_remark(text)
-
     async def flush(self) -> None:
         """Returns once every node sees all that was done on this one."""
         await self._exchange.settle()
@@ -305,7 +297,7 @@ class Workspace:
 
     async def freeze(self) -> Frozen:
         self._outside.memory.check(final=self._cuts.final)
-        outside = OutsideFacts(self._inputs.fingerprints, self._identities.exceptions(), self._outside.refused)
+        outside = OutsideFacts(self._inputs.fingerprints, self._identities.exceptions())
         outside.raw_calls = self._raw_calls.admitted
         return self._cuts.freeze(self._unlinked.unwanted(), outside)
 
@@ -349,8 +341,6 @@ class Workspace:
             self._running.on_news(change.news, change.id)
         elif isinstance(change, SoughtInMemory | FoundInMemory):
             self._outside.memory.on_change(change, origin)
-        elif isinstance(change, RefusedInCache):
-            self._outside.on_refused(change.path)
         elif isinstance(change, ReadOutside):
             self._inputs.compare(change)
         elif isinstance(change, Stuck):
