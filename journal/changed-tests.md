@@ -230,3 +230,16 @@ Each old test was run unchanged on the new code, and each narrower one was seen 
 | `mapped-large-flag-shows-early`, `dead-agent-drops-a-cut-in-a-sound-store` | Passes, and its successor is stricter. |
 | `unwatched-pilot-overruns-budget`, an unreported end | Only renamed, and still fails. The overrun by a long `setup` has no test. |
 | `missing-last-files-keep-garbage` | Its seed no longer meets the bug, even under the old rule. The scene that replaces it does. |
+
+## Signals that are tied to checkpoints
+
+See [user-events](user-events.md). The author of the change judged these.
+
+| Test | Change | Judgement |
+|---|---|---|
+| `promises/coupled_rules.py`, `promises/test_rules.py` | A repeated signal must come within one step of where it first did, under any fault. It had 6 s and five steps. | Stricter. |
+| The same | A first delivery is owed only after 21 s with no fault, and after lost work is done again. It was owed at once. | **Weaker**, by need: it waits for a checkpoint. |
+| `coordinator/test_signals.py`, `pilot/test_jobs.py` | A repeat comes at the same step, not within ten. The cases of the run clock are gone with it. | Stricter. |
+| `scheduler/test_transfers.py` | The test of the cut after a signal is gone. | The scheduler no longer hears of signals. |
+| `known_issues`: the stop file, and the fast restart | Replaced by `end_to_end/test_put.py` and `test_events_at_random.py`. | The stop file is now sent with `put`, and no signal comes while the stores are full. |
+| `simulation/checker.py` | A job with `--checkpoint files` may fail if its step can outlast a site's wall limit. | That is the documented result, and new draws met it. |

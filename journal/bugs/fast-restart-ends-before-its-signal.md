@@ -10,12 +10,10 @@ outside a program can tell which point of the new run matches that of the old.
 restart and still got no signal, since it ended within the margin that a repeat is given. With no margin the signal races the `trap`, and a job that had
 completed fails. Each further run also repeats whatever the job does outside its directory. So the change was taken out.
 
-**Fixed in part.** The scheduler now has the job cut and copied after each signal, so a restart seldom goes back to before one. That costs a cut for each
-signal, at most once in ten times as long as a cut takes, and at the urgency of a periodic one. Asking as `towline checkpoint` does was not chosen:
-a script that signals an ensemble every minute would take all the storage, and a `checkpoint` that waited might never return.
+**Fixed in part,** in `eda2cb8`. The scheduler had the job cut and copied after each signal, so a restart seldom went back to before one. It still could if the
+pilot was lost before that cut was stored.
 
-**Open** if the pilot is lost before that cut is stored, or the site before it is copied. Closing that would mean holding each signal back until a checkpoint
-counts, which is minutes for a large job and for ever while the stores are full. The result is then that of a run whose signal came too late.
+**Fix.** A signal is held back until a checkpoint of the parked ranks counts, and a restore of that checkpoint gets it before its first instruction. The clock is
+deleted. See [user-events](../user-events.md). The old test filled both stores and expected the signal all the same. It now waits for room, on purpose.
 
-**Tests.** `test_a_checkpoint_follows_a_signal_...` in `tests/coordinator/test_signals.py`, and one in `tests/scheduler/test_transfers.py`. What is open:
-`tests/known_issues/test_outages.py`.
+**Tests.** `tests/end_to_end/test_events_at_random.py`, and `tests/coordinator/test_signals.py`.

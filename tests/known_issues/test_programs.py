@@ -153,15 +153,6 @@ def test_ranks_at_two_sites_join_through_a_socket(two_sites, tmp_path):
     return prints_right(two_sites(), tmp_path / "in", "join.c")
 
 
-@known_issue("stop-file-is-never-seen")
-def test_a_stop_file_in_the_input_directory_reaches_the_job(two_sites, tmp_path):
-    lab = two_sites()
-    job = start(lab, tmp_path / "in", "touch begun; for _ in {1..15}; do sleep 1; [ ! -e STOP ] || echo seen; done")
-    (tmp_path / "in/STOP").touch()
-    lab.towline("wait", job)
-    return "seen" in lab.towline("logs", job).stdout
-
-
 @known_issue("note-beside-script-breaks-key")
 def test_a_list_of_ids_beside_the_script_leaves_a_repeat_a_repeat(towline, tmp_path):
     (tmp_path / "code").mkdir()

@@ -87,13 +87,17 @@ def rerun(
 ) -> None:
     """Submit ended jobs again, with the inputs that they had."""
     with connect() as client:
-        chosen = [job.id for job in client.jobs(ids) if job.state == "failed" or not failed]
+        jobs = [job for job in client.jobs(ids) if job.state == "failed" or not failed]
+        chosen = [job.id for job in jobs]
         if not chosen:
             raise Refusal("none of those jobs has failed")
         again = client.rerun(
             chosen, from_checkpoint=from_checkpoint, max_time_s=max_time_s, memory_per_rank_bytes=memory_bytes
         )
         show_submitted(again, as_json)
+    later = (put.what for job in jobs for put in job.events if put.files and put.checkpoint and put.state != "missed")
+    if not from_checkpoint and (names := list(dict.fromkeys(later))):
+        note(f"what was put after the start does not come again by itself: {', '.join(names[:5])}")
 
 
 def _age(context: click.Context, option: click.Parameter, text: str | None) -> float | None:

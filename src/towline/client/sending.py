@@ -15,7 +15,7 @@ T = TypeVar("T")
 async def upload_to_any_site(
     session: Session, plan: UploadPlan, store: Callable[[Writer], Awaitable[T]], what: str
 ) -> tuple[str, T]:
-    """Returns the site, and what `store` gave there. If no site takes it, the Refusal has the code `not_stored`."""
+    """Returns the site, and what `store` gave there."""
     session.store.follow_coordinator(plan.stores)
     problems = []
     for site in await session.store.answering_first(plan.sites):
@@ -24,4 +24,4 @@ async def upload_to_any_site(
             return site, await store(session.store.writer(site, Hold.of_upload(plan.hold), copy_to))
         except StoreError as error:
             problems.append(f"{site}: {error}")
-    raise Refusal(f"no site's store took {what} ({'; '.join(problems)})", "not_stored")
+    raise Refusal(f"no site's store took {what} ({'; '.join(problems)})")

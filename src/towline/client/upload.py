@@ -15,6 +15,7 @@ import msgspec
 
 from towline.client.members import Member
 from towline.client.names import find_jobs, read_words
+from towline.client.sending import upload_to_any_site
 from towline.client.session import Session
 from towline.programs.environment import lasting_settings
 from towline.programs.neighbours import oldest_in
@@ -24,7 +25,6 @@ from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
 from towline.protocol.settings import SETTINGS_FILE
 from towline.protocol.software import COPIES, KEYS_PATH
-from towline.protocol.store import Hold
 from towline.store.api import Data, StoreError, Writer, digest_of
 from towline.store.manifest import save_manifest
 from towline.store.tree import Progress
@@ -71,21 +71,19 @@ class Submission:
             specs = await _store(_Discarding(), members, scans, progress, with_bundles=False)
             return await session.leader.call(Submit(key=key, specs=specs, uploaded_to="", repeat=True), list[JobId])
         self._plan = plan = await session.leader.call(BeginUpload(key=key, sites=members[0].spec.sites), UploadPlan)
-        session.store.follow_coordinator(plan.stores)
-        problems = []
-        for site in await session.store.answering_first(plan.sites):
-            copy_to = list(dict.fromkeys([site, *plan.sites]))  # so that the second copy is made during the upload
-            writer = session.store.writer(site, Hold.of_upload(plan.hold), copy_to)
-            try:
-                specs = await _store(writer, members, scans, progress)
-            except StoreError as error:
-                problems.append(f"{site}: {error}")
-            else:
-                request = Submit(key=key, specs=specs, uploaded_to=site, listed=_is_listed(specs), once=self._once)
-                return await session.leader.call(request, list[JobId])
-        with contextlib.suppress(OSError, Refusal):
-            await self.withdraw()  # which frees the room
-        raise Refusal(f"no site's store took the inputs, so nothing was submitted ({'; '.join(problems)})")
+        try:
+            site, specs = await upload_to_any_site(
+                session,
+                plan,
+                lambda writer: _store(writer, members, scans, progress),
+                "the inputs, so nothing was submitted",
+            )
+        except Refusal:
+            with contextlib.suppress(OSError, Refusal):
+                await self.withdraw()  # which frees the room
+            raise
+        request = Submit(key=key, specs=specs, uploaded_to=site, listed=_is_listed(specs), once=self._once)
+        return await session.leader.call(request, list[JobId])
 
     async def withdraw(self) -> None:
         """Makes sure that no job comes of this try, or raises."""
