@@ -18,6 +18,7 @@ import sys
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+from towline.host.descriptors import memfd_create
 from towline.host.home import Home
 from towline.pilot.directories import MEMORY_PATH, account_name
 from towline.pilot.fence.plan import Access, Plan, plan_for
@@ -102,8 +103,11 @@ class Fence(NoFence):
     async def make(self, own: Mapping[Path, Access]) -> None:
         self._plan = await asyncio.to_thread(plan_for, self._home, self._site, self._user, own, self._kept_writable)
         ours, theirs = socket.socketpair()
-        with ours, theirs:
-            await asyncio.to_thread(_run_maker, self._plan, ours, theirs)
+        with ours, theirs, open(memfd_create("plan"), "w+b", buffering=0) as plan:
+            plan.write(marshal.dumps((self._plan.changes(), self._plan.links, str(_QUEUES))))
+            socket.send_fds(ours, [b"."], [plan.fileno()])
+            if problem := await asyncio.to_thread(_run_script, "make", theirs.fileno()):
+                raise OSError(f"the job's fence could not be made: {problem}")
             paths, fds, _, _ = socket.recv_fds(ours, 4096, 16)
         for fd in fds:
             os.set_inheritable(fd, False)
@@ -181,24 +185,21 @@ def _is_link(name: bytes, directory: int) -> bool:
         return False
 
 
-def _run_maker(plan: Plan, ours: socket.socket, theirs: socket.socket) -> None:
-    """It has a session of its own, out of the way of signals that a queue sends to the pilot's."""
-    with subprocess.Popen(
-        [*_SCRIPT, "make"],
-        stdin=theirs.fileno(),
-        stderr=subprocess.PIPE,
-        env=python_environment(),
-        start_new_session=True,
-    ) as maker:
-        try:
-            ours.sendall(marshal.dumps((plan.changes(), plan.links, str(_QUEUES))))
-            ours.shutdown(socket.SHUT_WR)
-            problem = maker.communicate(timeout=_MAKE_WITHIN_S)[1].decode(errors="replace").strip()
-        except subprocess.TimeoutExpired:
-            problem = "a file system did not answer"
-            maker.kill()
-    if maker.returncode:
-        raise OSError(problem.rpartition("\n")[2] or f"its maker ended with status {maker.returncode}")
+def _run_script(action: str, stdin: int = subprocess.DEVNULL) -> str:
+    """Returns what went wrong, if anything did. A session of its own keeps it from signals for the pilot's."""
+    try:
+        done = subprocess.run(
+            [*_SCRIPT, action],
+            stdin=stdin,
+            stderr=subprocess.PIPE,
+            env=python_environment(),
+            start_new_session=True,
+            timeout=_MAKE_WITHIN_S,
+        )
+    except subprocess.TimeoutExpired:
+        return "a file system did not answer"
+    last_line = done.stderr.decode(errors="replace").strip().rpartition("\n")[2]
+    return (last_line or f"its script ended with status {done.returncode}") if done.returncode else ""
 
 
 def fence_for(home: Home, launch: Launch, node: int) -> NoFence:
@@ -208,13 +209,6 @@ def fence_for(home: Home, launch: Launch, node: int) -> NoFence:
     return Fence(home, launch.nodes[node].endpoint.site, launch.user, named if launch.predates_fence else None)
 
 
-async def why_no_fence(home: Home, site: str) -> str:
-    """Tries to make one on this node. Empty if that works."""
-    fence = Fence(home, site, "")
-    try:
-        await fence.make({})
-    except OSError as error:
-        return str(error)
-    finally:
-        fence.close()
-    return ""
+async def why_no_fence() -> str:
+    """Empty if this node allows the namespaces."""
+    return await asyncio.to_thread(_run_script, "try")

@@ -1,6 +1,7 @@
 """Makes a fence's namespaces, or enters them. It is a script, since a process with threads can do neither.
 
-    make                 reads the plan from the socket that is descriptor 0, and answers with descriptors
+    try                  only finds out whether this node allows them. It touches none of its file systems
+    make                 gets the plan through the socket that is descriptor 0, and answers with descriptors
     enter FDS COMMAND    runs the command in the namespaces that these descriptors stand for, with no capabilities
 
 A failure is a line on stderr, and exit status 1.
@@ -10,8 +11,6 @@ import ctypes
 import errno
 import marshal
 import os
-import re
-import socket
 import stat
 import sys
 
@@ -82,7 +81,7 @@ def _make_read_only(changes: list[tuple[str, str]]) -> None:
     with open("/proc/self/mountinfo", "rb") as table:
         mounts = {row[4]: row[5].split(b",") for row in map(bytes.split, table)}
     for escaped, options in mounts.items():
-        point = os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda code: bytes([int(code[1], 8)]), escaped))
+        point = os.fsdecode(escaped.decode("unicode_escape").encode("latin-1"))
         rules = [access for path, access in changes if f"{point}/".startswith(f"{path}/")]
         if b"rw" in options and not (rules and rules[-1] in ("write", "fresh")):
             try:
@@ -93,8 +92,11 @@ def _make_read_only(changes: list[tuple[str, str]]) -> None:
 
 
 def make() -> None:
+    import socket  # here, since it would double the time of the other two uses
+
     channel = socket.socket(fileno=0)
-    changes, links, queues = marshal.loads(channel.makefile("rb").read())
+    (plan,) = socket.recv_fds(channel, 1, 1)[1]
+    changes, links, queues = marshal.loads(os.pread(plan, os.fstat(plan).st_size, 0))
     _unshare()
     covers = _lay_out(changes, links)
     _make_place(queues, is_directory=True)
@@ -125,6 +127,13 @@ def enter(fds: list[int], command: list[str]) -> None:
 
 if __name__ == "__main__":
     try:
-        make() if sys.argv[1] == "make" else enter(list(map(int, sys.argv[2].split(","))), sys.argv[3:])
+        match sys.argv[1:]:
+            case ["try"]:
+                _unshare()
+                _mount("tmpfs", "/dev/shm", 0)
+            case ["make"]:
+                make()
+            case ["enter", numbers, *words]:
+                enter(list(map(int, numbers.split(","))), words)
     except OSError as problem:
         sys.exit(f"{problem.filename}: {problem.strerror}")

@@ -67,10 +67,10 @@ def _parents(path: str) -> Iterator[str]:
         yield (path := os.path.dirname(path))
 
 
-def mount_table() -> list[tuple[str, str, str]]:
+def _mount_table() -> list[tuple[str, str, str]]:
     """For each mount: its device, the directory of that device which it shows, and where."""
-    rows = (line.split()[2:5] for line in os.fsdecode(Path("/proc/self/mountinfo").read_bytes()).splitlines())
-    plain = ([re.sub(r"\\([0-7]{3})", lambda code: chr(int(code[1], 8)), word) for word in row] for row in rows)
+    rows = (line.split()[2:5] for line in Path("/proc/self/mountinfo").read_bytes().splitlines())
+    plain = ([os.fsdecode(word.decode("unicode_escape").encode("latin-1")) for word in row] for row in rows)
     return [(device, root, point) for device, root, point in plain]
 
 
@@ -91,7 +91,7 @@ class Plan:
         self.rules = {"/": Access.READ}  # by real path
         self.links: dict[str, str] = {}  # those on the way to what is shown, which a hidden directory may hold
         self._ways: set[str] = set()
-        self._mounts = mount_table()
+        self._mounts = _mount_table()
 
     def access(self, real: str) -> Access:
         return next(self.rules[each] for each in (real, *_parents(real)) if each in self.rules)
@@ -207,10 +207,12 @@ def plan_for(home: Home, site: str, user: str, own: Mapping[Path, Access], kept_
     for listed, path in zip(config.writable, writable, strict=True):
         if listed.endswith(USER_FIELD):
             plan.hide([path.parent])
-            with contextlib.suppress(OSError):  # a job that needs it is told that it may not write there
-                path.mkdir(mode=0o700, exist_ok=True)
+        with contextlib.suppress(OSError):  # a job that needs it is told that it may not write there
+            path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for named in map(Path, kept_writable or ()):  # the job may have yet to make it
+        writable += [each for each in (named, *named.parents[:-1]) if os.path.exists(each)][:1]
     plan.show([*_NAME_SERVICES, *_KERNELS_SETTINGS, *_software(), *map(home.resolve, config.readable)])
-    plan.show(["/proc", *writable, *(kept_writable or ())], Access.WRITE)
+    plan.show(["/proc", *writable], Access.WRITE)
     for path, access in own.items():
         plan.show([path], access, is_own=True)
     return plan

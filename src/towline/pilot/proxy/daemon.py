@@ -85,7 +85,7 @@ async def serve(args: argparse.Namespace) -> None:
         raise Refusal(f"{home.file} has no site {args.site} with an agent")
     network = Network(home, Identity("proxy", "node", args.site))
     async with contextlib.AsyncExitStack() as stack:
-        trial_fence = asyncio.ensure_future(why_no_fence(home, args.site))
+        trial_fence = asyncio.ensure_future(why_no_fence())
         held = []
         for parent in (MEMORY_PATH, home.resolve(os.path.expandvars(site.node_path))):
             held.append(directory := HeldDirectory(parent))
