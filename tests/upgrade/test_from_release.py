@@ -47,7 +47,7 @@ def submit_running_jobs(old, top, hurry):
     return [spanning, late, writing, python]
 
 
-def submit_jobs_with_steps(old, top, hurry):
+def submit_jobs_with_steps(commit, old, top, hurry):
     """One job for each of `before`, the ranks and `after`. Returns once each waits there, and has a checkpoint."""
     jobs = []
     for waiting in STEPS:
@@ -57,6 +57,9 @@ def submit_jobs_with_steps(old, top, hurry):
         )
         options = ["--before", before, "--after", after, "--env", f"HURRY={hurry}", "--checkpoint-every", "2s"]
         jobs.append(Job(old, top / f"in-{waiting}", 1, ["sh", "-c", ranks], *options))
+    if commit == "eda2cb8":  # the first to take images of the steps of a job with restart markers
+        options += ["--checkpoint", "files", "--restart-marker", "set"]
+        jobs.append(Job(old, top / "markers", 1, ["sh", "-c", f"{ranks}; echo 1 > set; sleep 3"], *options))
     for job in jobs:
         wait_until(lambda job=job: "HOLD" in old("logs", job.id, "--stderr").stdout, 200, "a cut of the waiting step")
     return jobs
@@ -73,7 +76,7 @@ def test_finished_jobs_fetch_whole_waiting_ones_run_and_checkpointed_ones_resume
         old(*up)
         finished, failed = submit_ended_jobs(old, tmp_path)
         running = submit_running_jobs(old, tmp_path, hurry)
-        with_steps = submit_jobs_with_steps(old, tmp_path, hurry)
+        with_steps = submit_jobs_with_steps(commit, old, tmp_path, hurry)
         waiting = Job(old, tmp_path / "waiting", 9, [*build_drift(tmp_path / "waiting", "c"), "100"])
         ended = [(job.status(old), job.result(old, tmp_path / f"old-{job.id}")) for job in (finished, failed)]
         assert waiting.status(old)["incarnations"] == []
@@ -108,9 +111,9 @@ def test_finished_jobs_fetch_whole_waiting_ones_run_and_checkpointed_ones_resume
             assert job.result(new, tmp_path / f"new-{job.id}") == stock_run(job.inputs, job.ranks, job.command)
         for job in with_steps:
             new("wait", job.id, "--timeout", "190s")
-            stdout, _ = job.result(new, tmp_path / f"new-{job.id}")
+            stdout, files = job.result(new, tmp_path / f"new-{job.id}")
             assert stdout.split() == list(STEPS)
-            assert (tmp_path / f"new-{job.id}" / "log").read_text() == "".join(f"{step}\n" * 2 for step in STEPS)
+            assert files["log"].decode() == "".join(f"{step}\n" * 2 for step in STEPS) and set(files) <= {"log", "set"}
             assert job.status(new)["incarnations"][-1]["resumed_from"]
         for job, status in zip(running, before, strict=True):
             resumed = [each["resumed_from"] for each in job.status(new)["incarnations"][len(status["incarnations"]) :]]
