@@ -46,6 +46,8 @@ void die(const char *cause) { longjmp(refused, 1); }
 void note_completion(int crossings) {}
 int shim_hide_fd(int fd) { return fd; }
 void note_routed_bytes(size_t bytes) {}
+int shim_connect(const char *name, int socket_type) { return -1; }
+void shim_close_fd(int fd) {}
 int shim_level(void) { return 1; }
 int shim_rank(void) { return 0; }
 const char *shim_run_dir(void) { return "/run"; }
