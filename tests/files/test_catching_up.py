@@ -17,7 +17,7 @@ class Nodes:
         self.job, self.files_at = job, {}
         deployment = SimpleNamespace(timing=SimpleNamespace(patience_s=patience_s, lease_s=20))
         context = SimpleNamespace(home=SimpleNamespace(deployment=deployment))
-        self.own = SimpleNamespace(context=context, files=job.spaces[0], fabric=None, signals=0, ran_s=0.0)
+        self.own = SimpleNamespace(context=context, files=job.spaces[0], fabric=None, lingered_s=0.0)
         self.launch = job.spaces[0]._context.launch
 
     async def ask_all(self, request, answer=None):

@@ -453,7 +453,7 @@ def file_request():
     loop, part = asyncio.new_event_loop(), _Obliging()
     content = ContentRequests(*[part] * 8)
     content._unwatched = part
-    handlers = {**content.handlers, **TurnRequests(*[part] * 4).handlers, **OutsideRequests(*[part] * 6).handlers}
+    handlers = {**content.handlers, **TurnRequests(*[part] * 4).handlers, **OutsideRequests(*[part] * 4).handlers}
     server = file_requests.Requests(part, part, part, part, handlers, part)
     server._socket.close()
     part.path = lambda _: b"name"

@@ -81,6 +81,10 @@ class Dropped(_Change):
     """No process on the sender has this unlinked file open."""
 
 
+class CountAnew(_Change):
+    """Nothing that has been written so far shows the job's success. `id` is 0."""
+
+
 class ShortOfRoom(_Change):
     """The sender waits until the unlinked files are dropped. `id` is 0."""
 
@@ -130,7 +134,7 @@ NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
 _AboutOutside = ReadOutside | SoughtInMemory | FoundInMemory | Echo | ProgramNews
 _AboutClaims = Claimed | Recalled | Released
-Change = NameChange | ContentChange | _AboutClaims | Dropped | ShortOfRoom | Stuck | _AboutOutside
+Change = NameChange | ContentChange | _AboutClaims | Dropped | CountAnew | ShortOfRoom | Stuck | _AboutOutside
 
 encode_changes = msgspec.msgpack.Encoder().encode
 decode_changes = msgspec.msgpack.Decoder(list[Change]).decode

@@ -96,6 +96,7 @@ class FrozenFiles:
         self._view, self._number = self._replica.model.view(), self._replica.fresh.cuts
         self._cleared, self._unkept = list(self._replica.cleared.paths), set(self._replica.model.unkept)
         self._stand_ins = list(self._replica.model.stand_ins)
+        self._counted = self._replica.model.counted.saved()
         self._frozen_ns = max(time.time_ns(), self._replica.file_table.header.latest_ns)
         self._in_place: dict[int, Spans[None]] = {}  # what is still needed from a file itself
         self._aside: dict[int, Spans[int]] = {}  # what to add to an offset in a file, to get that in the spool
@@ -263,6 +264,7 @@ class FrozenFiles:
         part.outside_ids = self._outside.ids
         part.raw_calls = self._outside.raw_calls
         part.stand_ins = self._stand_ins if self._cuts.leads else []
+        part.counted = self._counted
         part.paths = self._replica.mounts.paths if self._cuts.leads else None
         return part, fresh
 

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 import msgspec
 
 from towline.pilot.files.changes import Created, Linked, NameChange, Removed, Resized, Touched, Wrote
+from towline.pilot.files.counted_writes import CountedWrites
 from towline.pilot.files.spans import END, Spans
 from towline.protocol.base import Digest
 
@@ -126,6 +127,7 @@ class Model:
         self.inodes = {ROOT: Inode(ROOT, stat.S_IFDIR | 0o700, 0, 0, 0, 0)}
         self.restricted: set[int] = set()  # those whose mode keeps their owner from reading, writing or searching
         self.unkept: set[int] = set()  # inputs that the job changed and then removed, and that were too large to keep
+        self.counted = CountedWrites()
         self.stand_ins: set[int] = set()  # copies in the place of hard links to files outside, until they are changed
         self.on_stand_in_changed: Callable[[bytes], None] = lambda path: None
         self.latest_ns = 0  # of all changes
@@ -208,6 +210,7 @@ class Model:
             if change.end > inode.size:
                 inode.size = change.end
             inode.is_rewritten |= not change.appended
+            self.counted.note(change)
         else:
             for start, end in [(change.size, END)] if parts is None else parts:
                 inode.sources.clear(start, end)
@@ -273,6 +276,7 @@ class Model:
         del self.inodes[inode.id]
         self.restricted.discard(inode.id)
         self.stand_ins.discard(inode.id)
+        self.counted.forget(inode.id)
 
 
 def _require(ids_are_distinct: bool) -> None:

@@ -9,6 +9,7 @@ from typing import Annotated
 import msgspec
 
 from towline.pilot.files.cleared import covered_by
+from towline.pilot.files.counted_writes import Ranges
 from towline.pilot.files.last_set import Earlier, copies_of
 from towline.pilot.files.model import OUTPUT_TOPS, SCRATCH, SUBMITTER, TOPS, UNLINKED_TOP, WORK, Inode
 from towline.pilot.files.mounts import SHOWN_ROOT
@@ -74,6 +75,7 @@ class Part(Versioned):
     reserved: list[int] = []  # ids, as in `Inode.is_reserved`
     raw_calls: list[tuple[int, int, bytes]] = []  # see `RawCalls.admitted`
     stand_ins: list[int] = []  # as in `Model`
+    counted: Ranges | None = None  # see `counted_writes.py`
 
 
 Listing = list[tuple[int, Entry, History]]
@@ -102,6 +104,7 @@ class SavedFiles:
     sought: dict[bytes, int] = field(default_factory=dict)
     unkept: Sequence[int] = ()
     stand_ins: Sequence[int] = ()
+    counted: Ranges | None = None
 
 
 def is_input(file_id: int) -> bool:
@@ -156,7 +159,7 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     saved = SavedFiles(
         listing, lead.paths, lead.rewritten, outside, lead.earlier, chunk_bytes, cleared, lead.emptied, lead.reserved
     )
-    saved.stand_ins = lead.stand_ins
+    saved.stand_ins, saved.counted = lead.stand_ins, lead.counted
     saved.unkept = lead.unkept
     saved.sought = newest_looks(part.sought for part in parts)
     return saved

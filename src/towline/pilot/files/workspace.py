@@ -16,6 +16,7 @@ from towline.pilot.directories import remove_tree
 from towline.pilot.files.changes import (
     Change,
     Claimed,
+    CountAnew,
     Dropped,
     FoundInMemory,
     ProgramNews,
@@ -29,6 +30,7 @@ from towline.pilot.files.changes import (
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
 from towline.pilot.files.content_requests import ContentRequests
+from towline.pilot.files.counted_writes import CountedWrites
 from towline.pilot.files.cut import Cuts
 from towline.pilot.files.deadlocks import Deadlocks
 from towline.pilot.files.errors import CannotFollow, Unseen, disk_is_full
@@ -148,6 +150,7 @@ class Workspace:
             self._context.fail(str(error))
             raise
         if saved and context.node == 0:
+            replica.model.counted = CountedWrites(files.counted)
             self._cuts.repacking.inherit(files)
             replica.cleared.paths |= files.cleared
             self._cuts.sought.earlier |= files.sought
@@ -269,6 +272,17 @@ class Workspace:
         """The paths of the site's data that any node has read."""
         return list(self._inputs.fingerprints)
 
+    async def count_anew(self) -> None:
+        """Returns once nothing that was written on this node so far can show the job's success."""
+        self._exchange.flush(CountAnew(0))
+        if self._context.node == 0:
+            self._replica.model.counted.begin_anew()
+        await self._exchange.settle()
+
+    def too_early(self, inode: Inode) -> list[tuple[int, int]]:
+        """On the first node: the ranges of a file that were written before the last `count_anew` of any node."""
+        return self._replica.model.counted.too_early(inode.id, inode.size)
+
     async def flush(self) -> None:
         """Returns once every node sees all that was done on this one."""
         await self._exchange.settle()
@@ -335,6 +349,8 @@ class Workspace:
     async def _on_change(self, change: Change, origin: int) -> None:
         if isinstance(change, Dropped):
             self._unlinked.on_dropped(change.id)
+        elif isinstance(change, CountAnew) and self._context.node == 0:
+            self._replica.model.counted.begin_anew()
         elif isinstance(change, ShortOfRoom):
             self._unlinked.hurry()
         elif isinstance(change, ProgramNews):
