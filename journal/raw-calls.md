@@ -24,7 +24,7 @@ Any 15 bytes in a row hold the start of an instruction. So if no decoding from 1
 in about 35 instructions. LLVM was slow because it is linked with its constants in the segment of code. With no unknown number left among ordinary files, an unknown number can be refused, and no
 library needs to be exempt by name, apart from glibc.
 
-Two of the 3,380 are refused: valgrind's launcher and gprofng's collector. So is none of 105 more from Intel's Fortran and OpenMP runtimes, TBB, pandas, PyArrow, Numba and Polars.
+Two of the 3,380 are refused: valgrind's launcher and gprofng's collector. None is among 105 more, from Intel's Fortran and OpenMP runtimes, TBB, pandas, PyArrow, Numba and Polars.
 
 **A wrong guess.** `uname` was at first among the refused calls, since a rank's host name is Towline's too. That turned Polars away, whose Rust code has it inline. Under `mpiexec` a
 host name also depends on placement, so it was taken out. Inline clocks are left alone for the same reason.
