@@ -50,8 +50,6 @@ unsigned shim_other_group(unsigned id);
 long shim_execute(const char *path, const char *given, char *const *argv, char *const *env);
 /* The submitter's path of this process's program if that is one of the job's own, or else an empty one. */
 const char *shim_program(void);
-/* Whether that path no longer leads to the program that is running. */
-int shim_program_is_replaced(void);
 /* What /proc/self/exe is to show, for a site's program too. */
 const char *shim_executable(void);
 

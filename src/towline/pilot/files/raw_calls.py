@@ -52,9 +52,9 @@ class RawCalls:
         if is_traced and not await asyncio.to_thread(_can_trace):
             self._leave_site(f"{shown} is a static or Go program, which needs ptrace, and the node forbids that")
         on_files = ((call.number, call.page_offset) for call in raw_calls(real) if call.number in _USE_FILES)
-        await self.readmit((number or 0, offset, os.fsencode(shown)) for number, offset in on_files)
+        self.readmit((number or 0, offset, os.fsencode(shown)) for number, offset in on_files)
 
-    async def readmit(self, calls: Iterable[tuple[int, int, bytes]]) -> None:
+    def readmit(self, calls: Iterable[tuple[int, int, bytes]]) -> None:
         """Takes what `admitted` gave, at a checkpoint that is about to be restored."""
         for number, offset, shown in calls:
             what = f"{readable(shown)} uses a file by a system call of its own, which cannot be followed"

@@ -141,7 +141,7 @@ class Workspace:
         files = await (get_saved(saved, context.reader) if saved else get_inputs(context.launch, context.reader))
         self._inputs.fingerprints |= files.outside.fingerprints
         self._identities.inherit(files.outside.ids)
-        await self._raw_calls.readmit(files.outside.raw_calls)
+        self._raw_calls.readmit(files.outside.raw_calls)
         own = (context.run_dir, context.data_dir, context.cache_dir, NATIVE_DIR)
         self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, files, own)
         try:
