@@ -25,12 +25,14 @@ _Static_assert(offsetof(struct node_page, level) == 8, "pilot/page.py has the sa
 
 /* False in a process that was not started by a proxy: the libraries then only pass calls through. */
 int shim_active(void);
-int shim_rank(void);
+int shim_rank(void); /* the process's id in the job: see protocol/steps.py */
+int shim_world(void); /* the id of rank 0 of its step's MPI world */
 /* The job's protocol level (protocol/levels.py). The job's other processes may run the C of that release, so test
  * it against a SINCE_ name before using anything newer. It is 0 where the shim is not active. */
 int shim_level(void);
 /* A path to this incarnation's sockets and shared pages. After a restore it leads to the new incarnation's. */
 const char *shim_run_dir(void);
+const char *shim_world_dir(void); /* the same for the files and sockets of its MPI world */
 /* While this is on, the thread's CLOCK_REALTIME reads as CLOCK_MONOTONIC, which leaves out the time of a move. */
 void shim_steady_wall_clock(int is_steady);
 /* Returns once the lease is good. Call it before delivering a message or changing a file. */

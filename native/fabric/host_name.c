@@ -84,7 +84,7 @@ static const char *where_is(const char *name, char address[ADDRESS_BYTES]) {
     int end = 0;
     if (!name || shim_level() < SINCE_HOST_NAMES) return name;
     if (sscanf(name, "rank-%9u%n-%9u%n", &rank, &end, &spawned, &end) < 1 || name[end]) return name;
-    snprintf(path, sizeof path, "%s/addresses", shim_run_dir());
+    snprintf(path, sizeof path, "%s/addresses", shim_world_dir());
     shim_enter();
     long fd = SYS(open, path, O_RDONLY | O_CLOEXEC);
     long length = SYS(pread64, fd, address, ADDRESS_BYTES, (long)rank * ADDRESS_BYTES);
@@ -141,7 +141,7 @@ EXPORT int gethostbyname_r(const char *name, struct hostent *entry, char *buffer
 static bool is_at_other_site(const struct sockaddr *to, socklen_t bytes) {
     char path[128], wanted[ADDRESS_BYTES], address[ADDRESS_BYTES] = "";
     if (getnameinfo(to, bytes, wanted, sizeof wanted, NULL, 0, NI_NUMERICHOST)) return false;
-    snprintf(path, sizeof path, "%s/far-addresses", shim_run_dir());
+    snprintf(path, sizeof path, "%s/far-addresses", shim_world_dir());
     shim_enter();
     long fd = SYS(open, path, O_RDONLY | O_CLOEXEC);
     while (strcmp(address, wanted) && SYS(read, fd, address, ADDRESS_BYTES) == ADDRESS_BYTES) continue;

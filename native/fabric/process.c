@@ -10,11 +10,13 @@ static _Atomic unsigned next_turn, current_turn;
 
 bool is_alone(void) { return atoi(getenv("TOWLINE_ALONE") ?: "0"); }
 
-int own_id(void) { return is_alone() ? 0 : shim_rank(); }
+int own_id(void) {
+    return is_alone() ? 0 : shim_rank() - shim_world() * (shim_rank() < FIRST_SPAWNED_ID ? 1 : SPAWNED_PER_RANK);
+}
 
 void complain(const char *cause) {
     char line[512];
-    SYS(write, 2, line, snprintf(line, sizeof line, "towline: rank %d: %.400s\n", rank_of(shim_rank()), cause));
+    SYS(write, 2, line, snprintf(line, sizeof line, "towline: rank %d: %.400s\n", rank_of(own_id()), cause));
 }
 
 void die(const char *cause) {

@@ -13,11 +13,15 @@ volatile int restores;
 static struct node_page *page;
 static void (*hooks[MAX_HOOKS])(void);
 static _Atomic int hook_count;
+static int world;
+static char world_dir[48] = RUN_DIR;
 
 int shim_active(void) { return page != 0; }
 int shim_rank(void) { return report.rank; }
 int shim_level(void) { return page ? (int)page->level : 0; }
 const char *shim_run_dir(void) { return RUN_DIR; }
+int shim_world(void) { return world; }
+const char *shim_world_dir(void) { return world_dir; }
 
 /* The naps grow, since hundreds of waiting processes could otherwise take the core from the proxy that they wait
  * for. */
@@ -153,6 +157,8 @@ __attribute__((constructor)) static void set_up(int argc, char **argv, char **en
     if (fd < 0) return;
     if (fd != RUN_DIR_FD) SYS(dup2, fd, RUN_DIR_FD), (void)SYS(close, fd);
     report.rank = number ? atoi(number) : -1;
+    world = atoi(variable(env, "TOWLINE_WORLD=") ?: "0");
+    if (world) put_decimal(stpcpy(world_dir, RUN_DIR "/world-"), world);
     map_page();
     if (!page) return;
     set_up_stacks();

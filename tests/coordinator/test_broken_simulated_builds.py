@@ -311,7 +311,7 @@ BROKEN_BUILDS = {
         "had a lease",
     ),
     "starts ranks before all nodes are ready": (
-        edited(Lead, "_run_phases", "(await self._gang.ask_all(gang.Prepare(), Phase))[0]", "'ranks'"),
+        edited(Lead, "_run_steps", "ask_all(gang.Prepare())", "ask(0, gang.Prepare())"),
         a_wide_job_restarts,
         "nodes ready",
     ),
@@ -352,7 +352,7 @@ BROKEN_BUILDS = {
         "collected|from other sites|destroyed|long after",
     ),
     "restores no messages": (
-        edited(NodeIncarnation, "_start_parts", "saved.get(FABRIC)", "None"),
+        edited(NodeIncarnation, "_start_steps", "launched.running, saved)", "launched.running, {})"),
         a_wide_job_restarts,
         "messages that were in flight",
     ),

@@ -4,17 +4,18 @@ import pytest
 
 from tests.support.scene import Scene
 from towline.protocol import api
+from towline.protocol.steps import BEFORE, MAIN
 
 
-def saved_phases(scene, job):
-    return [scene.stores.contents[each.root].phase for each in scene.record(job).kept]
+def saved_steps(scene, job):
+    return [scene.stores.contents[each.root].step for each in scene.record(job).kept]
 
 
 def test_each_finished_step_becomes_a_checkpoint_and_a_lost_one_runs_again():
     scene = Scene()
     job = scene.submit(steps=30, before=True, after=True, own_restarts=True)
     scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 20)
-    assert saved_phases(scene, job) == ["before"]
+    assert saved_steps(scene, job) == [BEFORE]
     scene.kill_pilots()
     scene.settle()
     status = scene.status(job)
@@ -28,7 +29,7 @@ def test_a_hold_lets_the_running_step_finish():
     scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 10)
     scene.ask(api.Steer(action="hold", ids=[job]))
     scene.until(lambda: (status := scene.status(job)).state == "queued" and not status.saving)
-    assert saved_phases(scene, job) == ["ranks"] and not scene.status(job).failed_saves
+    assert saved_steps(scene, job) == [MAIN] and not scene.status(job).failed_saves
     scene.ask(api.Steer(action="release", ids=[job]))
     scene.settle()
     assert scene.status(job).state == "completed"

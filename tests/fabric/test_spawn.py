@@ -19,6 +19,7 @@ from towline.pilot.fabric import Fabric
 from towline.pilot.fabric.spawn_request import MAX_REQUEST_BYTES, CannotSpawn, Command, parse
 from towline.protocol.orders import Exited, Started
 from towline.protocol.spawned import SPAWNS_PER_RANK
+from towline.protocol.steps import planned_steps
 
 PRELUDE = """
 import os, sys
@@ -172,7 +173,9 @@ async def test_mailboxes_never_outgrow_a_small_dev_shm(tmp_path, monkeypatch):
         leave(free_bytes)
         (run_dir := tmp_path / str(free_bytes)).mkdir()
         async with contextlib.AsyncExitStack() as stack:
-            stack.push_async_callback((other := Fabric(replace(mesh.contexts[0], run_dir=run_dir))).close)
+            stack.push_async_callback(
+                (other := Fabric(replace(mesh.contexts[0], run_dir=run_dir), *planned_steps(mesh.spec))).close
+            )
             await other.start([saved])
             return other.spawned(), sum(file.stat().st_size for file in run_dir.glob("mailbox.*"))
 

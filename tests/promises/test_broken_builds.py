@@ -70,8 +70,8 @@ BROKEN = {
     ),
     "part of a gang starts": (
         *(2, "started in a gang of only", WIDE, leave_alone),
-        *("src/towline/pilot/node/rank_processes.py", "await together(map(self._spawn, ranks))"),
-        "await asyncio.sleep(3600 * self._context.node); await together(map(self._spawn, ranks))",
+        *("src/towline/pilot/node/rank_processes.py", "step = each.step\n        programs ="),
+        "await asyncio.sleep(3600 * self._context.node); step = each.step\n        programs =",
     ),
     "a receive takes the newest message that fits": (
         *(3, "out of order", WIDE, leave_alone),

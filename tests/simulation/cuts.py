@@ -9,7 +9,8 @@ from tests.simulation.breach import require
 from tests.simulation.program import EMPTY_LOG, Piece, decode_piece, joined, pages_of
 from towline.protocol.base import Digest
 from towline.protocol.jobs import JobSpec
-from towline.protocol.snapshot import Phase, Snapshot
+from towline.protocol.snapshot import Snapshot
+from towline.protocol.steps import AFTER, BEFORE, MAIN
 from towline.store.api import digest_of
 from towline.store.manifest import Manifest, load_manifest
 
@@ -19,7 +20,7 @@ class Content:
     chunks: tuple[Digest, ...]  # with the manifests
     manifests: tuple[Digest, ...]
     state: Piece  # empty for inputs
-    phase: Phase
+    step: int
 
     @property
     def epoch(self) -> int:
@@ -37,9 +38,9 @@ class Contents(dict[Digest, Content]):
             manifest = self._manifest(digest)
             chunks += [digest, *manifest.chunks]
             pieces.append(decode_piece(manifest.payload))
-        phase = msgspec.msgpack.decode(top.payload, type=Snapshot).phase if pieces else "before"
+        step = msgspec.msgpack.decode(top.payload, type=Snapshot).step if pieces else BEFORE
         content = self[root] = Content(
-            tuple(dict.fromkeys(chunks)), (root, *top.manifests), joined(pieces or [Piece("", [])]), phase
+            tuple(dict.fromkeys(chunks)), (root, *top.manifests), joined(pieces or [Piece("", [])]), step
         )
         return content
 
@@ -59,7 +60,7 @@ class Contents(dict[Digest, Content]):
 def judge_cut(content: Content, spec: JobSpec, what: str) -> None:
     """Judges by the state alone first, and then by what only the simulation can know."""
     state, ranks = content.state, range(spec.ranks)
-    running = {"before": [-1], "ranks": list(ranks), "after": [spec.ranks]}[content.phase]
+    running = {BEFORE: [-1], MAIN: list(ranks), AFTER: [spec.ranks]}[content.step]
     require(sorted(state.images) == running, f"{what} is not consistent: it has images of {sorted(state.images)}")
     for rank, image in state.images.items():
         require(not image.status, f"{what} holds a rank that has failed")
@@ -69,7 +70,7 @@ def judge_cut(content: Content, spec: JobSpec, what: str) -> None:
         require(
             lines == (image.steps,) * 2, f"{what} is not consistent: rank {rank} wrote {lines} in {image.steps} steps"
         )
-    for rank in ranks if content.phase == "ranks" else ():
+    for rank in ranks if content.step == MAIN else ():
         sender, got = state.images[ranks[rank - 1]], state.images[rank].steps + len(state.inboxes[rank])
         sent = sender.steps + sender.sent
         require(sent == got, f"{what} is not consistent: rank {rank} has {got} of the {sent} messages sent to it")

@@ -20,6 +20,7 @@ from towline.host.tasks import together
 from towline.pilot.contracts import NodeContext
 from towline.pilot.fabric.part import Traffic
 from towline.protocol.base import Digest
+from towline.protocol.steps import Step
 from towline.store.api import Reader, Writer
 
 STEPS_PER_BLOCK = 10
@@ -87,7 +88,7 @@ class _Part:
 
 
 class Fabric(_Part):
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, step: Step) -> None:
         super().__init__(context)
         self.aborted = asyncio.get_running_loop().create_future()
 

@@ -11,7 +11,6 @@ from tests.simulation import events
 from tests.simulation.links import Place
 from tests.simulation.parts import (
     POLL_S,
-    Fabric,
     Frozen,
     Output,
     Workspace,
@@ -23,9 +22,9 @@ from tests.simulation.parts import (
 from tests.simulation.program import Piece, Rank, pages_of
 from towline.host.tasks import together
 from towline.pilot.contracts import CannotCut, NodeContext
+from towline.pilot.node.step_table import NodeStep, StepTable
 from towline.pilot.node.verdict import Ending
 from towline.protocol.base import Digest
-from towline.protocol.snapshot import Phase
 from towline.store.api import Writer
 
 
@@ -55,7 +54,7 @@ class RankProcesses:
     left_behind: list[str] = []
     in_use: set[bytes] = set()
 
-    def __init__(self, context: NodeContext, files: Workspace, fabric: Fabric, output: Output, *_: object) -> None:
+    def __init__(self, context: NodeContext, files: Workspace, steps: StepTable, output: Output, *_: object) -> None:
         self._context, self._spec, self._world = context, context.launch.spec, cast(Place, context.home).world
         self._hosted = output.hosted = hosted = tenant_of(context)
         self.processes = self
@@ -64,24 +63,19 @@ class RankProcesses:
         self._page_table: dict[bytes, Digest] = {}
         hosted.on_exit = lambda rank, status: hosted.node.host.after(0.001, self._statuses[rank].set_result, status)
 
-    def ranks_of(self, phase: Phase) -> Sequence[int]:
-        if phase == "ranks":
-            return self._hosted.own_ranks
-        command, rank = (self._spec.before, -1) if phase == "before" else (self._spec.after, self._spec.ranks)
-        return [rank] if command and self._context.node == 0 else []
-
-    async def spawn(self, phase: Phase) -> None:
+    async def spawn(self, step: NodeStep) -> None:
         self._world.kernel.watch(self._world.checker.started, self._hosted)
         await a_while(self._hosted, 0.5)
-        self._adopt({rank: Rank(value=rank) for rank in self.ranks_of(phase)})
+        self._adopt({rank: Rank(value=rank) for rank in step.processes})
         self._hosted.wake()
 
-    async def load(self, phase: Phase, saved: Sequence[Digest]) -> None:
+    async def load(self, running: Sequence[NodeStep], saved: Sequence[Digest]) -> None:
+        ranks = [rank for step in running for rank in step.processes]
         whole = await load_pieces(self._context.reader, saved)
-        await together(self._context.reader.get(page) for rank in self.ranks_of(phase) for page in whole.pages[rank])
+        await together(self._context.reader.get(page) for rank in ranks for page in whole.pages[rank])
         await a_while(self._hosted, 0.5)
         self._hosted.parked = self._unreleased = True
-        self._adopt({rank: whole.images[rank] for rank in self.ranks_of(phase)})
+        self._adopt({rank: whole.images[rank] for rank in ranks})
 
     def _adopt(self, ranks: dict[int, Rank]) -> None:
         self._hosted.ranks = ranks
@@ -98,11 +92,14 @@ class RankProcesses:
             raise CannotCut("a rank has a socket open")
         self._hosted.parked = True
 
-    async def watch_background(self, phase: Phase, tell: Callable[[list[str]], None]) -> None:
+    async def watch_background(self, ranks: Sequence[int], tell: Callable[[list[str]], None]) -> None:
         """No simulated step leaves a process behind."""
 
-    async def let_catch_up(self) -> None:
+    async def let_catch_up(self, step: NodeStep | None = None) -> None:
         pass
+
+    def stderr_tail(self, rank: int) -> str:
+        return ""
 
     def leftover_names(self) -> list[str]:
         return []

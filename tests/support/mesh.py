@@ -25,6 +25,7 @@ from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.levels import LEVEL
 from towline.protocol.orders import Assignment, Launch
+from towline.protocol.steps import planned_steps
 
 PATIENCE_S = 60
 _HOME = SimpleNamespace(
@@ -163,7 +164,7 @@ class Mesh:
                 break_off=self.troubles.append,
             )
             self.contexts.append(context)
-            self.fabrics.append(Fabric(context))
+            self.fabrics.append(Fabric(context, *planned_steps(self.spec)))
             self.rank_processes.append(Processes(context, {"job": work}))
             await self.fabrics[-1].start(self.saved and self.saved[0])
         for node, fabric, rank_processes in zip(nodes, self.fabrics, self.rank_processes, strict=True):

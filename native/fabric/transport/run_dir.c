@@ -1,4 +1,4 @@
-/* Files and sockets in the incarnation's run directory. Restore hooks come here, so nothing may use printf. */
+/* Files and sockets in the directory of the process's MPI world. Restore hooks come here, so nothing may use printf. */
 #include "carriers.h"
 #include <errno.h>
 #include <fcntl.h>
@@ -20,7 +20,7 @@ static char *append_number(char *end, long number) {
 
 struct sockaddr_un run_path(const char *name, int first, int second) {
     struct sockaddr_un address = {AF_UNIX};
-    char *end = stpcpy(stpcpy(stpcpy(address.sun_path, shim_run_dir()), "/"), name);
+    char *end = stpcpy(stpcpy(stpcpy(address.sun_path, shim_world_dir()), "/"), name);
     if (first >= 0) end = append_number(end, first);
     if (second >= 0) append_number(stpcpy(end, "."), second);
     return address;

@@ -18,6 +18,9 @@ F = TypeVar("F", bound=Callable[..., Any])
 
 _OPTIONS = [
     click.option("-n", "-np", "ranks", type=click.IntRange(1), metavar="N", help="Ranks."),
+    click.option(
+        "--batch", is_flag=True, default=None, help="Run it once, on N slots. Its srun and mpiexec start steps there."
+    ),
     click.option("--input", metavar="DIR", help="Copied in as the working directory. Default: the current one."),
     click.option(
         "--array", metavar="1-300", help="One job per member. {member} stands for its number. 1-300%20: 20 at a time."

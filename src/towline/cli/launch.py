@@ -166,6 +166,7 @@ def _show_plan(specs: Sequence[JobSpec], as_json: bool) -> None:
     for spec in specs:
         env = "".join(f"{name}={shlex.quote(value)} " for name, value in spec.env.items())
         commands = " : ".join(f"-n {program.ranks} {shlex.join(program.argv)}" for program in spec.programs)
+        commands = "--batch " * spec.batch + commands
         member = "" if spec.member is None else f"member {spec.member}: "
         click.echo(harmless(f"{member}in {spec.input_path}: {env}{commands}"))
     if secrets := sorted(Shell().secrets.difference(specs[0].env)):

@@ -16,8 +16,7 @@ from towline.host.tasks import for_each
 from towline.protocol.api import Pin
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import ENDED, JobStatus
-from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
-from towline.protocol.versions import decode_versioned
+from towline.protocol.snapshot import Snapshot, decode_snapshot
 from towline.store.api import Reader, StoreError
 from towline.store.tree import Progress, Tree, read_tree
 from towline.store.tree_patterns import Patterns
@@ -45,7 +44,7 @@ async def open_snapshot(session: Session, job: JobStatus) -> AsyncIterator[tuple
     try:
         reader = session.store.reader(job.snapshot.sites)
         payload = await reader.get_manifest(job.snapshot.root)
-        yield reader, decode_versioned(f"the stored data of job {job.id}", payload, Snapshot, SNAPSHOT_VERSION)
+        yield reader, decode_snapshot(f"the stored data of job {job.id}", payload)
     finally:
         pinning.cancel()
 

@@ -169,6 +169,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     command: list[str] | str | None = None
     ranks: int | None = None
     programs: list[Command] = []
+    batch: bool = False
     name: str = ""
     input: str = "."
     array: str | None = None
@@ -221,6 +222,8 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             raise ValueError("`programs` takes the place of `command` and `ranks`: give one or the other")
         if not self.commands:
             raise ValueError("a job needs both `command` and `ranks`")
+        if self.batch and len(self.commands) > 1:
+            raise ValueError("`batch` takes one script, which launches the programs")
         _check_values(self)
         if sum(each.ranks for each in self.commands).bit_length() > 63:
             raise ValueError("`ranks` is far too large")

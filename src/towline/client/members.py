@@ -151,7 +151,7 @@ def _member(
     bundle = Bundle(scope, machine.installations, directory, env)
     for path in job.bring:
         bundle.add_asked_for(Path(os.path.abspath(fill(path, values))))
-    resolver = Resolver(directory, env, machine, bundle)
+    resolver = Resolver(directory, env, machine, bundle, is_batch=job.batch)
     programs = [resolver.resolve(each.ranks, fill_command(each.argv, values)) for each in job.commands]
     for program, command in zip(programs, job.commands, strict=True):
         program.cores_per_rank = command.cores_per_rank
@@ -184,6 +184,7 @@ def _member(
     success = optional(job.success_text)
     spec = JobSpec(
         programs=programs,
+        batch=job.batch,
         inputs=_NOT_STORED,
         bundle=_NOT_STORED,
         mpi=mpi,

@@ -47,6 +47,8 @@ class Peers(Protocol):
     def listen(self, purpose: str, accept: Callable[[int, Link], Awaitable[None]]) -> None:
         """`accept` gets the dialling node and the link. Dials that came early have been kept waiting."""
 
+    def stop_listening(self, purpose: str) -> None: ...
+
 
 @dataclass(frozen=True)
 class NodeContext:
@@ -66,6 +68,7 @@ class NodeContext:
     break_off: Callable[[str], None]  # this incarnation cannot go on, through no fault of the program
     software_reader: Reader | None = None  # unlike `reader`, it never waits for a checkpoint's copy to bring a chunk
     fence: NoFence = field(default_factory=NoFence)  # whatever a path of the job's leads to is reached through it
+    avoid_site: Callable[[str], None] | None = None  # this site cannot run the job, so it goes on at another
 
 
 @dataclass
@@ -152,8 +155,19 @@ class Ranks(Protocol):
     def pids(self) -> Mapping[int, int]:
         """Of the live ranks."""
 
-    def leftovers(self) -> list[int]:
-        """The processes whose parents have ended, and their offspring."""
+    def leftovers(self, ranks: Collection[int] | None = None) -> list[int]:
+        """The processes whose parents have ended, and their offspring. Without `ranks`, those of all."""
+
+    async def kill(self, ranks: Collection[int]) -> list[str]:
+        """Returns once all their processes are dead, with the names of those that were in the background."""
+
+    def drop(self, ranks: Collection[int]) -> None:
+        """Leaves ranks that have no process any more out of later images, and frees their ids."""
+
+    def known_pid(self, rank: int, host_pid: int) -> int:
+        """The id by which the job knows one of the rank's processes, on every node."""
+
+    def is_running(self, rank: int, known_pid: int) -> bool: ...
 
     def families(self) -> Mapping[int, Sequence[int]]:
         """All of each rank's processes, parents first."""

@@ -8,6 +8,7 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from towline.host.elf import Loaded, is_elf
+from towline.programs.batch_script import command_of
 from towline.programs.bundle import Bundle
 from towline.programs.commands import Commands, words_in
 from towline.programs.elf import Binary, follow_needs, is_static, linkage
@@ -37,7 +38,10 @@ _LAUNCH_LINE = re.compile(rf"^[ \t]*(?:exec +|time +)?(?:[^\s#=]*/)?({_LAUNCHERS
 class Resolver:
     """Resolves the commands of one job, and adds what they need to `bundle`."""
 
-    def __init__(self, directory: Path, env: Mapping[str, str], machine: Machine, bundle: Bundle) -> None:
+    def __init__(
+        self, directory: Path, env: Mapping[str, str], machine: Machine, bundle: Bundle, *, is_batch: bool = False
+    ) -> None:
+        self._is_batch = is_batch
         self._directory, self._env, self._machine, self._bundle = machine.real_path(directory), env, machine, bundle
         self._real = machine.real_path
         self._commands = Commands(self._directory, env, machine, bundle)
@@ -56,6 +60,7 @@ class Resolver:
             self.add_command_line(argv[1:], is_python=sites.name.startswith("python"))
             return Program(ranks=ranks, argv=list(argv), executable=str(sites), source="site")
         try:
+            argv = command_of(argv, self._directory) if self._is_batch else argv
             path, inside = self._find(argv[0])
             self._started.add(path)
             is_brought = SITES_COMMAND.fullmatch(path.name) and self._bundle.is_asked_for(path)
@@ -242,11 +247,11 @@ class Resolver:
         if not (is_run or text.startswith("#!") or path.suffix in (".sh", ".py")):
             return False
         self.code.add(self._real(path))
-        if path.suffix != ".py" and (launch := _LAUNCH_LINE.search(text)):
+        if path.suffix != ".py" and not self._is_batch and (launch := _LAUNCH_LINE.search(text)):
             line = text.count("\n", 0, launch.start()) + 1
             raise Refusal(
                 f"{path}, line {line}, calls {launch[1]}, but every rank runs this script. Either call the program "
-                f"directly there, or run the script yourself with `towline run` in the place of {launch[1]}"
+                "directly there, or submit the script with --batch, so that it runs once"
             )
         if path.suffix != ".py" and not _OTHER_LANGUAGE.match(text):
             self._refuse_modules(text, str(path))

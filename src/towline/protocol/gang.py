@@ -8,7 +8,8 @@ older one, and a step of an attempt that has ended is refused.
 from msgspec import field
 
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, Record
-from towline.protocol.snapshot import Follow, Phase
+from towline.protocol.snapshot import Follow
+from towline.protocol.steps import Step
 from towline.protocol.transfers import Urgency
 
 PASSING = "passing"  # the codes with which a node refuses a step of a cut
@@ -29,13 +30,68 @@ class Greeting(Record):
 
 
 class Prepare(Message):
-    """-> Phase: the one to begin with, once the node has its lease, its files and any restored processes."""
+    """-> None, once the node has its lease, its files and any restored processes."""
+
+
+class Resume(Message):
+    """-> None. The restored processes, if there are any, go on."""
 
 
 class Begin(Message):
-    """-> None, once the node's processes of this phase run."""
+    """-> None, once the node's processes of this step run. A launched step goes only to the nodes that it is on."""
 
-    phase: Phase
+    step: Step
+    read_to: dict[int, int] = {}  # by process, for those that get a launcher's stdin: how much of it each has had
+
+
+Piece = tuple[int, int, bytes]  # of output: the process, its descriptor, and what it wrote
+
+
+class Collect(Message):
+    """-> Collected, as soon as the launched step has output from piece number `since` on, or after `wait_s`."""
+
+    step: int
+    since: int
+    wait_s: float
+    drains: bool  # all that is in the pipes is wanted at once, since the ranks are parked or dead
+
+
+class Collected(Record):
+    first: int  # the number of the first piece
+    pieces: list[Piece]
+    has_more: bool
+    read_to: dict[int, int]  # as in `Begin`, for those of the node's processes that have not ended
+
+
+class Feed(Message):
+    """-> `read_to`, once none is left at the offset `since`, or after `wait_s`. It gives a launched step input."""
+
+    step: int
+    offset: int
+    data: bytes
+    is_last: bool
+    since: int
+    wait_s: float = 0.0
+
+
+class SignalStep(Message):
+    """-> None. `index` counts the signals that the step's launcher has passed on."""
+
+    step: int
+    index: int
+    number: int
+
+
+class Kill(Message):
+    """-> list[str], once all of the launched step's processes are dead: the names of those in the background."""
+
+    step: int
+
+
+class Forget(Message):
+    """-> None. It follows the Kill of all nodes."""
+
+    step: int
 
 
 class Watch(Message):
@@ -52,11 +108,25 @@ class Failure(Record):
     is_final: bool = False  # a retry would end in the same way
 
 
+def is_worse(failure: Failure, other: Failure) -> bool:
+    """The text breaks a tie, so that the answer does not depend on which came first."""
+    return (failure.exit_status, other.text) > (other.exit_status, failure.text)
+
+
+class StepState(Record):
+    has_finished: bool = False  # its processes here have ended, and the other nodes see their files
+    awaited: list[str] = []  # names of background processes, while only they keep it from finishing
+    # The rest is for a launched step. A planned step's failure is the job's.
+    failure: Failure | None = None
+    is_fatal: bool = False  # its other ranks are to be killed
+    failed_before_mpi: bool = False  # a rank has failed without having called MPI_Init
+    uses_mpi: bool = False  # a rank has called it
+
+
 class NodeState(Record):
     version: int = 0
-    finished: Phase | None = None  # its processes have all succeeded, and the other nodes see their files
+    steps: dict[int, StepState] = {}  # by number
     failure: Failure | None = None
-    awaited: list[str] = []  # names of background processes, while only they keep it from finishing
     leased: bool = True
     unreachable: list[int] = []
     killed: list[str] = []  # names of what was still running in the background at the job's end
@@ -192,4 +262,5 @@ class EndCut(Message):
 EventRequest = SignalRanks | PlaceFiles | CheckHandlers
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
 _AboutEnding = StopWaiting | Search | ListReads
-Request = Prepare | Begin | Watch | Measure | _AboutEnding | EventRequest | CatchUp | Follow | CutStep
+AboutStep = Begin | Collect | Feed | SignalStep | Kill | Forget
+Request = Prepare | Resume | AboutStep | Watch | Measure | _AboutEnding | EventRequest | CatchUp | Follow | CutStep

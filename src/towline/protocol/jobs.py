@@ -64,6 +64,7 @@ class InputFrom(Record):
 class JobSpec(Record):
     programs: list[Program]
     inputs: Digest  # a tree: the working directory at the start
+    batch: bool = False  # its one program runs once and launches steps. That program's `ranks` are the job's slots
     bundle: Digest | None = None  # a tree: the programs and libraries that travel with the job (software.py)
     software_id: str = ""  # a hash of the bundle that stays the same when a submission is repeated
     mpi: Mpi = "mpich"

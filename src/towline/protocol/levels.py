@@ -65,3 +65,4 @@ class Since:
     OWNED_SHM_NAMES = 5  # any use of a name in /dev/shm by another rank than its maker fails the job, on any node
     NO_DROPPED_WRITES = 5  # a write to a hard link's copy, or below a cache that is not known, fails the job
     RECORDED_LOOKS = 5  # a job with a user's key records what it sees outside its directory
+    LAUNCHED_STEPS = 5  # Towline stands in for srun and mpiexec, and fails a job that runs a queue's command

@@ -12,6 +12,7 @@ from towline.protocol.base import Digest, Endpoint, Incarnation, Message, PilotI
 from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.snapshot import Phase
+from towline.protocol.steps import MAIN
 from towline.protocol.transfers import Urgency
 from towline.protocol.user_events import UserEvent
 
@@ -74,6 +75,7 @@ class TakeCut(Message):
     next_nodes: list[Endpoint] = field(default=[], name="heirs")
     urgency: Urgency = Urgency.PERIODIC
     head_start_s: float = 0.0  # for a move: the ranks first run on for so long, while their present state is copied
+    boundary_within_s: float = 0.0  # it waits so long for a boundary between steps, and then holds the next one's start
     events: list[UserEvent] = []  # as in `Unpark`, since it too ends a cut that has left the ranks parked
 
 
@@ -149,9 +151,11 @@ class Profile(Message):
 
 
 class BetweenSteps(Message):
-    """From the lead of a job with `--checkpoint files`: a step has ended, and the next waits briefly for a TakeCut."""
+    """From the lead: a step is about to start while no slot is in use, so a cut would be small."""
 
     incarnation: Incarnation
+    waits_for_cut: bool = True  # with `--checkpoint files`: the step waits briefly for a TakeCut
+    memory_bytes: int = 0  # of the script and its helpers. Besides that, a cut would write only the changed files
 
 
 class CutStored(Message):
@@ -205,13 +209,18 @@ class Halted(Message):
 
 
 class EventsTaken(Message):
-    """From the lead: what has become of the user's events. Also sent as each phase begins."""
+    """From the lead: what has become of the user's events. Also sent as each planned step begins."""
 
     incarnation: Incarnation
-    phase: Phase = "ranks"
+    step: int = MAIN  # the planned one that has begun last
     problems: dict[str, str] = {}  # for the events that were delivered last, by key. Empty: it has taken effect
     ready_for: list[int] = []  # of the signals that an AwaitHandlers has named, those that the ranks now take
     former_signals: int = 0  # as in `Snapshot`
+
+    @property
+    def phase(self) -> Phase:
+        names: tuple[Phase, ...] = ("before", "ranks", "after")
+        return names[self.step]
 
 
 class Broken(Message):

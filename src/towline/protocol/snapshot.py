@@ -2,13 +2,14 @@
 
 from typing import Literal
 
+import msgspec
 from msgspec import field
 
-from towline.protocol.base import Digest, Incarnation, Message, Record
+from towline.protocol.base import Digest, Incarnation, Message, Record, Versioned
+from towline.protocol.steps import AFTER, BEFORE, MAIN
+from towline.protocol.versions import decode_versioned
 
-SNAPSHOT_VERSION = 1
-
-Phase = Literal["before", "ranks", "after"]
+SNAPSHOT_VERSION = 2
 
 
 class Stream(Record):
@@ -21,7 +22,7 @@ class Stream(Record):
 
 
 class RankOutput(Record):
-    rank: int  # -1 for the `before` step, the number of ranks for the `after` step, or a spawned process's id
+    rank: int  # the process's id: see protocol/steps.py
     stdout: Stream
     stderr: Stream
 
@@ -33,12 +34,26 @@ class Snapshot(Record):
     files: Digest  # a tree: the working directory
     output: list[Digest]  # each payload is a list[RankOutput]
     parts: dict[str, list[Digest]] = {}  # what only a restore reads, by the name of the part that wrote it
-    phase: Phase = "ranks"  # what was running
+    step: int = MAIN  # the planned step that had begun last
     lingered_s: float = 0.0  # for how long that step's background processes have been waited for
+    killed: list[str] = []  # the names of the background processes that were killed at the ends of launched steps
     # Of the signals that an earlier release has listed in the job's record, how many the processes have had.
     former_signals: int = field(default=0, name="signals")
     # The paths in `files` that a process has open or mapped. Earlier releases did not say.
     in_use: list[bytes] | None = None
+
+
+class _Version1(Versioned):
+    phase: str = "ranks"
+
+
+def decode_snapshot(what: str, payload: bytes) -> Snapshot:
+    """Version 1 names the planned step, where later ones give its number."""
+    snapshot = decode_versioned(what, payload, Snapshot, SNAPSHOT_VERSION, oldest=1)
+    if snapshot.version == 1:
+        phase = msgspec.msgpack.decode(payload, type=_Version1).phase
+        snapshot.step = {"before": BEFORE, "after": AFTER}.get(phase, MAIN)
+    return snapshot
 
 
 class Follow(Message):
@@ -54,3 +69,6 @@ class Printed(Record):
     stderr: bool
     offset: int
     data: bytes
+
+
+Phase = Literal["before", "ranks", "after"]  # only for the coordinator's records

@@ -8,8 +8,7 @@ import os
 from collections.abc import Iterable
 
 from towline.protocol.base import Digest, Refusal
-from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
-from towline.protocol.versions import decode_versioned
+from towline.protocol.snapshot import decode_snapshot
 from towline.store.api import Reader
 from towline.store.tree import Directory, Entry, File, HardLink, Symlink, Tree, is_within, read_tree
 from towline.store.tree_namespace import Named, Namespace
@@ -69,7 +68,7 @@ async def read_destination(reader: Reader, checkpoint: Digest | None, inputs: Di
     """Of a job at that checkpoint, or else at its start."""
     if checkpoint is None:
         return Destination(await read_tree(reader, inputs), [])
-    snapshot = decode_versioned("the checkpoint", await reader.get_manifest(checkpoint), Snapshot, SNAPSHOT_VERSION)
+    snapshot = decode_snapshot("the checkpoint", await reader.get_manifest(checkpoint))
     return Destination(await read_tree(reader, snapshot.files), snapshot.in_use)
 
 

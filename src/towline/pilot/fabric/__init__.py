@@ -1,5 +1,5 @@
 """Carries an incarnation's MPI messages."""
 
-from towline.pilot.fabric.part import Fabric, Traffic
+from towline.pilot.fabric.part import Fabric, Traffic, prepare_serial_steps
 
-__all__ = ["Fabric", "Traffic"]
+__all__ = ["Fabric", "Traffic", "prepare_serial_steps"]

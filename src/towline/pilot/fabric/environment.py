@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from towline.host.mpich import library_dirs
 from towline.host.native import NATIVE_DIR
 from towline.pilot.contracts import RankSetup
+from towline.protocol.levels import Since
 
 SETTINGS = {
     "PMI_FD": "2000000001",  # no real descriptor: native/fabric/mpich/pmi.c answers
@@ -71,3 +72,13 @@ def setup_for(
         preload=[NATIVE_DIR / "libtowline-fabric.so", NATIVE_DIR / "abi" / "libmpich.so.12"],
         library_dirs=list(library_dirs()),
     )
+
+
+def serial_setup(level: int) -> RankSetup:
+    """For the process of a serial step."""
+    setup = setup_for([1], 0)
+    setup.env["TOWLINE_ALONE"] = "1"
+    if level >= Since.STEPS_WITHOUT_RANK:  # it may save its variables for the ranks
+        for name in ("PMI_RANK", "PMI_SIZE", "TOWLINE_APPNUM"):
+            del setup.env[name]
+    return setup

@@ -1,17 +1,21 @@
-"""The fabric as the proxy sees it."""
+"""One step's MPI world on one node, as the proxy sees it."""
 
 import asyncio
 import contextlib
+import dataclasses
 import heapq
 import os
 import shutil
 import socket
 from collections.abc import Sequence
 
-from towline.net.sockets import UNIX, short_path, split_address
+import msgspec
+
+from towline.net.sockets import short_path
 from towline.pilot.contracts import Frozen, NodeContext, RankSetup
-from towline.pilot.fabric import environment, in_flight, parcel_rings, placement
+from towline.pilot.fabric import addresses, environment, in_flight, parcel_rings, placement
 from towline.pilot.fabric.direct import DirectSockets
+from towline.pilot.fabric.launched import LaunchedWorld
 from towline.pilot.fabric.router.control import Routes
 from towline.pilot.fabric.router.node_file import MAX_PLANES, RINGS, Limits, Mailbox, NodeFile, Phase, pack_record
 from towline.pilot.fabric.routing import Routing
@@ -19,6 +23,7 @@ from towline.pilot.fabric.spawn_request import CannotSpawn
 from towline.protocol.base import Digest, Record
 from towline.protocol.levels import Since
 from towline.protocol.spawned import SPAWNS_PER_RANK, is_spawned, root_rank_of, spawned_ids_of
+from towline.protocol.steps import Step, numbers_in
 
 _KIB, _MIB = 1 << 10, 1 << 20
 _MAX_RING_BYTES, _MIN_RING_BYTES = _MIB, 16 * _KIB
@@ -27,18 +32,16 @@ _SPIN_ACROSS_SITES_S = 0.0003  # a longer wait is for the link, and the router n
 _REPORTED_PAIRS_PER_RANK = 8
 _MOST_EARLY_LANES = 32  # dialled before a message needs them. A dial between sites takes several round trips
 _PARCELS_SHARE = 8  # the rings for small collectives may take this fraction (1/8) of the free memory
-_ADDRESSES, _ADDRESS_BYTES = "addresses", 256  # by rank, for native/fabric/host_name.c
-_FAR_ADDRESSES = "far-addresses"  # of the nodes at other sites
 
 
 class Traffic(Record):
-    """What this node's ranks have done since the incarnation began. Subtract two readings for a rate."""
+    """What this node's ranks have done since their step began here. Subtract two readings for a rate."""
 
     sent_bytes: int = 0
     cross_site_bytes: int = 0
     exchanges: int = 0  # by the rank that waited least: times that it waited for a message after sending one
     waited_s: float = 0.0  # by that rank, blocked or polling. It computed for the rest, so it sets the pace
-    pairs: list[tuple[int, int, int]] = []  # the heaviest (rank, rank, bytes)
+    pairs: list[tuple[int, int, int]] = []  # the heaviest (slot, slot, bytes)
 
 
 def _limits(ranks: int) -> Limits:
@@ -54,10 +57,6 @@ def _limits(ranks: int) -> Limits:
     )
 
 
-def _address_entry(host: str) -> bytes:
-    return host.encode().ljust(_ADDRESS_BYTES, b"\0")
-
-
 def _share_out(free_bytes: int, local_ranks: int, planes: int, spawned: int) -> tuple[int, int]:
     """The size of a ring, and how many spawned processes fit. They get half of the memory, and ranks a quarter.
 
@@ -70,21 +69,43 @@ def _share_out(free_bytes: int, local_ranks: int, planes: int, spawned: int) -> 
     return size, free_bytes // (2 * rings_in_use * size)
 
 
-class Fabric:
-    """A `Part`. `start` does not wait for other nodes: a message waits for its link to be dialled."""
+def prepare_serial_steps(context: NodeContext) -> None:
+    """Writes what their processes read. Each MPI program in such a step is a world of one."""
+    (context.run_dir / environment.TOPOLOGY_NAME).write_text(environment.TOPOLOGY)
+    addresses.write(context)
+    (alone := context.run_dir / "alone").mkdir()
+    NodeFile.create(alone, 0, 1, [0], _MIN_RING_BYTES, _limits(1), own_cores=False, spin_s=0)
 
-    def __init__(self, context: NodeContext) -> None:
+
+class Fabric:
+    """A `Part`. `start` does not wait for other nodes: a message waits for its link to be dialled.
+
+    Its callers name processes by their ids. Inside it, and in its files, they go by their ranks in the step.
+    """
+
+    def __init__(self, context: NodeContext, step: Step) -> None:
         self.aborted: asyncio.Future[tuple[int, int]] = asyncio.get_running_loop().create_future()
-        """The rank and the code of the first MPI_Abort. That rank then exits with the code."""
-        self._context = context
-        nodes = context.launch.nodes
+        """The process and the code of the first MPI_Abort. That process then exits with the code."""
+        self._step = step
+        placed = step.ranks_by_node(node.ranks for node in context.launch.nodes)
+        nodes = [
+            msgspec.structs.replace(node, ranks=ranks) for node, ranks in zip(context.launch.nodes, placed, strict=True)
+        ]
+        launch, cores = (
+            msgspec.structs.replace(context.launch, nodes=nodes),
+            context.cores if step.has_own_cores else [],
+        )
+        self._context = dataclasses.replace(context, launch=launch, cores=cores)
+        self._world = LaunchedWorld(context, step) if step.first_id else None
+        if self._world:
+            self._context = dataclasses.replace(self._context, run_dir=self._world.directory, peers=self._world)
         self._local = nodes[context.node].ranks
-        self._node_of = [0] * context.launch.spec.ranks
+        self._node_of = [0] * step.ranks
         for index, node in enumerate(nodes):
             for rank in node.ranks:
                 self._node_of[rank] = index
-        site = nodes[context.node].endpoint.site
-        self._far = {index for index, node in enumerate(nodes) if node.endpoint.site != site}
+        self._others = set(self._node_of) - {context.node}
+        self._far = {index for index in self._others if nodes[index].endpoint.site != nodes[context.node].endpoint.site}
         self._mailboxes: dict[int, Mailbox] = {}
         self._spawn_counts: dict[int, int] = {}  # how many spawned processes each rank has had
         self._most_spawned = 0
@@ -123,11 +144,9 @@ class Fabric:
         if context.launch.level >= Since.OWN_COLLECTIVES:
             self._prepare_collectives(free_bytes)
         (context.run_dir / environment.TOPOLOGY_NAME).write_text(environment.TOPOLOGY)
-        (context.run_dir / _ADDRESSES).write_bytes(b"".join(map(_address_entry, self._hosts_by_rank())))
-        (context.run_dir / _FAR_ADDRESSES).write_bytes(b"".join(map(_address_entry, self._hosts_at_other_sites())))
+        addresses.write(context)
         self._listen_for_reports()
-        others = set(range(len(context.launch.nodes))) - {context.node}
-        if others:
+        if others := self._others:
             sites = (context.home.deployment.sites[node.endpoint.site] for node in context.launch.nodes)
             gateways = max(1, *(len(site.gateways) for site in sites))
             routes = Routes(node_of=self._node_of, far=sorted(self._far), gateways=gateways, planes=planes)
@@ -154,9 +173,6 @@ class Fabric:
         self._mailboxes = self._file.mailboxes
         for index, rank in enumerate(self._local):
             self._mailboxes[rank].plane = index % sending_planes
-        if context.launch.spec.before or context.launch.spec.after:
-            (alone := context.run_dir / "alone").mkdir()
-            NodeFile.create(alone, 0, 1, [0], _MIN_RING_BYTES, _limits(1), own_cores=False, spin_s=0)
 
     def _prepare_collectives(self, free_bytes: int) -> None:
         launch, run_dir = self._context.launch, self._context.run_dir
@@ -164,16 +180,6 @@ class Fabric:
         placement.write(run_dir, launch.incarnation.epoch, self._node_of, sites, placement.TUNING)
         if len(self._local) > 1 and parcel_rings.file_bytes(len(self._local)) <= free_bytes // _PARCELS_SHARE:
             self._parcels = parcel_rings.ParcelRings(run_dir, self._local, self._file.salt)
-
-    def _hosts_by_rank(self) -> list[str]:
-        addresses = [node.endpoint.address for node in self._context.launch.nodes]
-        hosts = ["localhost" if each.startswith(UNIX) else split_address(each)[0] for each in addresses]
-        return [hosts[node] for node in self._node_of]
-
-    def _hosts_at_other_sites(self) -> set[str]:
-        nodes, hosts = self._context.launch.nodes, self._hosts_by_rank()
-        here = nodes[self._context.node].endpoint.site
-        return {host for host, node in zip(hosts, self._node_of, strict=True) if nodes[node].endpoint.site != here}
 
     def _no_room(self) -> str:
         return (
@@ -191,30 +197,24 @@ class Fabric:
         with contextlib.suppress(BlockingIOError):
             while self._reports:
                 match self._reports.recv(64).split():
-                    case [rank, b"abort", code] if not self.aborted.done():
-                        self.aborted.set_result((int(rank), int(code)))
+                    case [process, b"abort", code] if self._step.includes(int(process)) and not self.aborted.done():
+                        self.aborted.set_result((int(process), int(code)))
                     case [b"talks"] if self._direct:
                         self._direct.look_now()
-                    case [rank, b"lost", peer]:
-                        self._context.break_off(f"the connection between ranks {int(rank)} and {int(peer)} has broken")
+                    case [process, b"lost", peer]:
+                        rank = self._step.rank_of(int(process))
+                        self._context.break_off(f"the connection between ranks {rank} and {int(peer)} has broken")
 
     def rank_setup(self, rank: int) -> RankSetup:
-        if 0 <= rank < len(self._node_of):
-            spec = self._context.launch.spec
-            counts = [program.ranks for program in spec.programs]
-            return environment.setup_for(counts, rank, memory_bytes=spec.size_at(rank).memory_bytes)
-        setup = environment.setup_for([1], 0)
-        setup.env["TOWLINE_ALONE"] = "1"
-        if self._context.launch.level >= Since.STEPS_WITHOUT_RANK:  # a step may save its variables for the ranks
-            for name in ("PMI_RANK", "PMI_SIZE", "TOWLINE_APPNUM"):
-                del setup.env[name]
-        return setup
+        size = self._context.launch.spec.size_at(self._step.slot_of(rank))
+        return environment.setup_for(self._step.counts, rank, memory_bytes=size.memory_bytes)
 
     def spawned(self) -> list[int]:
-        return list(filter(is_spawned, self._mailboxes))
+        return [self._step.id_of(each) for each in self._mailboxes if is_spawned(each)]
 
-    def add_spawned(self, root_rank: int, count: int) -> range:
+    def add_spawned(self, root: int, count: int) -> list[int]:
         """Numbers the processes of a new MPI_COMM_WORLD, and makes their mailboxes."""
+        root_rank = self._step.rank_of(root)
         spawned = spawned_ids_of(root_rank)[self._spawn_counts.get(root_rank, 0) :][:count]
         if len(spawned) < count:
             raise CannotSpawn(f"a rank and its offspring may spawn at most {SPAWNS_PER_RANK:,} processes in a job")
@@ -224,25 +224,28 @@ class Fabric:
         self._file.share_cores(_SPIN_ON_SHARED_CORE_S)
         for spawned_id in spawned:
             self._file.add_spawned(spawned_id)
-        return spawned
+        return list(map(self._step.id_of, spawned))
 
     def has_unsent(self, spawned_id: int) -> bool:
-        return self._mailboxes[spawned_id].to_router.has_records
+        return self._mailboxes[self._step.rank_of(spawned_id)].to_router.has_records
 
     def remove_spawned(self, spawned_id: int) -> None:
         """Not during a cut."""
-        self._file.remove_spawned(spawned_id)
-        (self._context.run_dir / f"bell.{spawned_id}").unlink(missing_ok=True)
+        self._file.remove_spawned(number := self._step.rank_of(spawned_id))
+        (self._context.run_dir / f"bell.{number}").unlink(missing_ok=True)
 
     def rank_exited(self, rank: int) -> str | None:
         """Call when a rank has exited, or reads as exited after a restore. Says why, if MPI was left unfinished."""
         self._read_reports()
         if self.aborted.done() and not self.aborted.cancelled() and self.aborted.result()[0] == rank:
             return f"called MPI_Abort with code {self.aborted.result()[1]}"
-        phase = self._mailboxes[rank].phase
+        phase = self._mailboxes[self._step.rank_of(rank)].phase
         if phase is Phase.BEFORE_MPI and is_spawned(rank):
             return "never called MPI_Init, which MPI_Comm_spawn waits for"
         return "exited without calling MPI_Finalize" if phase is Phase.IN_MPI else None
+
+    def has_begun_mpi(self, process: int) -> bool:
+        return self._mailboxes[self._step.rank_of(process)].phase is not Phase.BEFORE_MPI
 
     def unreachable(self) -> list[int]:
         """The nodes that have acknowledged none of the messages waiting for them, for over a second."""
@@ -257,13 +260,15 @@ class Fabric:
             for peer, sent in enumerate(mailbox.sent_bytes())
             if sent
         ]
+        heaviest = heapq.nlargest(_REPORTED_PAIRS_PER_RANK * len(self._local), pairs, key=lambda pair: pair[2])
+        slots = numbers_in(self._step.slots)
         busiest = min((self._mailboxes[rank] for rank in self._local), key=lambda mailbox: mailbox.waited_s)
         return Traffic(
             sent_bytes=sum(sent for _, _, sent in pairs),
             cross_site_bytes=sum(sent for _, peer, sent in pairs if self._node_of[peer] in self._far),
             exchanges=busiest.exchanges,
             waited_s=busiest.waited_s,
-            pairs=heapq.nlargest(_REPORTED_PAIRS_PER_RANK * len(self._local), pairs, key=lambda pair: pair[2]),
+            pairs=[(slots[rank], slots[peer], sent) for rank, peer, sent in heaviest],
         )
 
     def cut_status(self) -> str:
@@ -301,3 +306,5 @@ class Fabric:
         carriers = [carrier for carrier in (self._routing, self._direct) if carrier]
         self._reports = self._routing = self._direct = None
         await asyncio.gather(*(carrier.close() for carrier in carriers))
+        if self._world:
+            self._world.close()

@@ -15,6 +15,8 @@ import msgspec
 
 from towline.pilot.files.model import OUTPUT_TOPS, SCRATCH_TOP, TOPS, WORK
 from towline.protocol.orders import Launch
+from towline.protocol.snapshot import decode_snapshot
+from towline.protocol.steps import MAIN
 from towline.store.api import MAX_CHUNK_BYTES, Data, Reader
 from towline.store.tree import MAX_NAME_BYTES, Directory, Entry, File, cut_extent, read_tree
 
@@ -29,15 +31,11 @@ class Earlier(msgspec.Struct):
     has_last_set: bool = False  # False only in the cuts of earlier releases
 
 
-class _OldSnapshot(msgspec.Struct):
-    phase: str = "ranks"
-
-
 async def versions_to_keep(launch: Launch, earlier: Earlier, entries: Iterable[Entry], reader: Reader) -> list[File]:
     """For an incarnation that starts from a checkpoint with these `entries`."""
     if earlier.has_last_set or launch.resume is None:
         return earlier.files
-    if msgspec.msgpack.decode(await reader.get_manifest(launch.resume.root), type=_OldSnapshot).phase != "ranks":
+    if decode_snapshot("the checkpoint", await reader.get_manifest(launch.resume.root)).step != MAIN:
         return earlier.files  # the ranks have yet to start, or have ended
     inputs = (await read_tree(reader, launch.spec.inputs)).entries
     submitted = {_content_of(entry) for entry in inputs if isinstance(entry, File)}

@@ -7,6 +7,8 @@ wait that is too long: see `pilot/lead/linger.py`.
 import asyncio
 import contextlib
 import os
+import select
+import stat
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -44,6 +46,23 @@ async def let_catch_up(pids: list[int]) -> None:
         if not followers or calm_looks == 2:
             return
         await asyncio.sleep(POLL_S)
+
+
+async def let_filters_finish(find: Callable[[], list[int]]) -> None:
+    """Before a kill. A process whose input has ended, such as a script's `tee`, is writing its last lines."""
+    for _ in range(round(_CATCH_UP_S / POLL_S)):
+        if not any(map(_input_has_ended, find())):
+            return
+        await asyncio.sleep(POLL_S)
+
+
+def _input_has_ended(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        if stat.S_ISFIFO(os.stat(path := f"/proc/{pid}/fd/0").st_mode):
+            with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as pipe:
+                (hang_ups := select.poll()).register(pipe, select.POLLHUP)
+                return bool(hang_ups.poll(0))
+    return False
 
 
 @dataclass

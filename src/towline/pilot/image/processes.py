@@ -6,6 +6,7 @@ import math
 import os
 import re
 import select
+import signal
 import stat
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -30,7 +31,7 @@ from towline.pilot.image.capture import (
 from towline.pilot.image.copies import Copies
 from towline.pilot.image.frozen import FrozenImages, StoredPages
 from towline.pilot.image.isolation import Isolation
-from towline.pilot.image.leftovers import POLL_S, Leftovers, waits_for_all
+from towline.pilot.image.leftovers import POLL_S, Leftovers, names_of, waits_for_all
 from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.open_files import Identity, NodeFiles, OpenFiles, identity
 from towline.pilot.image.parking import Parked, park_all
@@ -46,7 +47,10 @@ from towline.pilot.software import JobSoftware
 from towline.pilot.software.bundles import read_settings
 from towline.protocol.base import Digest
 from towline.protocol.jobs import WRITABLE_VARIABLE
+from towline.protocol.levels import Since
+from towline.protocol.settings import ProcessSettings
 from towline.protocol.spawned import is_spawned
+from towline.protocol.steps import Step, planned_steps
 
 _THREADS = 64  # they mostly wait for a rank
 _BEFORE_LINGERS_PATIENCES = 4  # what `before` leaves behind may prepare the ranks' files, or may wait for the ranks
@@ -56,7 +60,9 @@ _STILL_IN_BACKGROUND = (
     " outputs, as in `monitor >log 2>&1 &`"
 )
 _MOST_FILES_NAMED = 3
+_KILL_POLL_S, _MOST_UNSURE_LOOKS = 0.002, 100
 _MAY_BE_GLIBC = re.compile(rb"/(ld-|libc[.-]|mapped/)[^/]*$")  # the last is a copy from an earlier restore
+_FILE_OF_A_RANK = re.compile(r"(?:clocks|owner|start|usage)-(\d+)")  # in the run directory
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
 
@@ -115,8 +121,16 @@ class Processes:
     are read as they are stored, and `release` takes effect only after that.
     """
 
-    def __init__(self, context: NodeContext, roots: Mapping[str, Path], lazy_files: LazyFiles | None = None) -> None:
-        self._context = context
+    def __init__(
+        self,
+        context: NodeContext,
+        roots: Mapping[str, Path],
+        lazy_files: LazyFiles | None = None,
+        step_of: Callable[[int], Step | None] | None = None,
+    ) -> None:
+        """Without `step_of`, there are only the planned steps."""
+        self._context, planned = context, planned_steps(context.launch.spec)
+        self._step_of = step_of or (lambda process: next((each for each in planned if each.includes(process)), None))
         self._roots, self._lazy_files = Roots(roots, lazy_files, context.fence), lazy_files
         writable = context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")
         self._writable = tuple(os.fsencode(os.path.realpath(path)).rstrip(b"/") + b"/" for path in writable if path)
@@ -154,8 +168,11 @@ class Processes:
     def rank_setup(self, rank: int) -> RankSetup:
         launch = self._context.launch
         env = {"TOWLINE_RUN_DIR": layout.RUN_DIR, "TOWLINE_RANK": str(rank)}
-        if launch.level >= 4:  # pinned for ranks too, which may read the variables that a step has saved
-            env["TOWLINE_ALONE"] = "1" if rank in (-1, launch.spec.ranks) else "0"
+        step = self._step_of(rank)
+        if launch.level >= Since.STEPS_WITHOUT_RANK:  # for ranks too, which may read variables that a step has saved
+            env["TOWLINE_ALONE"] = "1" if step and step.is_serial else "0"
+        if launch.level >= Since.LAUNCHED_STEPS:
+            env["TOWLINE_WORLD"] = str(step.first_id if step and step.request else 0)
         return RankSetup(
             env=env | baseline.pin_to(launch.cpu_flags, launch.spec.env),
             preload=[layout.LIBRARY],
@@ -183,12 +200,15 @@ class Processes:
             pids.window.publish(context.run_dir)
         if self._generation:
             pids.publish(self._context.run_dir, rank)
-        pid, ending = await self._rank_parent.spawn(file, argv, env, cwd, _fds(stdio), settings=self._settings)
+        step, settings = self._step_of(rank), self._settings
+        if step and step.inherited:
+            settings = ProcessSettings(0, {}, step.inherited.umask, step.inherited.soft_limits)
+        pid, ending = await self._rank_parent.spawn(file, argv, env, cwd, _fds(stdio), settings=settings)
         flags = baseline.flags_in_use(self._context.launch.cpu_flags)
-        if 0 <= rank < self._context.launch.spec.ranks:
-            self._patience.program_started()
-        elif not is_spawned(rank):
+        if step and step.is_serial:
             self._patience.step_started()
+        elif not is_spawned(rank):
+            self._patience.program_started()
         self._adopt(rank, _Rank(pid, ending, _identities(stdio), flags, pids), stdio)
 
     async def saved_ranks(self, saved: Sequence[Digest]) -> Collection[int]:
@@ -224,7 +244,7 @@ class Processes:
             if image.exit_status is not None:
                 ended.set_result(image.exit_status)
                 entry.pid, entry.ending = 0, ended  # only its orphans were restored
-            if rank in (-1, self._context.launch.spec.ranks) and image.exit_status is None:
+            if (step := self._step_of(rank)) and step.is_serial and image.exit_status is None:
                 self._patience.step_started()
             self._adopt(rank, entry, stdio[rank] if image.processes else None)
 
@@ -232,7 +252,9 @@ class Processes:
         try:
             await together(load_rank(rank, image) for rank, image in images.items())
             self._names.check_names_are_free()
-            self._helpers = set(self._ranks[-1].pids.restored if -1 in self._ranks else ())
+            self._helpers = {
+                pid for rank, entry in self._ranks.items() if self._leaves_helpers(rank) for pid in entry.pids.restored
+            }
         finally:
             self._is_loading = False
             restoration.writable.close()
@@ -241,10 +263,14 @@ class Processes:
     def _adopt(self, rank: int, entry: _Rank, stdio: Stdio | None) -> None:
         """Without `stdio`, it has no processes."""
         self._ranks[rank] = entry
-        entry.leftovers.waits_for_others = waits_for_all(self._context.launch.spec)
+        is_awaited = not (step := self._step_of(rank)) or step.background != "killed"
+        entry.leftovers = Leftovers(is_awaited, is_awaited and waits_for_all(self._context.launch.spec))
         pipes = [fd for fd in (_fds(stdio)[1:] if stdio else ()) if stat.S_ISFIFO(os.fstat(fd).st_mode)]
         read_ends = [os.open(f"/proc/self/fd/{fd}", os.O_RDONLY | os.O_NONBLOCK) for fd in pipes]
         entry.finishing = asyncio.create_task(self._finish(rank, entry.ending, read_ends))
+
+    def _leaves_helpers(self, rank: int) -> bool:
+        return (step := self._step_of(rank)) is not None and step.background == "helpers"
 
     async def wait(self, rank: int) -> int:
         return await asyncio.shield(self._ranks[rank].finishing)
@@ -273,8 +299,8 @@ class Processes:
         try:
             for fd in read_ends:
                 hang_ups.register(fd, select.POLLHUP)
-            if (status := await ending) == 0 and rank == -1:
-                await self._finish_before(is_output_held)
+            if (status := await ending) == 0 and self._leaves_helpers(rank):
+                await self._finish_before(rank, is_output_held)
             elif status == 0:
                 await self._ranks[rank].leftovers.wait(lambda: self._left_by(rank), is_output_held)
             return status
@@ -282,7 +308,7 @@ class Processes:
             for fd in read_ends:
                 os.close(fd)
 
-    async def _finish_before(self, is_output_held: Callable[[], bool]) -> None:
+    async def _finish_before(self, rank: int, is_output_held: Callable[[], bool]) -> None:
         """What `before` leaves with its output redirected is a helper, which runs beside the ranks."""
         home, polls = self._context.home, 0
         is_bounded = self._context.launch.level >= 4
@@ -292,7 +318,7 @@ class Processes:
             polls += 1
             if polls == int(most_s / POLL_S):
                 self._context.fail(_STILL_IN_BACKGROUND.format(most_s))
-        if self._ranks[-1].pid and not self._are_dead:  # it has run here, so no rank has begun
+        if self._ranks[rank].pid and not self._are_dead:  # it has run here, so no rank has begun
             self._helpers = set(_with_offspring(self._orphans()))
 
     def _left_by(self, rank: int) -> list[int] | None:
@@ -317,8 +343,60 @@ class Processes:
         found = _with_offspring(found)
         return found if orphans == self._orphans() else None
 
-    def leftovers(self) -> list[int]:
-        return _with_offspring(self._orphans())
+    def leftovers(self, ranks: Collection[int] | None = None) -> list[int]:
+        return _with_offspring(self._orphans() if ranks is None else self._orphans_of(ranks)[0])
+
+    def _orphans_of(self, ranks: Collection[int]) -> tuple[list[int], bool]:
+        """Also whether that is sure: a process shows no variables while it starts or ends."""
+        sessions, found, is_sure = {self._ranks[rank].pid for rank in ranks}, [], True
+        for pid in (orphans := self._orphans()):
+            try:
+                if procfs.stat(pid).session in sessions or (its_rank := rank_of(pid)) in ranks:
+                    found.append(pid)
+                elif its_rank is None and not procfs.read(pid, "environ"):
+                    is_sure = False
+            except OSError as error:
+                is_sure &= isinstance(error, PermissionError)
+        return found, is_sure and orphans == self._orphans()
+
+    async def kill(self, ranks: Collection[int]) -> list[str]:
+        while self._parked.remotes:  # a cut is still reading their memory
+            await asyncio.sleep(POLL_S)
+        entries, unsure_looks = [self._ranks[rank] for rank in ranks], 0
+        names = names_of(self.leftovers(ranks))
+        for entry in entries:
+            entry.leftovers.waits_for_output = entry.leftovers.waits_for_others = False
+        while True:
+            self._rank_parent.catch_up()
+            orphans, is_sure = self._orphans_of(ranks)
+            living = _with_offspring([*(entry.pid for entry in entries if not entry.ending.done()), *orphans])
+            if not living and (is_sure or (unsure_looks := unsure_looks + 1) > _MOST_UNSURE_LOOKS):
+                break
+            for pid in living:
+                with contextlib.suppress(ProcessLookupError, PermissionError):
+                    os.kill(pid, signal.SIGKILL)
+            await asyncio.sleep(_KILL_POLL_S)
+        await together(asyncio.shield(entry.finishing) for entry in entries)
+        return names
+
+    def drop(self, ranks: Collection[int]) -> None:
+        for rank in ranks:
+            del self._ranks[rank]
+            PidTable.withdraw(self._context.run_dir, rank)
+        numbers = set(map(str, ranks))
+        for name in os.listdir(self._context.run_dir):
+            if (found := _FILE_OF_A_RANK.match(name)) and found[1] in numbers:
+                (self._context.run_dir / name).unlink(missing_ok=True)
+
+    def known_pid(self, rank: int, host_pid: int) -> int:
+        return self._ranks[rank].pids.program_pid(host_pid)
+
+    def is_running(self, rank: int, known_pid: int) -> bool:
+        pids = self._ranks[rank].pids
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            host_pid = pids.host_pid(known_pid)
+            return pids.program_pid(host_pid) == known_pid and not procfs.stat(host_pid).ended
+        return False
 
     @property
     def can_run(self) -> bool:
@@ -348,8 +426,7 @@ class Processes:
                 environment = procfs.read(pid, "environ").split(b"\0")
                 if b"TOWLINE_RANK=%d" % spawned_id in environment or environment == [b""]:  # the latter: inside exec
                     return False
-        del self._ranks[spawned_id]
-        PidTable.withdraw(self._context.run_dir, spawned_id)
+        self.drop([spawned_id])
         return True
 
     def pids(self) -> Mapping[int, int]:
@@ -373,8 +450,9 @@ class Processes:
         files = NodeFiles(self._roots, self._writable, self._context.data_dir)
         ranks = [self._empty_capture(rank, entry, files) for rank, entry in self._ranks.items()]
         times = [entry.time for entry in self._ranks.values()]
-        spec = self._context.launch.spec
-        cores = spec.slots_of([rank for rank in self._ranks if 0 <= rank < spec.ranks])
+        steps = {rank: step for rank in self._ranks if (step := self._step_of(rank)) and not is_spawned(rank)}
+        slots = {step.slot_of(step.rank_of(rank)) for rank, step in steps.items() if not step.is_serial}
+        cores = self._context.launch.spec.slots_of(sorted(slots))
         node = self._empty_node()
         frozen = FrozenImages(ranks, node, self._copies, self._stored_pages, self._threads, cores, self._on_stored)
         try:
@@ -433,6 +511,9 @@ class Processes:
         reports = {}
         for orphan in (pid for pid in parked.children[self._rank_parent.pid] if pid not in firsts):
             report = reports[orphan] = await self._run(Report, parked.remotes[orphan])
+            if report.rank not in tops and self._context.launch.spec.batch:
+                os.kill(orphan, signal.SIGKILL)  # it has left its session and changed its title, and so was missed
+                raise CannotCut(f"{procfs.name(orphan)} has outlived its step")
             if report.rank not in tops:
                 raise CannotCut(f"{procfs.name(orphan)} belongs to no rank. Leave TOWLINE_RANK as it is")
             tops[report.rank].append(orphan)

@@ -87,6 +87,7 @@ class RankParent:
                 socket.send_fds(self._channel, [b"."], [file.fileno(), *stdio])
             self._spawn_counts = self._loop.create_future()
             pid, error = await asyncio.shield(self._spawn_counts)
+            self._endings = {each: ending for each, ending in self._endings.items() if each == pid or not ending.done()}
             if error:
                 raise OSError(error, os.strerror(error), executable)
             return pid, self._endings[pid]

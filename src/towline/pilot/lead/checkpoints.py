@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable
 
 from towline.host.clock import now_s
@@ -17,10 +18,29 @@ _BETWEEN_STEPS_PATIENCE_S = 2.0  # all slots stand idle meanwhile
 
 
 class Checkpoints:
+    """An order may have to wait for a moment between steps, when no slot is in use and a cut is small.
+
+    With `--checkpoint files` every order does, and a cut that cannot be had, say for a background process that no image
+    can hold, never fails the job. If the job is then lost, it runs again from an earlier step.
+    """
+
     def __init__(
-        self, cutter: Cutter, events: UserEvents, patience_s: float, changes: Wakeup, report: Callable[[Report], None]
+        self,
+        cutter: Cutter,
+        events: UserEvents,
+        patience_s: float,
+        changes: Wakeup,
+        report: Callable[[Report], None],
+        *,
+        only_between_steps: bool,
+        is_idle: Callable[[], bool],
     ) -> None:
+        """`is_idle`: a batch script runs, and none of its steps."""
         self._cutter, self._events, self._patience_s = cutter, events, patience_s
+        self._only_between_steps, self._is_idle = only_between_steps, is_idle
+        self._waits_until_s = 0.0  # for how long the newest order waits for a moment between steps
+        self._held_starts = 0
+        self._is_cutting_between_steps = False
         self._changes, self._report = changes, report
         self._ordered: TakeCut | None = None
         self._answered = -1
@@ -38,6 +58,7 @@ class Checkpoints:
             self._report(self._answer)
         elif self._ordered is None or order.cut > self._ordered.cut:
             self._ordered = order
+            self._waits_until_s = math.inf if self._only_between_steps else now_s() + order.boundary_within_s
             if order.whole:
                 self._cutter.start_afresh()
         self._changes.notify()
@@ -51,34 +72,66 @@ class Checkpoints:
 
     def plan_trials(self) -> None:
         """For processes that have just started. One trial is not enough: their set-up may take a while."""
-        self._trials_s = [now_s() + delay_s for delay_s in TRIALS_AFTER_S]
+        self._trials_s = [] if self._only_between_steps else [now_s() + delay_s for delay_s in TRIALS_AFTER_S]
         self._changes.notify()
+
+    def _awaits_boundary(self) -> bool:
+        return self._waiting() is not None and now_s() < self._waits_until_s
+
+    def _due(self) -> TakeCut | None:
+        return self._waiting() if not self._awaits_boundary() or self._held_starts or self._is_idle() else None
 
     async def serve_orders(self) -> str:
         """Returns only with the reason why the job can never be checkpointed."""
         while True:
-            planned = self._trials_s
-            wait_s = planned[0] - now_s() if planned else None
-            await self._changes.until(lambda: self._waiting() or self._trials_s is not planned, wait_s)  # noqa: B023
-            if order := self._waiting():
+            planned, ordered = self._trials_s, self._ordered
+            wake_s = min([*planned[:1], self._waits_until_s if self._waiting() else math.inf])
+            is_woken = await self._changes.until(
+                lambda: self._due() or self._trials_s is not planned or self._ordered is not ordered,  # noqa: B023
+                None if wake_s == math.inf else wake_s - now_s(),
+            )
+            if (order := self._due()) and self._awaits_boundary():
+                await self._take_between_steps(order)
+            elif order:
                 await self._take_unless_overtaken(order)
-            elif self._trials_s is planned:
+            elif not is_woken and planned[:1] == [wake_s]:
                 del planned[0]
                 if reason := await self._try_cut():
                     return reason
 
-    async def serve_between_steps(self, offer: BetweenSteps) -> None:
-        """With `--checkpoint files`, orders wait for this call. It returns when the next step may begin.
+    async def hold_start(self, boundary: BetweenSteps | None) -> None:
+        """For a step that is about to start while no slot is in use. Returns when it may.
 
-        A cut that cannot be had, say for a background process that no image can hold, never fails such a job. If the
-        job is then lost, it runs again from an earlier step.
+        None: the job has just been restored to this moment, so another cut of it would save nothing.
         """
-        if not self._waiting():
-            self._report(offer)
-            await self._changes.until(self._waiting, self._patience_s)
-        while order := self._waiting():
-            if not await self._take(order, is_between_steps=True):
-                break
+        if not boundary:
+            await self._changes.until(lambda: not self._is_cutting_between_steps)
+            return
+        answered = self._answered
+
+        def may_start() -> bool:
+            has_failed = self._answered != answered and isinstance(self._answer, CutFailed)
+            return not self._is_cutting_between_steps and (has_failed or not self._awaits_boundary())
+
+        self._held_starts += 1
+        self._changes.notify()
+        try:
+            boundary.waits_for_cut = self._only_between_steps and not self._waiting()
+            if boundary.waits_for_cut:
+                self._report(boundary)
+            if boundary.waits_for_cut:
+                await self._changes.until(lambda: self._waiting() or self._answered != answered, self._patience_s)
+            await self._changes.until(may_start)
+        finally:
+            self._held_starts -= 1
+
+    async def _take_between_steps(self, order: TakeCut) -> None:
+        self._is_cutting_between_steps = True
+        try:
+            await self._take(order)
+        finally:
+            self._is_cutting_between_steps = False
+            self._changes.notify()
 
     async def _try_cut(self) -> str | None:
         try:
@@ -111,17 +164,16 @@ class Checkpoints:
         else:
             taking.result()
 
-    async def _take(self, order: TakeCut, *, is_between_steps: bool = False) -> bool:
-        """Returns whether the cut was stored."""
+    async def _take(self, order: TakeCut) -> None:
         self.keeps_parked = order.stay_parked
         try:
-            return await self._cut_and_go_on(order, is_between_steps)
+            await self._cut_and_go_on(order)
         finally:
             self.keeps_parked = False
             self._changes.notify()
 
-    async def _cut_and_go_on(self, order: TakeCut, is_between_steps: bool) -> bool:
-        patience_s = min(self._patience_s, _BETWEEN_STEPS_PATIENCE_S) if is_between_steps else self._patience_s
+    async def _cut_and_go_on(self, order: TakeCut) -> None:
+        patience_s = min(self._patience_s, _BETWEEN_STEPS_PATIENCE_S if self._is_cutting_between_steps else math.inf)
         if order.head_start_s:
             await self._copy_ahead(order)
         try:
@@ -130,14 +182,12 @@ class Checkpoints:
             )
             self._reply(stored := await self._write(capture, order))
         except CannotCut as error:
-            error.lasting &= not is_between_steps
-            self._refuse(order, error)
-            return False
+            error.lasting &= not self._only_between_steps
+            return self._refuse(order, error)
         if order.stay_parked:
             await self._changes.until(lambda: self._unparked >= order.cut or self._waiting())
             await self._events.deliver(stored.root)
         await self._cutter.end()
-        return True
 
     async def _copy_ahead(self, order: TakeCut) -> None:
         """Sends a first cut to the second site while the ranks run on, which brings the connections up to speed.

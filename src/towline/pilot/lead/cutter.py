@@ -4,21 +4,24 @@ import asyncio
 import contextlib
 import itertools
 import logging
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
 import msgspec
 
 from towline.host.backoff import growing_waits
 from towline.host.clock import Stopwatch, now_s
-from towline.pilot.contracts import CannotCut, Part
+from towline.host.tasks import Wakeup
+from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.gang import Gang
-from towline.pilot.node.cut import site_to_write
-from towline.pilot.node.incarnation import FABRIC, FILES
+from towline.pilot.node import saved_steps
+from towline.pilot.node.cut import ABORTED, site_to_write
+from towline.pilot.node.incarnation import FILES
 from towline.protocol import gang
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.jobs import Stored
-from towline.protocol.snapshot import SNAPSHOT_VERSION, Phase, Snapshot
+from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
+from towline.protocol.steps import Step
 from towline.protocol.store import Hold
 from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
@@ -34,11 +37,12 @@ class Capture:
     """What all nodes have frozen at one instant."""
 
     attempt: int
-    phase: Phase
+    step: int  # the planned one
+    launched: saved_steps.FrozenSteps | None
     final: bool
     pause_s: float
     lingered_s: float
-    steps: Stopwatch
+    times: Stopwatch
 
 
 @dataclass(frozen=True)
@@ -52,12 +56,14 @@ class Written:
 class Cutter:
     """There is one capture at a time: a new attempt ends the last one at every node."""
 
-    def __init__(self, nodes: Gang, store: StoreClient) -> None:
-        self._gang, self._store = nodes, store
+    def __init__(
+        self, nodes: Gang, store: StoreClient, freeze_steps: Callable[[], Awaitable[saved_steps.FrozenSteps | None]]
+    ) -> None:
+        self._gang, self._store, self._freeze_steps = nodes, store, freeze_steps
         self._timing = nodes.own.context.home.deployment.timing
         self._attempt = 0
         self._turn = asyncio.Lock()
-        self._phase: Phase = "before"
+        self._is_parked, self._thawed = False, Wakeup()
         self.refused_bytes = 0  # the least that the last cut which failed would have written
         self._whole_owed = self._is_whole = False
         self._written_at: set[str] = set()  # by the cuts that the next may build on
@@ -66,11 +72,20 @@ class Cutter:
         """The next capture builds on no earlier cut."""
         self._whole_owed = True
 
-    async def begin(self, phase: Phase) -> None:
-        """No cut may find some nodes in one phase and some in the next."""
+    async def begin(self, step: Step) -> None:
+        """For a planned step. No cut may find some nodes in one and some in the next."""
         async with self._turn:
-            self._phase = phase
-            await self._gang.ask_all(gang.Begin(phase=phase))
+            await self._gang.ask_all(gang.Begin(step=step))
+
+    @contextlib.asynccontextmanager
+    async def between_cuts(self) -> AsyncIterator[None]:
+        """No cut begins inside it, and none has left the processes parked."""
+        while True:
+            await self._thawed.until(lambda: not self._is_parked)
+            async with self._turn:
+                if not self._is_parked:
+                    yield
+                    return
 
     async def capture(
         self,
@@ -98,33 +113,36 @@ class Cutter:
         raise AssertionError
 
     async def _capture(self, stay_parked: bool, final: bool, copy_to: Sequence[str], urgency: Urgency) -> Capture:
-        steps = Stopwatch()
+        times = Stopwatch()
         if not final:
             allocate_s = 0.0 if stay_parked else min(_MOST_ALLOCATING_S, self._timing.patience_s / 4)
             async with asyncio.timeout(self._timing.patience_s):  # or the parked ranks would wait for the backlog
                 await self._gang.ask_all(gang.CatchUp(allocate_s=allocate_s, copy_to=list(copy_to), urgency=urgency))
-        steps.note("catch up")
+        times.note("catch up")
         self._attempt += 1
         attempt, started_s = self._attempt, now_s()
         park = gang.Park(attempt=attempt, final=final, whole=self._whole_owed)
-        self._is_whole = park.whole
+        self._is_whole, self._is_parked = park.whole, True
         async with asyncio.timeout(None if final else self._timing.patience_s):
             statuses = await self._gang.ask_all(park, gang.CutStatus)
-            steps.note("park")
+            times.note("park")
             if park.whole:
                 self._whole_owed, self._written_at = False, set()
-            parts: dict[str, Part] = {FILES: self._gang.own.files, FABRIC: self._gang.own.fabric}
-            for name in statuses[0].parts:
-                if not final and not parts[name].may_cut([node.parts[name] for node in statuses]):
-                    raise CannotCut("a rank has called MPI_Abort")
+            for name, part in self._gang.own.parts(final=final).items():
+                if not part.may_cut([node.parts[name] for node in statuses if name in node.parts]):
+                    raise CannotCut(ABORTED)
+            launched = None if final else await self._freeze_steps()
             await self._gang.ask_all(gang.Settle(attempt=attempt))
-        steps.note("settle")
+        times.note("settle")
         await self._gang.ask_all(gang.Freeze(attempt=attempt, stay_parked=stay_parked))
-        steps.note("freeze")
+        times.note("freeze")
         pause_s = now_s() - started_s
         if not stay_parked:
             await self._gang.ask_all(gang.Thaw(attempt=attempt))
-        return Capture(attempt, self._phase, final, pause_s, self._gang.own.lingered_s, steps)
+            self._note_thaw()
+        return Capture(
+            attempt, self._gang.own.steps.current, launched, final, pause_s, self._gang.own.lingered_s, times
+        )
 
     async def store(
         self,
@@ -165,28 +183,32 @@ class Cutter:
     async def _write(self, capture: Capture, request: gang.Store) -> Written:
         cut, copy_to = request.cut, request.copy_to
         nodes: list[gang.NodeStored] = await self._gang.ask_all(request, gang.NodeStored)
-        capture.steps.note("store")
+        capture.times.note("store")
         site = site_to_write(self._store, copy_to)
         sites = sorted({site, *(node.site for node in nodes)})
         self._written_at.update(sites)
         writer = self._store.writer(site, Hold.of_cut(self._gang.launch.incarnation, cut), copy_to, request.urgency)
-        parts = {name: [node.parts[name] for node in nodes if name in node.parts] for name in nodes[0].parts}
+        names = dict.fromkeys(name for node in nodes for name in node.parts)
+        parts = {name: [node.parts[name] for node in nodes if name in node.parts] for name in names}
+        if capture.launched:
+            parts[saved_steps.PART] = [await capture.launched.store(writer)]
         snapshot = Snapshot(
             version=SNAPSHOT_VERSION,
             files=await self._gang.own.makers.merge_files(parts[FILES], self._store.reader(sites), writer),
             output=[node.output for node in nodes],
             parts={} if capture.final else parts,
-            phase=capture.phase,
+            step=capture.step,
             lingered_s=0.0 if capture.final else capture.lingered_s,
+            killed=sorted(self._gang.own.killed),
             former_signals=self._gang.own.former_signals,
             in_use=sorted({path for node in nodes for path in node.in_use}),
         )
         manifests = [snapshot.files, *snapshot.output, *itertools.chain(*snapshot.parts.values())]
         root = await writer.put_manifest(msgspec.msgpack.encode(snapshot), manifests=manifests)
         await writer.sync()
-        capture.steps.note("root")
+        capture.times.note("root")
         size_bytes, written_bytes = sum(node.size_bytes for node in nodes), sum(node.written_bytes for node in nodes)
-        facts = {"steps_s": capture.steps.ends_s, "size_bytes": size_bytes, "written_bytes": written_bytes}
+        facts = {"steps_s": capture.times.ends_s, "size_bytes": size_bytes, "written_bytes": written_bytes}
         holders = " and ".join(copy_to[:2]) or "this site"
         log.info("stored cut %d, for %s", cut, holders, extra=self._gang.own.facts | facts)
         if len(self._written_at) > len(sites):  # so that later cuts do not depend on a site that they no longer use
@@ -197,7 +219,12 @@ class Cutter:
     async def end(self) -> int:
         """Returns the bytes that the nodes have tried to write."""
         tried_bytes: list[int] = await self._gang.ask_all(gang.EndCut(attempt=self._attempt), int)
+        self._note_thaw()
         return sum(tried_bytes)
+
+    def _note_thaw(self) -> None:
+        self._is_parked = False
+        self._thawed.notify()
 
     @contextlib.asynccontextmanager
     async def _ended_on_refusal(self) -> AsyncIterator[None]:

@@ -1,4 +1,4 @@
-"""What an incarnation's first node does for all: it starts each phase, hears of its end, and stores the output."""
+"""What an incarnation's first node does for all: it runs the planned steps in turn, and stores the output."""
 
 import asyncio
 import collections
@@ -6,7 +6,7 @@ import contextlib
 import itertools
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -16,6 +16,7 @@ from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.checkpoints import Checkpoints
 from towline.pilot.lead.cutter import Cutter
 from towline.pilot.lead.gang import Gang
+from towline.pilot.lead.launched_steps import LaunchedSteps, Surroundings
 from towline.pilot.lead.linger import awaited_names, limit_wait, listed
 from towline.pilot.lead.profile import profile_of
 from towline.pilot.lead.success import check_success
@@ -23,7 +24,7 @@ from towline.pilot.lead.user_events import UserEvents
 from towline.pilot.node.incarnation import NodeIncarnation
 from towline.protocol import gang
 from towline.protocol.base import Refusal
-from towline.protocol.gang import Failure, NodeState
+from towline.protocol.gang import Failure, NodeState, StepState
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import (
     CANNOT_STORE,
@@ -38,15 +39,15 @@ from towline.protocol.orders import (
     Stalled,
     Started,
 )
-from towline.protocol.snapshot import Follow, Phase, Printed
+from towline.protocol.snapshot import Follow, Printed
 from towline.protocol.spawned import root_rank_of
+from towline.protocol.steps import MAIN, Step, planned_steps
 from towline.protocol.store import FINAL_CUT, FINAL_CUT_AGAIN
 from towline.store.api import StoreError
 from towline.store.client import StoreClient
 
 log = logging.getLogger(__name__)
 
-PHASES: tuple[Phase, ...] = ("before", "ranks", "after")
 FIRST_PROFILE_S, LAST_PROFILE_S = 2.0, 300.0
 MAX_FOLLOW_WAIT_S = 30.0
 MAX_FOLLOW_REPLY_BYTES = 32 << 20
@@ -62,18 +63,30 @@ class Lead:
         self._timing = own.context.home.deployment.timing
         self._beat_s = min(1.0, self._timing.lease_s / 4)
         self._gang = Gang(own)
-        self._cutter = Cutter(self._gang, store)
+        self._cutter = Cutter(self._gang, store, lambda: self._launched.freeze())
         self._changes = Wakeup()
         self._tasks = Tasks(own.crash)
         self._events = UserEvents(self._gang, self._tasks, report)
-        self._checkpoints = Checkpoints(self._cutter, self._events, self._timing.lease_s, self._changes, report)
+        self._checkpoints = Checkpoints(
+            self._cutter,
+            self._events,
+            self._timing.lease_s,
+            self._changes,
+            report,
+            only_between_steps=self._spec.checkpoint == "files",
+            is_idle=lambda: self._is_in_script and self._launched.is_idle,
+        )
         self._states = [NodeState(version=-1) for _ in self._gang.nodes]
         self._failure: Failure | None = None
-        self._killed: set[str] = set()
         self._launched_s = now_s()
         self._halt_ordered = self._has_begun = False
         self._connected_by_s = 0.0
         self._while_running = Tasks(own.crash)
+        self._planned, self._is_in_script = planned_steps(self._spec), False
+        around = Surroundings(
+            self._states, self._cutter.between_cuts, self._hold_start, self._note_start, self._note_end
+        )
+        self._launched: LaunchedSteps = LaunchedSteps(self._gang, around, self._while_running)
         for node in self._gang.nodes:
             self._tasks.start(self._watch(node))
         self._tasks.start(self._report_stalls())
@@ -105,11 +118,12 @@ class Lead:
             watch = gang.Watch(since=self._states[node].version, wait_s=self._beat_s)
             self._states[node] = await self._gang.ask(node, watch, NodeState)
             self._fail(self._states[node].failure)
+            self._launched.note_states()
 
     async def _run(self) -> None:
         halted = False
         try:
-            halted = not await self._run_phases()
+            halted = not await self._run_steps()
         except Refusal as refusal:
             if refusal.code != gang.PASSING:
                 raise
@@ -131,53 +145,91 @@ class Lead:
                 exit_status=self._failure.exit_status if self._failure else 0,
                 is_abort=bool(self._failure and self._failure.is_abort),
                 is_final=bool(self._failure and self._failure.is_final),
-                killed="" if self._failure else listed(self._killed),
+                killed="" if self._failure else listed(self._gang.own.killed),
                 remark=self._gang.own.files.remark,
             )
         )
 
-    async def _run_phases(self) -> bool:
+    async def _run_steps(self) -> bool:
         """Returns whether the program came to its own end, good or bad, rather than being halted."""
-        first: Phase = (await self._gang.ask_all(gang.Prepare(), Phase))[0]
+        own = self._gang.own
+        await self._gang.ask_all(gang.Prepare())
         await self._changes.until(lambda: not self._halt_ordered)  # a halt until now has been told that nothing ran
         self._has_begun = True
         await self._events.deliver(self._launch.resume.root if self._launch.resume else None)
-        phases = PHASES[PHASES.index(first) : None if self._spec.after else -1]
-        for phase in phases:
-            await self._changes.until(lambda: not self._checkpoints.keeps_parked or self._halt_ordered)
-            if self._halt_ordered and phase != first:
-                return False
-            self._connected_by_s = math.inf
-            await self._cutter.begin(phase)
-            self._connected_by_s = now_s() + _CONNECTING_S
-            self._events.began(phase)
-            if phase == first:
-                self._report(Started(incarnation=self._incarnation, launch_s=now_s() - self._launched_s))
-                self._while_running.start(self._serve_cuts())
-                self._while_running.start(self._events.watch_handlers())
-            if phase != first or not self._launch.resume:
-                self._checkpoints.plan_trials()
-            if phase == "ranks":
+        first, *later = (step for step in self._planned if step.number >= own.first_step)
+        has_saved_end = own.is_restored and not own.runs_script  # as far as `--checkpoint files` goes
+        await self._begin_first(first)
+        for step in (first, *later):
+            if step is not first and not await self._begin_next(step, was_saved=has_saved_end and step is later[0]):
+                return bool(self._failure)
+            self._is_in_script = step.number == MAIN and step.is_serial
+            self._events.began(step.number)
+            if step.number == MAIN:
                 self._while_running.start(self._report_profiles())
-            if not await self._await_end(phase):
+            if not await self._await_end(step):
                 return False
-            if phase == "ranks" and self._spec.success and not self._failure:
+            self._is_in_script = False
+            if step.number == MAIN and self._spec.success and not self._failure:
                 self._fail(await check_success(self._spec.success, self._gang))
-            was_saved = phase == first and self._gang.own.is_restored  # its end is what the checkpoint holds
-            if self._spec.checkpoint == "files" and not (self._failure or was_saved or phase == phases[-1]):
-                await self._cut_between_steps()
             if self._failure:
                 break
         return True
 
-    async def _await_end(self, phase: Phase) -> bool:
+    async def _begin_first(self, step: Step) -> None:
+        own, self._connected_by_s = self._gang.own, math.inf
+        own.steps.table.launchers = self._launched
+        async with self._cutter.between_cuts():  # so that no launched step starts or ends before all nodes run
+            self._launched.resume(own.launched)
+            await self._gang.ask_all(gang.Resume())
+        if not own.is_restored:
+            await self._cutter.begin(step)
+        self._connected_by_s = now_s() + _CONNECTING_S
+        self._report(Started(incarnation=self._incarnation, launch_s=now_s() - self._launched_s))
+        self._while_running.start(self._serve_cuts())
+        self._while_running.start(self._events.watch_handlers())
+        if not self._launch.resume:
+            self._checkpoints.plan_trials()
+
+    async def _begin_next(self, step: Step, *, was_saved: bool) -> bool:
+        """Returns False if a failure or a Halt comes first."""
+        holding = self._while_running.start(self._hold_start(was_saved))
+        holding.add_done_callback(lambda _: self._changes.notify())
+        await self._changes.until(
+            lambda: (holding.done() and not self._checkpoints.keeps_parked) or self._failure or self._halt_ordered
+        )
+        if self._failure or self._halt_ordered:
+            return False
+        self._connected_by_s, self._gang.own.lingered_s = math.inf, 0.0
+        await self._cutter.begin(step)
+        self._note_start()
+        return True
+
+    async def _hold_start(self, was_saved: bool) -> None:
+        boundary = BetweenSteps(incarnation=self._incarnation, memory_bytes=self._gang.own.resident_bytes())
+        await self._checkpoints.hold_start(None if was_saved else boundary)
+
+    def _note_start(self) -> None:
+        self._connected_by_s = now_s() + _CONNECTING_S
+        self._checkpoints.plan_trials()
+
+    def _note_end(self, killed: Sequence[str]) -> None:
+        """Of a launched step."""
+        self._gang.own.killed.update(killed)
+        self._gang.own.lingered_s = 0.0
+        self._changes.notify()
+
+    async def _await_end(self, step: Step) -> bool:
         """Returns False if a Halt comes first."""
 
+        def states() -> list[StepState]:
+            return [state.steps.get(step.number, StepState()) for state in self._states]
+
         def has_ended() -> bool:
-            return bool(self._failure) or all(state.finished == phase for state in self._states)
+            return bool(self._failure) or all(state.has_finished for state in states())
 
         def awaited() -> str:
-            return "" if has_ended() or self._halt_ordered else awaited_names(self._states, phase)
+            return "" if has_ended() or self._halt_ordered else awaited_names(states()) or self._launched.awaited()
 
         while not (has_ended() or self._halt_ordered):
             if awaited():
@@ -186,16 +238,7 @@ class Lead:
         return has_ended()
 
     async def _serve_cuts(self) -> None:
-        if self._spec.checkpoint == "process":
-            self._fail(Failure(text=await self._checkpoints.serve_orders()))
-
-    async def _cut_between_steps(self) -> None:
-        """Ends early on a failure or a Halt."""
-        serving = self._while_running.start(
-            self._checkpoints.serve_between_steps(BetweenSteps(incarnation=self._incarnation))
-        )
-        serving.add_done_callback(lambda _: self._changes.notify())
-        await self._changes.until(lambda: serving.done() or self._failure or self._halt_ordered)
+        self._fail(Failure(text=await self._checkpoints.serve_orders()))
 
     async def _store_output(self) -> Stored | None:
         """Waits for as long as every store is away or full. The nodes have the only copy, even if the job failed."""
@@ -225,7 +268,7 @@ class Lead:
                 # A part may have found fault with the job only now, and the watchers may not have heard yet.
                 for state in (states := await self._gang.ask_all(gang.Watch(since=-1, wait_s=0), NodeState)):
                     self._fail(state.failure)
-                self._killed = {name for state in states for name in state.killed}
+                self._gang.own.killed.update(name for state in states for name in state.killed)
                 return stored
 
     def _stall(self) -> str | None:
@@ -266,7 +309,7 @@ class Lead:
 
     async def _gather_output(self, request: Follow, wait_s: float, until: str) -> list[Printed]:
         async def read(node: int) -> list[Printed]:
-            ranks = {*self._launch.nodes[node].ranks, -1, self._spec.ranks}
+            ranks = {*self._launch.nodes[node].ranks, *(step.first_id for step in self._planned if step.is_serial)}
             seen = {rank: offsets for rank, offsets in request.seen.items() if root_rank_of(rank) in ranks}
             share = msgspec.structs.replace(request, seen=seen, wait_s=wait_s)
             with contextlib.suppress(Refusal, StoreError):

@@ -10,10 +10,9 @@ import asyncio
 from collections.abc import Callable, Collection, Sequence
 
 from towline.pilot.lead.gang import Gang
-from towline.protocol.gang import Failure, NodeState, StopWaiting
+from towline.protocol.gang import Failure, StepState, StopWaiting
 from towline.protocol.levels import Since
 from towline.protocol.orders import Lingering, Report
-from towline.protocol.snapshot import Phase
 
 DEFAULT_LINGER_S = 900.0
 _LAST_LINES_S = 5.0
@@ -25,9 +24,9 @@ def listed(names: Collection[str]) -> str:
     return ", ".join(sorted(names)[:_MOST_NAMES]) + " and more" * (len(names) > _MOST_NAMES)
 
 
-def awaited_names(states: Sequence[NodeState], phase: Phase) -> str:
-    """Empty unless background processes are all that still runs."""
-    unfinished = [state for state in states if state.finished != phase]
+def awaited_names(states: Sequence[StepState]) -> str:
+    """For one step on each of its nodes. Empty unless background processes are all that still runs of it."""
+    unfinished = [state for state in states if not state.has_finished]
     is_lingering = all(state.awaited for state in unfinished)
     return listed({name for state in unfinished for name in state.awaited}) if is_lingering else ""
 

@@ -13,7 +13,7 @@ LEAST_COMPUTING = 1e-4
 
 def profile_of(incarnation: Incarnation, ranks: int, usages: Sequence[Usage], elapsed_s: float) -> Profile:
     """The rank that waits least sets the pace. One that mostly waits, as an output server does, says nothing of it."""
-    busiest = min(usages, key=lambda usage: usage.waited_s)
+    busiest = min(usages, key=lambda usage: (not usage.sent_bytes, usage.waited_s))  # a step may leave nodes idle
     computed_s = max(elapsed_s - busiest.waited_s, elapsed_s * LEAST_COMPUTING)
     pairs = (pair for usage in usages for pair in usage.pairs)
     return Profile(

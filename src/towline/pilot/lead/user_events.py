@@ -12,7 +12,6 @@ from towline.pilot.lead.gang import Gang
 from towline.protocol import gang
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.orders import EventsTaken, Report
-from towline.protocol.snapshot import Phase
 from towline.protocol.user_events import UserEvent
 
 
@@ -25,7 +24,7 @@ class UserEvents:
         self._problems: dict[str, str] = {}  # as in `EventsTaken`
         self._awaited: set[int] = set()
         self._ready_for: set[int] = set()
-        self._phase: Phase | None = None
+        self._step: int | None = None
         self._changes = Wakeup()
 
     def note(self, events: Iterable[UserEvent]) -> None:
@@ -33,8 +32,8 @@ class UserEvents:
         self._due |= {event.key: event for event in events if event.key not in self._known}
         self._known.update(self._due)
 
-    def began(self, phase: Phase) -> None:
-        self._phase = phase
+    def began(self, step: int) -> None:
+        self._step = step
         self._tell()
 
     async def deliver(self, checkpoint: Digest | None) -> None:
@@ -92,8 +91,8 @@ class UserEvents:
                 await asyncio.sleep(next(waits_s))
 
     def _tell(self) -> None:
-        if self._phase:
-            report = EventsTaken(incarnation=self._gang.launch.incarnation, phase=self._phase)
+        if self._step is not None:
+            report = EventsTaken(incarnation=self._gang.launch.incarnation, step=self._step)
             report.problems, report.ready_for = self._problems, sorted(self._ready_for)
             report.former_signals = self._gang.own.former_signals
             self._report(report)

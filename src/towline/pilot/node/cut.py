@@ -22,6 +22,7 @@ from towline.store.api import Data, StoreError, Writer
 from towline.store.client import StoreClient
 
 IMAGES, HELPERS, _OUTPUT = "images", "helpers", "output"
+ABORTED = "a rank has called MPI_Abort"
 _LEAST_WARMED_BYTES = 128 << 20  # a smaller cut fits the connections that are kept open, and handshakes would slow it
 
 
@@ -85,7 +86,12 @@ class NodeCut:
     async def park(self) -> gang.CutStatus:
         if self._rank_processes:
             await self._rank_processes.park()
-        return gang.CutStatus(parts={name: part.cut_status() for name, part in self._parts.items()})
+        statuses = {name: part.cut_status() for name, part in self._parts.items()}
+        if not all(
+            self._parts[name].may_cut([status]) for name, status in statuses.items()
+        ):  # the lead may lack a part
+            raise CannotCut(ABORTED)
+        return gang.CutStatus(parts=statuses)
 
     async def settle(self) -> None:
         await together(part.settle() for part in self._parts.values())

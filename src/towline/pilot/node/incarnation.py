@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
@@ -15,27 +15,31 @@ from towline.host.tasks import Tasks, Wakeup, together
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.contracts import NodeContext, Part
+from towline.pilot.fabric import Fabric
 from towline.pilot.image.records import LacksFile, NodeIsBusy
+from towline.pilot.node import saved_steps
 from towline.pilot.node.arrivals import Arrivals
 from towline.pilot.node.cut import HELPERS, IMAGES, NodeCut, NodeCuts
 from towline.pilot.node.prefetch import PrimedReader
 from towline.pilot.node.rank_processes import CannotStart
 from towline.pilot.node.resources import NodeResources
+from towline.pilot.node.stand_ins import Launcher
+from towline.pilot.node.steps import NodeSteps, Surroundings
 from towline.pilot.node.user_events import NodeEvents
 from towline.pilot.node.verdict import Ending, Loss, judge
 from towline.pilot.software.bundles import unpack_bundle
 from towline.protocol import gang
-from towline.protocol.base import Refusal
+from towline.protocol.base import Digest, Refusal
 from towline.protocol.gang import Failure, NodeState
 from towline.protocol.orders import Broken, Launch, Report
-from towline.protocol.snapshot import SNAPSHOT_VERSION, Follow, Phase, Snapshot
+from towline.protocol.snapshot import Follow, Snapshot, decode_snapshot
+from towline.protocol.steps import MAIN, Step, planned_steps
 from towline.protocol.transfers import Urgency
-from towline.protocol.versions import decode_versioned
 from towline.store.api import StoreError
 
 log = logging.getLogger(__name__)
 
-FILES, FABRIC = "files", "fabric"
+FILES = "files"
 SIGNAL_SPREAD_S = 1.0  # a queue signals a pilot's processes one by one
 
 
@@ -51,12 +55,12 @@ class NodeIncarnation:
         self._state = NodeState()
         self._broken = False
         self._lease_until_s = 0.0
-        self._phase: Phase = "before"
-        self.is_restored = self._has_parked_helpers = False
+        self.first_step = planned_steps(launch.spec)[0].number  # the one to begin with, or to go on with
+        self.is_restored = self._has_resumed = False
+        self.launched = b""  # the lead's records of the steps that had been launched at the checkpoint
         self.former_signals = 0  # as in `Snapshot`
         self.lingered_s = 0.0  # likewise
-        self._begun: dict[Phase, asyncio.Task[None]] = {}
-        self._watchers = Tasks(self.crash)
+        self.killed: set[str] = set()  # likewise
         self._lead_channel: Channel | None = None
         self.makers = makers = node_resources.makers
         self._claim = makers.claim_cores(self._spec.slots_of(launch.nodes[node].ranks), node_resources.slots)
@@ -74,7 +78,7 @@ class NodeIncarnation:
         self._reader = PrimedReader(self._source, self._arrivals)
         self._cleanup.callback(self._reader.chunks.clear)
         self._knows_its_start = False
-        self._steps = Stopwatch()
+        self._times = Stopwatch()
         self.context = NodeContext(
             launch=launch,
             node=node,
@@ -89,6 +93,7 @@ class NodeIncarnation:
             fail=lambda text: self._fail(Failure(text=text)),
             break_off=self._break_here,
             software_reader=self._source,
+            avoid_site=lambda reason: self.break_off(reason, "restore", launch.nodes[node].endpoint.site),
             fence=makers.fence(node_resources.home, launch, node),
         )
         self._cleanup.callback(self.context.fence.close)
@@ -115,6 +120,18 @@ class NodeIncarnation:
     @property
     def can_run(self) -> bool:
         return self._rank_processes.processes.can_run
+
+    def is_running(self, launcher: Launcher) -> bool:
+        return self._rank_processes.processes.is_running(launcher.owner, launcher.pid)
+
+    @property
+    def runs_script(self) -> bool:
+        return (
+            self._spec.batch and self.steps.table.by_number[MAIN].step.first_id in self._rank_processes.processes.pids()
+        )
+
+    def resident_bytes(self) -> int:
+        return self._rank_processes.resident_bytes()
 
     def release_cores(self) -> None:
         self._claim.release()
@@ -171,20 +188,23 @@ class NodeIncarnation:
     async def handle(self, request: gang.Request) -> Any:
         if isinstance(request, gang.Watch):
             await self._changes.until(lambda: self._state.version != request.since, request.wait_s)
-            unreachable = self.fabric.unreachable() if self._begun else []
-            self._update(leased=self.context.page.leased or not self._begun, unreachable=unreachable)
+            unreachable = self.steps.look() if self._has_resumed else []
+            self._update(leased=self.context.page.leased or not self._has_resumed, unreachable=unreachable)
             return self._state
         await self._outcome(self._prepared)
         match request:
             case gang.Prepare():
-                return self._phase
-            case gang.Begin(phase=phase):
-                if phase not in self._begun:
-                    self._begun[phase] = self._tasks.start(self._begin(phase))
-                return await self._outcome(self._begun[phase])
+                return None
+            case gang.Resume():
+                return await self._resume()
+            case gang.Begin():
+                await self._changes.until(lambda: self.context.page.leased)
+                return await self.steps.handle(request)
+            case gang.Collect() | gang.Feed() | gang.SignalStep() | gang.Kill() | gang.Forget():
+                return await self.steps.handle(request)
             case gang.Measure():
-                traffic = msgspec.structs.asdict(self.fabric.profile())
-                return msgspec.convert(traffic | {"resident_bytes": self._rank_processes.resident_bytes()}, gang.Usage)
+                traffic = msgspec.structs.asdict(self.steps.traffic())
+                return msgspec.convert(traffic | {"resident_bytes": self.resident_bytes()}, gang.Usage)
             case gang.Search(text=text):
                 return await self._output.contains(text)
             case gang.StopWaiting(for_output_too=for_output_too):
@@ -220,54 +240,69 @@ class NodeIncarnation:
             raise RuntimeError(f"this node's processor lacks {', '.join(missing)}")
         self.files = self.makers.files(context)
         self._cleanup.push_async_callback(self.files.close)
-        self.fabric = self.makers.fabric(
-            dataclasses.replace(context, break_off=lambda why: self.break_off(why, "network"))
+        around = Surroundings(
+            make_fabric=self._make_fabric,
+            judge=self._judge,
+            is_sound=self._is_sound,
+            fail=self._fail,
+            publish=lambda states: self._update(steps=states),
+            crash=self.crash,
         )
-        self._cleanup.push_async_callback(self.fabric.close)
+        self.steps = NodeSteps(context, self.files, around)
+        self._cleanup.push_async_callback(self.steps.close)
         if launch.early:
-            self.fabric.open()
+            self.steps.open_fabrics()
         snapshot, _ = await together([self._start_parts(), self._open_rank_processes()])
         self._events = NodeEvents(self.files, self._rank_processes, self._tasks)
         self.former_signals = snapshot.former_signals if snapshot else 0
-        ranks = [rank for phase in ("before", "ranks", "after") for rank in self._rank_processes.ranks_of(phase)]
+        ranks = [process for each in self.steps.table if not each.pipes for process in each.processes]
         await self._output.start(ranks, snapshot.output if snapshot else [])
-        if snapshot and IMAGES in snapshot.parts:
+        # A checkpoint with the restart markers of an earlier release has images only of the helpers of `before`.
+        if snapshot and (images := snapshot.parts.get(IMAGES) or snapshot.parts.get(HELPERS)):
+            if IMAGES in snapshot.parts:
+                self.is_restored, self.lingered_s, self.steps.current = True, snapshot.lingered_s, snapshot.step
             with self.files.all_readable():
-                await self._rank_processes.load(self._phase, snapshot.parts[IMAGES])
-            self.is_restored, self.lingered_s = True, snapshot.lingered_s
-        elif snapshot and HELPERS in snapshot.parts:
-            with self.files.all_readable():
-                await self._rank_processes.load_helpers(snapshot.parts[HELPERS])
-            self._has_parked_helpers = True
+                await self._rank_processes.load(self.steps.running(), images)
         self._reader.chunks.clear()
-        self._steps.note("processes")
+        self._times.note("processes")
         await self._changes.until(lambda: context.page.leased)
-        self._steps.note("lease")
-        log.info("ready", extra=self.facts | {"steps_s": self._steps.ends_s})
+        self._times.note("lease")
+        log.info("ready", extra=self.facts | {"steps_s": self._times.ends_s})
+
+    def _make_fabric(self, step: Step) -> Fabric:
+        context = dataclasses.replace(self.context, break_off=lambda why: self.break_off(why, "network"))
+        return self.makers.fabric(context, step)
 
     async def _open_rank_processes(self) -> None:
         bundle = await self._unpack_bundle()
         await self.context.fence.build(self.context.run_dir, self.context.data_dir, bundle)
-        self._rank_processes = self.makers.rank_processes(
-            self.context, self.files, self.fabric, self._output, self._claim, bundle
+        self._rank_processes = self.steps.processes = self.makers.rank_processes(
+            self.context, self.files, self.steps.table, self._output, self._claim, bundle
         )
         self._killing.push_async_callback(self._rank_processes.close)
-        self._steps.note("software")
+        self._killing.push_async_callback(self.steps.stop)
+        self._times.note("software")
 
     async def _start_parts(self) -> Snapshot | None:
         await self._changes.until(lambda: self._knows_its_start)
-        self._steps.note("order")
+        self._times.note("order")
         snapshot = None
         if resume := self._launch.resume:
-            payload = await self._reader.get_manifest(resume.root)
-            snapshot = decode_versioned("the checkpoint", payload, Snapshot, SNAPSHOT_VERSION)
-        self._phase = snapshot.phase if snapshot else "before" if self._spec.before else "ranks"
-        self._steps.note("snapshot")
+            snapshot = decode_snapshot("the checkpoint", await self._reader.get_manifest(resume.root))
+            self.first_step, self.killed = snapshot.step, set(snapshot.killed)
+        self._times.note("snapshot")
         saved = snapshot.parts if snapshot else {}
         files = self.files.start([snapshot.files, *saved[FILES]] if snapshot else None)
-        await together([files, self.fabric.start(saved.get(FABRIC))])
-        self._steps.note("files and messages")
+        await together([files, self._start_steps(saved)])
+        self._times.note("files and messages")
         return snapshot
+
+    async def _start_steps(self, saved: Mapping[str, Sequence[Digest]]) -> None:
+        launched = saved_steps.FrozenSteps([], b"")
+        if saved_steps.PART in saved:
+            launched = await saved_steps.read(saved[saved_steps.PART], self._reader, leads=self.context.node == 0)
+        self.launched = launched.records
+        await self.steps.start(launched.running, saved)
 
     async def _unpack_bundle(self) -> Path | None:
         if self._spec.bundle is None:
@@ -275,37 +310,15 @@ class NodeIncarnation:
         await self._node_resources.software.make_room(self.context.cache_dir)
         return await unpack_bundle(self._spec.bundle, self._source, self.context.cache_dir)
 
-    async def _begin(self, phase: Phase) -> None:
+    async def _resume(self) -> None:
         await self._changes.until(lambda: self.context.page.leased)
-        if self.is_restored and phase == self._phase:
-            self._rank_processes.release()
-        else:
-            self._phase, self.lingered_s = phase, 0.0
-            if self._has_parked_helpers:
-                self._has_parked_helpers = False
-                self._rank_processes.release()
-            await self._rank_processes.spawn(phase)
-        self._watchers.start(self._watch_phase(phase))
-        if phase == "ranks":
-            self._watchers.start(self._watch_abort())
-            self._watchers.start(self._watch_memory())
+        if not self._has_resumed:
+            self._has_resumed = True
+            self.steps.resume()
 
-    async def _watch_phase(self, phase: Phase) -> None:
-        async def succeeds(rank: int) -> bool:
-            if not (ending := await self._rank_processes.ending(rank)).clean:
-                await self._judge(ending)
-            return ending.clean
-
-        background = self._watchers.start(
-            self._rank_processes.watch_background(phase, lambda names: self._update(awaited=names))
-        )
-        if all(await together(map(succeeds, self._rank_processes.ranks_of(phase)))):
-            background.cancel()
-            await self._rank_processes.let_catch_up()
-            await self.files.flush()
-            self._check_shield()
-            if not self._broken:
-                self._update(finished=phase, awaited=[])
+    def _is_sound(self) -> bool:
+        self._check_shield()
+        return not self._broken
 
     def _check_shield(self) -> None:
         """Once a queue's signal may have reached a program, no cut or exit of this epoch counts."""
@@ -313,22 +326,19 @@ class NodeIncarnation:
         if warned_at_s is not None and self.files.may_have_been_signalled(warned_at_s - SIGNAL_SPREAD_S):
             self.break_off("the queue's signal may have reached a static or Go program, which this node cannot trace")
 
-    async def _watch_memory(self) -> None:
-        self._fail(await self._rank_processes.outgrown_memory())
-
-    async def _watch_abort(self) -> None:
-        await asyncio.shield(self.fabric.aborted)
-        await self._judge(self._rank_processes.abort())
-
-    async def _judge(self, ending: Ending) -> None:
+    async def _judge(self, ending: Ending) -> Failure | None:
         oom_killed = self._rank_processes.oom_killed()
         await asyncio.sleep(ending.grace_s)
-        warned, stderr = self._node_resources.killed_at_s is not None, self._output.stderr_tail(ending.rank)
+        warned, stderr = self._node_resources.killed_at_s is not None, self._rank_processes.stderr_tail(ending.rank)
         verdict = judge(ending, warned=warned, oom_killed=oom_killed, stderr=stderr)
         if not isinstance(verdict, Loss):
-            self._fail(verdict)
-        elif self._state.failure is None:
+            return verdict
+        if self._state.failure is None:
             self.break_off(verdict.reason, verdict.cause)
+        return None
+
+    def parts(self, *, final: bool) -> dict[str, Part]:
+        return {FILES: self.files, **({} if final else self.steps.parts())}
 
     async def _open_cut(self, park: gang.Park) -> NodeCut:
         if park.final:
@@ -337,15 +347,10 @@ class NodeIncarnation:
         if park.whole:
             for part in (self.files, self._rank_processes.processes, self._output):
                 part.forget_stored()
-        parts: dict[str, Part] = {FILES: self.files}
-        if self._phase == "ranks" and not park.final:
-            parts[FABRIC] = self.fabric
-        return NodeCut(parts, None if park.final else self._rank_processes, self._output)
+        return NodeCut(self.parts(final=park.final), None if park.final else self._rank_processes, self._output)
 
     async def _end_processes(self) -> None:
-        for begun in self._begun.values():
-            await asyncio.wait([begun])
-        await self._watchers.close()
+        await self.steps.stop_watching()
         self._update(killed=self._state.killed or self._rank_processes.leftover_names())
         await self._rank_processes.let_catch_up()
         await self._rank_processes.come_to_rest()
@@ -359,7 +364,6 @@ class NodeIncarnation:
         if self._lead_channel:
             self._lead_channel.close()
         await self._tasks.close()
-        await self._watchers.close()
         await self._killing.aclose()
         self.release_cores()
 

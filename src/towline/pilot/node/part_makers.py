@@ -15,9 +15,11 @@ from towline.pilot.files import Workspace, merge
 from towline.pilot.node.cores import CoreClaim
 from towline.pilot.node.output import Output
 from towline.pilot.node.rank_processes import RankProcesses
+from towline.pilot.node.step_table import StepTable
 from towline.pilot.page import NodePage
 from towline.protocol.base import Digest
 from towline.protocol.orders import Launch
+from towline.protocol.steps import Step
 from towline.store.api import Reader, Writer
 
 
@@ -36,7 +38,7 @@ class PartMakers:
     output: Callable[[Path, Reader, Callable[[str], None]], Output] = Output
     files: Callable[[NodeContext], Workspace] = Workspace
     merge_files: Callable[[Sequence[Digest], Reader, Writer], Awaitable[Digest]] = merge
-    fabric: Callable[[NodeContext], Fabric] = Fabric
-    rank_processes: Callable[[NodeContext, Workspace, Fabric, Output, CoreClaim, Path | None], RankProcesses] = (
+    fabric: Callable[[NodeContext, Step], Fabric] = Fabric
+    rank_processes: Callable[[NodeContext, Workspace, StepTable, Output, CoreClaim, Path | None], RankProcesses] = (
         RankProcesses
     )

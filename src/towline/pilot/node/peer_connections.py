@@ -86,6 +86,9 @@ class Line:
         self._accepts[purpose] = accept
         self._changes.notify()
 
+    def stop_listening(self, purpose: str) -> None:
+        del self._accepts[purpose]
+
     def taker(self, greeting: Greeting, site: str) -> Accept | None:
         nodes = self._launch.nodes
         known = 0 <= greeting.caller < len(nodes) and nodes[greeting.caller].endpoint.site == site

@@ -6,30 +6,38 @@ import errno
 import itertools
 import logging
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from towline.host.clock import now_s
+from towline.host.native import NATIVE_DIR
 from towline.host.tasks import Tasks, Wakeup, together
 from towline.pilot import memory
 from towline.pilot.contracts import CannotCut, NodeContext, Ranks, RankSetup, Stdio
-from towline.pilot.fabric import Fabric, spawn_server
-from towline.pilot.fabric.environment import setup_for
+from towline.pilot.fabric import prepare_serial_steps, spawn_server
+from towline.pilot.fabric.environment import serial_setup, setup_for
 from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
 from towline.pilot.files import Workspace
-from towline.pilot.image import Processes, handlers, job_input, layout
-from towline.pilot.image.leftovers import let_catch_up, names_of
+from towline.pilot.image import Processes, handlers, job_input, layout, procfs
+from towline.pilot.image.leftovers import let_catch_up, let_filters_finish, names_of
 from towline.pilot.image.limits import lowered
+from towline.pilot.image.pids import rank_of
 from towline.pilot.node.cores import CoreClaim
 from towline.pilot.node.environment import build_environment, find_executable, of_the_site
 from towline.pilot.node.memory_use import use_above
 from towline.pilot.node.output import Output
+from towline.pilot.node.stand_ins import CannotLaunch, Launcher, StandIns
+from towline.pilot.node.step_environment import launched_environment
+from towline.pilot.node.step_table import NodeStep, StepTable
 from towline.pilot.node.verdict import Ending, with_stderr
-from towline.pilot.software.bundles import read_settings
+from towline.pilot.node.withheld_stdin import WithheldStdin
+from towline.pilot.software.bundles import read_settings, read_submitter
+from towline.pilot.software.queue_commands import STAND_IN
 from towline.protocol.base import Digest
 from towline.protocol.gang import Failure
-from towline.protocol.snapshot import Phase
-from towline.protocol.spawned import name_of, root_rank_of
+from towline.protocol.queue_commands import STAND_INS
+from towline.protocol.spawned import is_spawned, root_rank_of
+from towline.protocol.steps import MAIN, Step
 
 log = logging.getLogger(__name__)
 
@@ -45,62 +53,72 @@ class CannotStart(Exception):
     """The job itself is at fault."""
 
 
+def _spawned_of(each: NodeStep) -> list[int]:
+    return each.fabric.spawned() if each.fabric else []
+
+
 class RankProcesses:
-    """The `before` and `after` steps run on the lead's node, as if they were the ranks -1 and N."""
+    """Processes go by their ids: see protocol/steps.py."""
 
     def __init__(
         self,
         context: NodeContext,
         files: Workspace,
-        fabric: Fabric,
+        steps: StepTable,
         output: Output,
         claim: CoreClaim,
         bundle: Path | None,
     ) -> None:
         self._context, self._spec = context, context.launch.spec
-        self._files, self._fabric, self._output, self._claim, self._bundle = files, fabric, output, claim, bundle
-        self._mpi_ranks = context.launch.nodes[context.node].ranks
-        self.processes: Ranks = Processes(context, {**files.roots, **({"bundle": bundle} if bundle else {})}, files)
+        self._files, self._steps, self._output, self._claim, self._bundle = files, steps, output, claim, bundle
+        free_cores, slots = iter(claim.cores), context.launch.nodes[context.node].ranks
+        self._cores = {slot: list(itertools.islice(free_cores, self._spec.size_at(slot).cores)) for slot in slots}
+        roots = {**files.roots, **({"bundle": bundle} if bundle else {})}
+        self.processes: Ranks = Processes(context, roots, files, steps.step_of)
+        if any(each.step.is_serial and each.processes for each in steps):
+            prepare_serial_steps(context)
         self._stdin = bundle / "stdin" if bundle else Path(os.devnull)  # what was piped to `towline run`, if anything
         if self._spec.stdin:
             self._stdin = files.cwd / self._spec.stdin
+        self._withheld_stdin: WithheldStdin | None = None
+        is_here = any(map(self._gets_stdin, steps.by_number[MAIN].processes))
+        if bundle and is_here and (cause := read_submitter(bundle).withheld_stdin):
+            self._withheld_stdin = WithheldStdin(context, cause)
+            self._stdin = self._withheld_stdin.path
         settings = read_settings(bundle)
         self._lowered_limits = tuple(lowered(settings.soft_limits).values()) if settings else ()
         self._statuses: dict[int, asyncio.Future[int]] = {}
         self._changes = Wakeup()
-        self._tasks = Tasks(lambda error: context.break_off(f"spawned processes could not be served: {error!r}"))
+        self._tasks = Tasks(lambda error: context.break_off(f"the job's processes could not be served: {error!r}"))
         self._spawn_listener = spawn_server.listen(context.run_dir)
-        self._tasks.start(spawn_server.serve(self._spawn_listener, self._serve_spawn))
+        self._tasks.start(spawn_server.serve(self._spawn_listener, self._take_spawn))
+        self._stand_ins = StandIns(context, self._identify, lambda: steps.launchers)
+        self._excused: set[int] = set()
+        self._killed_steps: set[int] = set()
+        self._spawning = asyncio.Lock()
         self._parked = False
         self._closing: asyncio.Future[None] | None = None
         self._oom_kills = memory.oom_kills()
         self._oom_seen_s: float | None = None
 
-    def ranks_of(self, phase: Phase) -> Sequence[int]:
-        if phase == "ranks":
-            return self._mpi_ranks
-        command, rank = (self._spec.before, -1) if phase == "before" else (self._spec.after, self._spec.ranks)
-        return [rank] if command and self._context.node == 0 else []
+    def _name_of(self, process: int) -> str:
+        return self._steps.of(process).step.name_of(process)
 
-    def name_of(self, rank: int) -> str:
-        return {-1: "the `before` step", self._spec.ranks: "the `after` step"}.get(rank) or name_of(rank)
+    async def spawn(self, each: NodeStep) -> None:
+        step = each.step
+        programs = () if step.request else (step.programs[step.program_index(step.rank_of(p))] for p in each.processes)
+        for executable in {program.executable for program in programs if program.source == "input"}:
+            await self._fetch(executable)
+        await together((self._launch if step.request else self._spawn)(each, process) for process in each.processes)
+        self._adopt(each.processes)
 
-    async def spawn(self, phase: Phase) -> None:
-        ranks = self.ranks_of(phase)
-        if phase == "ranks":
-            programs = (self._spec.program_of(rank) for rank in ranks)
-            for executable in {program.executable for program in programs if program.source == "input"}:
-                await self._fetch(executable)
-        await together(map(self._spawn, ranks))
-        self._adopt(ranks)
-
-    async def load(self, phase: Phase, saved: Sequence[Digest]) -> None:
-        """The processes stay parked. Those of an earlier phase may have left helpers running."""
-        homes = {*self.ranks_of("before"), *self._mpi_ranks}
-        ranks = [*self.ranks_of(phase), *self._fabric.spawned()]
+    async def load(self, running: Sequence[NodeStep], saved: Sequence[Digest]) -> None:
+        """The processes stay parked. A step that is not `running` any more may have left helpers."""
+        homes = {process for each in self._steps for process in each.processes}
+        ranks = [process for each in running for process in (*each.processes, *_spawned_of(each))]
         earlier = [rank for rank in await self.processes.saved_ranks(saved) if root_rank_of(rank) in homes]
         if ranks := list(dict.fromkeys([*ranks, *earlier])):
-            if 0 in ranks and self._spec.stdin and self._stdin.exists():
+            if any(map(self._gets_stdin, ranks)) and self._spec.stdin and self._stdin.exists():
                 await self._files.materialize(self._stdin)
             with contextlib.ExitStack() as stack:
                 stdio = {rank: stack.enter_context(self._stdio(rank)) for rank in ranks}
@@ -108,42 +126,74 @@ class RankProcesses:
             self._parked = True
             self._adopt(ranks)
 
-    async def load_helpers(self, saved: Sequence[Digest]) -> None:
-        """For a checkpoint with the restart markers of an earlier release. They stay parked."""
-        await self.processes.saved_ranks(saved)
-        if self.ranks_of("before"):
-            await self.load("before", saved)
-
     async def _fetch(self, name: str) -> None:
         path = self._files.cwd / name
         await self._files.materialize(path)
         if not path.exists():
             raise CannotStart(f"{name} is not in the working directory")
 
-    async def _spawn(self, rank: int) -> None:
-        cwd = self._files.cwd
-        setups = [self.processes.rank_setup(rank), self._files.rank_setup(rank), self._fabric.rank_setup(rank)]
-        if is_step := not 0 <= rank < self._spec.ranks:
-            argv = ["sh", "-e", "-c", (self._spec.before if rank < 0 else self._spec.after) or ""]
-        else:
-            argv = self._spec.program_of(rank).argv
-        if rank == 0 and self._spec.stdin:
+    def _gets_stdin(self, process: int) -> bool:
+        return process == self._steps.by_number[MAIN].step.first_id
+
+    def _setups(self, each: NodeStep, process: int) -> list[RankSetup]:
+        rank = each.step.rank_of(process)
+        for_mpi = each.fabric.rank_setup(rank) if each.fabric else serial_setup(self._context.launch.level)
+        return [self.processes.rank_setup(process), self._files.rank_setup(process), for_mpi]
+
+    async def _spawn(self, each: NodeStep, process: int) -> None:
+        step = each.step
+        program = step.programs[step.program_index(step.rank_of(process))]
+        if self._gets_stdin(process) and self._spec.stdin:
             await self._fetch(self._spec.stdin)
-        env = self._environment(cwd, setups, None if is_step else rank)
+        env = self._environment(step, process, self._setups(each, process))
+        with self._starting(program.argv[0]):
+            executable = find_executable(program, self._files.cwd, self._bundle, env)
+            if self._spec.batch and step.is_serial:
+                env["PATH"] = f"{layout.RUN_DIR}/{STAND_INS}:{env['PATH']}"
+            with self._stdio(process) as stdio:
+                await self.processes.spawn(process, executable, program.argv, env, self._files.cwd, stdio)
+
+    async def _launch(self, each: NodeStep, process: int) -> None:
+        """The stand-in enters the rank's directory, and becomes its program."""
+        step = each.step
+        assert step.request
+        program = step.request.programs[step.program_index(step.rank_of(process))]
+        argv = ["towline-rank", *map(os.fsdecode, (program.directory, *program.argv))]
+        env = self._environment(step, process, self._setups(each, process))
+        with self._starting(argv[2]), self._stdio(process) as stdio:
+            await self.processes.spawn(process, NATIVE_DIR / STAND_IN, argv, env, self._files.cwd, stdio)
+
+    @contextlib.contextmanager
+    def _starting(self, name: str) -> Iterator[None]:
         try:
-            executable = SHELL if is_step else find_executable(self._spec.program_of(rank), cwd, self._bundle, env)
-            with self._stdio(rank) as stdio:
-                await self.processes.spawn(rank, executable, argv, env, cwd, stdio)
+            yield
         except OSError as error:
             if error.errno not in (None, *_PROGRAM_ERRORS):
                 raise
             site = self._context.launch.nodes[self._context.node].endpoint.site
-            raise CannotStart(f"{argv[0]} could not be started at {site}: {error.strerror or error}") from None
+            raise CannotStart(f"{name} could not be started at {site}: {error.strerror or error}") from None
+
+    def _identify(self, pid: int) -> Launcher:
+        process = rank_of(pid)
+        step = self._steps.step_of(process) if process is not None else None
+        if process is None or not step or not step.is_serial:
+            who = step.name_of(process) if step and process is not None else "a process of no step"
+            name = os.fsdecode(procfs.read(pid, "cmdline").split(b"\0")[0])
+            raise CannotLaunch(
+                f"{who} ran {name}, but a rank cannot launch a step. Call the program directly there, or submit the"
+                " script with --batch, so that it runs once"
+            )
+        return Launcher(owner=process, pid=self.processes.known_pid(process, pid))
+
+    async def _take_spawn(self, caller: int, request: SpawnRequest) -> None:
+        async with self._spawning:
+            await self._serve_spawn(caller, request)
 
     async def _serve_spawn(self, caller: int, request: SpawnRequest) -> None:
         root_rank, cwd = root_rank_of(caller), self._files.cwd
-        if root_rank not in self._mpi_ranks:
-            raise CannotSpawn(f"only the job's ranks may spawn processes, and this is {self.name_of(root_rank)}")
+        home = self._steps.find(root_rank)
+        if not home or not home.fabric or home.step.number in self._killed_steps:
+            raise CannotSpawn(f"only ranks may spawn processes, and this is {home.step.name if home else 'none'}")
         running = sum(not status.done() for each, status in self._family(root_rank).items() if each != root_rank)
         if running + request.count > MAX_RUNNING_SPAWNED:
             raise CannotSpawn(
@@ -153,60 +203,91 @@ class RankProcesses:
             )
         counts = [command.count for command in request.commands]
         commands = [command for command in request.commands for _ in range(command.count)]
-        for index, spawned_id in enumerate(self._fabric.add_spawned(root_rank, request.count)):
+        for index, spawned_id in enumerate(home.fabric.add_spawned(root_rank, request.count)):
             setups = [self.processes.rank_setup(spawned_id), self._files.rank_setup(spawned_id)]
             setups.append(setup_for(counts, index, request.parent_port))
-            env = self._environment(cwd, setups, root_rank)
+            env = self._environment(home.step, root_rank, setups)
             argv = commands[index].shell_argv
             try:
                 with self._stdio(spawned_id) as stdio:
                     await self.processes.spawn(spawned_id, SHELL, argv, env, cwd, stdio)
             except OSError as error:
-                self._context.fail(f"{name_of(spawned_id)} could not be started: {error.strerror}")
+                self._context.fail(f"{self._name_of(spawned_id)} could not be started: {error.strerror}")
                 raise CannotSpawn(str(error)) from None
             self._adopt([spawned_id])
 
     def _family(self, root_rank: int) -> dict[int, asyncio.Future[int]]:
         return {each: status for each, status in self._statuses.items() if root_rank_of(each) == root_rank}
 
-    async def _forget_when_ended(self, spawned_id: int) -> None:
+    async def _forget_when_ended(self, each: NodeStep, spawned_id: int) -> None:
         """A failed process stays, to be judged. A cut must find a spawned process in all parts or in none."""
+        assert each.fabric
         await asyncio.shield(self._statuses[spawned_id])
-        if self._ending(spawned_id).clean:
-            while self._parked or self._fabric.has_unsent(spawned_id) or not self.processes.forget(spawned_id):
-                await asyncio.sleep(_FORGET_POLL_S)
-            self._fabric.remove_spawned(spawned_id)
-            del self._statuses[spawned_id]
+        while spawned_id in self._statuses and each.step.number not in self._killed_steps:
+            if not self._ending(spawned_id).clean:
+                return
+            if not (self._parked or each.fabric.has_unsent(spawned_id)) and self.processes.forget(spawned_id):
+                each.fabric.remove_spawned(spawned_id)
+                del self._statuses[spawned_id]
+                return
+            await asyncio.sleep(_FORGET_POLL_S)
+
+    def has_started(self, each: NodeStep) -> bool:
+        return each.processes[0] in self._statuses
+
+    def _members_of(self, each: NodeStep) -> list[int]:
+        return list(filter(each.step.includes, self._statuses))
+
+    async def kill(self, each: NodeStep) -> list[str]:
+        """Returns the names of the background processes that it has killed."""
+        async with self._spawning:
+            self._killed_steps.add(each.step.number)
+        return await self.processes.kill(self._members_of(each))
+
+    def forget(self, each: NodeStep) -> None:
+        """Follows `kill`."""
+        self.processes.drop(members := self._members_of(each))
+        for process in members:
+            del self._statuses[process]
+        self._excused.difference_update(members)
+        self._killed_steps.remove(each.step.number)
 
     @contextlib.contextmanager
-    def _stdio(self, rank: int) -> Iterator[Stdio]:
-        source = self._stdin if rank == 0 and self._stdin.exists() else Path(os.devnull)  # a program may remove it
-        if not (fence := self._context.fence).may_read(bytes(source)):
-            raise PermissionError(errno.EACCES, "its stdin leads to a place that is hidden from the job")
-        stdin = fence.open(bytes(source), os.O_RDONLY | job_input.MARK * (source == self._stdin))
-        fds = (stdin, *self._output.open_pipes(rank))
+    def _stdio(self, process: int) -> Iterator[Stdio]:
+        pipes = self._steps.of(process).pipes
+        stdio = pipes.open(process) if pipes else Stdio(self._open_stdin(process), *self._output.open_pipes(process))
         try:
-            yield Stdio(*fds)
+            yield stdio
         finally:
-            for fd in fds:
+            for fd in (stdio.stdin, stdio.stdout, stdio.stderr):
                 os.close(fd)
 
+    def _open_stdin(self, process: int) -> int:
+        is_given = self._gets_stdin(process) and self._stdin.exists()  # a program may remove it
+        source = self._stdin if is_given else Path(os.devnull)
+        if not (fence := self._context.fence).may_read(bytes(source)):
+            raise PermissionError(errno.EACCES, "its stdin leads to a place that is hidden from the job")
+        return fence.open(bytes(source), os.O_RDONLY | job_input.MARK * (source == self._stdin))
+
+    def _slot_of(self, process: int) -> int | None:
+        """None unless it is a rank of an MPI world."""
+        step = self._steps.step_of(process)
+        return step.slot_of(step.rank_of(process)) if step and not (step.is_serial or is_spawned(process)) else None
+
     def _adopt(self, ranks: Sequence[int]) -> None:
-        pids, free_cores = self.processes.pids(), iter(self._claim.cores)
-        spawned = set(self._fabric.spawned())
-        families = {} if spawned.issuperset(ranks) else self.processes.families()
+        pids = self.processes.pids()
+        spawned = {process: each for each in self._steps for process in _spawned_of(each)}
+        families = {} if spawned.keys() >= set(ranks) else self.processes.families()
         for rank in ranks:
-            cores = (
-                list(itertools.islice(free_cores, self._spec.size_at(rank).cores)) if rank in self._mpi_ranks else []
-            )
             self._statuses[rank] = asyncio.ensure_future(self.processes.wait(rank))
             self._statuses[rank].add_done_callback(lambda _: self._changes.notify())
             if rank in spawned:
-                self._tasks.start(self._forget_when_ended(rank))
+                self._tasks.start(self._forget_when_ended(spawned[rank], rank))
             if pid := pids.get(rank):
                 memory.sacrifice_first(pid)
-            for pid in families.get(rank, ()):
-                self._claim.bind(pid, cores)
+            if (slot := self._slot_of(rank)) is not None and self._steps.of(rank).step.has_own_cores:
+                for pid in families.get(rank, ()):
+                    self._claim.bind(pid, self._cores[slot])
 
     async def park(self) -> None:
         if not self._parked:
@@ -220,9 +301,8 @@ class RankProcesses:
                 async with asyncio.timeout(_REST_LIMIT_S):
                     await self.park()
 
-    async def watch_background(self, phase: Phase, tell: Callable[[list[str]], None]) -> None:
-        """Once only background processes keep the phase from ending here, `tell` keeps getting their names."""
-        ranks = self.ranks_of(phase)
+    async def watch_background(self, ranks: Sequence[int], tell: Callable[[list[str]], None]) -> None:
+        """Once only background processes keep the step from ending here, `tell` keeps getting their names."""
         await together(map(self.processes.wait_for_first, ranks))
         while True:
             await asyncio.sleep(_BACKGROUND_POLL_S)
@@ -230,16 +310,27 @@ class RankProcesses:
             names = [self.processes.awaited(each) for each in waiting]
             tell(sorted({name for each in names for name in each}) if all(names) else [])
 
-    async def let_catch_up(self) -> None:
-        await let_catch_up(self.processes.leftovers() if self._statuses else [])
+    async def let_catch_up(self, each: NodeStep | None = None) -> None:
+        """Before the step's end, or the job's: gives what copies output in the background time for its last lines."""
+        ranks = self._members_of(each) if each and each.step.request else None
+        if each and each.step.background == "killed":
+            await let_filters_finish(lambda: self.processes.leftovers(self._members_of(each)))
+        await let_catch_up(self.processes.leftovers(ranks) if self._statuses else [])
 
     def leftover_names(self) -> list[str]:
         return names_of(self.processes.leftovers() if self._statuses else ())
 
+    def _live_ranks(self) -> list[int]:
+        return [rank for rank, pid in self.processes.pids().items() if pid and self._slot_of(rank) is not None]
+
     def signal_ranks(self, number: int) -> bool:
+        """To the ranks of every step that runs. Returns whether there were any."""
+        return self.signal(self._live_ranks(), number)
+
+    def signal(self, ranks: Iterable[int], number: int) -> bool:
         """To each rank's process group, as mpiexec does. Returns whether any rank was left."""
         has_untraced = (self._context.run_dir / layout.UNTRACED_DIR).exists()
-        pids = [pid for rank, pid in self.processes.pids().items() if pid and rank in self._mpi_ranks]
+        pids = list(filter(None, map(self.processes.pids().get, ranks)))
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 group = os.getpgid(pid)
@@ -250,8 +341,7 @@ class RankProcesses:
 
     def are_ready_for(self, number: int) -> bool | None:
         """Whether the ranks take the signal. None if none of them runs."""
-        live, families = self.processes.pids(), self.processes.families()
-        ranks = [rank for rank in self._mpi_ranks if live.get(rank)]
+        ranks, families = self._live_ranks(), self.processes.families()
         return all(handlers.is_ready_for(number, families.get(rank, ())) for rank in ranks) if ranks else None
 
     def release(self) -> None:
@@ -272,24 +362,39 @@ class RankProcesses:
         return found()[0]
 
     def _ending(self, rank: int) -> Ending:
-        status = self._statuses[rank].result()
-        unfinished = self._fabric.rank_exited(rank) if root_rank_of(rank) in self._mpi_ranks else None
-        if self._fabric.aborted.done():
-            return self.abort()
-        return Ending(self.name_of(rank), rank, status, unfinished=unfinished, lowered_limits=self._lowered_limits)
+        each, status = self._steps.of(rank), self._statuses[rank].result()
+        unfinished = each.fabric.rank_exited(rank) if each.fabric else None
+        if each.fabric and each.fabric.aborted.done():
+            return self.abort(each)
+        return Ending(self._name_of(rank), rank, status, unfinished=unfinished, lowered_limits=self._lowered_limits)
 
-    def abort(self) -> Ending:
-        rank, code = self._fabric.aborted.result()
-        return Ending(self.name_of(rank), rank, code, abort_code=code, lowered_limits=self._lowered_limits)
+    def abort(self, each: NodeStep) -> Ending:
+        assert each.fabric
+        rank, code = each.fabric.aborted.result()
+        return Ending(self._name_of(rank), rank, code, abort_code=code, lowered_limits=self._lowered_limits)
+
+    def stderr_tail(self, process: int) -> str:
+        """Empty for a launched step's, whose stderr has gone to its launcher."""
+        each = self._steps.find(process)
+        return self._output.stderr_tail(process) if each and not each.pipes else ""
+
+    def excuse(self, process: int) -> None:
+        """Its failure is its own, and its step goes on without it."""
+        self._excused.add(process)
 
     async def any_ended_badly(self) -> bool:
         """A checkpoint of such a process would bring its death back with every restore."""
-        live = self.processes.pids()
-        return any([await asyncio.shield(status) for rank, status in list(self._statuses.items()) if rank not in live])
+        passed_over = self.processes.pids().keys() | self._excused
+        ended = [status for rank, status in self._statuses.items() if rank not in passed_over]
+        return any([await asyncio.shield(status) for status in ended])
 
-    def _environment(self, cwd: Path, setups: Sequence[RankSetup], rank: int | None) -> dict[str, str]:
+    def _environment(self, step: Step, root: int, setups: Sequence[RankSetup]) -> dict[str, str]:
+        """For that rank of the step, or for a process that it spawns."""
+        if step.request:
+            program = step.request.programs[step.program_index(step.rank_of(root))]
+            return launched_environment(self._spec, self._bundle, step.request, program.env, setups)
         inherited = of_the_site(self._context.home.deployment, self._bundle)
-        return build_environment(self._spec, cwd, self._bundle, setups, inherited, rank)
+        return build_environment(self._spec, self._files.cwd, self._bundle, setups, inherited, self._slot_of(root))
 
     def resident_bytes(self) -> int:
         return sum(map(memory.resident_bytes, self.processes.pids().values()))
@@ -300,16 +405,19 @@ class RankProcesses:
             self._oom_kills, self._oom_seen_s = kills, now_s()
         return self._oom_seen_s is not None and now_s() - self._oom_seen_s < 10 * MEMORY_CHECK_S
 
-    async def outgrown_memory(self) -> Failure:
+    async def outgrown_memory(self) -> tuple[int, Failure]:
         """Waits until a rank uses more than the job asked for. Meanwhile it keeps `oom_killed` up to date."""
-        limits = {rank: limit for rank in self._mpi_ranks if (limit := self._spec.size_at(rank).memory_bytes)}
+        limits = {slot: limit for slot in self._cores if (limit := self._spec.size_at(slot).memory_bytes)}
         while True:
             await asyncio.sleep(MEMORY_CHECK_S)
             self.oom_killed()
             for rank, pids in self._processes_by_rank().items() if limits else ():
-                if (limit_bytes := limits.get(rank)) and (used := await use_above(limit_bytes, pids, self._context)):
-                    text = f"rank {rank} ran out of memory: it uses {used >> 20} MiB of {limit_bytes >> 20} asked for"
-                    return Failure(text=with_stderr(text, self._output.stderr_tail(rank)))
+                if (slot := self._slot_of(rank)) is None or not (limit_bytes := limits.get(slot)):
+                    continue
+                name = self._name_of(rank)
+                if used := await use_above(limit_bytes, pids, self._context):
+                    text = f"{name} ran out of memory: it uses {used >> 20} MiB of {limit_bytes >> 20} asked for"
+                    return rank, Failure(text=with_stderr(text, self.stderr_tail(rank)))
 
     def _processes_by_rank(self) -> dict[int, list[int]]:
         """A job of an earlier release was never charged for orphans, or for the children of other threads."""
@@ -329,6 +437,9 @@ class RankProcesses:
     async def _close(self) -> None:
         await self._tasks.close()
         self._spawn_listener.close()
+        if self._withheld_stdin:
+            self._withheld_stdin.close()
         await self.processes.close()
+        await self._stand_ins.close()  # last, or a script would see its launcher fail, and go on
         while self._statuses:
             self._statuses.popitem()[1].cancel()

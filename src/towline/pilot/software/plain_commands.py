@@ -11,6 +11,7 @@ from towline.protocol.software import RUN_PATH
 
 _BASIC_LIBRARY = re.compile(
     r"lib(selinux|acl|attr|cap|pcre2?(-8)?|tinfow?|readline|gmp|mpfr|sigsegv|z|bz2|lzma|zstd|lz4|gcc_s)\.so[\d.]*"
+    r"|libtowline-image\.so"
 )
 _ONLY_OPEN_THEIR_OWN_MODULES = ("bash", "gawk")
 _MPI_PRELOADS = f"{RUN_PATH}/native/abi/"

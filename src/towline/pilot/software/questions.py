@@ -32,6 +32,7 @@ from towline.pilot.software.first_release import FirstStarter
 from towline.pilot.software.in_python import WITHHELD, prepare_pythons
 from towline.pilot.software.left_behind import CannotShow, LeftBehind, Misled, NotBrought
 from towline.pilot.software.links import SHARED_LINKS
+from towline.pilot.software.queue_commands import offer_on_path, stand_in_for
 from towline.pilot.software.sites_files import SitesFiles
 from towline.pilot.software.starting import Caller, Start, Starter
 from towline.pilot.software.view import Found, JobFiles, LeftToSite, View
@@ -81,6 +82,9 @@ class JobSoftware:
         self._tasks = Tasks(lambda error: context.break_off(f"the job's software could not be fetched: {error}"))
         self._kept = dict.fromkeys(_MOST_KEPT, 0)
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._job_root = roots.get("job", context.data_dir)
+        if context.launch.spec.batch:
+            offer_on_path(run_dir)
         self._job, self._always_restored = job, list[str]()
         self._view: View | None = None
         self._starter: Starter | None = None
@@ -224,6 +228,8 @@ class JobSoftware:
                 raise Misled(name)
             case ["exec", _, _, _, name, *_] if os.path.dirname(name) == f"{RUN_PATH}/{NO_MODULES}":
                 raise CannotShow(f"a script called `{os.path.basename(name)}`, {MODULES_REMEDY}.")
+            case ["exec", _, real, _, name, _, _, _, preload] if stand_in := self._stand_in_for(name, real, preload):
+                return _words_of(stand_in)
             case ["exec", key, real, path, name, argv0, cwd, library_path, preload]:
                 start = await self._start(real, path, name, argv0, Caller(cwd, library_path, preload))
                 if start.is_lasting and self._may_keep("exec"):
@@ -234,6 +240,10 @@ class JobSoftware:
             case [real, name, argv0, library_path] if self._first:
                 return _words_of(self._first.start(real, name, argv0, library_path))
         return _AS_IT_IS
+
+    def _stand_in_for(self, name: str, real: str, preload: str) -> Start | None:
+        is_new = self._context.launch.level >= Since.LAUNCHED_STEPS
+        return stand_in_for(name, real, preload, self._job_root) if is_new else None
 
     async def _find_data(self, view: View, path: str, use: Use, *, own: bool) -> Found:
         found = await view.find_data(path, use, own=own)

@@ -1,0 +1,79 @@
+/* Stands in for srun, mpiexec and mpirun. It only does what the lead tells it: see pilot/node/stand_ins.py. */
+#include "shim.h"
+#include <errno.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+enum { DATA_BYTES = 1 << 16, NO_DATA = -1, SIGNAL_CHECK_MS = 500 };
+enum { NO_LEAD = 2000000002 }; /* never a real descriptor, so a poll of it ends at once */
+enum { WAIT, WRITE, OPEN, EXIT };
+static const int PASSED_ON[] = {SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM};
+static _Atomic int32_t signals;
+static struct pollfd watched[] = {{NO_LEAD, POLLIN}, {0, POLLIN}}; /* the connection to the lead, and stdin */
+
+static struct {
+    int32_t step, signals, bytes;
+    char data[DATA_BYTES];
+} question;
+
+static struct {
+    int32_t step, wants_input, action, number, bytes;
+    char data[DATA_BYTES + 1];
+} answer;
+
+static void note_signal(int number) { signals |= 1 << number; }
+static void forget_lead(void) { watched[0].fd = NO_LEAD; }
+
+static _Noreturn void give_up(const char *what, int status) {
+    dprintf(2, "towline: %s: %m\n", what);
+    _exit(status);
+}
+
+/* No cut falls between a question and its answer. The lead hangs up when it has more to say. */
+static void ask_lead(void) {
+    shim_enter();
+    shim_close_fd(watched[0].fd);
+    int lead = watched[0].fd = shim_connect("steps.sock", SOCK_SEQPACKET);
+    question.signals = atomic_exchange(&signals, 0);
+    size_t size = question.data - (char *)&question + (question.bytes > 0 ? question.bytes : 0);
+    if (send(lead, &question, size, MSG_NOSIGNAL) < 0 || recv(lead, &answer, sizeof answer, 0) <= 0)
+        give_up("the launcher cannot reach its proxy", 1);
+    shim_leave();
+}
+
+/* A rank of a step begins here, since only the job's own processes see its directories and programs by their names. */
+static int become_rank(const char *directory, char **argv) {
+    if (chdir(directory)) give_up(directory, errno);
+    execvp(*argv, argv);
+    if (errno == ENOENT) execv(*argv, argv);
+    give_up(*argv, errno);
+}
+
+int main(int argc, char **argv) {
+    if (argc > 2 && !strcmp(*argv, "towline-rank")) return become_rank(argv[1], argv + 2);
+    for (size_t i = 0; i < sizeof PASSED_ON / sizeof *PASSED_ON; i++) signal(PASSED_ON[i], note_signal);
+    prctl(PR_SET_NAME, *argv);
+    shim_on_restore(forget_lead);
+    if (!getcwd(question.data, DATA_BYTES)) give_up("the current directory", 1);
+    question.bytes = strlen(question.data);
+    for (;;) {
+        ask_lead();
+        if (answer.action == EXIT) return answer.number;
+        if (answer.action == OPEN && dup2(creat(answer.data, 0666), answer.number) < 0) give_up(answer.data, 1);
+        for (long done = 0, more; answer.action == WRITE && done < answer.bytes; done += more > 0 ? more : 0) {
+            more = write(answer.number, answer.data + done, answer.bytes - done);
+            if (more < 0 && errno != EAGAIN) give_up("the step's output", 1);
+        }
+        watched[1].revents = 0;
+        while (!signals && !poll(watched, 1 + answer.wants_input, SIGNAL_CHECK_MS)) continue;
+        question.step = answer.step;
+        question.bytes = watched[1].revents ? read(0, question.data, DATA_BYTES) : NO_DATA;
+        if (question.bytes < 0 && watched[1].revents && errno != EAGAIN) question.bytes = 0;
+    }
+}

@@ -1,0 +1,340 @@
+"""The steps that a job's scripts launch: each waits for slots, runs, and gives its launcher its status.
+
+A step starts on all of its nodes or on none between two cuts, and ends likewise. All else that a restore needs is in
+its `Launched` record, which each cut saves.
+"""
+
+import asyncio
+import os
+import shlex
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import AbstractAsyncContextManager
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+
+from towline.host.tasks import Tasks, Wakeup, cancel_all, together
+from towline.pilot.lead import slots
+from towline.pilot.lead.gang import Gang
+from towline.pilot.lead.launcher_flags import Allocation, CannotHonour, read_request
+from towline.pilot.lead.linger import awaited_names
+from towline.pilot.lead.step_streams import StepInput, StepOutput
+from towline.pilot.node.saved_steps import FrozenSteps
+from towline.pilot.node.stand_ins import Action, Call, CannotLaunch, Instruction, Launcher
+from towline.protocol import gang
+from towline.protocol.base import Record, Refusal
+from towline.protocol.gang import Failure, NodeState, StepState
+from towline.protocol.steps import FIRST_LAUNCHED, Inherited, Step, StepRequest, planned_steps
+
+_LONG_POLL_S = 30.0
+_LAUNCHER_CHECK_S = 0.25
+_FEED_BYTES = 1 << 20
+_KILLED_STATUS = 137  # as from srun, whose ranks get SIGKILL
+
+
+class Launched(Record):
+    number: int
+    launcher: Launcher
+    request: StepRequest
+    inherited: Inherited
+    output: StepOutput
+    input: StepInput = msgspec.field(default_factory=StepInput)
+    signals: list[int] = []  # that the launcher has had, and the ranks have not
+    step: Step | None = None  # while it is on its nodes
+    status: int | None = None  # once it has ended
+
+    @property
+    def name(self) -> str:
+        return f"`{self.request.launcher} {shlex.quote(os.fsdecode(self.request.programs[0].argv[0]))}`"
+
+    @property
+    def wants_input(self) -> bool:
+        return self.step is not None and self.input.wants_more
+
+
+@dataclass
+class _Live:
+    saved: Launched
+    changes: Wakeup = field(default_factory=Wakeup)
+    is_abandoned: bool = False  # its launcher has gone
+    is_restored: bool = False
+    signals_sent: int = 0
+    processes: dict[int, list[int]] = field(default_factory=dict)  # by node
+    collected: dict[int, int] = field(default_factory=dict)  # by node: how many pieces of output it has given
+
+    @property
+    def is_cancelled(self) -> bool:
+        saved = self.saved
+        return self.is_abandoned or any(each in saved.request.killed_by or not saved.step for each in saved.signals)
+
+
+@dataclass(frozen=True)
+class Surroundings:
+    """What the steps need of the rest of the lead."""
+
+    states: Sequence[NodeState]
+    between_cuts: Callable[[], AbstractAsyncContextManager[None]]
+    # Before a step starts while no slot is in use. It is told whether a checkpoint holds that moment already.
+    hold_start: Callable[[bool], Awaitable[None]]
+    on_start: Callable[[], None]
+    on_end: Callable[[Sequence[str]], None]  # with the names of the background processes that were killed
+
+
+class LaunchedSteps:
+    """Implements `Launchers`. Its work goes on in `tasks`."""
+
+    def __init__(self, nodes: Gang, around: Surroundings, tasks: Tasks) -> None:
+        self._gang, self._around, self._tasks, self._spec = nodes, around, tasks, nodes.launch.spec
+        self._live: dict[int, _Live] = {}
+        self._placed: dict[int, Step] = {}  # by number: all that hold slots
+        self._slots_changed, self._starting = Wakeup(), asyncio.Lock()
+        self._next_number, self._next_id = FIRST_LAUNCHED, 1
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._placed
+
+    def resume(self, saved: bytes) -> None:
+        for each in msgspec.msgpack.decode(saved, type=list[Launched]) if saved else ():
+            self._add(_Live(each, is_restored=True))
+
+    def _add(self, live: _Live) -> None:
+        saved = live.saved
+        self._live[saved.number] = live
+        self._next_number = max(self._next_number, saved.number + 1)
+        if saved.step:
+            self._place(live, saved.step)
+        self._tasks.start(self._drive(live))
+
+    def note_states(self) -> None:
+        for number in self._placed:
+            self._live[number].changes.notify()
+
+    def awaited(self) -> str:
+        """The background processes that alone keep some step from ending."""
+        return next(filter(None, (awaited_names(self._states_of(self._live[number])) for number in self._placed)), "")
+
+    # What the stand-ins ask. It never waits, since a cut may be waiting for them.
+
+    def launch(self, call: Call) -> int:
+        try:
+            request = read_request(call.argv, call.env, call.directory, Allocation(self._spec.ranks, self._spec.mpi))
+        except CannotHonour as error:
+            raise CannotLaunch(
+                f"a script ran `{shlex.join(call.argv)}`, but Towline's {call.argv[0]} {error}"
+            ) from None
+        inherited = call.inherited
+        if request.output or request.error:
+            inherited.joins_outputs = request.output == request.error
+        saved = Launched(
+            number=self._next_number,
+            launcher=call.launcher,
+            request=request,
+            inherited=inherited,
+            output=StepOutput.of(request),
+        )
+        available = len(slots.allowed_slots(request, self._spec.ranks))
+        if request.ranks > (slots.MOST_RANKS_A_SLOT * available if request.overlaps else available):
+            self._conclude(saved, Failure(text=f"it asks for {request.ranks} ranks, and has {available} slots"))
+        self._add(_Live(saved))
+        return saved.number
+
+    def exchange(self, step: int, signals: list[int], data: bytes | None) -> tuple[Instruction, bool]:
+        live = self._live[step]
+        saved = live.saved
+        saved.signals += [number for number in signals if number not in saved.signals]
+        if data is not None:
+            saved.input.add(data)
+        live.changes.notify()
+        if live.is_cancelled:
+            self._slots_changed.notify()
+        if saved.output.waiting:
+            return saved.output.take(), saved.wants_input
+        if saved.status is None:
+            return Instruction(Action.WAIT), saved.wants_input
+        self._drop(live)
+        return Instruction(Action.EXIT, saved.status), False
+
+    async def await_news(self, step: int, wants_input: bool) -> None:
+        saved = (live := self._live[step]).saved
+        await live.changes.until(
+            lambda: saved.output.waiting or saved.status is not None or saved.wants_input != wants_input
+        )
+
+    def _drop(self, live: _Live) -> None:
+        self._live.pop(live.saved.number, None)
+        live.is_abandoned = True
+        live.changes.notify()
+        self._slots_changed.notify()
+
+    # A step's life.
+
+    async def _drive(self, live: _Live) -> None:
+        watching = self._tasks.start(self._watch_launcher(live))
+        try:
+            if live.saved.status is None and not live.saved.step:
+                await self._start(live)
+            if step := live.saved.step:
+                await self._run(live, step)
+        except Refusal as refusal:
+            if refusal.code != gang.PASSING:  # or else the node has said why the incarnation cannot go on
+                raise
+            await asyncio.Future()
+        await watching
+        self._drop(live)
+
+    async def _watch_launcher(self, live: _Live) -> None:
+        while not live.is_abandoned and self._gang.own.is_running(live.saved.launcher):
+            await live.changes.until(lambda: live.is_abandoned, _LAUNCHER_CHECK_S)
+        live.is_abandoned = True
+        live.changes.notify()
+        self._slots_changed.notify()
+
+    def _find_place(self, saved: Launched) -> Step | None:
+        placed, request = self._placed.values(), saved.request
+        if not (chosen := slots.choose_slots(request, self._spec.ranks, placed)):
+            return None
+        if not (first_id := slots.choose_ids(request.ranks, [*planned_steps(self._spec), *placed], self._next_id)):
+            return None
+        step = Step(number=saved.number, name=saved.name, first_id=first_id, request=request, inherited=saved.inherited)
+        step.slots, step.has_own_cores = chosen
+        step.background = "awaited" if request.waits_for_background else "killed"
+        return step
+
+    def _place(self, live: _Live, step: Step) -> None:
+        self._placed[step.number], self._next_id = step, step.first_id + step.ranks
+        by_node = enumerate(step.ranks_by_node(node.ranks for node in self._gang.launch.nodes))
+        live.processes = {node: list(map(step.id_of, ranks)) for node, ranks in by_node if ranks}
+        live.collected = dict.fromkeys(live.processes, 0)
+
+    async def _ask_nodes(self, live: _Live, request: gang.Request, reply: Any = None) -> list[Any]:
+        return await together(self._gang.ask(node, request, reply) for node in live.processes)
+
+    async def _start(self, live: _Live) -> None:
+        saved, step = live.saved, None
+        while not step:
+            await self._slots_changed.until(lambda: live.is_cancelled or self._find_place(saved))
+            async with self._starting:
+                if self.is_idle and not live.is_cancelled:
+                    await self._around.hold_start(live.is_restored)
+                if live.is_cancelled:
+                    self._conclude(saved, Failure(text="it was cancelled before its start", exit_status=_KILLED_STATUS))
+                    return live.changes.notify()
+                if step := self._find_place(saved):
+                    self._place(live, step)
+        await self._gang.own.files.flush()  # so that its ranks see what the script has written
+        async with self._around.between_cuts():
+            saved.input = StepInput.of(step)
+            await self._ask_nodes(live, gang.Begin(step=step, read_to=dict(saved.input.read_to)))
+            saved.step = step
+        live.changes.notify()
+        self._around.on_start()
+
+    async def _run(self, live: _Live, step: Step) -> None:
+        saved = live.saved
+        relays = [self._tasks.start(self._relay(live, step, node)) for node in live.processes]
+        while not (live.is_cancelled or self._has_ended(live)):
+            if saved.signals:
+                async with self._around.between_cuts():
+                    signal = gang.SignalStep(step=step.number, number=saved.signals[0], index=live.signals_sent)
+                    await self._ask_nodes(live, signal)
+                    live.signals_sent += 1
+                    del saved.signals[0]
+            await live.changes.until(lambda: live.is_cancelled or saved.signals or self._has_ended(live))
+        failure = (
+            self._failure_of(live)
+            if self._has_ended(live)
+            else Failure(text="it was killed", exit_status=_KILLED_STATUS)
+        )
+        async with self._around.between_cuts():
+            await cancel_all(relays)
+            # No node may close its connections while another's ranks live, or these would take that for a fault.
+            killed: list[list[str]] = await self._ask_nodes(live, gang.Kill(step=step.number), list[str])
+            await together(self._drain(live, step, node) for node in live.processes)
+            await self._ask_nodes(live, gang.Forget(step=step.number))
+            saved.step, saved.input = None, StepInput()
+            self._conclude(saved, failure)
+            del self._placed[step.number]
+        live.changes.notify()
+        self._slots_changed.notify()
+        self._around.on_end([] if failure else sorted({name for names in killed for name in names}))
+
+    @staticmethod
+    def _conclude(saved: Launched, failure: Failure | None) -> None:
+        saved.output.finish()
+        if failure:
+            descriptor = 1 if saved.inherited.joins_outputs and not saved.request.output else 2
+            saved.output.write(descriptor, os.fsencode(f"{saved.request.launcher}: error: {failure.text}\n"))
+        saved.status = failure.exit_status if failure else 0
+
+    def _states_of(self, live: _Live) -> list[StepState]:
+        return [self._around.states[node].steps.get(live.saved.number, StepState()) for node in live.processes]
+
+    def _has_ended(self, live: _Live) -> bool:
+        """A failure leaves the other ranks running, as under srun, unless they may be waiting for the failed one."""
+        states = self._states_of(live)
+        is_awaited = any(each.failed_before_mpi for each in states) and any(each.uses_mpi for each in states)
+        return all(each.has_finished for each in states) or any(each.is_fatal for each in states) or is_awaited
+
+    def _failure_of(self, live: _Live) -> Failure | None:
+        """That which ended the step, or else the worst."""
+        states, worst = self._states_of(live), None
+        for failure in filter(None, (each.failure for each in [each for each in states if each.is_fatal] or states)):
+            worst = failure if not worst or gang.is_worse(failure, worst) else worst
+        return worst
+
+    # Its input and output.
+
+    async def _collect(self, live: _Live, step: Step, node: int, *, drains: bool) -> gang.Collected:
+        """A cut drains a node while the relay is asking too, so both may be given the same pieces."""
+        request = gang.Collect(step=step.number, since=live.collected[node], wait_s=_LONG_POLL_S, drains=drains)
+        answer: gang.Collected = await self._gang.ask(node, request, gang.Collected)
+        fresh = answer.pieces[live.collected[node] - answer.first :]
+        live.collected[node] += len(fresh)
+        live.saved.output.add(step, fresh)
+        live.saved.input.note_progress(live.processes[node], answer.read_to)
+        live.changes.notify()
+        return answer
+
+    async def _drain(self, live: _Live, step: Step, node: int) -> None:
+        while (await self._collect(live, step, node, drains=True)).has_more:
+            pass
+
+    async def _relay(self, live: _Live, step: Step, node: int) -> None:
+        await together([self._relay_output(live, step, node), self._relay_input(live, step, node)])
+
+    async def _relay_output(self, live: _Live, step: Step, node: int) -> None:
+        while True:
+            await live.changes.until(lambda: not live.saved.output.is_full)
+            await self._collect(live, step, node, drains=False)
+
+    async def _relay_input(self, live: _Live, step: Step, node: int) -> None:
+        stdin = live.saved.input
+
+        def read_to() -> int | None:
+            return min((stdin.read_to[each] for each in live.processes[node] if each in stdin.read_to), default=None)
+
+        def holds_it_back() -> bool:
+            return stdin.is_full and read_to() == stdin.offset
+
+        sent_to, is_last = read_to() or 0, False
+        while not is_last and read_to() is not None:
+            await live.changes.until(lambda: sent_to < stdin.end or stdin.has_ended or holds_it_back())  # noqa: B023
+            if read_to() is None:
+                break
+            data = stdin.data[sent_to - stdin.offset :][:_FEED_BYTES]
+            is_last = stdin.has_ended and sent_to + len(data) == stdin.end
+            request = gang.Feed(step=step.number, offset=sent_to, data=data, is_last=is_last, since=stdin.offset)
+            request.wait_s = 0.0 if data or is_last else _LONG_POLL_S
+            stdin.note_progress(live.processes[node], await self._gang.ask(node, request, dict[int, int]))
+            sent_to += len(data)
+            live.changes.notify()
+
+    async def freeze(self) -> FrozenSteps | None:
+        """All processes must be parked."""
+        running = [(live, step) for live in self._live.values() if (step := live.saved.step)]
+        await together(self._drain(live, step, node) for live, step in running for node in live.processes)
+        begun = [gang.Begin(step=step, read_to=dict(live.saved.input.read_to)) for live, step in running]
+        saved = [live.saved for live in self._live.values()]
+        return FrozenSteps(begun, msgspec.msgpack.encode(saved)) if saved else None

@@ -1,0 +1,110 @@
+"""A launched step's input and output on their way between its launcher and its ranks. It touches nothing.
+
+The ranks' output is merged by whole lines, in the order in which those arrive, as a real launcher does it.
+"""
+
+import os
+import re
+from collections.abc import Iterable, Mapping
+
+from towline.pilot.node.stand_ins import DATA_BYTES, Action, Instruction
+from towline.protocol import gang
+from towline.protocol.base import Record
+from towline.protocol.spawned import root_rank_of
+from towline.protocol.steps import Step, StepRequest
+
+_MOST_WAITING_BYTES = 1 << 20  # of output. With more, the ranks wait for the launcher
+# By so much one rank may read ahead of another that also gets the input. Slurm allows a quarter of it.
+_INPUT_WINDOW_BYTES = 4 << 20
+_LINE = re.compile(rb"[^\n]*\n|[^\n]+")
+
+
+class StepOutput(Record):
+    waiting: list[Instruction] = []  # for the launcher, oldest first
+    waiting_bytes: int = 0
+    open_lines: dict[tuple[int, int], bytes] = {}  # by process and descriptor: what is held of an unfinished line
+
+    @classmethod
+    def of(cls, request: StepRequest) -> "StepOutput":
+        files = {1: request.output, 2: request.error * (request.error != request.output)}
+        return cls(waiting=[Instruction(Action.OPEN, number, path) for number, path in files.items() if path])
+
+    @property
+    def is_full(self) -> bool:
+        return self.waiting_bytes >= _MOST_WAITING_BYTES
+
+    def add(self, step: Step, pieces: Iterable[gang.Piece]) -> None:
+        pattern = step.request.label if step.request else ""
+        for process, number, data in pieces:
+            held = self.open_lines.pop((process, number), None)
+            if pattern:
+                label = os.fsencode(
+                    pattern.format(rank=root_rank_of(step.rank_of(process)), digits=len(str(step.ranks - 1)))
+                )
+                data = b"".join(label + line for line in _LINE.findall(data))[0 if held is None else len(label) :]
+            data = (held or b"") + data
+            end = data.rfind(b"\n") + 1
+            if end < len(data):
+                end = len(data) if step.ranks == 1 or len(data) - end >= DATA_BYTES else end
+                self.open_lines[process, number] = data[end:]
+            self.write(number, data[:end])
+
+    def finish(self) -> None:
+        for (_, number), data in sorted(self.open_lines.items()):
+            self.write(number, data)
+        self.open_lines = {}
+
+    def write(self, number: int, data: bytes) -> None:
+        self.waiting_bytes += len(data)
+        last = self.waiting[-1] if self.waiting else None
+        if last and last[:2] == (Action.WRITE, number) and len(last.data) + len(data) <= DATA_BYTES:
+            data = self.waiting.pop().data + data
+        self.waiting += (
+            Instruction(Action.WRITE, number, data[at : at + DATA_BYTES]) for at in range(0, len(data), DATA_BYTES)
+        )
+
+    def take(self) -> Instruction:
+        instruction = self.waiting.pop(0)
+        self.waiting_bytes -= len(instruction.data) * (instruction.action is Action.WRITE)
+        return instruction
+
+
+class StepInput(Record):
+    """What some rank has yet to read of the launcher's stdin."""
+
+    read_to: dict[int, int] = {}  # by process, of those that get it and still run
+    offset: int = 0  # of `data`
+    data: bytes = b""
+    has_ended: bool = False
+
+    @classmethod
+    def of(cls, step: Step) -> "StepInput":
+        assert step.request and step.inherited
+        readers = {"all": step.ranks, "first": 1, "none": 0}[step.request.input_for] * step.inherited.has_input
+        return cls(read_to=dict.fromkeys(map(step.id_of, range(readers)), 0))
+
+    @property
+    def end(self) -> int:
+        return self.offset + len(self.data)
+
+    @property
+    def is_full(self) -> bool:
+        return len(self.data) >= _INPUT_WINDOW_BYTES
+
+    @property
+    def wants_more(self) -> bool:
+        return bool(self.read_to) and not (self.has_ended or self.is_full)
+
+    def add(self, data: bytes) -> None:
+        self.data += data
+        self.has_ended = not data
+
+    def note_progress(self, processes: Iterable[int], read_to: Mapping[int, int]) -> None:
+        """Those of a node's `processes` that are not in `read_to` have ended. Answers may come out of order."""
+        for process in self.read_to.keys() & set(processes):
+            if process in read_to:
+                self.read_to[process] = max(self.read_to[process], read_to[process])
+            else:
+                del self.read_to[process]
+        needed_from = min(self.read_to.values(), default=self.end)
+        self.data, self.offset = self.data[needed_from - self.offset :], needed_from

@@ -1,0 +1,152 @@
+"""A job's steps. Each has its own command, placement, MPI world, stdin, output and exit status.
+
+A job's *planned* steps follow from its description: `before`, then its ranks or its batch script, then `after`. A
+*launched* step is one that a script asks for with `srun` or `mpiexec`.
+
+A step is placed on the job's slots, which are numbered like the ranks of a plain job, so its placement holds through
+every move. A *serial* step has no slots and no MPI world: it is one process on the lead's node.
+
+A process is named by its step and rank. Where one number is needed, as in images and in C, that is its *id*: its rank
+plus its step's `first_id`. protocol/spawned.py has the ids of the processes that a rank spawns.
+"""
+
+import itertools
+from collections.abc import Iterable
+from typing import Literal
+
+import msgspec
+
+from towline.protocol.base import Record
+from towline.protocol.jobs import JobSpec, Program
+from towline.protocol.spawned import SPAWNS_PER_RANK, is_spawned, name_of, root_rank_of
+
+Span = tuple[int, int]  # from the first number up to, but without, the second
+BEFORE, MAIN, AFTER = range(3)  # the numbers of the planned steps
+FIRST_LAUNCHED = 3
+
+
+def spans_of(numbers: Iterable[int]) -> list[Span]:
+    """Keeps their order."""
+    runs = (list(run) for _, run in itertools.groupby(enumerate(numbers), lambda pair: pair[1] - pair[0]))
+    return [(run[0][1], run[-1][1] + 1) for run in runs]
+
+
+def numbers_in(spans: Iterable[Span]) -> list[int]:
+    return [number for span in spans for number in range(*span)]
+
+
+class StepProgram(Record):
+    """Consecutive ranks of a launched step that run the same command."""
+
+    ranks: int
+    argv: list[bytes]
+    env: dict[bytes, bytes]  # all of it, but for what Towline sets for each rank
+    directory: bytes  # as the job's processes name it
+
+
+class StepRequest(Record):
+    """What a launcher asks for. Whatever its flags mean must be said here."""
+
+    launcher: str  # as it was called, such as "srun"
+    programs: list[StepProgram]
+    among: list[Span] = []  # the slots that it may take, such as those of certain nodes. Empty: any
+    overlaps: bool = False  # it waits for no slot and keeps none from others, and may have more ranks than slots
+    input_for: Literal["first", "all", "none"] = "first"  # which ranks get the launcher's stdin
+    label: str = ""  # goes before each line of output, with {rank} filled in by `str.format`
+    output: bytes = b""  # a file that takes the place of the launcher's stdout...
+    error: bytes = b""  # ...or stderr. If both name one file, they share it
+    ends_at_failure: bool = False  # any rank's failure ends it, even where no other rank can be waiting for that one
+    waits_for_background: bool = False  # as for a plain job. If not, what its ranks leave behind is killed
+    killed_by: list[int] = []  # the signals to the launcher that kill the ranks. Others are passed on to them
+
+    @property
+    def ranks(self) -> int:
+        return sum(program.ranks for program in self.programs)
+
+
+class Inherited(Record):
+    """What a launched step's ranks take over from the launcher's process."""
+
+    umask: int
+    soft_limits: dict[int, int]  # by RLIMIT number
+    has_input: bool  # its stdin is not /dev/null
+    joins_outputs: bool  # its stdout and stderr lead to one place, so each rank gets one pipe for both
+
+
+class Step(Record):
+    number: int
+    name: str
+    first_id: int
+    slots: list[Span] = []  # of its ranks, in their order. Empty for a serial step
+    programs: list[Program] = []  # of a planned step
+    request: StepRequest | None = None  # of a launched step, as is `inherited`
+    inherited: Inherited | None = None
+    # What becomes of the processes that its ranks leave behind. Helpers run on, beside the steps that follow.
+    background: Literal["awaited", "killed", "helpers"] = "awaited"
+    has_own_cores: bool = True  # no other step was using its slots when it started
+
+    @property
+    def is_serial(self) -> bool:
+        return not self.slots
+
+    @property
+    def counts(self) -> list[int]:
+        """How many ranks run each program."""
+        return [each.ranks for each in self.request.programs] if self.request else [p.ranks for p in self.programs]
+
+    @property
+    def ranks(self) -> int:
+        return sum(self.counts)
+
+    def program_index(self, rank: int) -> int:
+        return next(index for index, end in enumerate(itertools.accumulate(self.counts)) if rank < end)
+
+    def slot_of(self, rank: int) -> int:
+        for start, end in self.slots:
+            if rank < end - start:
+                return start + rank
+            rank -= end - start
+        raise IndexError(rank)
+
+    def id_of(self, rank: int) -> int:
+        """`rank` may also be the number that a spawned process has in the step's world."""
+        return rank + self.first_id * (SPAWNS_PER_RANK if is_spawned(rank) else 1)
+
+    def rank_of(self, process: int) -> int:
+        return process - self.first_id * (SPAWNS_PER_RANK if is_spawned(process) else 1)
+
+    def includes(self, process: int) -> bool:
+        return 0 <= root_rank_of(process) - self.first_id < self.ranks
+
+    def name_of(self, process: int) -> str:
+        if self.is_serial:
+            return self.name
+        return name_of(self.rank_of(process)) + (f" of {self.name}" if self.request else "")
+
+    def ranks_by_node(self, slots_by_node: Iterable[Iterable[int]]) -> list[list[int]]:
+        """Where its ranks run, given the slots that each node holds."""
+        held = list(slots_by_node)
+        node_of = {slot: node for node, slots in enumerate(held) for slot in slots}
+        placed: list[list[int]] = [[] for _ in held]
+        for rank, slot in enumerate(numbers_in(self.slots)):
+            placed[node_of[slot]].append(rank)
+        return [[0], *placed[1:]] if self.is_serial else placed
+
+
+def planned_steps(spec: JobSpec) -> list[Step]:
+    """In their order. Their ids are those by which clients name their output, and which stored images hold."""
+    main = Step(number=MAIN, name="the ranks", first_id=0, slots=[(0, spec.ranks)], programs=spec.programs)
+    if spec.batch:
+        script = msgspec.structs.replace(spec.programs[0], ranks=1)
+        main = Step(number=MAIN, name="the batch script", first_id=0, programs=[script])
+        main.background = "awaited" if spec.linger_s else "killed"
+    before = [_shell_step(BEFORE, "before", -1, spec.before)] if spec.before else []
+    after = [_shell_step(AFTER, "after", spec.ranks, spec.after)] if spec.after else []
+    return [*before, main, *after]
+
+
+def _shell_step(number: int, option: str, first_id: int, command: str) -> Step:
+    shell = Program(ranks=1, argv=["sh", "-e", "-c", command], executable="/bin/sh", source="site")
+    step = Step(number=number, name=f"the `{option}` step", first_id=first_id, programs=[shell])
+    step.background = "helpers" if number == BEFORE else "awaited"
+    return step
