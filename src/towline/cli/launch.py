@@ -83,8 +83,8 @@ def run(output: str | None, **options: Any) -> None:
             jobs, output_was_shown = attendant.wait()
         with custody.delivering(ids, output_was_shown=output_was_shown):
             has_missed_input = note_missed_inputs(client, jobs, began_at)
+            _name_killed_processes(client, jobs)
             _bring_back(client, dict(zip(ids, destinations, strict=True)), whole=bool(output))
-        _name_killed_processes(client, jobs)
         if may_come_late:
             refuse_late_stdin()
         exit_by_outcome(jobs, delivered=output_was_shown and not has_missed_input)
@@ -209,7 +209,7 @@ def _output_of(member: Member, output: str) -> Path:
 
 def _name_killed_processes(client: Client, jobs: Sequence[JobStatus]) -> None:
     """With no deployment, the history that names them ends with this command."""
-    with contextlib.suppress(Refusal):  # the results have been delivered
+    with contextlib.suppress(Refusal):  # this must not keep the results from being delivered
         for job in jobs[:_MOST_HISTORIES_READ]:
             for line in [line for line in client.story(job.id) if line.kind == "killed"][-1:]:
                 note(f"job {job.id}: {line.text}")
