@@ -5,8 +5,6 @@ gives a repeated call the same answer. `attempt` counts the lead's tries at a cu
 older one, and a step of an attempt that has ended is refused.
 """
 
-from msgspec import field
-
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, Record
 from towline.protocol.snapshot import Follow
 from towline.protocol.steps import Step
@@ -231,7 +229,7 @@ class Store(Message):
     attempt: int
     cut: int
     copy_to: list[str]
-    next_nodes: list[Endpoint] = field(default=[], name="heirs")
+    next_nodes: list[Endpoint] = []
     urgency: Urgency = Urgency.PERIODIC
     confirm_at: list[str] = []  # if given, it is refused unless these sites still hold what it names of earlier cuts
 

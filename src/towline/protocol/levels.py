@@ -51,6 +51,7 @@ class Since:
     KEPT_OWNER_IDS = 4  # after a move to another account, a process sees the user and group that it knew
     SIGNALS_COLLECTED_AGAIN = 4  # a parked process can be told to collect its pending signals again
     STEPS_WITHOUT_RANK = 4  # a step has no rank's variables, and a rank that loads a step's variables keeps its own
+    BOUNDED_WAIT_AFTER_BEFORE = 4  # a job fails if what `before` leaves behind holds its output for too long
     CHARGED_ORPHANS = 4  # a rank's memory includes that of its orphans, and of its other threads' children
     CHARGED_SHARED_MEMORY = 4  # a rank's memory includes its share of shared mappings
     CHECKED_SITE_FILES = 4  # more of a site's files are compared with the submitter's, and between nodes

@@ -6,8 +6,6 @@ A proxy and an agent keep an incarnation's newest reports, and send them again a
 
 from typing import Literal
 
-from msgspec import field
-
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, PilotId, Record
 from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.levels import FIRST_LEVEL
@@ -72,7 +70,7 @@ class TakeCut(Message):
     stay_parked: bool = False  # for a move: the ranks stay still until Stop or Unpark
     whole: bool = False  # an earlier cut is stuck or lost, so put every chunk again
     # For a move: the proxy that each node's ranks are to go to.
-    next_nodes: list[Endpoint] = field(default=[], name="heirs")
+    next_nodes: list[Endpoint] = []
     urgency: Urgency = Urgency.PERIODIC
     head_start_s: float = 0.0  # for a move: the ranks first run on for so long, while their present state is copied
     boundary_within_s: float = 0.0  # it waits so long for a boundary between steps, and then holds the next one's start

@@ -183,7 +183,7 @@ class Processes:
         self, rank: int, executable: Path, argv: Sequence[str], env: Mapping[str, str], cwd: Path, stdio: Stdio
     ) -> None:
         pinned = self.rank_setup(rank).env
-        if self._context.launch.level >= 4:  # a tool that is given variables of its own is a world of one
+        if self._context.launch.level >= Since.STEPS_WITHOUT_RANK:  # a tool with its own variables is a world of one
             pinned |= {name: value for name, value in env.items() if name in NEEDED_VARIABLES and ";" not in value}
         env = self._stable.of_environment(env, pinned)
         file = self._stable.of_executable(executable, cwd)
@@ -311,7 +311,7 @@ class Processes:
     async def _finish_before(self, rank: int, is_output_held: Callable[[], bool]) -> None:
         """What `before` leaves with its output redirected is a helper, which runs beside the ranks."""
         home, polls = self._context.home, 0
-        is_bounded = self._context.launch.level >= 4
+        is_bounded = self._context.launch.level >= Since.BOUNDED_WAIT_AFTER_BEFORE
         most_s = _BEFORE_LINGERS_PATIENCES * home.deployment.timing.patience_s if home and is_bounded else 0
         while is_output_held():
             await asyncio.sleep(POLL_S)
@@ -495,7 +495,7 @@ class Processes:
             restores=entry.pids.restores,
             rank_parent_pid=entry.pids.program_pid(self._rank_parent.pid),
             exit_status=None if entry.pid in self._parked.remotes else entry.ending.result(),
-            owner=entry.ids if self._context.launch.level >= 2 else None,  # older C shows the node's
+            owner=entry.ids if self._context.launch.level >= Since.KEPT_OWNER_IDS else None,
         )
         return CapturedRank(rank, image, OpenFiles(entry.stdio, files), [])
 
