@@ -29,7 +29,6 @@ from towline.protocol.transfers import Bulk
 log = logging.getLogger(__name__)
 
 WIRE_VERSION = 3  # a release that changes any message raises it, and ends that differ in it refuse each other
-_UNSTATED_VERSION = 2  # of the releases up to `eda2cb8`, whose Answer has no version
 _MAX_FLIGHT_BYTES = 8192
 _MAX_TRUSTED_FLIGHT_BYTES = 65535
 _KEY_BYTES = 32
@@ -78,7 +77,7 @@ class Answer(msgspec.Struct):
     revoked: bool = False
     # If set, another Answer follows. This holds a newer list, or is empty to ask for the caller's.
     revocations: bytes | None = None
-    version: int = _UNSTATED_VERSION
+    version: int = 2  # that of the releases up to `eda2cb8`, which state none here
 
 
 _answer = functools.partial(Answer, key=bytes(_KEY_BYTES), version=WIRE_VERSION)
