@@ -6,4 +6,6 @@ Found by a model that tried to break the fix of [shm-file-opened-by-fortran-is-e
 
 **Fix.** An open that only writes does not count.
 
-**Test.** `tests/end_to_end/test_shared_memory.py`.
+**Closed** by [one owner for each name](../shared-memory-names.md), which replaced the rules above: any use by another rank now fails the job.
+
+**Tests.** `tests/end_to_end/test_shared_memory.py` and `tests/files/test_shared_memory.py`.

@@ -18,7 +18,9 @@ Both marks are in a cut. Earlier releases ignore the new message, so no version 
 
 At first a loop that tested and removed each name of a glob took the file of a slower node, as a model that tried to break the fix found. Hence the rule on like names.
 
-**Open** where the maker tests the name after an `rm -f` of the first or last kind. That is also what `cp` does with a staged file, so the two scripts make the same calls, and
+**It stayed open** where the maker tests the name after an `rm -f` of the first or last kind. That is also what `cp` does with a staged file, so the two scripts make the same calls, and
 either answer breaks one of them. The data is kept.
 
-**Tests.** `tests/end_to_end/test_shared_memory.py`, and `tests/known_issues/test_programs.py` for what is open.
+**Closed** by [one owner for each name](../shared-memory-names.md), which replaced the rules above: any use by another rank now fails the job.
+
+**Tests.** `tests/end_to_end/test_shared_memory.py` and `tests/files/test_shared_memory.py`.

@@ -6,4 +6,6 @@ Found by a model that tried to break the fix of [forced-rm-leaves-shm-file-to-it
 
 **Fix.** It is none if the node has made a file of a like name itself. That is a guess.
 
-**Test.** `tests/end_to_end/test_shared_memory.py`, `test_a_guarded_loop_that_tidies_up_...`.
+**Closed** by [one owner for each name](../shared-memory-names.md), which replaced the rules above: any use by another rank now fails the job.
+
+**Tests.** `tests/end_to_end/test_shared_memory.py` and `tests/files/test_shared_memory.py`.

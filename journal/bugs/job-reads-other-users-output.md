@@ -2,7 +2,7 @@
 
 It was a known bug, which a model reproduced. A job runs `grep` on the store's `path`, and prints what another user's job printed.
 
-**Open.** No fix is possible without root or user namespaces, which no site may need (B19). Pilots, daemons and all jobs run under one account, and the
+**It stayed open at first.** No fix is possible without root or user namespaces, which no site may need (B19). Pilots, daemons and all jobs run under one account, and the
 kernel gives a process whatever its account can read. Refusing the store's path in the file layer would stop this script, but not a program that talks
 to the kernel itself, nor one that reads the site's credentials and asks the store. That would be a guard that only looks like one. Encrypting each
 user's data fails for the same reason: the proxy that holds the key has the same account.
@@ -21,6 +21,6 @@ A rule binds to an entry that exists, and a fence can never be widened. So the l
 case names the store. The change was taken out. It would not have been a barrier either: a job that may write in the account's home can change what the next
 pilot runs, or ask the queue to run a command outside the fence, and kernels before 5.13 have no Landlock.
 
-`add-user` says so when the second person is let in. People who must not see each other's data need a deployment each, under their own accounts.
+**Fix.** [A fence of namespaces](../fence.md). A node that has none takes no job of a deployment with several users, unless they trust each other.
 
-**Test.** `tests/known_issues/test_deployments.py`.
+**Tests.** `tests/fence/`.

@@ -8,4 +8,6 @@ Found by a model that tried to break the fix of [rm-removes-shm-file-on-each-nod
 
 **Rejected.** Letting every `rm` that finds nothing ask the other nodes: a late node's `rm F; cp input F` would take the file that an early one uses.
 
-**Test.** `tests/files/test_refusals.py`, `test_a_name_that_a_listing_of_shared_memory_has_shown_can_be_removed_after_a_move`.
+**Closed** by [one owner for each name](../shared-memory-names.md), which replaced the rules above: any use by another rank now fails the job.
+
+**Tests.** `tests/end_to_end/test_shared_memory.py` and `tests/files/test_shared_memory.py`.

@@ -10,4 +10,6 @@ the file, the job fails as it does on one node, unless the asker makes its own w
 Failing at the look itself was rejected: `cp` and `rm` look first, and one rank on each node may rightly stage its own copy. Telling all
 nodes of each new name would cost a round trip for every here-document of `ksh`. A listing of `/dev/shm` still shows only the node's names.
 
-**Test.** `tests/files/test_refusals.py`, `test_a_rank_does_not_miss_another_nodes_file_in_shared_memory_unnoticed`.
+**Closed** by [one owner for each name](../shared-memory-names.md), which replaced the rules above: any use by another rank now fails the job.
+
+**Tests.** `tests/end_to_end/test_shared_memory.py` and `tests/files/test_shared_memory.py`.

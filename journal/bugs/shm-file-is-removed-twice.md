@@ -7,4 +7,6 @@ Found by a model that tried to break the fix of [shm-glob-fails-the-job](shm-glo
 **Fix.** Such an `unlink` asks the proxy, which lets only `rm` go on. For any other program it is a look by name: it finds nothing, and the job fails if the other node
 still has the file and the rank does not make its own. For `rm` see [rm-removes-shm-file-on-each-node](rm-removes-shm-file-on-each-node.md).
 
-**Test.** `tests/files/test_refusals.py`, `test_a_rank_cannot_claim_another_nodes_file_in_shared_memory_by_removing_it`.
+**Closed** by [one owner for each name](../shared-memory-names.md), which replaced the rules above: any use by another rank now fails the job.
+
+**Tests.** `tests/end_to_end/test_shared_memory.py` and `tests/files/test_shared_memory.py`.

@@ -11,6 +11,8 @@ A write-only open counted at first, which failed jobs that search their own empt
 
 **Rejected.** Asking at the open fails ranks that each stage a copy of their own with the same statement, or that lock a file on their own node.
 
-**Open** for a rank that writes first, as `>>` and `shm_open` with `ftruncate` do, or that only locks it or asks for its size, as every Fortran `OPEN` does. It makes the same calls as one that means to have its own, which runs rightly today.
+**It stayed open** for a rank that writes first, as `>>` and `shm_open` with `ftruncate` do, or that only locks it or asks for its size, as every Fortran `OPEN` does. It makes the same calls as one that means to have its own, which runs rightly today.
 
-**Tests.** `tests/end_to_end/test_shared_memory.py`; `tests/known_issues/test_programs.py` for what is open.
+**Closed** by [one owner for each name](../shared-memory-names.md), which replaced the rules above: any use by another rank now fails the job.
+
+**Tests.** `tests/end_to_end/test_shared_memory.py` and `tests/files/test_shared_memory.py`.

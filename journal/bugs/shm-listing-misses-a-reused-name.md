@@ -6,4 +6,6 @@ Found by a model that tried to break the fix of [rm-removes-shm-file-on-each-nod
 
 **Fix.** It hides only files that were made before that change, by the nodes' clocks, and none once another node has removed the file.
 
-**Test.** `tests/files/test_refusals.py`, `test_a_listing_of_shared_memory_shows_a_name_that_another_node_has_made_since_this_one_used_it`.
+**Closed** by [one owner for each name](../shared-memory-names.md), which replaced the rules above: any use by another rank now fails the job.
+
+**Tests.** `tests/end_to_end/test_shared_memory.py` and `tests/files/test_shared_memory.py`.

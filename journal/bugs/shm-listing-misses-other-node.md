@@ -14,4 +14,6 @@ itself, now fails as it does with two ranks on a node.
 **Options that lost.** Failing at the listing would fail ranks that rightly glob for their own. Stand-ins in `/dev/shm` itself would take the name from a rank
 that stages its own copy.
 
-**Test.** `tests/files/test_refusals.py`, `test_a_listing_of_shared_memory_shows_another_nodes_file`.
+**Closed** by [one owner for each name](../shared-memory-names.md), which replaced the rules above: any use by another rank now fails the job.
+
+**Tests.** `tests/end_to_end/test_shared_memory.py` and `tests/files/test_shared_memory.py`.

@@ -5,6 +5,8 @@ staged, asked for its size, and read that much. The job completed with a sum of 
 
 **Cause.** The open creates a blank twin on the rank's own node. Only a `read` notices such a twin, and a rank that has learned the size 0 makes none.
 
-**Open**, under that issue's name. No fix was tried.
+**It stayed open**, under that issue's name. No fix was tried.
 
-**Test.** `test_so_does_one_that_opens_it_and_only_asks_for_its_size` in `tests/known_issues/test_programs.py`.
+**Closed** by [one owner for each name](../shared-memory-names.md), which replaced the rules above: any use by another rank now fails the job.
+
+**Tests.** `tests/end_to_end/test_shared_memory.py` and `tests/files/test_shared_memory.py`.

@@ -50,6 +50,17 @@ def test_a_running_job_is_fenced_before_a_second_users_data_arrives_and_can_leav
     assert (gate / "log").read_text() == "1\n2\n3\n"
 
 
+def test_shared_memory_that_is_left_to_each_node_moves_with_the_rank_that_has_it_open(shared):
+    shared.site.readable = [str(shared.top / "bob")]
+    shared.up()
+    bob, gate = shared.add_user("bob"), shared.top / "bob/gate"
+    script = f"exec 3<> /dev/shm/table; echo 7 >&3; echo open > progress; until [ -e {gate} ]; do sleep 0.1; done"
+    (job,) = bob.submit(f"{script}; echo 8 >&3; cat /dev/shm/table", "--env=TOWLINE_WRITABLE=/dev/shm")
+    bob.await_text(job, "open")
+    bob("hold", job), gate.touch(), bob("release", job)
+    assert bob.result(job) == "7\n8\n"
+
+
 def test_a_system_v_object_behind_a_fence_still_stops_a_cut(shared):
     shared.up()
     bob = shared.add_user("bob")

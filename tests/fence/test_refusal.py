@@ -11,7 +11,9 @@ def up_without_namespaces(shared):
     """The daemons run in a user namespace of their own, in which no further one may be made."""
     shared.home.save(shared.home.deployment)
     script = 'echo 0 > /proc/sys/user/max_user_namespaces && exec "$0" up'
-    subprocess.run(["unshare", "-Ur", "sh", "-c", script, shared.admin.program], env=shared.admin.env, check=True)
+    subprocess.run(
+        ["unshare", "-Uc", "--keep-caps", "sh", "-c", script, shared.admin.program], env=shared.admin.env, check=True
+    )
 
 
 def test_it_serves_one_person_and_then_takes_no_job_until_users_trust_each_other(shared):

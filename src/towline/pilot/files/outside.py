@@ -71,7 +71,7 @@ class Outside:
             return 0  # only the next call shows whether a known cache is being made, or a place for a result
         if not certain or self._may_do_without(real_path):
             return errno.EROFS
-        if is_brought:
+        if is_brought and not self._fence.obstacle(os.fsdecode(real_path)):  # else it may be a hidden place's stand-in
             self._fail(
                 f"the program tried to change {readable(real_path)}, which is outside its working directory. It went"
                 " with the job, and is read-only. Link to it from the input directory, or copy it to $TMPDIR."

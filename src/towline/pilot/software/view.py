@@ -15,7 +15,7 @@ from typing import Literal, Protocol
 from towline.pilot.fence import NoFence
 from towline.pilot.software.bundles import BundleFiles
 from towline.pilot.software.hidden import HiddenPlaces
-from towline.pilot.software.left_behind import LeftBehind, NotBrought, Was, is_of_the_machine
+from towline.pilot.software.left_behind import Hidden, LeftBehind, NotBrought, Was, is_of_the_machine
 from towline.protocol.looks import Use
 from towline.protocol.software import (
     BUNDLE_PATH,
@@ -400,7 +400,8 @@ class View:
         return self._stand_in(UNLISTED + found.shown, UNLISTED + found.shown)
 
     def refusal_to_list(self, stand_in: str) -> NotBrought:
-        path = self.shown(stand_in)
+        if self._fence.obstacle(path := self.shown(stand_in), lists=True):
+            return Hidden(path, self.left_behind.site)
         return NotBrought(path, self.was(path, own=True), self.left_behind.site)
 
     def _stand_in(self, path: str, directory: str) -> Found:
