@@ -125,7 +125,7 @@ async def test_a_step_cannot_spawn(tmp_path):
     async with Rig(tmp_path) as rig:
         spec = await rig.spec(1, "true", inputs=inputs, before=f"{sys.executable} step.py")
         exited = await rig.launch(spec, await rig.add_nodes("a")).report(Exited)
-    assert "only the job's ranks may spawn processes" in exited.failure
+    assert "only ranks may spawn processes, and this is the `before` step" in exited.failure
 
 
 async def test_no_number_is_used_twice_in_a_job(tmp_path):

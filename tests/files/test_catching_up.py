@@ -10,6 +10,10 @@ from towline.pilot.lead.cutter import Cutter
 from towline.protocol import gang
 
 
+async def no_steps():
+    return None
+
+
 class Nodes:
     """A gang that has only its working directories. It notes how many files each node has at each step."""
 
@@ -17,7 +21,8 @@ class Nodes:
         self.job, self.files_at = job, {}
         deployment = SimpleNamespace(timing=SimpleNamespace(patience_s=patience_s, lease_s=20))
         context = SimpleNamespace(home=SimpleNamespace(deployment=deployment))
-        self.own = SimpleNamespace(context=context, files=job.spaces[0], fabric=None, lingered_s=0.0)
+        self.own = SimpleNamespace(context=context, lingered_s=0.0, steps=SimpleNamespace(current=1))
+        self.own.parts = lambda final: {}
         self.launch = job.spaces[0]._context.launch
 
     async def ask_all(self, request, answer=None):
@@ -30,7 +35,7 @@ class Nodes:
 async def test_the_ranks_are_parked_only_once_all_nodes_have_caught_up(job):
     a, _, _ = await job.start(3, delay_s=0.5)
     await a("[Path(f'{number}').write_text('x') for number in range(600)]")
-    await Cutter(nodes := Nodes(job, patience_s=60), None).capture()
+    await Cutter(nodes := Nodes(job, patience_s=60), None, no_steps).capture()
     assert nodes.files_at[gang.CatchUp] != [600] * 3 == nodes.files_at[gang.Park]
 
 
@@ -38,5 +43,5 @@ async def test_a_node_that_cannot_catch_up_costs_the_ranks_no_pause(job):
     a, _ = await job.start(2, delay_s=600)
     await a("Path('f').write_text('x')")
     with pytest.raises(CannotCut, match="did not come to rest"):
-        await Cutter(nodes := Nodes(job, patience_s=0.2), None).capture()
+        await Cutter(nodes := Nodes(job, patience_s=0.2), None, no_steps).capture()
     assert gang.Park not in nodes.files_at

@@ -50,7 +50,7 @@ int shim_connect(const char *name, int socket_type) { return -1; }
 void shim_close_fd(int fd) {}
 int shim_level(void) { return 1; }
 int shim_rank(void) { return 0; }
-const char *shim_run_dir(void) { return "/run"; }
+const char *shim_world_dir(void) { return "/run"; }
 void shim_enter(void) {}
 void shim_leave(void) {}
 typeof(shim_exclude) shim_exclude __attribute__((alias("unused")));
