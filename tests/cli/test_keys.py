@@ -10,10 +10,13 @@ from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
+from tests.end_to_end.test_installed_programs import write
+from tests.programs.test_resolve import compile_c
 from tests.support.lab import wait_until
 from towline.cli import launch
-from towline.client import Client, Job, Refusal, upload
+from towline.client import Client, Job, Refusal, repeats, upload
 from towline.client.members import expand
 from towline.client.upload import Submission
 from towline.net.leader import LeaderConnection
@@ -46,31 +49,118 @@ def test_what_a_job_brings_is_compared_by_content(towline, client, tmp_path):
         client.submit(job)
 
 
-def test_a_file_that_went_beside_the_script_is_compared_whatever_is_added_there(towline, client, tmp_path):
+def python_job(towline, tmp_path, text, **fields):
+    """Its script lies outside its inputs, beside a file of settings and an empty list of ids."""
     (code := tmp_path / "code").mkdir()
-    (code / "model.py").touch()
-    (code / "settings").write_text("1")
-    job = job_of(towline, f"/usr/bin/python3 {code}/model.py", key="k", software="mine")
-    first = client.submit(job)
+    for name, content in {
+        "model.py": f"import os, time\nos.chdir({str(code)[1:]!r}.join(('/', '')))\n{text}",
+        "settings": "1",
+        "ids": "",
+    }.items():
+        (code / name).write_text(content)
+    return code, job_of(towline, f"/usr/bin/python3 {code}/model.py", key="k", **fields)
+
+
+@pytest.mark.parametrize("software", ["mine", None])
+def test_once_a_job_has_ended_only_what_it_has_read_beside_its_script_counts(towline, client, tmp_path, software):
+    code, job = python_job(towline, tmp_path, "open('settings').read(); os.path.exists('stop')", software=software)
+    assert client.wait(first := client.submit(job))[0].state == "completed"
     (code / "results").mkdir()
-    (code / "ids").touch()
+    (code / "ids").write_text("2")
+    (code / "settings").write_text("1")
     assert client.submit(job) == first
+    (code / "stop").touch()
+    with pytest.raises(Refusal, match=f"job 2, which has looked at {code}/stop, and that is new"):
+        client.submit(job)
+    (code / "stop").unlink()
     (code / "settings").write_text("2")
-    with pytest.raises(Refusal, match="a difference in the file settings, which lies outside its inputs"):
+    with pytest.raises(Refusal, match=f"job 2, which has looked at {code}/settings, and that has changed"):
         client.submit(job)
 
 
-@pytest.mark.parametrize("edited", ["model.py", "physics.py", "namelist"])
-def test_code_and_arguments_that_stay_where_they_are_on_one_machine_are_compared(towline, client, tmp_path, edited):
-    (code := tmp_path / "code").mkdir()
-    for name in ("model.py", "physics.py", "namelist"):
-        (code / name).write_text("import physics\n")
-    job = job_of(towline, f"/usr/bin/python3 {code}/model.py --in={code}/namelist", key="k")
+@pytest.mark.parametrize("software", ["mine", None])
+def test_a_new_file_in_a_folder_that_the_job_has_listed_is_no_repeat(towline, client, tmp_path, software):
+    code, job = python_job(towline, tmp_path, "print(os.listdir())", software=software)
+    assert client.wait(first := client.submit(job))[0].state == "completed"
+    assert client.submit(job) == first
+    (code / "obs.csv").touch()
+    with pytest.raises(Refusal, match=f"looked at {code}, and obs.csv is new there"):
+        client.submit(job)
+
+
+@pytest.mark.parametrize("name", ["ids", "obs.csv"])
+def test_until_a_job_has_ended_all_that_went_beside_its_script_counts(towline, client, tmp_path, name):
+    code, job = python_job(towline, tmp_path, "time.sleep(600)", software="mine")
     first = client.submit(job)
+    assert client.submit(job) == first
+    (code / name).write_text("2")
+    with pytest.raises(Refusal, match=f"{code}/{name} is not as it was then. That job may yet read it"):
+        client.submit(job)
+    client.cancel(first)
+
+
+def test_what_a_job_has_read_counts_while_it_runs_is_held_and_has_moved(towline, client):
+    towline.script("go", "cat ../forcing; touch read; sleep 600")
+    (forcing := towline.cwd.parent / "forcing").write_text("old")
+    job = job_of(towline, "./go", key="k")
+    [id] = client.submit(job)
+
+    def only_the_old_file_passes():
+        assert client.submit(job) == [id]
+        forcing.write_text("new")
+        with pytest.raises(Refusal, match="forcing, and that has changed"):
+            client.submit(job)
+        forcing.write_text("old")
+
+    wait_until(lambda: "read" in [each.name for each in client.ls(id)], what="the job to read")
+    only_the_old_file_passes()
+    client.hold([id])
+    only_the_old_file_passes()
+    client.release([id])
+    only_the_old_file_passes()
+    wait_until(lambda: client.status(id).state == "running", what="the job to run again")
+    only_the_old_file_passes()
+    client.cancel([id])
+    only_the_old_file_passes()
+
+
+@pytest.mark.parametrize("edited", ["model.py", "physics.py", "tuning.py", "namelist", "tool", "libdrag.so"])
+def test_code_and_data_that_stay_where_they_are_on_one_machine_are_compared(towline, client, tmp_path, edited):
+    (code := tmp_path / "code").mkdir()
+    write(code, {"physics.py": "", "namelist": ""})
+    compile_c(code, "libdrag.so", "int drag(void) { return 0; }", "-shared")
+    compile_c(code, "tool", "int drag(void); int main(void) { return drag(); }", "-L.", "-ldrag", "-Wl,-rpath,$ORIGIN")
+    uses = "open(__file__[:-8] + 'namelist').read(); assert not os.system(__file__[:-8] + 'to' + 'ol')"
+    (code / "model.py").write_text(f"import os, physics\n{uses}\ntry: import tuning\nexcept ImportError: pass\n")
+    job = job_of(towline, f"/usr/bin/python3 {code}/model.py", key="k")
+    assert client.wait(first := client.submit(job))[0].state == "completed"
     (code / "ids").touch()
     assert client.submit(job) == first
-    (code / edited).write_text("import physics, os\n")
-    with pytest.raises(Refusal, match=f"a difference in the file {edited}"):
+    with (code / edited).open("a") as file:
+        file.write("\n")
+    with pytest.raises(Refusal, match=f"which has looked at .*{edited}"):
+        client.submit(job)
+
+
+def test_a_job_that_changes_what_it_may_write_outside_is_still_repeated(towline, client, tmp_path):
+    (tmp_path / "tally").mkdir()
+    command = ["sh", "-c", "cat ../tally/n; echo 1 >> ../tally/n; ls ../tally"]
+    job = job_of(towline, command, key="k", env={"TOWLINE_WRITABLE": str(tmp_path / "tally")})
+    job.command[2] = job.command[2].replace("..", str(tmp_path))
+    assert client.wait(first := client.submit(job))[0].state == "completed"
+    assert client.submit(job) == first
+
+
+@pytest.mark.parametrize("software", ["mine", None])
+def test_a_job_with_no_record_is_compared_by_all_that_went_or_refused(towline, client, tmp_path, monkeypatch, software):
+    code, job = python_job(towline, tmp_path, "", software=software)
+    client.wait(first := client.submit(job))
+    decode = repeats.decode_snapshot
+    monkeypatch.setattr(repeats, "decode_snapshot", lambda *words: replace(decode(*words), looks=None))
+    if software:
+        assert client.submit(job) == first
+        (code / "ids").write_text("2")
+    with pytest.raises(Refusal, match="ids is not as it was" if software else "ran under an earlier release"):
         client.submit(job)
 
 
@@ -89,7 +179,7 @@ def test_the_loaders_cache_is_no_part_of_a_submission(towline, client, tmp_path,
         [member] = expand(job_of(towline, software="mine"), client.home.deployment)
         assert member.bundle["root/etc/ld.so.cache"]
         (tmp_path / "cache").write_bytes(Path("/etc/ld.so.cache").read_bytes() + cache)
-        member.bundle["root/etc/ld.so.cache"] = tmp_path / "cache"
+        member.bundle["root/etc/ld.so.cache"] = member.software["root/etc/ld.so.cache"] = tmp_path / "cache"
         return client.submit_members([member], key)
 
     assert submit("k", b"") == submit("k", b"more")

@@ -153,40 +153,6 @@ def test_ranks_at_two_sites_join_through_a_socket(two_sites, tmp_path):
     return prints_right(two_sites(), tmp_path / "in", "join.c")
 
 
-@known_issue("note-beside-script-breaks-key")
-def test_a_list_of_ids_beside_the_script_leaves_a_repeat_a_repeat(towline, tmp_path):
-    (tmp_path / "code").mkdir()
-    for name in ("model.py", "ids"):
-        (tmp_path / "code" / name).touch()
-    command = [towline.program, "submit", "--key", "k", "--software", "mine", "-n", "1", "/usr/bin/python3"]
-    command.append(tmp_path / "code/model.py")
-    (tmp_path / "code/ids").write_bytes(subprocess.check_output(command, cwd=towline.cwd, env=towline.env, input=b""))
-    return subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"").returncode == 0
-
-
-@known_issue("key-ignores-new-file-beside-script")
-def test_a_new_file_in_a_folder_that_the_job_lists_is_no_repeat(towline, tmp_path):
-    (tmp_path / "code").mkdir()
-    (tmp_path / "code/model.py").write_text("import os; print(os.listdir(os.path.dirname(__file__)))")
-    command = [towline.program, "submit", "--key", "k", "--software", "mine", "-n", "1", "/usr/bin/python3"]
-    command.append(tmp_path / "code/model.py")
-    subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"", check=True)
-    (tmp_path / "code/obs.csv").touch()
-    return subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"").returncode == 1
-
-
-@known_issue("key-ignores-unnamed-file-on-one-machine")
-def test_an_edit_of_a_file_that_only_the_program_names_is_no_repeat(towline):
-    towline.script("go", "cat ../forcing")
-    command = [towline.program, "submit", "--key", "k", "-n", "1", "./go"]
-    statuses = []
-    for text in ("old", "new"):
-        (towline.cwd.parent / "forcing").write_text(text)
-        statuses.append(subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"").returncode)
-    assert statuses[0] == 0
-    return statuses[1] == 1
-
-
 @known_issue("step-loses-exported-functions")
 def test_a_steps_bash_script_has_the_exported_functions(towline):
     (towline.cwd / "setup").write_text("scale > factor || true\n")

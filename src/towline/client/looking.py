@@ -12,9 +12,10 @@ from towline.client.download import at_newest, open_snapshot
 from towline.client.replay import Replay
 from towline.client.session import Session
 from towline.net.channel import Channel
-from towline.protocol.base import Incarnation, JobId, Refusal
+from towline.protocol.base import Endpoint, Incarnation, JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
 from towline.protocol.looking import MAX_LISTED, MAX_READ_BYTES, FilePiece, Holding, Listed, ListFiles, ReadFile
+from towline.protocol.looks import GetLooks, Look, Looks
 from towline.store.api import Reader
 from towline.store.tree import Directory, File, Symlink, read_tree
 from towline.store.tree_content import StoredContent
@@ -92,8 +93,8 @@ class Gone(Exception):
 
 
 class Live:
-    def __init__(self, session: Session, job: JobStatus) -> None:
-        self._session, self._job = session, job
+    def __init__(self, session: Session, job: JobStatus, lead: Endpoint | None = None) -> None:
+        self._session, self._job, self._lead = session, job, lead or job.lead
         self._channel: Channel | None = None
         self._incarnation = Incarnation(job.id, job.incarnations[-1].epoch if job.incarnations else 0)
 
@@ -110,12 +111,16 @@ class Live:
         piece: FilePiece = await self._ask(request, FilePiece)
         return piece
 
-    async def _ask(self, request: ListFiles | ReadFile, reply: Any) -> Any:
-        if self._job.lead is None or self._job.state in ENDED:
+    async def looks(self) -> list[Look] | None:
+        answer: Looks | None = await self._ask(GetLooks(incarnation=self._incarnation), Looks | None)
+        return answer.looks if answer else None
+
+    async def _ask(self, request: ListFiles | ReadFile | GetLooks, reply: Any) -> Any:
+        if self._lead is None or self._job.state in ENDED:
             raise Gone
         try:
             async with asyncio.timeout(_ANSWER_S):
-                self._channel = self._channel or Channel(await self._session.network.dial(self._job.lead, role="proxy"))
+                self._channel = self._channel or Channel(await self._session.network.dial(self._lead, role="proxy"))
                 return await self._channel.call(request, reply)
         except (OSError, Refusal) as error:
             raise error if isinstance(error, Refusal) and error.code in ("no_such_file", "changed") else Gone from None

@@ -19,19 +19,16 @@ from towline.host.raw_calls import refuse_untranslated_calls
 from towline.programs.bundle import Bundle, Contents, Scope, files_of, identify, notes_for
 from towline.programs.instructions import compiled_for
 from towline.programs.machine import Machine
-from towline.programs.own_modules import imports_beside
 from towline.programs.resolve import Resolver
 from towline.programs.text_inputs import text_inputs
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
-from towline.protocol.jobs import JobSpec, SuccessCheck
+from towline.protocol.jobs import WRITABLE_VARIABLE, JobSpec, SuccessCheck
 from towline.protocol.providers import ScriptSettings
 from towline.protocol.sizes import check_size
-from towline.protocol.software import SYSTEM_PATH
 from towline.store.tree_in import Filled
 
 _NOT_STORED = "0" * 64
-_MOST_STAYING_BYTES = 256 << 20  # of a file that is read only to tell a repeat
 _OF_LOGIN_SHELLS = ("module", "ml", "source")
 
 
@@ -45,10 +42,9 @@ class Member:
     values: Values = field(default_factory=dict)  # its row of the table, and its number
     needs: Needs | None = None  # `spec` gets the ids when the coordinator has been asked
     asked_for: Sequence[str] = ()  # the real paths of `--bring`
-    notes: Collection[str] = ()  # the names in `bundle` that may differ in a repeat of the submission
-    listable: Collection[str] = ()  # the folders of which modules or libraries go, and perhaps the rest
+    software: Mapping[str, Path | bytes] = field(default_factory=dict)  # the part of `bundle` that a key stands for
+    named_outside: Collection[str] = ()  # the paths that it names and does not bring
     code: Collection[Path] = ()  # the binaries and scripts that it is seen to run
-    staying: frozenset[Path] = frozenset()  # under a key: what it will use outside its inputs, where that is not sent
 
 
 def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str = "") -> list[Member]:
@@ -81,13 +77,13 @@ def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str =
     software = {each: files_of(each, machine.shell, with_spare=False) for each in {each for _, each in planned}}
     bundles = {each: files_of(each, machine.shell, with_spare=True) for each in software}
     ids = {contents: identify(files) for contents, files in software.items()}
-    listable = {contents: {path for part in contents.parts for path in part.listable} for contents in bundles}
     notes = notes_for(bundles, {member.directory for member, _ in planned}, machine)
     for contents, files in bundles.items():
         files |= notes[contents]
+    named = _not_left_to_sites(machine.installations.named_paths, [member.spec for member, _ in planned])
     for member, contents in planned:
         member.bundle, member.spec.software_id = bundles[contents], ids[contents]
-        member.notes, member.listable = notes[contents].keys(), listable[contents]
+        member.software, member.named_outside = software[contents], named
     return [member for member, _ in planned]
 
 
@@ -220,20 +216,15 @@ def _member(
     )
     filled = templates.fill(directory, values)
     member = Member(spec, directory, {}, named, filled, code=resolver.code)
-    if job.key and not scope.elsewhere:
-        member.staying = _outside_inputs(resolver.code | resolver.imported(texts), texts, directory, env)
     return member, bundle.finish()
 
 
-def _outside_inputs(code: set[Path], texts: Sequence[str], directory: Path, env: Mapping[str, str]) -> frozenset[Path]:
-    """The user's own files among the code and the commands' words, less those that the job may change."""
-    named = (directory / word for word in {*texts, *re.split(r"""[\s=;&|<>()'"]+""", " ".join(texts))})
-    files = (each for each in (*code, *named) if os.path.isfile(each) and each.parts[1] not in ("dev", "proc", "sys"))
-    others = [str(directory), *map(os.path.realpath, filter(None, env.get("TOWLINE_WRITABLE", "").split(":")))]
-    own = {Path(each) for each in map(os.path.realpath, files) if not SYSTEM_PATH.match(each)}
-    small = (each for each in own if each.stat().st_size <= _MOST_STAYING_BYTES)
-    outside = frozenset(each for each in small if not any(map(each.is_relative_to, others)))
-    return outside.union(*(imports_beside(each) for each in outside if each.suffix == ".py"))
+def _not_left_to_sites(paths: Collection[str], specs: Sequence[JobSpec]) -> list[str]:
+    writable = {path for spec in specs for path in spec.env.get(WRITABLE_VARIABLE, "").split(":") if path}
+    left = {*map(os.path.normpath, writable), *map(os.path.realpath, writable), *specs[0].site_software}
+    return sorted(
+        path for path in map(os.path.normpath, paths) if left.isdisjoint((path, *map(str, Path(path).parents)))
+    )
 
 
 def _find_stdin(name: str, directory: Path, start: Path, may_be_made: bool) -> Path:

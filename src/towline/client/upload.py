@@ -15,25 +15,23 @@ import msgspec
 
 from towline.client.members import Member
 from towline.client.names import find_jobs, read_words
+from towline.client.repeats import require_same_files
 from towline.client.sending import upload_to_any_site
 from towline.client.session import Session
 from towline.programs.environment import lasting_settings
-from towline.programs.neighbours import oldest_in
 from towline.programs.text_inputs import holds_private_key, text_inputs
 from towline.protocol.api import BeginUpload, Submit, UploadPlan, Withdraw, roots_of
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
 from towline.protocol.settings import SETTINGS_FILE
 from towline.protocol.software import COPIES, KEYS_PATH
-from towline.store.api import Data, StoreError, Writer, digest_of
+from towline.store.api import Data, Writer, digest_of
 from towline.store.manifest import save_manifest
 from towline.store.tree import Progress
 from towline.store.tree_in import TreeUploader, hash_files
 from towline.store.tree_scan import Scanned, Scanner, mark_shared
 
 _LOADERS_CACHE = f"{COPIES}/etc/ld.so.cache"  # it changes with any package, and the job's libraries count themselves
-_MOST_STAYING_IDS = 500  # for a member, which must stay small
-_MOST_BESIDE_IDS = 20_000  # in one submission. Beyond that, only the first member with each bundle has them
 
 
 class Submission:
@@ -69,7 +67,10 @@ class Submission:
             await asyncio.to_thread(_identify, members, is_repeat=is_known)
         if is_known:  # the answer must not depend on the stores having room
             specs = await _store(_Discarding(), members, scans, progress, with_bundles=False)
-            return await session.leader.call(Submit(key=key, specs=specs, uploaded_to="", repeat=True), list[JobId])
+            ids = await session.leader.call(Submit(key=key, specs=specs, uploaded_to="", repeat=True), list[JobId])
+            if self._may_repeat:
+                await require_same_files(session, members, ids)
+            return ids
         self._plan = plan = await session.leader.call(BeginUpload(key=key, sites=members[0].spec.sites), UploadPlan)
         try:
             site, specs = await upload_to_any_site(
@@ -132,11 +133,10 @@ class _Discarding:
 
 def _identify(members: Sequence[Member], *, is_repeat: bool) -> None:
     """Sets the ids by which a later submission under the key is known for a repeat."""
-    ids: dict[frozenset[tuple[str, Path | bytes]], tuple[str, list[str], list[str]]] = {}
-    room, seen = _MOST_BESIDE_IDS, set[Path]()
+    ids: dict[frozenset[tuple[str, Path | bytes]], tuple[str, list[str]]] = {}
     for member in members:
-        if is_first := (bundle := frozenset(member.bundle.items())) not in ids:
-            files = {name: source for name, source in bundle if name not in member.notes}
+        if (software := frozenset(member.software.items())) not in ids:
+            files = dict(software)
             former = [hash_files(files)] if is_repeat and _LOADERS_CACHE in files else []
             files.pop(_LOADERS_CACHE, None)
             if (
@@ -145,25 +145,9 @@ def _identify(members: Sequence[Member], *, is_repeat: bool) -> None:
             ):
                 former += [hash_files(files)] if is_repeat else []
                 files[SETTINGS_FILE] = lasting
-            went = [source for name, source in bundle if name in member.notes and isinstance(source, Path)]
-            beside = oldest_in(member.listable, files.values()) if is_repeat else went
-            ids[bundle] = hash_files(files), former, sorted(filter(None, (_id_of(each, is_repeat) for each in beside)))
-        spec = member.spec
-        spec.content_id, spec.former_content_ids, beside_ids = ids[bundle]
-        spec.needs_id, room = member.needs.id if member.needs else "", room - len(beside_ids)
-        spec.beside_ids = beside_ids if is_first or room > 0 else []
-        staying = sorted(member.staying - seen, key=lambda path: (len(path.parts), path))
-        staying = staying[: _MOST_STAYING_IDS * (2 if is_repeat else 1)]  # a new file must not push an old one out
-        spec.beside_ids = [*spec.beside_ids, *filter(None, (_id_of(path, may_stay=False) for path in staying))]
-        seen |= member.staying
-
-
-def _id_of(path: Path, may_stay: bool) -> str | None:
-    """A hash, and after a space the name, for a refusal. The name of a file that may stay behind is never sent."""
-    name = "" if may_stay else os.fsencode(path.name).decode(errors="replace")[-40:]
-    with contextlib.suppress(OSError, StoreError, Refusal):  # such as a log that is growing
-        return hash_files({f"{COPIES}{path}": path})[:16] + f" {name}"
-    return None
+            ids[software] = hash_files(files), former
+        member.spec.content_id, member.spec.former_content_ids = ids[software]
+        member.spec.needs_id = member.needs.id if member.needs else ""
 
 
 def _scan(members: Sequence[Member], exclude: list[Path]) -> dict[Path, Scanned]:

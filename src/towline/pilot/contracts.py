@@ -24,6 +24,7 @@ from towline.net.link import Link
 from towline.pilot.fence import NoFence
 from towline.pilot.page import NodePage
 from towline.protocol.base import Digest
+from towline.protocol.looks import Look
 from towline.protocol.orders import Launch
 from towline.store.api import Reader, Writer
 
@@ -69,6 +70,7 @@ class NodeContext:
     software_reader: Reader | None = None  # unlike `reader`, it never waits for a checkpoint's copy to bring a chunk
     fence: NoFence = field(default_factory=NoFence)  # whatever a path of the job's leads to is reached through it
     avoid_site: Callable[[str], None] | None = None  # this site cannot run the job, so it goes on at another
+    looks: list[Look] = field(default_factory=list)  # what this node has seen of the submitter's machine. It only grows
 
 
 @dataclass

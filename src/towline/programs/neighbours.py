@@ -1,9 +1,8 @@
 """The other files in a folder whose modules or libraries travel. A job that lists the folder must see them too."""
 
 import contextlib
-import itertools
 import os
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 from towline.programs.environment import holds_secret
@@ -33,19 +32,6 @@ def neighbours(parts: Collection[Part], inputs: Iterable[Path], umask: int) -> l
                     found += [entry.path for entry in entries]
                     room_bytes -= size_bytes
     return found
-
-
-def oldest_in(folders: Iterable[str], brought: Iterable[Path | bytes]) -> Iterator[Path]:
-    """The files that can have been neighbours in an earlier submission, whatever has been put beside them since."""
-    known = set(brought)
-    for folder in itertools.filterfalse(is_common, folders):
-        with contextlib.suppress(OSError):
-            files = (each for each in os.scandir(folder) if each.is_file(follow_symlinks=False))
-            room_bytes = DATA_BYTES
-            others = sorted((each for each in files if Path(each) not in known), key=lambda e: e.stat().st_ctime_ns)
-            for entry in others[:_MOST_FILES]:
-                if (room_bytes := room_bytes - entry.stat().st_size) >= 0:
-                    yield Path(entry)
 
 
 def _may_go(entry: os.DirEntry[str], umask: int) -> bool:

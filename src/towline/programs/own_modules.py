@@ -14,16 +14,7 @@ _IMPORT = re.compile(r"(?:\bfrom|\bimport|(?<!\S)-m)\s+([\w.]+(?:(?: as \w+)?, *
 
 def own_imports(python: Python, code: Iterable[Path], texts: Sequence[str]) -> set[Path]:
     """All files of each such package, also of those that these import in turn."""
-    return _followed(_places(python), code, texts)
-
-
-def imports_beside(script: Path) -> set[Path]:
-    """As `own_imports`, for the modules and packages in a Python script's own folder."""
-    places = {path.stem: path.with_suffix("") for path in script.parent.glob("*") if path.suffix in ("", ".py")}
-    return _followed(places, [script], [])
-
-
-def _followed(places: dict[str, Path], code: Iterable[Path], texts: Sequence[str]) -> set[Path]:
+    places = _places(python)
     found = set[Path]()
     waiting = _names_in("\n".join(texts)).union(*map(_imported_by, code))
     done = set[str]()

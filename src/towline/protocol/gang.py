@@ -130,6 +130,12 @@ class NodeState(Record):
     killed: list[str] = []  # names of what was still running in the background at the job's end
 
 
+class ListLooks(Message):
+    """-> list[Look], of those that the node has recorded. See looks.py."""
+
+    after: int  # how many the lead has
+
+
 class Measure(Message):
     """-> Usage"""
 
@@ -259,6 +265,7 @@ class EndCut(Message):
 
 EventRequest = SignalRanks | PlaceFiles | CheckHandlers
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
+_AboutUse = Measure | ListLooks
 _AboutEnding = StopWaiting | Search | ListReads
 AboutStep = Begin | Collect | Feed | SignalStep | Kill | Forget
-Request = Prepare | Resume | AboutStep | Watch | Measure | _AboutEnding | EventRequest | CatchUp | Follow | CutStep
+Request = Prepare | Resume | AboutStep | Watch | _AboutUse | _AboutEnding | EventRequest | CatchUp | Follow | CutStep

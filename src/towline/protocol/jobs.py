@@ -105,8 +105,6 @@ class JobSpec(Record):
     built_with: BuiltWith = ""
     mpi_version: str = ""  # of the standard, as that MPI states it. Empty: as the job's own MPI does
     neighbour_order: str = ""  # see `MpiChoice.neighbour_order`
-    # The hash and name of each file that went beside a script or a library. A repeat has the hashes of those there now.
-    beside_ids: list[str] = []
     former_content_ids: list[str] = []  # in a repeat: the `content_id` as older clients made it, which counted more
 
     def __post_init__(self) -> None:

@@ -11,6 +11,8 @@ from typing import Literal
 import msgspec
 
 from towline.protocol.base import Incarnation, Message, Record
+from towline.protocol.levels import Since
+from towline.protocol.orders import Launch
 
 MOST_LOOKS = 200_000
 
@@ -48,6 +50,14 @@ class Looks(Record):
 
 
 class GetLooks(Message):
-    """From the job's owner to its lead proxy. -> Looks, of all nodes and all earlier incarnations."""
+    """From the job's owner to its lead proxy. -> Looks of all nodes and incarnations, or None if it keeps none."""
 
     incarnation: Incarnation
+
+
+def decode_looks(payload: bytes) -> list[Look]:
+    return msgspec.msgpack.decode(payload, type=Looks).looks
+
+
+def records_looks(launch: Launch) -> bool:
+    return bool(launch.spec.content_id) and launch.level >= Since.RECORDED_LOOKS

@@ -41,6 +41,7 @@ class Snapshot(Record):
     former_signals: int = field(default=0, name="signals")
     # The paths in `files` that a process has open or mapped. Earlier releases did not say.
     in_use: list[bytes] | None = None
+    looks: Digest | None = None  # its payload is a `Looks`. Only under a user's key
 
 
 class _Version1(Versioned):

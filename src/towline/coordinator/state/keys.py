@@ -1,4 +1,7 @@
-"""A submission's key stands for one thing only. This tells a repeat from something else under the same key."""
+"""A submission's key stands for one thing only. This tells a repeat from something else under the same key.
+
+It compares the specs. The client then compares the files that the jobs have read outside them (client/repeats.py).
+"""
 
 from collections.abc import Iterator, Sequence
 
@@ -69,9 +72,6 @@ def _in_detail(spec: JobSpec, old: JobSpec) -> list[str]:
         spec, old = (replace(each, content_id="", needs_id="") for each in (spec, old))
     elif old.content_id in spec.former_content_ids:
         spec = replace(spec, content_id=old.content_id)
-    hashes = {each.partition(" ")[0] for each in spec.beside_ids}
-    went = (each.partition(" ") for each in old.beside_ids if spec.content_id)
-    changed = sorted(name for hashed, _, name in went if hashed not in hashes)
     # A needed job that has been removed since is missing from `spec`. But a name may have come to mean another job.
     other_needs = ["the jobs that it needs"] if spec.needs_id and not set(spec.needs) <= set(old.needs) else []
     spec, old = _comparable(spec), _comparable(old)
@@ -80,7 +80,6 @@ def _in_detail(spec: JobSpec, old: JobSpec) -> list[str]:
     return [
         *(f"the {_WORDS[name]}" if name in _WORDS else f"`{name}`" for name in names if name != "env"),
         *(f"the variable {name[:80]}" for name in variables),
-        *(f"the file {name}, which lies outside its inputs" for name in changed),
     ] or other_needs
 
 
@@ -93,7 +92,7 @@ def _comparable(spec: JobSpec) -> JobSpec:
     spec = replace(spec, inputs=spec.submitted_inputs or spec.inputs, submitted_inputs=None, bundle=None)
     # These follow from the software, and older clients do not send them.
     spec.built_with = spec.mpi_version = spec.neighbour_order = ""
-    spec.beside_ids, spec.former_content_ids = [], []
+    spec.former_content_ids = []
     if spec.content_id:
         spec.software_id = ""
     if spec.needs_id:

@@ -14,6 +14,7 @@ from towline.host.clock import Stopwatch, now_s
 from towline.host.tasks import Wakeup
 from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.gang import Gang
+from towline.pilot.lead.looks import GangLooks
 from towline.pilot.node import saved_steps
 from towline.pilot.node.cut import ABORTED, site_to_write
 from towline.pilot.node.incarnation import FILES
@@ -61,6 +62,7 @@ class Cutter:
     ) -> None:
         self._gang, self._store, self._freeze_steps = nodes, store, freeze_steps
         self._timing = nodes.own.context.home.deployment.timing
+        self.looks = GangLooks(nodes)
         self._attempt = 0
         self._turn = asyncio.Lock()
         self._is_parked, self._thawed = False, Wakeup()
@@ -202,8 +204,10 @@ class Cutter:
             killed=sorted(self._gang.own.killed),
             former_signals=self._gang.own.former_signals,
             in_use=sorted({path for node in nodes for path in node.in_use}),
+            looks=await self.looks.store(writer),
         )
         manifests = [snapshot.files, *snapshot.output, *itertools.chain(*snapshot.parts.values())]
+        manifests += [snapshot.looks] if snapshot.looks else []
         root = await writer.put_manifest(msgspec.msgpack.encode(snapshot), manifests=manifests)
         await writer.sync()
         capture.times.note("root")

@@ -26,6 +26,7 @@ from towline.protocol import gang
 from towline.protocol.base import Refusal
 from towline.protocol.gang import Failure, NodeState, StepState
 from towline.protocol.jobs import Stored
+from towline.protocol.looks import Looks
 from towline.protocol.orders import (
     CANNOT_STORE,
     AwaitHandlers,
@@ -300,6 +301,9 @@ class Lead:
             usages = await self._gang.ask_all(gang.Measure(), gang.Usage)
             self._report(profile_of(self._incarnation, self._spec.ranks, usages, now_s() - started_s))
             gap_s = min(2 * gap_s, LAST_PROFILE_S)
+
+    async def looks(self) -> Looks | None:
+        return await self._cutter.looks.gather() if self._has_begun else Looks(looks=[])
 
     async def follow(self, request: Follow) -> list[Printed]:
         """All nodes are asked before any is waited for, so that a node which never stops printing hides no other."""

@@ -31,6 +31,7 @@ from towline.pilot.software.bundles import unpack_bundle
 from towline.protocol import gang
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.gang import Failure, NodeState
+from towline.protocol.looks import decode_looks
 from towline.protocol.orders import Broken, Launch, Report
 from towline.protocol.snapshot import Follow, Snapshot, decode_snapshot
 from towline.protocol.steps import MAIN, Step, planned_steps
@@ -205,6 +206,8 @@ class NodeIncarnation:
             case gang.Measure():
                 traffic = msgspec.structs.asdict(self.steps.traffic())
                 return msgspec.convert(traffic | {"resident_bytes": self.resident_bytes()}, gang.Usage)
+            case gang.ListLooks(after=after):
+                return self.context.looks[after:]
             case gang.Search(text=text):
                 return await self._output.contains(text)
             case gang.StopWaiting(for_output_too=for_output_too):
@@ -290,6 +293,8 @@ class NodeIncarnation:
         if resume := self._launch.resume:
             snapshot = decode_snapshot("the checkpoint", await self._reader.get_manifest(resume.root))
             self.first_step, self.killed = snapshot.step, set(snapshot.killed)
+            if snapshot.looks and self.context.node == 0:
+                self.context.looks.extend(decode_looks(await self._reader.get_manifest(snapshot.looks)))
         self._times.note("snapshot")
         saved = snapshot.parts if snapshot else {}
         files = self.files.start([snapshot.files, *saved[FILES]] if snapshot else None)

@@ -17,6 +17,7 @@ from towline.pilot.proxy.hosted_launch import HostedLaunch
 from towline.pilot.proxy.uplink import Uplink
 from towline.protocol.base import Incarnation, PilotId, Refusal
 from towline.protocol.looking import ListFiles, ReadFile
+from towline.protocol.looks import GetLooks
 from towline.protocol.orders import Broken, EarlyLaunch, Gone, Launch, Report, Stop
 from towline.protocol.pilot import Join, NodeOrders, NodeReports, Release, Warned
 from towline.protocol.site import NodeInfo
@@ -184,11 +185,11 @@ class Proxy:
         elif link.peer.role == "agent":
             await lifeline.hold(link, self._instance)
         elif link.peer.is_person:
-            await Channel(link, Follow | ListFiles | ReadFile, self._show).wait_closed()
+            await Channel(link, Follow | ListFiles | ReadFile | GetLooks, self._show).wait_closed()
         else:
             link.close()
 
-    async def _show(self, channel: Channel, request: Follow | ListFiles | ReadFile) -> object:
+    async def _show(self, channel: Channel, request: Follow | ListFiles | ReadFile | GetLooks) -> object:
         hosted = self._hosted.get(request.incarnation)
         if (
             not hosted
@@ -199,6 +200,8 @@ class Proxy:
             raise Refusal(f"job {request.incarnation.job} is not led from here", "not_here")
         if isinstance(request, Follow):
             return await hosted.lead.follow(request)
+        if isinstance(request, GetLooks):
+            return await hosted.lead.looks()
         if not (files := getattr(hosted.on_node, "files", None)):
             raise Refusal(f"job {request.incarnation.job} is still starting", "not_here")
         return await files.looking.answer(request, channel.closed)

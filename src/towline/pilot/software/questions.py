@@ -32,13 +32,14 @@ from towline.pilot.software.first_release import FirstStarter
 from towline.pilot.software.in_python import WITHHELD, prepare_pythons
 from towline.pilot.software.left_behind import CannotShow, LeftBehind, Misled, NotBrought
 from towline.pilot.software.links import SHARED_LINKS
+from towline.pilot.software.looks import LookRecorder
 from towline.pilot.software.queue_commands import offer_on_path, stand_in_for
 from towline.pilot.software.sites_files import SitesFiles
 from towline.pilot.software.starting import Caller, Start, Starter
 from towline.pilot.software.view import Found, JobFiles, LeftToSite, View
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.levels import Since
-from towline.protocol.looks import Use
+from towline.protocol.looks import Use, records_looks
 from towline.protocol.settings import MODULES_REMEDY, NO_MODULES, withheld_remedy
 from towline.protocol.software import (
     BUNDLE_PATH,
@@ -130,7 +131,9 @@ class JobSoftware:
             (context.run_dir / ICONV_LINK).symlink_to(f"{bundle}/{COPIES}{software.iconv_modules}")
         if "GCONV_PATH" in software.env:  # an image does not show whether the process has read the list of modules
             self._always_restored.append(COPIES + software.iconv_modules)
-        if left_behind.is_surveyed or context.fence.is_up:
+        if records_looks(context.launch):
+            self._view.on_look = LookRecorder(self._view, job, context.looks).note
+        if left_behind.is_surveyed or context.fence.is_up or self._view.on_look:
             (context.run_dir / _ALL_PATHS).touch()
         self._note_withheld((submitter := read_submitter(bundle)).withheld)
         if submitter.watches_python:
