@@ -19,6 +19,7 @@ class Stream(Record):
     chunks: list[Digest] = []
     chunk_bytes: list[int] = []  # the size of each
     tail: bytes = b""  # of stderr: its last bytes, for the reason of a failure after a restore
+    counts_from: int = 0  # its size when the rank called MPI_Init, if the job has a success check
 
 
 class RankOutput(Record):
