@@ -354,7 +354,7 @@ class View:
             await self._job.materialize(Path(found.real))
         elif found.where == "bundle":
             await self.bring(found.shown, links)
-        await self._job.admit_code(found.real, found.shown)
+        await self._job.admit_code(self.on_node(found), found.shown)
 
     def _judge_with_fence(self, found: Found, use: Use, own: bool) -> Found:
         directory = self.hidden.judge(found.real, use)
