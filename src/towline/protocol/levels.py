@@ -67,3 +67,4 @@ class Since:
     NO_DROPPED_WRITES = 5  # a write to a hard link's copy, or below a cache that is not known, fails the job
     RECORDED_LOOKS = 5  # a job with a user's key records what it sees outside its directory
     LAUNCHED_STEPS = 5  # Towline stands in for srun and mpiexec, and fails a job that runs a queue's command
+    SUCCESS_AFTER_START = 5  # what was written before MPI_Init shows no success

@@ -1,7 +1,8 @@
 """The check for models that exit with status 0 after a fatal error.
 
 The text must stand as whole words in a rank's stdout or stderr, or in a file. Only what the job wrote counts, since
-the log of an earlier run is often among the inputs, and a script may copy it.
+the log of an earlier run is often among the inputs, and a script may copy it. Nor does what was written before
+the ranks began, or before they called MPI_Init: see `pilot/node/mpi_start.py`.
 """
 
 import asyncio
@@ -16,13 +17,10 @@ from towline.pilot.lead.gang import Gang
 from towline.pilot.node.words import WordSearch
 from towline.protocol.gang import Failure, Search
 from towline.protocol.jobs import SuccessCheck
-from towline.protocol.orders import Launch
 from towline.store.api import Reader
 from towline.store.tree import Entry, File, HardLink, cut_extent, read_tree
 
 _READ_BYTES = 1 << 20
-_CLOCKS_DIFFER_NS = 600 * 10**9
-_UNPACKING_NS = 3 * 10**9  # a file that is dated later than this after it was made is a model's own, as by `touch -r`
 
 
 async def check_success(check: SuccessCheck, nodes: Gang) -> Failure | None:
@@ -32,6 +30,7 @@ async def check_success(check: SuccessCheck, nodes: Gang) -> Failure | None:
         problem = None
     else:
         problem = f"{check.text!r} is not in the job's stdout or stderr, as whole words"
+        problem += ". What a rank prints before MPI_Init does not count"
     return Failure(text=f"every rank exited with status 0, but {problem}") if problem else None
 
 
@@ -44,7 +43,7 @@ async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
         return f"no file matches {pattern}"
     entries = (await read_tree(reader, nodes.launch.spec.inputs)).entries
     inputs = _input_files(entries, files.shown_path(bytes(files.cwd.resolve())))
-    originals, is_copy, is_old, is_written = Originals(nodes, text), False, False, False
+    originals, is_copy, is_early, is_written = Originals(nodes, text), False, False, False
     for path in paths:
         await files.materialize(path)
         inode, size_bytes = files.inode_at(path), path.stat().st_size
@@ -53,14 +52,17 @@ async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
         if not old and namesake and size_bytes > namesake.size_bytes and await _begins_with(path, namesake, reader):
             old = [(0, namesake.size_bytes)]  # a longer copy has taken the input's place
         is_written |= not old or sum(end - start for start, end in old) < size_bytes
-        if inode and _is_dated_before(inode, nodes.launch, entries):
-            is_old |= await asyncio.to_thread(_holds, path, old, text)
-        elif await asyncio.to_thread(_holds, path, old, text):
-            if await asyncio.to_thread(_holds, path, [*old, *await originals.copied_to(path)], text):
-                return None
+        if not await asyncio.to_thread(_holds, path, old, text):
+            continue
+        early = files.too_early(inode) if inode else []
+        if early and not await asyncio.to_thread(_holds, path, [*old, *early], text):
+            is_early = True
+        elif await asyncio.to_thread(_holds, path, [*old, *early, *await originals.copied_to(path)], text):
+            return None
+        else:
             is_copy = True
-    if is_old:
-        return f"{text!r} is in {pattern} only in a file that is dated before the job, as one from an archive is"
+    if is_early:
+        return f"{text!r} was written to {pattern} only by the `before` step, or before MPI_Init"
     if is_copy:
         return f"{text!r} is in {pattern} only as part of a copy of a file that the job had read"
     if not is_written:
@@ -73,15 +75,6 @@ def _input_files(entries: list[Entry], directory: bytes) -> dict[bytes, File]:
     files = {entry.path: entry for entry in entries if isinstance(entry, File)}
     files |= {entry.path: files[entry.target] for entry in entries if isinstance(entry, HardLink)}
     return {os.path.join(directory, path): file for path, file in files.items()}
-
-
-def _is_dated_before(inode: Inode, launch: Launch, inputs: list[Entry]) -> bool:
-    """Whether the file's time is surely from before the job. After a restart only its inputs show how old that is."""
-    before_ns = min(int(launch.placed_at * 1e9), inode.mtime_set_ns) - _CLOCKS_DIFFER_NS
-    if launch.resume:
-        times_ns = (entry.mtime_ns for entry in inputs if isinstance(entry, File))
-        before_ns = max((each for each in times_ns if each <= before_ns), default=0)
-    return 0 < inode.mtime_ns <= before_ns and inode.mtime_set_ns - inode.btime_ns < _UNPACKING_NS
 
 
 def _kept_ranges(inode: Inode, inputs: list[Entry]) -> list[tuple[int, int]]:

@@ -36,6 +36,7 @@ class Spool:
         self._reader = reader
         self._fd: int | None = None  # most streams stay empty
         self.size_bytes = restored.size_bytes
+        self.counts_from = restored.counts_from
         self.full_chunks: list[Digest] = []  # of the spool, which the last cut stored and synced
 
     def append(self, data: bytes) -> None:
@@ -61,7 +62,7 @@ class Spool:
             return os.pread(file.fileno(), most_bytes, offset)
 
     async def contains(self, text: str) -> bool:
-        offset, search = 0, WordSearch(text)
+        offset, search = self.counts_from, WordSearch(text)
         while data := await self.read(offset, CHUNK_BYTES):
             if search.feed(data):
                 return True
@@ -79,13 +80,14 @@ class Spool:
 
     async def store(self, size_bytes: int, writer: Writer) -> Stream:
         """A last chunk that is not full is put again each time, so that many cuts do not leave many crumbs."""
+        counts_from = min(self.counts_from, size_bytes)  # the rank may have called MPI_Init since the cut
         chunks = self._restored.chunks + self.full_chunks
         chunk_bytes = self._restored.chunk_bytes + [CHUNK_BYTES] * len(self.full_chunks)
         for offset in range(sum(chunk_bytes), size_bytes, CHUNK_BYTES):
             data = await self.read(offset, min(CHUNK_BYTES, size_bytes - offset))
             chunks.append(await writer.put(data))
             chunk_bytes.append(len(data))
-        return Stream(size_bytes=size_bytes, chunks=chunks, chunk_bytes=chunk_bytes)
+        return Stream(size_bytes=size_bytes, chunks=chunks, chunk_bytes=chunk_bytes, counts_from=counts_from)
 
     def remember(self, synced: Stream) -> None:
         full = (synced.size_bytes - self._restored.size_bytes) // CHUNK_BYTES
@@ -200,6 +202,12 @@ class Output:
     def stderr_tail(self, rank: int) -> str:
         self._drain()
         return self._spools[rank][1].tail()
+
+    def count_anew(self, rank: int) -> None:
+        """`contains` leaves out what the rank has printed so far."""
+        self._drain()
+        for spool in self._spools[rank]:
+            spool.counts_from = spool.size_bytes
 
     async def contains(self, text: str) -> bool:
         """Whether a rank has printed it as whole words. The `before` step does not speak for the program."""

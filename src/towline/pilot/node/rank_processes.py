@@ -22,12 +22,14 @@ from towline.pilot.image import Processes, handlers, job_input, layout, procfs
 from towline.pilot.image.leftovers import let_catch_up, let_filters_finish, names_of
 from towline.pilot.image.limits import lowered
 from towline.pilot.image.pids import rank_of
+from towline.pilot.node import mpi_start
 from towline.pilot.node.cores import CoreClaim
 from towline.pilot.node.environment import build_environment, find_executable, of_the_site
 from towline.pilot.node.memory_use import use_above
 from towline.pilot.node.output import Output
 from towline.pilot.node.stand_ins import CannotLaunch, Launcher, StandIns
 from towline.pilot.node.step_environment import launched_environment
+from towline.pilot.node.step_shell import keeping_functions
 from towline.pilot.node.step_table import NodeStep, StepTable
 from towline.pilot.node.verdict import Ending, with_stderr
 from towline.pilot.node.withheld_stdin import WithheldStdin
@@ -35,6 +37,7 @@ from towline.pilot.software.bundles import read_settings, read_submitter
 from towline.pilot.software.queue_commands import STAND_IN
 from towline.protocol.base import Digest
 from towline.protocol.gang import Failure
+from towline.protocol.levels import Since
 from towline.protocol.queue_commands import STAND_INS
 from towline.protocol.spawned import is_spawned, root_rank_of
 from towline.protocol.steps import MAIN, Step
@@ -92,6 +95,9 @@ class RankProcesses:
         self._tasks = Tasks(lambda error: context.break_off(f"the job's processes could not be served: {error!r}"))
         self._spawn_listener = spawn_server.listen(context.run_dir)
         self._tasks.start(spawn_server.serve(self._spawn_listener, self._take_spawn))
+        self._start_listener = None
+        if self._spec.success and context.launch.level >= Since.SUCCESS_AFTER_START:
+            self._start_listener = mpi_start.listen(context.run_dir, self._tasks, self._on_mpi_start)
         self._stand_ins = StandIns(context, self._identify, lambda: steps.launchers)
         self._excused: set[int] = set()
         self._killed_steps: set[int] = set()
@@ -146,6 +152,8 @@ class RankProcesses:
         if self._gets_stdin(process) and self._spec.stdin:
             await self._fetch(self._spec.stdin)
         env = self._environment(step, process, self._setups(each, process))
+        if step.number != MAIN:
+            program = keeping_functions(program, env)
         with self._starting(program.argv[0]):
             executable = find_executable(program, self._files.cwd, self._bundle, env)
             if self._spec.batch and step.is_serial:
@@ -184,6 +192,14 @@ class RankProcesses:
                 " script with --batch, so that it runs once"
             )
         return Launcher(owner=process, pid=self.processes.known_pid(process, pid))
+
+    async def _on_mpi_start(self, process: int) -> None:
+        """A spawned process, or a step that a script launches, may start when the model has written its last words."""
+        main = self._steps.by_number[MAIN]
+        if process in main.processes and main.fabric and not main.fabric.has_begun_mpi(process):
+            self._output.count_anew(process)
+            if self._spec.success and self._spec.success.file:
+                await self._files.count_anew()
 
     async def _take_spawn(self, caller: int, request: SpawnRequest) -> None:
         async with self._spawning:
@@ -437,6 +453,8 @@ class RankProcesses:
     async def _close(self) -> None:
         await self._tasks.close()
         self._spawn_listener.close()
+        if self._start_listener:
+            self._start_listener.close()
         if self._withheld_stdin:
             self._withheld_stdin.close()
         await self.processes.close()

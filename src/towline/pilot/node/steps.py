@@ -21,7 +21,7 @@ from towline.protocol import gang
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.gang import Failure, StepState
 from towline.protocol.spawned import is_spawned
-from towline.protocol.steps import Step, planned_steps
+from towline.protocol.steps import BEFORE, Step, planned_steps
 
 
 def fabric_part(step: Step) -> str:
@@ -187,6 +187,9 @@ class NodeSteps:
         if all(await together(map(is_judged, each.processes))):
             background.cancel()
             await self.processes.let_catch_up(each)
+            check = self._context.launch.spec.success
+            if each.step.number == BEFORE and each.processes and check and check.file:
+                await self._files.count_anew()
             await self._files.flush()
             if self._around.is_sound():
                 self._update(each, has_finished=True, awaited=[])
