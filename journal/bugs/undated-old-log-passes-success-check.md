@@ -2,7 +2,19 @@
 
 What is left of [unpacked-old-log-passes-success-check](unpacked-old-log-passes-success-check.md).
 
-**Open, and no fix is possible from what the job does.** `zcat old.gz > log` reads one file and writes another with other bytes, as a model does. A time of less than ten minutes ago may
-be the job's own, on a node whose clock is behind.
+**Cause.** The check went by a file's date, and `zcat old.gz > log` gives none. A true log that was backdated failed it.
 
-**Test.** `tests/known_issues/test_programs.py`.
+**Fix.** The dates are gone. The model begins at `MPI_Init`, so only bytes that are written later count, in files and in the ranks' output. Each rank stops there until its node's writes have reached the first node, which
+then forgets which ranges were written (`pilot/node/mpi_start.py`, `pilot/files/counted_writes.py`). The end of `before` does the same. A job with no success check pays one failed `connect`.
+
+| Rejected | Why |
+|---|---|
+| Comparing a file's time with that of `MPI_Init` | `zcat old.gz > log; ./model >> log` changes the file afterwards. |
+| Polling for the ranks' state | What is written between two looks could be either. |
+| Listing the early bytes of all files at each `MPI_Init` | That is files times ranks. Forgetting the late ones costs nothing. |
+| Counting anew at each step of a batch script | A step that post-processes would discard the model's words. |
+
+**What no check can tell.** A rank with no MPI that runs `zcat old.gz > log` reads one file and writes another, as a model does. It has written the text, and `grep` after `mpiexec` finds it too.
+The same now holds for `tar x` in such a rank or in a batch script, which the dates caught if the archive was over ten minutes old. Unpacking in `--before` is safe in all cases.
+
+**Test.** `tests/pilot/test_success_after_mpi_init.py`.

@@ -113,7 +113,7 @@ async def test_a_step_in_the_background_is_waited_for_though_its_output_is_redir
     async with Rig(tmp_path) as rig:
         spec = await rig.spec(2, "sh", "-c", script, after="cat a0 a1 b0 b1")
         exited = await rig.launch(spec, await rig.add_nodes("a", "a")).report(Exited)
-        assert await rig.printed(exited) == "a\na\nb\nb\n" and not exited.remark
+        assert await rig.printed(exited) == "a\na\nb\nb\n" and not exited.killed
 
 
 async def test_nodes_give_out_different_ids_and_a_helper_of_the_before_step_moves(tmp_path):

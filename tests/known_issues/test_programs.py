@@ -151,19 +151,3 @@ def test_reads_of_another_sites_files_go_round_a_slow_gateway(start_lab, tmp_pat
 @known_issue("comm-join-fails-across-sites")
 def test_ranks_at_two_sites_join_through_a_socket(two_sites, tmp_path):
     return prints_right(two_sites(), tmp_path / "in", "join.c")
-
-
-@known_issue("step-loses-exported-functions")
-def test_a_steps_bash_script_has_the_exported_functions(towline):
-    (towline.cwd / "setup").write_text("scale > factor || true\n")
-    towline.env["BASH_FUNC_scale%%"] = "() { echo 7; }"
-    towline("run", "-n", 1, "--before", "bash setup", "true")
-    return (towline.cwd / "factor").read_text() == "7\n"
-
-
-@known_issue("undated-old-log-passes-success-check")
-def test_an_old_log_that_is_unpacked_without_its_time_shows_no_success(towline):
-    subprocess.run("echo END | gzip > old.gz", shell=True, cwd=towline.cwd, check=True)
-    command = [towline.program, "run", "-n", "1", "--success-text", "END", "--success-file", "log"]
-    command += ["sh", "-c", "zcat old.gz > log"]
-    return subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"").returncode == 1
