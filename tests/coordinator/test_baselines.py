@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from towline.coordinator.state import baselines
+from towline.coordinator.state.job_states import Queued
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.tables import Tables
 from towline.protocol.jobs import JobSpec, Program
@@ -19,7 +20,15 @@ def context(monkeypatch):
 
 
 def add(tables, word, flags, level=LEVEL):
-    job = Job(id=str(len(tables.jobs)), user="ann", submitted_at=0.0, submission="", cpu_flags=flags, level=level)
+    job = Job(
+        id=str(len(tables.jobs)),
+        user="ann",
+        submitted_at=0.0,
+        submission="",
+        state=Queued(),
+        cpu_flags=flags,
+        level=level,
+    )
     tables.jobs.put(job.id, job)
     tables.specs.put(job.id, JobSpec(programs=[Program(ranks=1, argv=[word], executable=word)], inputs=job.id))
     return job
@@ -38,8 +47,8 @@ def test_the_newest_jobs_of_an_earlier_release_give_their_commands_a_baseline(co
 def test_a_command_in_use_is_remembered_and_a_change_of_its_baseline_is_told(context):
     for number in range(300):
         context.unix_s += 1
-        baselines.remember(context, add(context.tables, f"other {number}", ["avx"]))
-        baselines.remember(context, add(context.tables, "model", ["avx2"]))
+        baselines.remember(context, add(context.tables, f"other {number}", ["avx"]), ["avx"])
+        baselines.remember(context, add(context.tables, "model", ["avx2"]), ["avx2"])
     assert len(context.tables.baselines) <= 100 and not context.story
-    baselines.remember(context, add(context.tables, "model", ["avx"]))
+    baselines.remember(context, add(context.tables, "model", ["avx"]), ["avx"])
     assert "the last bits of its results may differ" in context.story[0]

@@ -16,10 +16,10 @@ from tests.simulation.world import World
 from tests.support.scene import ADMIN, Scene
 from towline.coordinator import leader
 from towline.coordinator.state.agents import Agents
-from towline.coordinator.state.checkpoints import Checkpoints
+from towline.coordinator.state.incarnations import Incarnations
+from towline.coordinator.state.machine import transitions
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
-from towline.coordinator.state.runs import Runs
 from towline.coordinator.state.submissions import Submissions
 from towline.pilot.lead.cutter import Cutter
 from towline.pilot.lead.lead import Lead
@@ -67,12 +67,12 @@ async def do_nothing(*_):
     pass
 
 
-def resume_from_the_oldest(self, job, order, real=Runs.place):
+def resume_from_the_oldest(self, job, order, real=Incarnations.place):
     job.kept = job.kept[::-1]
     return real(self, job, order)
 
 
-def trust_the_queue(self, pilot, real=Runs.pilot_ended):
+def trust_the_queue(self, pilot, real=Incarnations.pilot_ended):
     real(self, pilot)
     for job in self.jobs_on(pilot.news.id):
         self.active[job].fences.clear()
@@ -136,7 +136,7 @@ def a_proxy_thaws_with_a_lease_in_hand():
 def a_rank_is_killed_as_a_cut_begins():
     scene, job = running(ranks=1)
     (node,) = nodes_of(scene, job)
-    run = lambda: scene.record(job).run  # noqa: E731
+    run = lambda: scene.record(job).incarnation  # noqa: E731
     scene.until(lambda: run().asked_cut == run().answered_cut, step_s=0.005)
     scene.until(lambda: run().asked_cut > run().answered_cut, step_s=0.005)
     node.signal_a_rank(signal.SIGKILL)
@@ -273,14 +273,14 @@ BROKEN_BUILDS = {
     ),
     "forgets keys": (replaced(Submissions, "known", lambda *_: None), random_faults, "was acknowledged, but"),
     "waits for no lease": (replaced(Agents, "fences", lambda self, site: {}), a_pilot_outlives_its_kill, "lease"),
-    "believes the queue": (replaced(Runs, "pilot_ended", trust_the_queue), a_pilot_outlives_its_kill, "lease"),
+    "believes the queue": (replaced(Incarnations, "pilot_ended", trust_the_queue), a_pilot_outlives_its_kill, "lease"),
     "counts one copy": (
         after(Replication, "__init__", lambda self, _: setattr(self, "_needed", 1)),
         random_faults,
         "whole only at",
     ),
     "resumes from an older checkpoint": (
-        replaced(Runs, "place", resume_from_the_oldest),
+        replaced(Incarnations, "place", resume_from_the_oldest),
         random_faults,
         "skipped a checkpoint",
     ),
@@ -450,7 +450,7 @@ def test_the_checker_catches_a_build_that_restores_one_node_from_the_checkpoint_
 
 
 def test_the_checker_catches_a_build_that_counts_a_cut_of_an_older_epoch(monkeypatch):
-    monkeypatch.setattr(Checkpoints, "drop_candidates", lambda self, job: None)
+    monkeypatch.setattr(transitions, "drop_cuts", lambda job: None)
     scene = Scene("ab", compute="b")
     job = scene.submit(steps=300, checkpoint_every_s=100)
     scene.wait(90)

@@ -4,7 +4,7 @@ import pytest
 
 from tests.simulation.users import User, Wish
 from tests.support.scene import Scene
-from towline.coordinator.state import runs
+from towline.coordinator.state import incarnations
 from towline.protocol import api
 from towline.store.server.forwarding import Forwarder
 
@@ -68,7 +68,7 @@ def test_a_hold_that_cannot_be_saved_says_why_and_a_release_lets_the_same_ranks_
     scene.faults.strike("storage_down", "a", 80)
     scene.ask(api.Steer(action="hold", ids=[job]))
     scene.wait(60)
-    assert "no checkpoint can count" in scene.status(job).reason and scene.record(job).run.is_live
+    assert "no checkpoint can count" in scene.status(job).reason and scene.record(job).is_live
     scene.ask(api.Steer(action="release", ids=[job]))
     scene.settle()
     assert (scene.status(job).state, len(scene.status(job).incarnations)) == ("completed", 1)
@@ -79,7 +79,7 @@ def test_a_job_that_is_held_in_the_queue_never_starts():
     job = scene.submit()
     scene.ask(api.Steer(action="hold", ids=[job]))
     scene.wait(100)
-    assert scene.record(job).run is None
+    assert scene.record(job).incarnation is None
     scene.users[0].cancel(job)
     scene.settle()
 
@@ -106,7 +106,7 @@ def test_a_job_whose_priority_is_raised_goes_first(failover):
     scene.ask(api.SetPriority(ids=[user.jobs[2]], priority=5))
     scene.elect(force=failover)
     scene.settle()
-    assert sorted(user.jobs, key=lambda job: scene.record(job).ended_at) == [user.jobs[index] for index in (2, 0, 1)]
+    assert sorted(user.jobs, key=lambda job: scene.record(job).state.at) == [user.jobs[index] for index in (2, 0, 1)]
 
 
 @pytest.mark.parametrize("before_the_exit", [False, True])
@@ -114,7 +114,7 @@ def test_a_checkpoint_that_is_asked_for_as_the_program_ends_waits_for_the_output
     scene = Scene("ab", compute="b")
     job = running(scene, steps=20)
     scene.faults.strike("storage_down", "a", 40)
-    scene.until(lambda: scene.record(job).ending or (before_the_exit and scene.gangs[-1].steps >= 19))
+    scene.until(lambda: scene.record(job).exit or (before_the_exit and scene.gangs[-1].steps >= 19))
     scene.ask(api.Steer(action="checkpoint", ids=[job]))
     while (status := scene.status(job)).state != "completed":
         assert status.saving or status.checkpoints
@@ -158,7 +158,7 @@ def test_a_hold_during_a_move_is_content_with_the_moves_cut():
     scene = Scene()
     job = running(scene)
     scene.ask(api.Drain(site=scene.site_of(job), draining=True))
-    scene.until(lambda: scene.record(job).run.stay_parked, step_s=0.001)
+    scene.until(lambda: scene.record(job).incarnation.stay_parked, step_s=0.001)
     scene.ask(api.Steer(action="hold", ids=[job]))
     scene.until(lambda: not (scene.record(job).holds_slots or scene.record(job).wanted_cut))
     assert not scene.record(job).failed_saves and saved_steps(scene, job) == scene.gangs[-1].steps
@@ -208,7 +208,7 @@ def test_work_at_a_site_that_is_out_of_reach_is_called_lost_only_once_that_is_kn
 def test_remove_waits_for_the_slots_that_an_ended_job_still_holds():
     scene = Scene("ab", compute="b")
     job = running(scene, steps=20)
-    scene.until(lambda: scene.record(job).ending, step_s=0.001)
+    scene.until(lambda: scene.record(job).exit, step_s=0.001)
     scene.faults.strike("agent_crash", "b", 30)
     scene.until(lambda: scene.record(job).outcome)
     assert scene.record(job).holds_slots
@@ -223,7 +223,7 @@ def test_a_placement_that_comes_to_nothing_drops_no_cut(monkeypatch):
     scene.ask(api.Steer(action="checkpoint", ids=[job]))
     scene.until(lambda: scene.record(job).candidates)
     refused = []
-    monkeypatch.setattr(runs, "assignments", lambda *_: refused.append(True) or [])
+    monkeypatch.setattr(incarnations, "assignments", lambda *_: refused.append(True) or [])
     scene.kill_pilots()
     scene.until(lambda: refused)
     scene.until_checkpoints(job, 1)

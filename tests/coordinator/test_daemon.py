@@ -175,7 +175,7 @@ async def test_jobs_move_with_the_other_site_away_and_nothing_shown_is_lost_with
     refusal = await refusal_of(ann.leader.call(api.Cancel(ids=[doomed]), list[JobStatus]))
     assert "not confirmed" in str(refusal) and (await ann.status(doomed))[0].state == "running"
     (fresh,) = await ann.status(moved)
-    if fresh.reason != WITHHELD:  # it is, if a checkpoint counted just as the store died
+    if fresh.cause != WITHHELD:  # it is, if a checkpoint counted just as the store died
         for pilot in await ann.leader.call(api.GetPilots(), list[api.PilotStatus]):
             (tmp_path / f"kill-{pilot.id}").touch()
         await until(ann, moved, lambda status: status.state == "running" and len(status.incarnations) > 1)

@@ -90,7 +90,7 @@ def test_a_new_leader_knows_nothing_of_them_and_they_are_given_up():
 
 def test_the_checker_catches_a_build_that_runs_them_whatever_counted(monkeypatch):
     monkeypatch.setattr(
-        EarlyLaunches, "conclude", lambda self, job, run: getattr(self._early.pop(job.id, 0), "name", "")
+        EarlyLaunches, "conclude", lambda self, job, *_: getattr(self._early.pop(job.id, 0), "name", "")
     )
     fill_from = EarlyLaunches._fill_from
 

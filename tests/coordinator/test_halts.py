@@ -6,7 +6,7 @@ import pytest
 
 from tests.simulation.world import TIMING
 from tests.support.scene import ADMIN, Scene
-from towline.coordinator.state import runs
+from towline.coordinator.state.incarnations import Incarnations
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.protocol import api
 from towline.protocol.base import Refusal
@@ -34,7 +34,7 @@ def test_a_cancelled_job_keeps_its_files_as_they_stood_and_its_newest_checkpoint
     job, steps = some_way_past_a_checkpoint(scene, ranks=ranks, after=True, retries=1)
     scene.users[0].cancel(job)
     if failover:
-        scene.until(lambda: scene.record(job).halting, step_s=0.001)
+        scene.until(lambda: scene.record(job).is_terminating, step_s=0.001)
         scene.elect(force=True)
     scene.settle()
     status = scene.status(job)
@@ -48,7 +48,7 @@ def test_a_cancel_just_after_the_exit_lets_the_output_count():
     scene = Scene()
     scene.copy_s = 3.0
     job = scene.submit(steps=10)
-    scene.until(lambda: scene.record(job).ending, step_s=0.002)
+    scene.until(lambda: scene.record(job).exit, step_s=0.002)
     assert scene.ask(api.Cancel(ids=[job]))[0].state == "paused"
     scene.settle()
     assert (scene.status(job).state, scene.status(job).partial) == ("completed", False)
@@ -57,7 +57,7 @@ def test_a_cancel_just_after_the_exit_lets_the_output_count():
 def test_a_cancel_just_after_a_failure_uses_no_retry_and_keeps_the_files():
     scene = Scene()
     job = scene.submit(fails_at=12, retries=1)
-    scene.until(lambda: scene.record(job).ending, step_s=0.001)
+    scene.until(lambda: scene.record(job).exit, step_s=0.001)
     for hosted in scene.gangs[-1].hosted_launches.values():
         hosted.node.host.freeze(3)
     scene.users[0].cancel(job)
@@ -120,7 +120,7 @@ def test_an_exit_waits_for_its_second_copy_whatever_its_status_and_despite_a_can
     job = scene.submit(steps=31, fails_at=fails_at, checkpoint_every_s=1000)
     scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 10)
     scene.faults.strike("storage_down", "a", 6 * TIMING.patience_s)
-    scene.until(lambda: scene.record(job).ending)
+    scene.until(lambda: scene.record(job).exit)
     scene.wait(2 * TIMING.patience_s)
     assert scene.status(job).state == "paused"
     scene.users[0].cancel(job)
@@ -149,7 +149,7 @@ def test_a_cancel_whose_pilot_dies_says_that_the_work_is_lost():
     job, _ = some_way_past_a_checkpoint(scene)
     scene.faults.strike("node_freeze", scene.site_of(job), 8)
     scene.users[0].cancel(job)
-    scene.until(lambda: scene.record(job).halting)
+    scene.until(lambda: scene.record(job).is_terminating)
     scene.kill_pilots()
     scene.settle()
     status = scene.status(job)
@@ -169,7 +169,7 @@ def test_a_cancel_waits_for_a_slow_copy_on_any_wall_clock(monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(Roots, "make_durable", slowly)
         scene.users[0].cancel(job)
-        scene.until(lambda: scene.record(job).ending)
+        scene.until(lambda: scene.record(job).exit)
         for replica in scene.replicas:
             replica.host.wall_offset_s += 3600
         scene.elect(force=True)
@@ -179,7 +179,7 @@ def test_a_cancel_waits_for_a_slow_copy_on_any_wall_clock(monkeypatch):
 
 
 def test_a_cancel_keeps_the_work_of_ranks_whose_start_has_not_been_reported(monkeypatch):
-    monkeypatch.setattr(runs.Runs, "started", lambda *_: None)
+    monkeypatch.setattr(Incarnations, "started", lambda *_: None)
     scene = Scene()
     job = scene.submit(steps=500)
     scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 5)
@@ -209,7 +209,7 @@ def test_a_failed_job_keeps_its_newest_checkpoint_beside_its_last_files():
 
 
 @pytest.mark.parametrize("cancel_after_s", [1, 3 * TIMING.patience_s])
-@pytest.mark.parametrize("held_up", ["Exited", "Halted", "CutStored", "Exited behind a stuck cut"])
+@pytest.mark.parametrize("held_up", ["Exited", "Terminated", "CutStored", "Exited behind a stuck cut"])
 def test_files_whose_report_comes_after_the_end_are_kept_and_shown(held_up, cancel_after_s, monkeypatch):
     scene = Scene("abc", compute="b")
     job = scene.submit(steps=12 if "Exited" in held_up else 500, checkpoint_every_s=1000)
@@ -221,7 +221,7 @@ def test_files_whose_report_comes_after_the_end_are_kept_and_shown(held_up, canc
             scene.ask(api.Steer(action="checkpoint", ids=[job]))
             scene.until(lambda: scene.record(job).candidates)
         patch.setattr(Lifecycle, "report", lambda *args: reports.append(type(args[-1]).__name__))
-        if held_up == "Halted":
+        if held_up == "Terminated":
             scene.ask(api.Cancel(ids=[job]))
         elif held_up == "CutStored":
             scene.ask(api.Steer(action="checkpoint", ids=[job]))
@@ -249,7 +249,7 @@ def test_a_cancelled_job_whose_output_finds_no_room_for_its_second_copy_can_be_r
     job = scene.submit(steps=31, fails_at=fails_at, checkpoint_every_s=1000)
     scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 10)
     scene.faults.strike("storage_full", "a", 1000)
-    scene.until(lambda: scene.record(job).ending)
+    scene.until(lambda: scene.record(job).exit)
     scene.wait(2 * TIMING.patience_s)
     with pytest.raises(Refusal, match="cancel it first"):
         scene.ask(api.Remove(ids=[job]))
@@ -268,8 +268,8 @@ def test_a_full_site_keeps_no_part_of_last_files_that_it_cannot_finish_and_takes
     scene.faults.strike("storage_full", "a", 6 * TIMING.patience_s)
     if not has_exited:
         scene.users[0].cancel(job)
-    scene.until(lambda: scene.record(job).ending)
-    root, state = scene.record(job).ending.root, scene.find_leader(None).state
+    scene.until(lambda: scene.record(job).exit)
+    root, state = scene.record(job).exit.root, scene.find_leader(None).state
     scene.wait(4 * TIMING.patience_s)
     assert [site for site in "ab" if root in [each.root for each in state.keep(site).roots]] == ["b"]
     scene.until(lambda: scene.record(job).output == root, limit_s=4 * TIMING.patience_s)
@@ -284,7 +284,7 @@ def test_a_remove_that_is_refused_ends_no_job(obstacle):
     scene.submit(ranks=1, needs=(done, scene.submit(ranks=1, steps=10_000)))
     scene.until(lambda: scene.record(done).outcome)
     scene.faults.strike("storage_full", "a", 1000)
-    scene.until(lambda: scene.record(stuck).ending, step_s=0.001)
+    scene.until(lambda: scene.record(stuck).exit, step_s=0.001)
     if obstacle == "slots":
         scene.faults.strike("agent_crash", "b", 1000)
     state = scene.find_leader(None).state

@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.scene import Scene
-from towline.coordinator.state import runs, submissions
+from towline.coordinator.state import submissions
+from towline.coordinator.state.machine import transitions
 from towline.pilot.node.incarnation import NodeIncarnation
 from towline.pilot.page import NodePage
 from towline.protocol import api
@@ -23,7 +24,7 @@ def test_a_job_keeps_the_level_of_its_first_launch(monkeypatch):
     monkeypatch.setattr(NodeIncarnation, "__init__", note_level)
     scene = Scene()
     with monkeypatch.context() as older:
-        older.setattr(runs, "LEVEL", FIRST_LEVEL)
+        older.setattr(transitions, "LEVEL", FIRST_LEVEL)
         old = scene.submit()
         scene.until_checkpoints(old, 1)
     new = scene.submit()

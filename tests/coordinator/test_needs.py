@@ -18,8 +18,8 @@ def test_a_job_waits_through_failovers_and_holds_no_slots(fails_at):
     scene.elect(force=True)
     scene.wait(3)
     assert scene.status(second).reason == f"it waits for job {first} to complete"
-    scene.until(lambda: scene.record(first).ending, step_s=0.001)
-    assert scene.record(second).run is None
+    scene.until(lambda: scene.record(first).exit, step_s=0.001)
+    assert scene.record(second).incarnation is None
     scene.elect(force=True)
     scene.until(lambda: scene.record(second).outcome)
     scene.wait(3)

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from tests.simulation.users import User, Wish
 from tests.support.scene import Scene
-from towline.coordinator.state import roomless
 from towline.coordinator.state.core import Coordinator
+from towline.coordinator.state.machine import bookkeeping
 from towline.coordinator.state.tables import encode
 from towline.protocol import api
 
@@ -36,7 +36,7 @@ def test_a_job_that_finds_no_room_on_three_pilots_waits_for_room_without_slots()
     for site in "ab":
         scene.faults.strike("storage_full", site, 250)
     for epoch in (1, 2, 3):
-        scene.until(lambda: scene.record(job).epoch == epoch and scene.record(job).run.lacked_bytes)  # noqa: B023
+        scene.until(lambda: scene.record(job).epoch == epoch and scene.record(job).incarnation.lacked_bytes)  # noqa: B023
         scene.kill_pilots()
     scene.wait(60)
     status = scene.status(job)
@@ -46,7 +46,7 @@ def test_a_job_that_finds_no_room_on_three_pilots_waits_for_room_without_slots()
 
 
 def test_it_waits_for_as_much_room_as_its_nodes_have_tried_to_fill(monkeypatch):
-    monkeypatch.setattr(roomless, "MAX_CHUNK_BYTES", 0)  # a scene's outputs are smaller than that margin
+    monkeypatch.setattr(bookkeeping, "MAX_CHUNK_BYTES", 0)  # a scene's outputs are smaller than that margin
     scene = Scene("ab", compute="b")
     job = scene.submit(ranks=1, steps=3, checkpoint_every_s=1000)
     for site in "ab":
@@ -64,16 +64,16 @@ def test_a_cut_that_counts_in_a_runs_first_moments_does_not_excuse_its_lack_of_r
     scene = Scene("ab", compute="b")
     job = scene.submit(ranks=1, steps=10_000, checkpoint_every_s=1000)
     for epoch in (1, 2, 3):
-        scene.until(lambda: scene.record(job).epoch == epoch and scene.record(job).run.phase == "running")  # noqa: B023
+        scene.until(lambda: scene.record(job).epoch == epoch and scene.record(job).ranks == "running")  # noqa: B023
         for site in "ab":
             scene.faults.strike("storage_full", site, 0)
         scene.wait(saved_s + 1)
         scene.ask(api.Steer(action="checkpoint", ids=[job]))
-        scene.until(lambda: scene.record(job).run.counted_cut and not scene.record(job).wanted_cut)
+        scene.until(lambda: scene.record(job).incarnation.counted_cut and not scene.record(job).wanted_cut)
         for site in "ab":
             scene.faults.strike("storage_full", site, 1000)
         scene.ask(api.Steer(action="checkpoint", ids=[job]))
-        scene.until(lambda: scene.record(job).run.lacked_bytes is not None)
+        scene.until(lambda: scene.record(job).incarnation.lacked_bytes is not None)
         scene.wait(60)
         scene.kill_pilots()
     scene.wait(60)
@@ -91,9 +91,9 @@ def test_a_member_that_waits_for_room_leaves_its_turn_to_the_next(monkeypatch):
     for site in "ab":
         scene.faults.strike("storage_full", site, 250)
     for epoch in (1, 2, 3):
-        scene.until(lambda: scene.record(first).epoch == epoch and scene.record(first).run.lacked_bytes)  # noqa: B023
+        scene.until(lambda: scene.record(first).epoch == epoch and scene.record(first).incarnation.lacked_bytes)  # noqa: B023
         scene.kill_pilots()
-    scene.until(lambda: scene.record(second).run, limit_s=60)
+    scene.until(lambda: scene.record(second).incarnation, limit_s=60)
     scene.settle()
     assert [scene.status(job).state for job in user.jobs] == ["completed"] * 2
 
@@ -104,7 +104,7 @@ def test_room_that_is_freed_before_the_third_pilot_is_written_off_is_enough():
     for site in "ab":
         scene.faults.strike("storage_full", site, 1000)
     for epoch in (1, 2, 3):
-        scene.until(lambda: scene.record(job).epoch == epoch and scene.record(job).run.lacked_bytes)  # noqa: B023
+        scene.until(lambda: scene.record(job).epoch == epoch and scene.record(job).incarnation.lacked_bytes)  # noqa: B023
         if epoch == 3:
             scene.wait(1)
             scene.faults.strike("agent_crash", "b", 30)
@@ -127,7 +127,7 @@ def test_a_step_of_the_clock_before_a_restart_is_not_billed(step_s, also):
     scene.wait(5 if also == "the pilot ends meanwhile" else 70)
     scene.kill_pilots()
     alive_s = scene.kernel.now_s
-    scene.until(lambda: scene.record(job).run.resume, step_s=0.5)
+    scene.until(lambda: scene.record(job).incarnation.resume, step_s=0.5)
     first = scene.ask(api.GetPilots(include_ended=True))[0]
     (billed,) = scene.ask(api.GetAccounts())
     least_s = alive_s - (50 if step_s < 0 else 25)  # a step back hides the outage
@@ -169,7 +169,7 @@ def test_while_no_cut_can_count_a_job_that_loses_its_pilot_runs_on_the_next(shor
     scene = Scene("ab", compute="a", wall_limit_s=43200.0, notice_s=20.0, node_limit=1)
     queue, submit = scene.queues["a"], scene.queues["a"].submit
     job = scene.submit(steps=10_000, checkpoint_every_s=1e6)
-    scene.until(lambda: scene.record(job).run and scene.record(job).run.phase == "running")
+    scene.until(lambda: scene.record(job).incarnation and scene.record(job).ranks == "running")
     if shortened_by == "the queue":
         monkeypatch.setattr(queue, "submit", lambda request: submit(replace(request, wall_s=7200.0)))
     scene.replicas[0].state.context.scheduler.state.jobs[job].spec.time_s = 3600.0

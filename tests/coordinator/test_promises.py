@@ -249,7 +249,7 @@ def test_a_job_that_ends_during_a_partition_is_committed_once():
 def test_output_that_stays_out_of_reach_is_made_again_elsewhere():
     scene = Scene()
     job = scene.submit(steps=20)
-    scene.until(lambda: scene.record(job).ending, step_s=0.005)
+    scene.until(lambda: scene.record(job).exit, step_s=0.005)
     scene.faults.strike("site_cut_off", scene.site_of(job), 500)
     scene.until(lambda: scene.record(job).outcome, limit_s=400)
     scene.settle()
@@ -274,12 +274,12 @@ def test_a_program_that_fails_uses_its_retries_and_then_fails_with_its_output():
 
 
 STAGES = {
-    "queued": lambda job: job.run is None,
-    "starting": lambda job: job.run and job.run.phase == "starting",
-    "cutting": lambda job: job.run and job.run.asked_cut > job.run.answered_cut,
+    "queued": lambda job: job.incarnation is None,
+    "starting": lambda job: job.incarnation and job.ranks == "starting",
+    "cutting": lambda job: job.incarnation and job.incarnation.asked_cut > job.incarnation.answered_cut,
     "copying": lambda job: job.candidates,
-    "stopping": lambda job: job.run and job.run.phase == "stopping",
-    "committing output": lambda job: job.ending,
+    "stopping": lambda job: job.incarnation and job.ranks == "stopping",
+    "committing output": lambda job: job.exit,
     "completed": lambda job: job.outcome,
 }
 
@@ -299,7 +299,7 @@ def test_of_two_gangs_that_each_need_the_whole_pool_one_runs_and_the_other_holds
     scene = Scene()
     jobs = [scene.submit(ranks=8), scene.submit(ranks=8)]
     scene.until_checkpoints(jobs[0], 1)
-    assert (scene.status(jobs[1]).state, scene.record(jobs[1]).run) == ("queued", None)
+    assert (scene.status(jobs[1]).state, scene.record(jobs[1]).incarnation) == ("queued", None)
     assert scene.status(jobs[1]).reason
     scene.settle()
 
@@ -310,8 +310,8 @@ def test_a_link_that_drops_while_a_pilot_is_queued_does_not_lose_the_pilot():
     scene.until(lambda: scene.queues["b"].allocations)
     requested = [allocation.request.id for allocation in scene.queues["b"].allocations]
     scene.faults.strike("site_cut_off", "b", 100)
-    scene.until(lambda: scene.record(job).run)
-    assert set(scene.record(job).run.pilots) <= set(requested)
+    scene.until(lambda: scene.record(job).incarnation)
+    assert set(scene.record(job).incarnation.pilots) <= set(requested)
 
 
 def test_nothing_times_out_after_a_day(monkeypatch):
@@ -344,7 +344,7 @@ def test_a_failover_in_the_middle_of_a_move_leaves_no_job_parked():
     scene.wait(30)
     site = scene.site_of(job)
     scene.ask(api.Drain(site=site, draining=True))
-    scene.until(lambda: scene.record(job).run.stay_parked, step_s=0.005)
+    scene.until(lambda: scene.record(job).incarnation.stay_parked, step_s=0.005)
     scene.ask(api.Drain(site=site, draining=False))
     scene.faults.strike("election")
     scene.settle()
@@ -408,7 +408,7 @@ def test_a_job_whose_cuts_keep_failing_says_so_once(monkeypatch):
     scene = Scene()
     job = scene.submit(steps=200)
     scene.wait(60)
-    assert scene.record(job).run.answered_cut > 1
+    assert scene.record(job).incarnation.answered_cut > 1
     assert scene.status(job).reason == "its last cut failed: its store takes no writes"
     assert scene.story(job).count("cut failed") == 1
 
@@ -424,7 +424,7 @@ def test_a_job_leaves_a_dead_pilot_that_an_agent_with_an_older_disk_has_submitte
     scene.kill_pilots()
     scene.wait(40)
     agent.start(older)
-    scene.until(lambda: not scene.record(job).run.is_live or scene.record(job).epoch > 1, limit_s=40)
+    scene.until(lambda: not scene.record(job).is_live or scene.record(job).epoch > 1, limit_s=40)
     scene.settle()
 
 
@@ -442,7 +442,7 @@ def test_a_store_server_that_stays_down_with_the_only_copy_of_a_chunk_holds_a_jo
     scene.copy_s = 5.0
     job = scene.submit(steps=400 if stage == "copying" else 20, checkpoint_every_s=30)
     scene.until(lambda: STAGES[stage](scene.record(job)), step_s=0.005)
-    root = (scene.record(job).ending or scene.record(job).candidates[0]).root
+    root = (scene.record(job).exit or scene.record(job).candidates[0]).root
     (server,) = scene.servers_with(scene.stores.contents[root].state.blocks[0])
     server.stop(125)
     scene.until(lambda: scene.record(job).checkpoints or scene.record(job).outcome, limit_s=120)
@@ -482,7 +482,7 @@ def test_output_is_made_again_if_a_server_goes_down_after_its_site_has_confirmed
     job = scene.submit(steps=20, checkpoint_every_s=1000)
     scene.faults.strike("storage_full", "a", 50)
     scene.wait(45)
-    (server,) = scene.servers_with(scene.record(job).ending.root)
+    (server,) = scene.servers_with(scene.record(job).exit.root)
     server.stop(125)
     scene.until(lambda: scene.record(job).outcome, limit_s=120)
     assert (scene.record(job).outcome, scene.record(job).epoch) == ("completed", 2)
@@ -510,7 +510,8 @@ def test_one_wipe_that_destroys_a_stuck_cut_and_the_fresh_one_after_it_restarts_
     with monkeypatch.context() as patch:
         patch.setattr(Roots, "make_durable", stuck)
         scene.until(lambda: any(candidate.whole for candidate in scene.record(job).candidates))
-        for candidate in scene.record(job).candidates:
+        scene.until(lambda: all(len(scene.servers_with(each.root)) > 1 for each in scene.record(job).candidates))
+        for candidate in scene.record(job).candidates:  # only now is no copy on its way, which would outlive the wipe
             scene.destroy(candidate.root)
     scene.settle()
     assert "a cut was destroyed" in scene.story(job) and scene.record(job).epoch == 1

@@ -4,7 +4,10 @@ import pytest
 
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
+from towline.coordinator.state.incarnations import Incarnations
 from towline.protocol import api
+from towline.protocol.causes import Failure, NetworkFault
+from towline.protocol.waits import Resting, is_saving_smoothly, lacks_room
 from towline.site.saved_state import SavedState
 
 
@@ -32,7 +35,7 @@ def test_a_job_that_keeps_breaking_off_slows_down_and_says_why_until_a_checkpoin
     scene, reasons = Scene(), set()
     job = scene.submit(steps=40)
     while scene.kernel.now_s < 200:
-        break_each_incarnation(scene, lambda member: member.break_off("a connection broke", "network"))
+        break_each_incarnation(scene, lambda member: member.break_off("a connection broke", NetworkFault))
         scene.wait(0.1)
         if (status := scene.status(job)).state in ("starting", "running") and len(status.incarnations) > 3:
             reasons.add(status.reason)
@@ -59,10 +62,10 @@ def test_workers_that_die_while_their_agent_loses_its_disk_cost_one_lease():
     died_s, other = scene.kernel.now_s, scene.submit(ranks=1, steps=5)
     scene.until(lambda: scene.status(job).state == "paused", limit_s=TIMING.lease_s)
     assert "has not been heard from" in scene.status(job).reason
-    scene.until(lambda: scene.record(job).run.phase == "gone" or scene.record(job).epoch > 1)
+    scene.until(lambda: scene.record(job).ranks == "gone" or scene.record(job).epoch > 1)
     assert scene.kernel.now_s < died_s + 1.5 * TIMING.lease_s
     scene.until(lambda: scene.record(other).outcome)
-    assert len(scene.record(other).incarnations) == 1 and dead.isdisjoint(scene.record(other).run.pilots)
+    assert len(scene.record(other).incarnations) == 1 and dead.isdisjoint(scene.record(other).incarnation.pilots)
 
 
 @pytest.mark.parametrize("step_s", [-3600, 3600])
@@ -90,3 +93,30 @@ def test_a_job_whose_output_finds_no_room_waits_with_it_and_is_not_run_again():
     assert status.state == "paused" and "its output cannot be stored" in status.reason
     scene.settle()
     assert (scene.status(job).state, len(scene.status(job).incarnations)) == ("completed", 1)
+
+
+def test_a_job_whose_placements_keep_finding_no_node_rests_between_them(monkeypatch):
+    scene, refused = Scene(), []
+    with monkeypatch.context() as patch:
+        patch.setattr(Incarnations, "has_nodes_for", lambda *_: refused.append(scene.kernel.now_s))
+        job = scene.submit()
+        scene.until(lambda: len(refused) == 8)
+        assert isinstance(scene.status(job).cause, Resting) and refused[-1] - refused[-2] > refused[4] - refused[3] > 0
+    scene.settle()
+    assert (scene.record(job).outcome, scene.record(job).epoch) == ("completed", 1)
+
+
+def test_a_status_names_the_node_that_a_cause_comes_from():
+    scene = Scene()
+    job = scene.submit(ranks=4, steps=20, fails_at=5)
+    scene.until(lambda: scene.record(job).outcome)
+    cause = scene.status(job).cause
+    assert isinstance(cause, Failure) and cause.node in [node.name for node in scene.record(job).incarnation.nodes]
+
+
+def test_the_client_can_tell_a_save_that_waits_for_room_from_one_that_goes_well():
+    scene = Scene("ab", compute="b")
+    job = scene.cancel_with_one_copy()
+    assert is_saving_smoothly(scene.status(job).cause) and not lacks_room(scene.status(job).cause)
+    scene.until(lambda: lacks_room(scene.status(job).cause), limit_s=20)
+    assert not is_saving_smoothly(scene.status(job).cause)

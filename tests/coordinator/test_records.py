@@ -15,6 +15,7 @@ from towline.coordinator.control.api import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, D
 from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.metrics import exposition
 from towline.coordinator.state import removals, story
+from towline.coordinator.state.job_states import Queued
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.tables import Tables
 from towline.protocol import api
@@ -73,7 +74,7 @@ async def test_unknown_versions_are_refused(tmp_path):
 def test_the_first_commit_marks_older_records_with_this_releases_version():
     tables = Tables({"meta": msgspec.msgpack.encode({"version": 1, "revision": 7, "next_job": 4})})
     meta = msgspec.msgpack.decode(tables.take_changes(0.0)["meta"])
-    assert (meta["version"], meta["revision"], meta["next_job"]) == (2, 8, 4)
+    assert (meta["version"], meta["revision"], meta["next_job"]) == (3, 8, 4)
 
 
 def test_what_is_committed_loads_back_as_what_was_in_memory():
@@ -105,7 +106,7 @@ def test_damaged_records_are_refused_or_load_and_never_hang():
 
 
 def test_a_long_story_keeps_its_start_and_its_end():
-    tables, job = Tables({}), Job(id="1", user="ann", submitted_at=0, submission="")
+    tables, job = Tables({}), Job(id="1", user="ann", submitted_at=0, submission="", state=Queued())
     for number in range(5000):
         story.append_line(tables, job, StoryLine(at=number, kind="line", text=str(number)))
     lines = story.read_story(tables, job)

@@ -13,7 +13,7 @@ def test_a_paused_job_is_not_stopped_while_its_checkpoint_is_out_of_reach(silent
     scene.ask(api.Drain(site="a", draining=True))
     scene.faults.strike("storage_down", "a", 40)
     job = scene.submit(steps=150, checkpoint_every_s=1000)
-    scene.until(lambda: scene.record(job).run and scene.record(job).run.phase == "running")
+    scene.until(lambda: scene.record(job).incarnation and scene.record(job).ranks == "running")
     scene.ask(api.Steer(action="checkpoint", ids=[job]))
     scene.until_checkpoints(job, 1)
     assert sorted(scene.record(job).checkpoints[-1].sites) == ["b", "c"]
@@ -84,10 +84,10 @@ def test_work_at_a_returning_site_is_waited_for_until_its_store_has_had_time_to_
     if work == "cut":
         scene.ask(api.Steer(action="checkpoint", ids=[job]))
     scene.copy_s = 5.0
-    scene.until(lambda: scene.record(job).ending or scene.record(job).candidates, step_s=0.005)
+    scene.until(lambda: scene.record(job).exit or scene.record(job).candidates, step_s=0.005)
     scene.faults.strike("storage_down", "c", away_s + store_after_s)
     for server in scene.stores.servers["a"] + scene.stores.servers["b"]:
-        scene.stores.destroy(server, [(scene.record(job).ending or scene.record(job).candidates[0]).root])
+        scene.stores.destroy(server, [(scene.record(job).exit or scene.record(job).candidates[0]).root])
     scene.copy_s = 0.2
     scene.kill_pilots()
     scene.until(lambda: not scene.record(job).holds_slots)

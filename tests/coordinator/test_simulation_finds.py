@@ -12,6 +12,7 @@ from tests.support.scene import Scene
 from towline.coordinator.state import epochs
 from towline.coordinator.state.tables import read_meta
 from towline.pilot.lead.cutter import Cutter
+from towline.protocol.causes import DataUnreadable
 from towline.protocol.orders import Broken
 from towline.site.saved_state import SavedState
 from towline.store.api import StoreError, digest_of
@@ -56,7 +57,7 @@ def test_a_lead_does_not_blame_a_restore_for_data_that_another_node_cannot_reach
         for kept in node._proxy._reports.values()
         for report in kept.values()
     ]
-    assert [report.cause for report in reports if isinstance(report, Broken)] == ["data"]
+    assert [type(report.cause) for report in reports if isinstance(report, Broken)] == [DataUnreadable]
     scene.settle()
     assert scene.record(job).outcome == "completed"
 
@@ -84,7 +85,7 @@ def test_output_is_not_made_again_because_its_site_is_the_last_to_come_back_from
     scene = Scene("ab", compute="b")
     scene.copy_s = 5.0
     job = scene.submit(steps=20, checkpoint_every_s=30)
-    scene.until(lambda: scene.record(job).ending, step_s=0.005)
+    scene.until(lambda: scene.record(job).exit, step_s=0.005)
     scene.faults.strike("storage_down", "a", 100), scene.faults.strike("storage_down", "b", 104)
     scene.settle()
     assert scene.record(job).epoch == 1
@@ -103,8 +104,8 @@ def test_a_cut_names_the_site_at_which_an_earlier_one_left_a_chunk_that_it_needs
     scene = Scene(compute="b")
     job = scene.submit(steps=40, checkpoint_every_s=30)
     scene.copy_s = 1e6  # so that no cut counts
-    scene.until(lambda: scene.record(job).ending)
-    assert scene.record(job).ending.sources == ["b", "c"]
+    scene.until(lambda: scene.record(job).exit)
+    assert scene.record(job).exit.sources == ["b", "c"]
 
 
 async def test_a_late_reader_of_a_damaged_chunk_does_not_drop_the_copy_that_has_replaced_it(tmp_path):
@@ -145,7 +146,7 @@ def test_no_epoch_is_used_twice_after_a_wipe_though_the_clock_is_set_back(restar
         replica.host.crash()
         replica.start()
         scene.wait(20)
-    scene.until(lambda: scene.record(job).run and scene.record(job).run.phase == "running")
+    scene.until(lambda: scene.record(job).incarnation and scene.record(job).ranks == "running")
     first = scene.record(job).epoch
     scene.faults.strike("storage_down", "b", 100)
     scene.kill_pilots()
@@ -169,7 +170,7 @@ def test_no_epoch_is_used_twice_after_a_wipe_though_the_clock_is_set_back(restar
 def test_a_restarted_lone_coordinator_places_nothing_until_another_site_has_its_epochs():
     scene = Scene("ab", compute="a", mirrored=True)
     job = scene.submit(steps=100, checkpoint_every_s=1e4)
-    scene.until(lambda: scene.record(job).run and scene.record(job).run.phase == "running")
+    scene.until(lambda: scene.record(job).incarnation and scene.record(job).ranks == "running")
     scene.faults.strike("storage_down", "b", 200)
     scene.replicas[0].host.crash()
     scene.replicas[0].start()
@@ -186,6 +187,6 @@ def test_a_job_that_uses_up_its_block_of_epochs_gets_the_next(monkeypatch):
     scene = Scene("ab", compute="a", mirrored=True)
     job = scene.submit(steps=1000, checkpoint_every_s=1e4)
     for epoch in range(1, 6):
-        scene.until(lambda epoch=epoch: scene.record(job).epoch == epoch and scene.record(job).run.phase == "running")
+        scene.until(lambda epoch=epoch: scene.record(job).epoch == epoch and scene.record(job).ranks == "running")
         assert read_meta(scene.control.records).epoch_floor == (epoch - 1) // 2 * 2
         scene.kill_pilots()

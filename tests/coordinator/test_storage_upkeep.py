@@ -133,7 +133,7 @@ def test_a_checkpoint_whose_disks_come_back_is_found_again():
     newest = scene.record(job).kept[-1]
     mounts = [unmount(scene, site) for site in "ab"]
     scene.until(lambda: scene.record(job).outcome == "failed")
-    assert "has been destroyed" in scene.record(job).reason and not scene.record(job).kept
+    assert "has been destroyed" in str(scene.record(job).state) and not scene.record(job).kept
     for mount in mounts:
         mount()
     scene.wait(5 * TIMING.lease_s)
@@ -148,8 +148,8 @@ def test_last_files_with_one_copy_are_found_again_when_their_disks_come_back(fai
     scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 10)
     scene.faults.strike("storage_full", "a", 1000)
     scene.users[0].cancel(job)
-    scene.until(lambda: scene.record(job).ending)
-    root, mount = scene.record(job).ending.root, unmount(scene, "b")
+    scene.until(lambda: scene.record(job).exit)
+    root, mount = scene.record(job).exit.root, unmount(scene, "b")
     scene.faults.strike("storage_full", "a", 0)
     scene.until(lambda: "destroyed" in scene.story(job), step_s=1)
     scene.wait(3 * TIMING.lease_s)
@@ -165,7 +165,7 @@ def test_last_files_with_one_copy_are_found_again_when_their_disks_come_back(fai
     assert len(tries) < 10
     mount()
     scene.until(lambda: scene.record(job).output == root)
-    assert not scene.record(job).work_lost and "destroyed" not in scene.record(job).reason
+    assert not scene.record(job).work_lost and "destroyed" not in str(scene.record(job).state)
 
 
 @pytest.mark.parametrize("fails_over", [False, True])
@@ -175,13 +175,13 @@ def test_an_output_is_kept_if_its_job_cannot_run_again_because_all_disks_are_awa
     job = scene.submit(ranks=4, checkpoint_every_s=10 if checkpoints else 1000)
     scene.until_checkpoints(job, checkpoints)
     scene.faults.strike("storage_full", "a", 1000)
-    scene.until(lambda: scene.record(job).ending)
+    scene.until(lambda: scene.record(job).exit)
     scene.faults.strike("storage_full", "a", 0)
-    root, mounts = scene.record(job).ending.root, [unmount(scene, site) for site in "ab"]
+    root, mounts = scene.record(job).exit.root, [unmount(scene, site) for site in "ab"]
     if fails_over:
         restart_coordinator(scene)
     scene.until(lambda: scene.record(job).outcome)
-    assert "every copy of its inputs has been destroyed" in scene.record(job).reason
+    assert "every copy of its inputs has been destroyed" in str(scene.record(job).state)
     scene.wait(3 * TIMING.lease_s)
     for mount in mounts:
         mount()
@@ -191,7 +191,7 @@ def test_an_output_is_kept_if_its_job_cannot_run_again_because_all_disks_are_awa
 def test_what_is_left_of_missing_last_files_is_kept_however_long_one_of_their_disks_is_away():
     scene = Scene("ab", compute="b")
     job = scene.cancel_with_one_copy()
-    root = scene.record(job).ending.root
+    root = scene.record(job).exit.root
     index = scene.stores.servers["b"].index(*scene.servers_with(root))
     mount = unmount(scene, "b", slice(index, index + 1))
     scene.faults.strike("storage_full", "a", 0)
@@ -271,7 +271,7 @@ def test_a_sites_word_is_void_once_its_disk_has_been_replaced(monkeypatch):
     scene = Scene("ab", compute="b")
     job = scene.submit(steps=2)
     is_slow["a"] = True
-    scene.until(lambda: (ending := scene.record(job).ending) and scene.stores.is_whole(ending.root, "a"))
+    scene.until(lambda: (ending := scene.record(job).exit) and scene.stores.is_whole(ending.root, "a"))
     scene.wait(2)
     scene.marking_rates = [0.01]
     scene.stores.damage("b", 1.0)
@@ -319,7 +319,7 @@ def test_nobody_is_advised_to_remove_a_whole_output_whose_inputs_are_lost():
 def test_a_held_job_keeps_no_hold_for_its_dead_incarnation():
     scene = Scene("ab", compute="b")
     job = scene.submit(steps=400)
-    scene.until(lambda: scene.record(job).run and scene.record(job).run.phase == "running")
+    scene.until(lambda: scene.record(job).incarnation and scene.record(job).ranks == "running")
     scene.kill_pilots()
     scene.ask(api.Steer(action="hold", ids=[job]))
     scene.until(lambda: not scene.record(job).holds_slots)

@@ -9,7 +9,7 @@ from towline.coordinator.state.throttles import Throttles
 
 
 def member(number):
-    blank = dict.fromkeys(["outcome", "halting", "held_by", "priority", "run"])
+    blank = dict.fromkeys(["outcome", "is_terminating", "held_by", "priority", "incarnation"])
     return SimpleNamespace(id=str(number), origin="s", holds_slots=False, **blank)
 
 
@@ -26,7 +26,7 @@ def test_turns_are_the_same_after_a_failover_and_go_to_the_best_members_that_can
         is_ready = not (job.held_by or specs[job.id].waits)
         match draw.choice(["place", "place", "vacate", "hold", "priority", "ready", "remove"]):
             case "place" if is_ready and told[job.id] is None:
-                job.holds_slots = job.run = True
+                job.holds_slots = job.incarnation = True
             case "vacate":
                 job.holds_slots = False
             case "hold":

@@ -12,7 +12,7 @@ def test_a_job_is_saved_if_its_pilots_notice_is_heard_before_its_start(fault):
     scene.until(lambda: scene.gangs, step_s=0.002)
     scene.faults.strike(fault, "a" if fault == "coordinator_crash" else "b", 20)
     scene.wait(15)
-    assert scene.record(job).run.phase == "starting" and scene.gangs[0].steps
+    assert scene.record(job).ranks == "starting" and scene.gangs[0].steps
     for allocation in list(scene.queues["b"].running):
         scene.queues["b"].preempt(allocation, "preempted", 60)
     scene.until(lambda: len(scene.record(job).incarnations) > 1)

@@ -24,6 +24,7 @@ from towline.coordinator.control import checksum, lineage
 from towline.coordinator.control.etcd import client as etcd
 from towline.coordinator.control.etcd.salvage import ReplicaDisk, Salvage
 from towline.coordinator.state import records
+from towline.coordinator.state.job_states import Starting
 from towline.coordinator.state.tables import Tables
 from towline.embedded import describe_local
 from towline.host import elf
@@ -168,8 +169,9 @@ def agent_memory():
 @decoder
 def coordinator_records():
     launch, keys = launch_of(RUN, ("p", 0)), ["meta", "job/1", "spec/1"]
-    run = records.Run(incarnation=RUN, nodes=launch.nodes, placed_at=0.0)
-    rows = [records.Meta(), records.Job(id="1", user="u", submitted_at=0, submission="", run=run), launch.spec]
+    run = records.IncarnationRecord(id=RUN, nodes=launch.nodes, placed_at=0.0)
+    job = records.Job(id="1", user="u", submitted_at=0, submission="", state=Starting(), incarnation=run)
+    rows = [records.Meta(), job, launch.spec]
 
     def read(data):
         return Tables({keys[sum(data[:1]) % len(keys)]: data[1:]})

@@ -125,7 +125,7 @@ def test_the_stores_keep_nothing_for_an_ended_job_whose_last_files_are_gone():
     other = scene.submit(steps=10_000, checkpoint_every_s=10)
     scene.until_checkpoints(other, 2)
     scene.ask(api.Steer(action="hold", ids=[other]))
-    scene.destroy(scene.record(job := scene.cancel_with_one_copy()).ending.root)
+    scene.destroy(scene.record(job := scene.cancel_with_one_copy()).exit.root)
     scene.faults.strike("storage_full", "a", 0)
     scene.until(lambda: scene.record(job).outcome)
     older, _ = scene.record(other).kept

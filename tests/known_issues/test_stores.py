@@ -29,5 +29,5 @@ async def test_a_refused_cut_counts_data_that_its_nodes_share_only_once(tmp_path
             return await run.report(CutStored | CutFailed)
 
     refused = await cut_under(12)
-    assert refused.no_room and isinstance(await cut_under(55), CutStored)
-    return refused.tried_bytes <= 55 << 20
+    assert refused.cause.no_room and isinstance(await cut_under(55), CutStored)
+    return refused.cause.tried_bytes <= 55 << 20

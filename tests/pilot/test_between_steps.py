@@ -10,10 +10,10 @@ from towline.protocol.orders import (
     CutFailed,
     CutStored,
     Exited,
-    Halt,
-    Halted,
     Started,
     TakeCut,
+    Terminate,
+    Terminated,
 )
 
 WAIT = "until [ -e {} ]; do sleep 0.05; done".format
@@ -81,5 +81,5 @@ async def test_a_job_that_is_held_between_steps_can_be_halted(rig, tmp_path):
     cutting = asyncio.create_task(run.cut(stay_parked=True))
     (tmp_path / "go").touch()
     await cutting
-    run.nodes[0].order(Halt(incarnation=run.incarnation))
-    assert not (await rig.fetch(await run.report(Halted)) / "ran").exists()
+    run.nodes[0].order(Terminate(incarnation=run.incarnation))
+    assert not (await rig.fetch(await run.report(Terminated)) / "ran").exists()

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.pilot.test_moves import COUNT, counted
+from towline.protocol.causes import NodeUnavailable
 from towline.protocol.orders import Broken, EarlyLaunch, Exited, Started
 from towline.store.admin import site_usage
 
@@ -75,7 +76,7 @@ async def test_what_was_given_up_is_killed_and_never_built_again_under_its_name(
     await until(lambda: not any(map(psutil.pid_exists, early)))
     await run.stop()
     broken = await rig.send(launch, nodes).report(Broken)
-    assert broken.cause == "pilot" and "given up" in broken.reason
+    assert isinstance(broken.cause, NodeUnavailable) and "given up" in str(broken.cause)
 
 
 async def test_an_early_launch_leaves_the_link_to_the_copy_that_is_coming(two_sites):

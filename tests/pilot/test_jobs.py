@@ -7,6 +7,7 @@ import msgspec
 import psutil
 import pytest
 
+from towline.protocol.causes import NodeFault, NodeUnavailable
 from towline.protocol.jobs import Program, SuccessCheck
 from towline.protocol.orders import Broken, CutFailed, CutStored, Exited, Started, TakeCut, Unpark
 from towline.protocol.user_events import UserEvent
@@ -128,7 +129,7 @@ async def test_a_copy_of_an_old_log_shows_no_success(rig, tmp_path, rank):
         assert ((await outcome(rig, spec, nodes)).failure is None) == expected, script
 
 
-@pytest.mark.parametrize(("warned", "cause"), [(True, "pilot"), (False, "restore")])
+@pytest.mark.parametrize(("warned", "cause"), [(True, NodeUnavailable), (False, NodeFault)])
 async def test_a_rank_killed_from_outside_has_not_failed(rig, warned, cause):
     [node] = await rig.add_nodes("a")
     run = rig.launch(await rig.spec(1, "sleep", "600"), [node])
@@ -137,7 +138,8 @@ async def test_a_rank_killed_from_outside_has_not_failed(rig, warned, cause):
     rank.kill()
     if warned:
         node.process.send_signal(signal.SIGTERM)
-    assert (await run.report(Broken)).cause == cause
+    broken = await run.report(Broken)
+    assert (type(broken.cause), broken.cause.node) == (cause, run.launch.nodes[0].name)
     assert not run.reports(Exited)
 
 

@@ -15,6 +15,7 @@ from towline.net.channel import Channel
 from towline.net.credentials import issue
 from towline.net.network import Network
 from towline.protocol.base import Refusal
+from towline.protocol.causes import NodeSilent
 from towline.protocol.identity import Identity
 from towline.protocol.orders import Broken, CutStored, Exited, Stalled, Started, TakeCut, Unpark
 from towline.protocol.snapshot import Follow, Printed
@@ -98,10 +99,10 @@ async def test_the_lead_outlasts_its_gateways(two_sites):
     await run.report(Started)
     rig.kill_daemons("gateway-b-0", "gateway-b-1")
     cutting = asyncio.create_task(run.cut())
-    await run.report(Stalled, lambda report: "at b is out of reach" in (report.reason or ""))
+    await run.report(Stalled, lambda report: isinstance(report.cause, NodeSilent) and report.cause.node.site == "b")
     rig.start_daemons("gateway-b-1")
     assert (await cutting).sites == ["a", "b"]
-    await run.report(Stalled, lambda report: report.reason is None)
+    await run.report(Stalled, lambda report: report.cause is None)
 
 
 async def test_a_job_that_cannot_be_cut_learns_so_unasked(rig):
@@ -117,7 +118,7 @@ async def test_a_launch_that_cannot_reach_a_node_says_so(two_sites):
     spec, nodes = await rig.spec(2, "true"), await rig.add_nodes("a", "b")
     rig.kill_daemons("gateway-b-0", "gateway-b-1")
     run = rig.launch(spec, nodes)
-    await run.report(Stalled, lambda report: "at b is out of reach" in (report.reason or ""))
+    await run.report(Stalled, lambda report: isinstance(report.cause, NodeSilent) and report.cause.node.site == "b")
     assert not run.reports(Started)
 
 

@@ -12,6 +12,7 @@ from towline.pilot.node import cores
 from towline.pilot.node.cores import CoreClaim
 from towline.pilot.node.verdict import Ending, Loss, judge
 from towline.protocol.base import Refusal
+from towline.protocol.causes import NodeFault, NodeUnavailable
 
 
 @pytest.mark.parametrize(
@@ -19,10 +20,10 @@ from towline.protocol.base import Refusal
     [
         (3, False, False, 3),
         (3, False, True, 3),
-        (3, True, False, "pilot"),
+        (3, True, False, NodeUnavailable),
         (-signal.SIGSEGV, False, False, 139),
-        (-signal.SIGTERM, True, False, "pilot"),
-        (-signal.SIGKILL, False, False, "restore"),
+        (-signal.SIGTERM, True, False, NodeUnavailable),
+        (-signal.SIGKILL, False, False, NodeFault),
         (-signal.SIGKILL, False, True, 137),
         (-signal.SIGKILL, True, True, 137),
     ],

@@ -12,6 +12,7 @@ import pytest
 
 from tests.support.rig import Rig
 from towline.protocol.base import Endpoint, Incarnation
+from towline.protocol.causes import NodeUnavailable, NoLease
 from towline.protocol.deployment import Timing
 from towline.protocol.orders import Broken, Exited, Gone, Stalled, Started, Stop
 from towline.protocol.pilot import Redeploy, Release
@@ -50,7 +51,7 @@ async def test_a_launch_for_an_earlier_proxy_of_the_same_pilot_is_refused(rig):
     [node] = await rig.add_nodes("a")
     node.joins[0].info.endpoint = Endpoint("a", "unix:gone")
     broken = await rig.launch(await rig.spec(2, "sleep", "600"), [node]).report(Broken)
-    assert (broken.cause, sleepers(node)) == ("pilot", []) and "afresh" in broken.reason
+    assert (type(broken.cause), sleepers(node)) == (NodeUnavailable, []) and "afresh" in str(broken.cause)
 
 
 async def test_a_new_agent_hears_what_happened_while_there_was_none(rig):
@@ -91,7 +92,7 @@ async def test_a_standby_agent_takes_over_the_running_ranks(tmp_path, hangs):
             await rig.start_agents(1)
             await rig.until(lambda: len(node.joins) == 2)
             assert node.joins[1].incarnations == [run.incarnation]
-            await run.report(Stalled, lambda report: report.reason is None)
+            await run.report(Stalled, lambda report: report.cause is None)
             await run.cut()
         assert sleepers(node) == ranks and not run.reports(Broken)
 
@@ -112,9 +113,9 @@ async def test_no_rank_starts_without_a_lease_and_its_loss_is_reported(rig):
     rig.leasing = True
     await run.report(Started)
     rig.leasing = False
-    await run.report(Stalled, lambda report: "no lease" in (report.reason or ""))
+    await run.report(Stalled, lambda report: isinstance(report.cause, NoLease))
     rig.leasing = True
-    await run.report(Stalled, lambda report: report.reason is None)
+    await run.report(Stalled, lambda report: report.cause is None)
     assert not run.reports(Broken)
 
 

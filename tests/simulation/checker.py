@@ -12,7 +12,9 @@ from tests.simulation.ranks import COMPUTE_S
 from towline.coordinator.state.records import Job
 from towline.protocol.api import MOVING_BEHIND_FENCES
 from towline.protocol.base import Digest, JobId, Refusal
+from towline.protocol.causes import Failure
 from towline.protocol.jobs import ENDED, JobSpec, JobStatus
+from towline.protocol.stops import DataDestroyed, StepTooLong
 
 if TYPE_CHECKING:
     from tests.simulation.ranks import Gang, HostedLaunch
@@ -101,8 +103,8 @@ class Checker:
             if site in history.holders.get(root, ()):
                 require(deleted.isdisjoint(stores.contents[root].chunks), f"{site} collected data of {name}")
         for job in self.jobs.values():
-            if job.run and job.run.resume and job.run.phase == "starting":
-                intact = not stores.missing(job.run.resume) or stores.was_destroyed(job.run.resume)
+            if job.incarnation and job.incarnation.resume and job.ranks == "starting":
+                intact = not stores.missing(job.incarnation.resume) or stores.was_destroyed(job.incarnation.resume)
                 require(intact, f"{site} collected what job {job.id} is restoring")
 
     def answered(self, user: "User", answer: list[JobId] | Refusal) -> None:
@@ -157,11 +159,11 @@ class Checker:
                 return f"data of job {job} has {whole} whole copies"
         roots = [root for _, root in self._commits.history.needed()]
         for job in self.jobs.values():
-            if job.ending and job.ending.root:  # no daemon can tell a destroyed disk from one that will come back
-                if not (job.ending.is_missing and stores.was_destroyed(job.ending.root)):
+            if job.exit and job.exit.root:  # no daemon can tell a destroyed disk from one that will come back
+                if not (job.exit.is_missing and stores.was_destroyed(job.exit.root)):
                     return f"the last files of job {job.id} are neither its output nor known to be destroyed"
-                roots.append(job.ending.root)
-                needed.update(stores.contents[job.ending.root].chunks)
+                roots.append(job.exit.root)
+                needed.update(stores.contents[job.exit.root].chunks)
         may_name_anything = any(stores.vanished.intersection(stores.contents[root].manifests) for root in roots)
         for site, servers in stores.servers.items():
             spared = {chunk for server in servers if may_name_anything for chunk in server.disk.spared()}
@@ -191,24 +193,25 @@ class Checker:
                         require(last.job == name and is_newer, f"cancelled job {name} kept files that lack saved work")
                 elif self._world.events.excuses_failure(job) or self._has_too_long_a_step(job, spec):
                     pass
-                elif not ("destroyed" in (job.reason or "") and self._stores.was_destroyed(spec.inputs)):
-                    require(fails_at >= 0 and "status 1" in (job.reason or ""), f"job {name} failed: {job.reason}")
+                elif not (isinstance(job.state.cause, DataDestroyed) and self._stores.was_destroyed(spec.inputs)):
+                    is_own = isinstance(job.state.cause, Failure) and job.state.exit_status == 1
+                    require(fails_at >= 0 and is_own, f"job {name} failed: {job.state}")
                     require(job.retries_used == spec.retries, f"job {name} failed with retries left")
                 require(fails_at >= 0 or not job.retries_used, f"job {name} used a retry through no fault of its own")
-                if job.output is None and job.run and job.run.started_at is not None:
+                if job.output is None and job.incarnation and job.incarnation.started_at is not None:
                     self._judge_loss(job)
 
     def _has_too_long_a_step(self, job: Job, spec: JobSpec) -> bool:
         """Whether it has failed for that, and its step may indeed outlast a site's wall limit."""
         longest_s = arguments(spec)[0] * (COMPUTE_S[1] + self._world.transit_s)
         limits_s = filter(None, (site.wall_limit_s for site in self._world.deployment.sites.values()))
-        is_named = spec.checkpoint == "files" and "reached no checkpoint" in (job.reason or "")
+        is_named = spec.checkpoint == "files" and isinstance(job.state.cause, StepTooLong)
         return is_named and any(limit_s < longest_s for limit_s in limits_s)
 
     def _judge_loss(self, job: Job) -> None:
         """A job that has ended without its files has its last step in a checkpoint, or says that it has not."""
-        assert job.run
-        gangs = [gang for gang in self._world.gangs if gang.launch.incarnation == job.run.incarnation]
+        assert job.incarnation
+        gangs = [gang for gang in self._world.gangs if gang.launch.incarnation == job.incarnation.id]
         saved = self._stores.contents[job.kept[-1].root].state.files.get(0, EMPTY_LOG)[0] if job.kept else 0
-        is_told = any(words in (job.reason or "") for words in ("could not be saved", "is not kept", "destroyed"))
+        is_told = job.state.loss or isinstance(job.state.cause, DataDestroyed)
         require(is_told or all(gang.steps <= saved for gang in gangs), f"job {job.id} lost work in silence")

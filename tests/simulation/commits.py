@@ -8,7 +8,8 @@ import msgspec
 
 from tests.simulation.breach import require
 from tests.simulation.cuts import judge_cut
-from towline.coordinator.state.records import Candidate, Copies, Ending, Job
+from towline.coordinator.state.job_states import Exit, Queued
+from towline.coordinator.state.records import Candidate, Copies, Job
 from towline.coordinator.state.tables import read_meta
 from towline.protocol.base import Digest, JobId
 from towline.protocol.jobs import JobSpec
@@ -95,13 +96,13 @@ class Commits:
     def _judge_change(self, old: Job | None, job: Job, epoch_floor: int) -> None:
         if old is None:
             self._require_durable(self.history.specs[job.id].inputs, f"the inputs of job {job.id}")
-            old = Job(id=job.id, user=job.user, submitted_at=0, submission="")
+            old = Job(id=job.id, user=job.user, submitted_at=0, submission="", state=Queued())
         if old.outcome:
-            outputs = [old.output, old.ending.root] if old.ending and not old.output else [old.output]
+            outputs = [old.output, old.exit.root] if old.exit and not old.output else [old.output]
             require((old.outcome, old.epoch) == (job.outcome, job.epoch) and job.output in outputs, "an end was undone")
             require(old.checkpoints == job.checkpoints, f"job {job.id} got a checkpoint after its end")
-        if old.ending and old.ending.root and job.outcome and job.output != old.ending.root and not job.ending:
-            was_destroyed = self._stores.was_damaged(old.ending.root) or self._lost_a_manifest(job)
+        if old.exit and old.exit.root and job.outcome and job.output != old.exit.root and not job.exit:
+            was_destroyed = self._stores.was_damaged(old.exit.root) or self._lost_a_manifest(job)
             require(was_destroyed, f"the last files of job {job.id} were let go")
         skips = self._world.lost_a_disk and job.epoch > old.epoch
         follows = job.epoch in (old.epoch, max(old.epoch, epoch_floor) + 1)
@@ -112,7 +113,7 @@ class Commits:
         for event in job.events:
             if event.files and event.key in uncopied and event.state in ("waiting", "tied"):
                 self._require_durable(event.files, f"a put into job {job.id}")
-        if job.run and job.run.incarnation.epoch > old.epoch:
+        if job.incarnation and job.incarnation.id.epoch > old.epoch:
             self._judge_new_epoch(job)
         if job.output and not old.output:
             require(self._stores.contents[job.output].epoch == job.epoch, f"job {job.id} kept an older epoch's output")
@@ -139,7 +140,7 @@ class Commits:
         for candidate in job.candidates:
             judge_cut(stores.contents[candidate.root], self.history.specs[job.id], f"a cut of job {job.id}")
         counted = {chunk for root in self.history.counted[job.id] for chunk in stores.contents[root].chunks}
-        cuts: list[Candidate | Ending] = [*job.candidates, *([job.ending] if job.ending else [])]
+        cuts: list[Candidate | Exit] = [*job.candidates, *([job.exit] if job.exit else [])]
         for cut in cuts:
             if cut.root and not (stores.was_damaged(cut.root) or self._lost_a_manifest(job)):
                 require(not stores.missing(cut.root), f"job {job.id} had a cut collected")
@@ -147,19 +148,19 @@ class Commits:
                 require(not strays, f"a cut of job {job.id} needs chunks from other sites than {cut.sources}")
 
     def _judge_new_epoch(self, job: Job) -> None:
-        assert job.run
+        assert job.incarnation
         for gang in self._world.gangs if not self._world.lost_a_disk else ():  # else judged when it gets its lease
             if gang.launch.incarnation.job == job.id:
                 require(not gang.leased, f"epoch {job.epoch} was stored while {gang.launch.incarnation} had a lease")
-        ranks = sorted(rank for node in job.run.nodes for rank in node.ranks)
+        ranks = sorted(rank for node in job.incarnation.nodes for rank in node.ranks)
         require(ranks == list(range(self.history.specs[job.id].ranks)), f"job {job.id} was placed in part")
         counted = self.history.counted[job.id]
-        skipped = counted[counted.index(job.run.resume) + 1 :] if job.run.resume else counted
+        skipped = counted[counted.index(job.incarnation.resume) + 1 :] if job.incarnation.resume else counted
         for root in skipped:
             # One older than the newest two may have been deleted before those were destroyed.
             may_be_kept = root in counted[-1 if self._stores.was_full() else -2 :]
             require(not may_be_kept or self._stores.was_destroyed(root), f"job {job.id} skipped a checkpoint")
-        self.history.resumes[job.id] = job.run.resume
+        self.history.resumes[job.id] = job.incarnation.resume
 
     def _is_durable(self, root: Digest) -> bool:
         """Or it was, as far as the coordinator could know."""

@@ -18,6 +18,7 @@ from towline.protocol import api
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.gang import PlaceFiles
 from towline.protocol.jobs import JobStatus
+from towline.protocol.stops import DataDestroyed, TieLost
 from towline.protocol.store import Hold
 from towline.protocol.user_events import UserEvent
 from towline.store.api import Reader, StoreError
@@ -99,7 +100,7 @@ class EventChecker:
         stores, counted = self._world.stores, self._world.checker.counted(job.id)
         ties = [event for event in job.events if event.checkpoint is not None]
         roots = [event.files for event in ties if event.files] + counted[-1:] * any(each.checkpoint for each in ties)
-        return "destroyed" in (job.reason or "") and any(map(stores.was_destroyed, roots))
+        return isinstance(job.state.cause, DataDestroyed | TieLost) and any(map(stores.was_destroyed, roots))
 
 
 async def steer(world: "World", user: "User", store: StoreClient, job: JobId, count: int) -> None:

@@ -28,6 +28,7 @@ class Kernel:
     ) -> None:
         """`surroundings` is in force whenever a host runs."""
         self.random = random.Random(seed)
+        self.duty_draws = random.Random(seed)  # apart, so that the number of looks at a job moves no other draw
         self.now_s = 0.0  # true time, which no host can read
         self.steps = 0
         self.trace = trace

@@ -17,9 +17,10 @@ from concurrent.futures import ThreadPoolExecutor
 from types import ModuleType, SimpleNamespace
 from typing import Any
 
-from tests.simulation import disks, links, shared_files, stores
+from tests.simulation import disks, links, shared_files, stores, transitions
 from tests.simulation.kernel import Kernel
 from tests.simulation.wire import Wire
+from towline.coordinator.state.machine import actions, table
 from towline.host import ballast, disk, sqlite
 from towline.net import lifeline
 from towline.protocol.store import BULK_BYTES
@@ -55,6 +56,9 @@ _STAND_INS: list[tuple[object, object]] = [
     (secrets, SimpleNamespace(token_hex=lambda size: _kernels[0].random.randbytes(size).hex())),
     (gc, SimpleNamespace(collect=_nothing)),
     (ThreadPoolExecutor, _Threads),
+    # The job's state machine is real, but watched
+    (table.apply, transitions.checked_apply),
+    (actions.actions, lambda job: transitions.shuffled_actions(job, _kernels[0].duty_draws)),
     # The network
     (lifeline.hold, links.hold_lifeline),
     (lifeline.watch, links.watch_lifeline),

@@ -10,6 +10,7 @@ from towline.net.network import Network
 from towline.pilot.proxy.uplink import Uplink
 from towline.protocol import orders
 from towline.protocol.base import Endpoint, Incarnation, PilotId
+from towline.protocol.causes import CutProblem, DataUnreadable, Failure, Node, NoLease
 from towline.protocol.pilot import Join, NodeOrders, NodeReports, Release
 from towline.protocol.site import NodeInfo
 from towline.protocol.store import Hold
@@ -27,7 +28,7 @@ class _HostedLaunch:
     leased_until_s: float = 0.0
     began_s: float | None = None  # when its program would have begun, had it never been stopped
     newest_cut: int = 0
-    halted: bool = False
+    is_terminated: bool = False
     reports: dict[type, orders.Report] = field(default_factory=dict)
     tasks: list[asyncio.Task[None]] = field(default_factory=list)
 
@@ -67,14 +68,18 @@ class StubProxy:
             reports=[report for hosted in self._hosted.values() for report in hosted.reports.values()],
         )
 
+    @property
+    def _name(self) -> Node:
+        return Node(self._site, self._pilot, self._node, self._endpoint.address)
+
     def incarnations(self) -> list[Incarnation]:
         return list(self._hosted)
 
     def extend_lease(self, incarnation: Incarnation, until_s: float) -> None:
         if hosted := self._hosted.get(incarnation):
             if 0 < hosted.leased_until_s < now_s():  # real ranks would have stood still, which the job's story shows
-                self._report(hosted, orders.Stalled(incarnation=incarnation, reason="a node's lease ran out"))
-                self._report(hosted, orders.Stalled(incarnation=incarnation, reason=None))
+                self._report(hosted, orders.Stalled(incarnation=incarnation, cause=NoLease(self._name)))
+                self._report(hosted, orders.Stalled(incarnation=incarnation, cause=None))
             hosted.leased_until_s = max(hosted.leased_until_s, until_s)
             hosted.leased.set()
 
@@ -96,9 +101,9 @@ class StubProxy:
                 hosted.newest_cut = order.cut
                 hosted.tasks = [task for task in hosted.tasks if not task.done()]
                 hosted.tasks.append(asyncio.create_task(self._cut(hosted, order)))
-            elif isinstance(order, orders.Halt) and hosted and hosted.tasks and not hosted.halted:
-                hosted.halted = True
-                hosted.tasks.append(asyncio.create_task(self._halt(hosted)))
+            elif isinstance(order, orders.Terminate) and hosted and hosted.tasks and not hosted.is_terminated:
+                hosted.is_terminated = True
+                hosted.tasks.append(asyncio.create_task(self._terminate(hosted)))
             elif hosted:
                 self._uplink.send(NodeReports(reports=list(hosted.reports.values())))
 
@@ -126,23 +131,19 @@ class StubProxy:
         try:
             done_s = float(await self._store.reader().get_manifest(launch.resume.root)) if launch.resume else 0.0
         except StoreError as error:
-            return self._report(hosted, orders.Broken(incarnation=incarnation, reason=str(error), cause="data"))
+            return self._report(
+                hosted, orders.Broken(incarnation=incarnation, cause=DataUnreadable(str(error), self._name))
+            )
         hosted.began_s = now_s() - done_s
         self._report(hosted, orders.Started(incarnation=incarnation))
         await asyncio.sleep(float(run_s) - done_s)
         root = await self._write_output(hosted)
-        failure = "rank 0 exited with status 3" if program == "fail" else None
-        exit_status = 3 if failure else 0
-        self._report(
-            hosted,
-            orders.Exited(
-                incarnation=incarnation, root=root, sites=[self._site], failure=failure, exit_status=exit_status
-            ),
-        )
+        failure = Failure("rank 0 exited with status 3", 3, node=self._name) if program == "fail" else None
+        self._report(hosted, orders.Exited(incarnation=incarnation, root=root, sites=[self._site], cause=failure))
 
-    async def _halt(self, hosted: _HostedLaunch) -> None:
+    async def _terminate(self, hosted: _HostedLaunch) -> None:
         root = await self._write_output(hosted)
-        self._report(hosted, orders.Halted(incarnation=hosted.launch.incarnation, root=root, sites=[self._site]))
+        self._report(hosted, orders.Terminated(incarnation=hosted.launch.incarnation, root=root, sites=[self._site]))
 
     async def _write_output(self, hosted: _HostedLaunch) -> str:
         while True:
@@ -160,7 +161,7 @@ class StubProxy:
             root = await self._write(hosted, order.cut)
             report = orders.CutStored(incarnation=incarnation, cut=order.cut, root=root, sites=[self._site])
         except StoreError as error:
-            report = orders.CutFailed(incarnation=incarnation, cut=order.cut, reason=str(error), lasting=lasting)
+            report = orders.CutFailed(incarnation=incarnation, cut=order.cut, cause=CutProblem(str(error), lasting))
         self._report(hosted, report)
 
     async def _write(self, hosted: _HostedLaunch, cut: int) -> str:

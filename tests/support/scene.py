@@ -101,11 +101,11 @@ class Scene(World):
         self.until(lambda: any(gang.launch.incarnation.job == job and gang.steps >= 10 for gang in self.gangs))
         self.faults.strike("storage_full", "a", 1000)
         self.users[-1].cancel(job)
-        self.until(lambda: self.record(job).ending)
+        self.until(lambda: self.record(job).exit)
         return job
 
     def site_of(self, job):
-        return self.record(job).run.nodes[0].endpoint.site
+        return self.record(job).incarnation.nodes[0].endpoint.site
 
     def kill_pilots(self):
         for queue in self.queues.values():

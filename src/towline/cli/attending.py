@@ -28,6 +28,7 @@ from towline.host.home import Home
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.deployment import EMBEDDED
 from towline.protocol.jobs import ENDED, JobStatus
+from towline.protocol.waits import lacks_room
 
 _STOPPING = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGALRM, signal.SIGXCPU)
 _PASSED_ON = (signal.SIGUSR1, signal.SIGUSR2)
@@ -181,7 +182,7 @@ class Attendant:
     def _require_room(self) -> None:
         """Gives up if an embedded deployment's only disk stays full, unless a person at a terminal can make room."""
         path = self._client.home.path
-        store_is_full = any(job.state == "paused" and " is full" in (job.reason or "") for job in self._jobs)
+        store_is_full = any(job.state == "paused" and lacks_room(job.cause) for job in self._jobs)
         if not store_is_full and shutil.disk_usage(path).free >= _FULL_BELOW_BYTES:
             self._full_since_s = None
         elif self._full_since_s is None:

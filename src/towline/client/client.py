@@ -23,8 +23,9 @@ from towline.host.tasks import batches
 from towline.protocol import api
 from towline.protocol.base import JobId, Message, Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.jobs import BEING_SAVED, ENDED, JobSpec, JobStatus, StoryLine
+from towline.protocol.jobs import ENDED, JobSpec, JobStatus, StoryLine
 from towline.protocol.timeline import Timeline
+from towline.protocol.waits import is_saving_smoothly
 from towline.store.tree import Progress
 from towline.store.tree_patterns import Patterns
 
@@ -313,7 +314,7 @@ class Client:
         updates = output.changes(self._session, [job.id for job in jobs], removed_ok=True, seen=jobs)
         for update in self._iterate(updates) if jobs else ():
             for job in update:
-                is_notable = job.state == "running" or (job.saving and not (job.reason or "").endswith(BEING_SAVED))
+                is_notable = job.state == "running" or (job.saving and not is_saving_smoothly(job.cause))
                 if job.state in ENDED or is_done(job):
                     done.setdefault(job.id, job)
                 elif on_trouble and job.reason and is_notable and (job.id, job.reason) not in told:

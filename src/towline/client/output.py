@@ -88,7 +88,11 @@ async def changes(
         for name, end in news.removed.items():
             if end.state:
                 files = {"snapshot": None, "checkpoint": None, "partial": False, "lead": None, "starting_lead": None}
-                facts = {"reason": None if end.state == "completed" else "it has since been removed", "saving": False}
+                facts = {
+                    "reason": None if end.state == "completed" else "it has since been removed",
+                    "saving": False,
+                    "cause": None,
+                }
                 jobs[name] = msgspec.structs.replace(jobs[name], **msgspec.structs.asdict(end), **files, **facts)
             elif jobs.pop(name, None):
                 forgotten.append(name)

@@ -44,7 +44,7 @@ class _StateCollector(Collector):
         if state is None:
             return
         yield GaugeMetricFamily("towline_term", "The leader's term", value=state.context.term)
-        tally = Tally(state.views.state_and_reason(job)[0] for job in state.tables.jobs.values())
+        tally = Tally(state.views.jobs.shown(job)[0] for job in state.tables.jobs.values())
         jobs = GaugeMetricFamily("towline_jobs", "Jobs in each state", labels=["state"])
         for name in get_args(JobState):
             jobs.add_metric([name], tally[name])

@@ -6,6 +6,7 @@ older one, and a step of an attempt that has ended is refused.
 """
 
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, Record
+from towline.protocol.causes import Failure as Failure
 from towline.protocol.snapshot import Follow
 from towline.protocol.steps import Step
 from towline.protocol.transfers import Urgency
@@ -97,13 +98,6 @@ class Watch(Message):
 
     since: int
     wait_s: float
-
-
-class Failure(Record):
-    text: str
-    exit_status: int = 1
-    is_abort: bool = False  # the status was given to MPI_Abort, so it stands for no signal
-    is_final: bool = False  # a retry would end in the same way
 
 
 def is_worse(failure: Failure, other: Failure) -> bool:

@@ -7,7 +7,9 @@ from typing import Literal
 import msgspec
 
 from towline.protocol.base import Digest, Endpoint, JobId, Record
+from towline.protocol.stops import StopCause
 from towline.protocol.user_events import UserEvent
+from towline.protocol.waits import Wait
 
 PROJECT_NAME = re.compile(r"\w[\w .:/@+-]{0,79}")
 
@@ -16,7 +18,7 @@ Mpi = Literal["mpich", "intel", "openmpi4", "openmpi5"]  # "mpich" also covers o
 # Which MPI of MPICH's ABI a program has at home, beside Towline's. Empty if unknown. See native/fabric/mpich/earlier.c.
 BuiltWith = Literal["", "same", "earlier", "intel"]
 ENDED: frozenset[JobState] = frozenset({"completed", "failed", "cancelled"})
-BEING_SAVED = "; its work is being saved"  # how the reason of a held or ending job ends while nothing holds that up
+JobCause = StopCause | Wait
 WRITABLE_VARIABLE = "TOWLINE_WRITABLE"  # names the directories outside its own that a job may change
 
 
@@ -180,10 +182,11 @@ class CheckpointStatus(Record):
 class JobStatus(Record):
     id: JobId
     state: JobState
-    reason: str | None
+    reason: str | None  # in words, for display only
     ranks: int
     incarnations: list[IncarnationStatus]
     checkpoints: list[CheckpointStatus]
+    cause: JobCause | None = None  # why it has ended, waits or is in trouble
     user: str = ""
     name: str = ""
     member: int | None = None

@@ -4,17 +4,13 @@ Any of them may arrive twice, so each is idempotent. The sender repeats an order
 A proxy and an agent keep an incarnation's newest reports, and send them again after a reconnection.
 """
 
-from typing import Literal
-
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, PilotId, Record
+from towline.protocol.causes import Breakage, CutProblem, Failure, Node, Stall
 from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.levels import FIRST_LEVEL
-from towline.protocol.snapshot import Phase
 from towline.protocol.steps import MAIN
 from towline.protocol.transfers import Urgency
 from towline.protocol.user_events import UserEvent
-
-CANNOT_STORE = "its output cannot be stored"  # how the reason of such a Stalled begins, in every release
 
 
 class Assignment(Record):
@@ -25,6 +21,10 @@ class Assignment(Record):
     endpoint: Endpoint  # its proxy
     ranks: list[int]
     fast_address: str | None = None  # as in NodeInfo
+
+    @property
+    def name(self) -> Node:
+        return Node(self.endpoint.site, self.pilot, self.node, self.endpoint.address)
 
 
 class Launch(Message):
@@ -90,8 +90,8 @@ class AwaitHandlers(Message):
     number: int
 
 
-class Halt(Message):
-    """For the lead: kill the ranks, and store the files and output as they stand. Answered with Halted or Exited."""
+class Terminate(Message):
+    """For the lead: kill the ranks, and store the files as they stand. Answered with Terminated or Exited."""
 
     incarnation: Incarnation
 
@@ -102,7 +102,7 @@ class Stop(Message):
     incarnation: Incarnation
 
 
-LeadOrder = TakeCut | Unpark | Halt | AwaitHandlers
+LeadOrder = TakeCut | Unpark | Terminate | AwaitHandlers
 Order = Launch | EarlyLaunch | LeadOrder | Stop
 
 
@@ -120,13 +120,10 @@ class Started(Message):
 
 
 class Stalled(Message):
-    """From the lead: the ranks wait for a lease or for a peer that is out of reach. None: they go on again."""
+    """From the lead: the ranks wait for a lease, a peer or a store. None: they go on again."""
 
     incarnation: Incarnation
-    reason: str | None
-    for_room: bool = False  # the program has ended, and the stores are too full for its output
-    failure: str | None = None  # as in `Exited`, once every store has been tried for the files of a failed program
-    tried_bytes: int = 0  # as in `CutFailed`
+    cause: Stall | None
 
 
 class Lingering(Message):
@@ -171,31 +168,37 @@ class CutStored(Message):
 
 
 class CutFailed(Message):
-    """From the lead; the ranks run on. `lasting`: this program can never be cut, and `reason` gives the remedy."""
+    """From the lead; the ranks run on."""
 
     incarnation: Incarnation
     cut: int
-    reason: str
-    lasting: bool = False
-    no_room: bool = False  # a store was too full for it
-    tried_bytes: int = 0  # the new data that the nodes had handed to the stores, taken or not. 0: not known
+    cause: CutProblem
+
+    @property
+    def lasting(self) -> bool:
+        return self.cause.lasting
 
 
 class Exited(Message):
-    """From the lead: the program itself has ended, and its output is synced at `sites`. `failure` None: success."""
+    """From the lead: the program itself has ended, and its output is synced at `sites`."""
 
     incarnation: Incarnation
     root: Digest | None
     sites: list[str]
-    failure: str | None = None  # names the rank and the status, and ends with the last of its stderr
-    exit_status: int = 0
-    remark: str = ""  # what the job's owner must know, however it has ended
-    is_abort: bool = False  # `exit_status` was given to MPI_Abort, so it stands for no signal
-    is_final: bool = False  # a retry would fail in the same way
+    cause: Failure | None = None  # None: success
     killed: str = ""  # names what a program that succeeded had left running in the background
 
+    @property
+    def failure(self) -> str | None:
+        """In words."""
+        return str(self.cause) if self.cause else None
 
-class Halted(Message):
+    @property
+    def exit_status(self) -> int:
+        return self.cause.exit_status if self.cause else 0
+
+
+class Terminated(Message):
     """From the lead: the program was killed before its end. Its files and output are synced at `sites`, if `root`.
 
     Without `root` and with no Started before it, the ranks have not run and never will.
@@ -215,23 +218,12 @@ class EventsTaken(Message):
     ready_for: list[int] = []  # of the signals that an AwaitHandlers has named, those that the ranks now take
     former_signals: int = 0  # as in `Snapshot`
 
-    @property
-    def phase(self) -> Phase:
-        names: tuple[Phase, ...] = ("before", "ranks", "after")
-        return names[self.step]
-
 
 class Broken(Message):
-    """From any proxy or agent: the incarnation cannot go on, through no fault of the program.
-
-    `restore`: a restore, or something else that may well recur, failed on a healthy pilot.
-    `data`: the checkpoint or the inputs could not be read from any store.
-    """
+    """From any proxy or agent: the incarnation cannot go on, through no fault of the program."""
 
     incarnation: Incarnation
-    reason: str
-    cause: Literal["pilot", "network", "restore", "data"] = "pilot"
-    lacking_site: str = ""  # it lacks a file that could not travel with the checkpoint
+    cause: Breakage
 
 
 class Gone(Message):
@@ -242,4 +234,4 @@ class Gone(Message):
 
 _AboutRunning = Accepted | Started | Stalled | Lingering | Profile
 _AboutCuts = BetweenSteps | CutStored | CutFailed
-Report = _AboutRunning | _AboutCuts | Exited | Halted | EventsTaken | Broken | Gone
+Report = _AboutRunning | _AboutCuts | Exited | Terminated | EventsTaken | Broken | Gone

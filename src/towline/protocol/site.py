@@ -9,21 +9,13 @@ from collections.abc import Iterable
 from typing import Literal
 
 from towline.protocol.base import Endpoint, Incarnation, JobId, Message, PilotId, Record
+from towline.protocol.causes import PilotEnd
 from towline.protocol.orders import Order, Report
 
 FENCE_REMEDY = (
     "have user namespaces allowed there, or put `users_trust_each_other = true` at the top of deployment.toml"
 )
 UNMASKED = "no_cpuid_fault"  # among `cpu_flags`: the node cannot hide its features from a program
-
-PilotEnd = Literal["expired", "preempted", "lost", "released", "refused"]
-PILOT_END_WORDS: dict[PilotEnd, str] = {
-    "expired": "reached its wall limit",
-    "preempted": "was preempted",
-    "lost": "was lost",
-    "released": "was released",
-    "refused": "was refused",
-}
 
 
 class NodeInfo(Record):

@@ -1,7 +1,5 @@
 """Stored formats that both proxies and clients read: a snapshot of a job, and its ranks' output."""
 
-from typing import Literal
-
 import msgspec
 from msgspec import field
 
@@ -71,6 +69,3 @@ class Printed(Record):
     stderr: bool
     offset: int
     data: bytes
-
-
-Phase = Literal["before", "ranks", "after"]  # only for the coordinator's records

@@ -4,8 +4,8 @@ Times are seconds since `Timeline.origin`. An end of None means that it still go
 """
 
 from towline.protocol.base import JobId, PilotId, Record
+from towline.protocol.causes import PilotEnd
 from towline.protocol.ensembles import Ensemble
-from towline.protocol.site import PilotEnd
 
 TIMELINE_VERSION = 1
 

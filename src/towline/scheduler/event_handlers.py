@@ -17,8 +17,6 @@ from towline.scheduler.spanning import is_regretted
 from towline.scheduler.state import State
 from towline.scheduler.transfers import Transfers
 
-FREE_FALSE_STARTS = 2
-
 
 class EventHandlers:
     def __init__(self, state: State, transfers: Transfers) -> None:
@@ -121,7 +119,7 @@ class EventHandlers:
                 self._vacated(job, job.gang)
                 if event.lacking_site:
                     self._keep_off(job, event.lacking_site)
-            case events.JobBlocked() if event.reason != job.blocked:
+            case events.JobBlocked():  # it comes only when the obstacle has changed
                 job.blocked, job.wait.obstacle_changed_s = event.reason, state.now_s
                 state.drop_claim(job)
                 state.changed = True
@@ -201,7 +199,7 @@ class EventHandlers:
     def _started(self, job: Job, age_s: float) -> None:
         state = self._state
         assert job.gang
-        job.phase, job.wait.false_starts = "running", 0
+        job.phase = "running"
         job.wait.refused_by.clear()
         job.progress.base_s = job.cuts.saved_s + age_s / costs.slowdown(job, job.gang.sites)
         job.progress.at_s, job.stay.started_s = state.now_s, state.now_s
@@ -214,9 +212,6 @@ class EventHandlers:
             if not nodes.isdisjoint(job.wait.refused_by):  # no others were to be had, so all get a new turn
                 job.wait.refused_by.clear()
             job.wait.refused_by |= nodes
-            job.wait.false_starts += 1
-            if job.wait.false_starts > FREE_FALSE_STARTS:
-                job.wait.retry_at_s = state.now_s + state.timing.lease_s * min(2.0**job.wait.false_starts / 64, 16)
         state.wind_down(job)
 
     def _vacated(self, job: Job, gang: Gang) -> None:

@@ -29,8 +29,6 @@ def reason(state: State, job: Job) -> str | None:
         return "waiting for its checkpoint to reach a second site"
     if job.claim:
         return "waiting for other jobs to make way"
-    if state.now_s < job.wait.retry_at_s:
-        return f"waiting to try again after {job.wait.false_starts} starts that broke off"
     usable = [site for site in job.per_node if job.can_use(site)]
     if sum(site.node_limit * job.per_node[site] for site in usable) < job.spec.ranks:
         closed = [_why_closed(state, job, site) for site in job.per_node if site not in usable]

@@ -127,9 +127,7 @@ class Wait:
     backfilled: bool = False  # it was started in slots that happened to be free
     is_borrowing: bool = False  # the last free slots that it was offered were reserved for another job
     displaced_why: str | None = None
-    false_starts: int = 0  # incarnations in a row that never ran
     refused_by: set[Node] = field(default_factory=set)  # their nodes, which are taken only if no others will do
-    retry_at_s: float = -math.inf
 
 
 @dataclass(eq=False, slots=True)

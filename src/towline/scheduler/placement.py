@@ -170,7 +170,7 @@ class Placement:
             waited_s = max(outage_s, now_s - job.wait.since_s - 4 * queue.turn_s(job))
             if waited_s < max(held.progress_s - job.cuts.saved_s, self._state.timing.patience_s):
                 return False
-        return now_s >= job.wait.retry_at_s and job in job.user.seekers
+        return job in job.user.seekers
 
     def _may_displace(self, job: Job) -> bool:
         """A job that was itself displaced sits out a turn, so that no two rules can undo each other for ever."""

@@ -14,6 +14,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from towline.protocol.base import Incarnation, JobId
+from towline.protocol.causes import EpochOver, PilotEnd, PilotEnded, RanksMissing
 from towline.protocol.deployment import Timing
 from towline.protocol.orders import Accepted, Broken, Gone, Launch, LeadOrder, Order, Report, Stop
 from towline.protocol.pilot import NodeLease
@@ -83,7 +84,7 @@ class Leases:
         }
         for incarnation, since_s in self._missing_s.items():
             if self._is_past(incarnation) or now_s > since_s + self._patience_s:
-                self._report(Broken(incarnation=incarnation, reason=f"{self._site} has none of its ranks"))
+                self._report(Broken(incarnation=incarnation, cause=RanksMissing(self._site)))
 
     def is_established(self, now_s: float) -> bool:
         """Whether it has had the site's lease for longer than a replaced agent gets it while its successor restarts."""
@@ -135,7 +136,7 @@ class Leases:
         """Takes note of the epoch, which must be on disk before `launch` is called."""
         if launch.incarnation not in self.runs:
             if self._is_past(launch.incarnation):
-                self._report(Broken(incarnation=launch.incarnation, reason=f"{self._site} has seen this epoch end"))
+                self._report(Broken(incarnation=launch.incarnation, cause=EpochOver(self._site)))
                 return False
             self._begin(launch.incarnation, now_s)
         run = self.runs[launch.incarnation]
@@ -194,10 +195,10 @@ class Leases:
             run.reports[type(report)] = report
             self._report(report)
 
-    def pilot_ended(self, pilot: str, reason: str) -> None:
+    def pilot_ended(self, pilot: str, end: PilotEnd, detail: str = "") -> None:
         for incarnation, run in self.runs.items():
             if not run.stopped and any(holder == pilot for holder, _ in run.holders):
-                self._keep(run, Broken(incarnation=incarnation, reason=reason))
+                self._keep(run, Broken(incarnation=incarnation, cause=PilotEnded(self._site, pilot, end, detail)))
 
     def node_died(self, node: NodeKey, now_s: float) -> None:
         for incarnation, run in list(self.runs.items()):

@@ -3,8 +3,9 @@
 from dataclasses import dataclass, field
 from typing import Literal
 
+from towline.protocol.causes import PilotEnd
 from towline.protocol.providers import Listed, PilotRequest
-from towline.protocol.site import NodeInfo, PilotEnd, PilotNews
+from towline.protocol.site import NodeInfo, PilotNews
 from towline.site.saved_state import KnownNode, KnownPilot
 
 

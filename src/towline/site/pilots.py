@@ -12,10 +12,10 @@
 from collections.abc import Callable
 
 from towline.protocol.base import PilotId, Refusal
+from towline.protocol.causes import PilotEnd
 from towline.protocol.deployment import Timing
 from towline.protocol.pilot import RELEASED, Join, Release
 from towline.protocol.providers import Listed, PilotRequest
-from towline.protocol.site import PilotEnd
 from towline.site.events import Cancel, Instruction, NodeKey, Send, TieLifeline
 from towline.site.pilot import Node, Pilot
 

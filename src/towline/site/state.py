@@ -12,7 +12,7 @@ from towline.protocol.deployment import Timing
 from towline.protocol.orders import EarlyLaunch, Launch, Order, Report, Stop
 from towline.protocol.pilot import RELEASED, Join, NodeOrders, NodeReports, RenewNodeLease, Warned
 from towline.protocol.providers import PilotRequest
-from towline.protocol.site import PILOT_END_WORDS, ReleasePilot, RequestPilot, SiteHello, SiteNews, SiteOrders
+from towline.protocol.site import ReleasePilot, RequestPilot, SiteHello, SiteNews, SiteOrders
 from towline.site import events as ev
 from towline.site.budget import Budget
 from towline.site.leases import Leases
@@ -244,7 +244,7 @@ class AgentState:
         self.leases.include(launch, self._obeyed)
         for id in dict.fromkeys(id for id, _ in self.leases.nodes_of(launch)):
             if id in self.pilots.ended:
-                self.leases.pilot_ended(id, f"pilot {id} had ended before the launch")
+                self.leases.pilot_ended(id, self.pilots.ended[id].end or "lost", "before the launch")
         if all(launch.incarnation != waiting.incarnation for waiting in self._to_launch):
             self._to_launch.append(launch)
         self._unsaved, self._renew_at_s = True, now_s
@@ -293,7 +293,7 @@ class AgentState:
         if pilot.state == "running":
             self.requests.success()
         elif pilot.state == "ended":
-            self.leases.pilot_ended(pilot.id, f"pilot {pilot.id} {PILOT_END_WORDS[pilot.end or 'lost']}")
+            self.leases.pilot_ended(pilot.id, pilot.end or "lost")
             if (pilot.end == "lost" or (pilot.end == "refused" and pilot.listed)) and not pilot.whole:
                 self.requests.setback(f"pilot {pilot.id} never ran: {pilot.detail}", self._now_s)
 

@@ -32,14 +32,14 @@ def recall_older_jobs(tables: Tables) -> None:
             tables.baselines.setdefault(command_of(tables, job), Baseline(job.cpu_flags, job.submitted_at))
 
 
-def remember(context: Context, job: Job) -> None:
-    """Call it when the job's first launch has fixed its baseline."""
+def remember(context: Context, job: Job, cpu_flags: list[str]) -> None:
+    """For the job's first launch, which fixes its baseline."""
     baselines, command = context.tables.baselines, command_of(context.tables, job)
-    if not job.cpu_flags:
+    if not cpu_flags:
         return
-    if command in baselines and baselines[command].cpu_flags != job.cpu_flags:
+    if command in baselines and baselines[command].cpu_flags != cpu_flags:
         context.narrate(job, "baseline", CHANGED)
-    baselines.put(command, Baseline(job.cpu_flags, context.unix_s))
+    baselines.put(command, Baseline(cpu_flags, context.unix_s))
     if len(baselines) > MAX_BASELINES:
         for key in sorted(baselines, key=lambda key: baselines[key].used_at)[: MAX_BASELINES // 100]:
             baselines.drop(key)

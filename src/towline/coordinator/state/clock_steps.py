@@ -5,9 +5,9 @@ shows at once. A step forward looks like an outage, until a pilot turns out to b
 """
 
 import math
-from typing import Any
 
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.machine import events, table
 from towline.coordinator.state.records import Job, Pilot
 from towline.coordinator.state.tables import Tables
 from towline.protocol.base import JobId
@@ -50,29 +50,24 @@ class StepsForward:
         if news.id in context.unseen_pilots:
             context.unseen_pilots[news.id] += step_s
         for job in context.tables.jobs.values():
-            if job.holds_slots and job.run and news.id in job.run.pilots and job.id not in self._shifted_jobs:
+            if (
+                job.holds_slots
+                and job.incarnation
+                and news.id in job.incarnation.pilots
+                and job.id not in self._shifted_jobs
+            ):
                 self._shifted_jobs.add(job.id)
                 _shift_job(context.tables, job, step_s, until_at)
 
 
-def _shift(record: Any, names: tuple[str, ...], step_s: float, until_at: float = math.inf) -> None:
-    for name in names if record else ():
-        if (at := getattr(record, name)) is not None and at <= until_at:
-            setattr(record, name, at + step_s)
-
-
 def _shift_pilot(tables: Tables, pilot: Pilot, step_s: float) -> None:
-    _shift(pilot, ("requested_at", "launched_at", "started_at", "deadline_at", "warned_at", "seen_at"), step_s)
+    for name in ("requested_at", "launched_at", "started_at", "deadline_at", "warned_at", "seen_at"):
+        if (at := getattr(pilot, name)) is not None:
+            setattr(pilot, name, at + step_s)
     tables.pilots.put(pilot.news.id, pilot)
 
 
 def _shift_job(tables: Tables, job: Job, step_s: float, until_at: float) -> None:
-    """Times after `until_at` are on the new clock already."""
-    if job.run and (job.outcome is None or job.holds_slots):
-        _shift(job.run, ("placed_at", "started_at", "useful_until_at"), step_s, until_at)
-        job.run.counted_at = [at + step_s * (at <= until_at) for at in job.run.counted_at]
-        _shift(job.ending, ("exited_at",), step_s, until_at)
-        _shift(job.halting, ("asked_at",), step_s, until_at)
-        for candidate in job.candidates:
-            _shift(candidate, ("taken_at",), step_s, until_at)
+    event = events.ClockStepped(step_s, until_at)
+    if table.apply(job, event, tables.specs[job.id], tables.meta.committed_at) is not None:
         tables.jobs.put(job.id, job)

@@ -23,11 +23,12 @@ from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.job_names import is_given_id, name_of
 from towline.protocol.jobs import JobStatus
+from towline.protocol.waits import Withheld
 
 READ_LEASE_S = 0.5  # about as long as a large state takes to load, which it overlaps
 FIRST_SILENCE_S = READ_LEASE_S * CLOCK_DRIFT
 PAGE_BYTES = 8 << 20
-WITHHELD = "its newest state is not shown until the store of another site has recorded it"
+WITHHELD = Withheld()
 
 
 @dataclass
@@ -49,11 +50,13 @@ class CommittedStatuses:
         self._statuses: dict[JobId, JobStatus] = {}
         self._changed_in: dict[JobId, int] = {}
         self._of_user: dict[str, dict[JobId, None]] = {}
-        self._post({name: views.status(job) for name, job in context.tables.jobs.items()})
+        self._post({name: views.jobs.status(job) for name, job in context.tables.jobs.items()})
 
     def draft(self, batch: Batch) -> None:
         jobs = self._context.tables.jobs
-        batch.statuses = {name: self._views.status(jobs[name]) if name in jobs else None for name in batch.statuses}
+        batch.statuses = {
+            name: self._views.jobs.status(jobs[name]) if name in jobs else None for name in batch.statuses
+        }
 
     def publish(self, batch: Batch) -> None:
         self._sequence = batch.sequence
@@ -127,9 +130,13 @@ class CommittedStatuses:
         def status(name: JobId) -> JobStatus:
             if withheld := self._withheld.get(name):
                 is_stuck = context.now_s > withheld[0].since_s + context.timing.lease_s / 8
-                return replace(self._statuses[name], reason=WITHHELD) if is_stuck else self._statuses[name]
+                return (
+                    replace(self._statuses[name], cause=WITHHELD, reason=str(WITHHELD))
+                    if is_stuck
+                    else self._statuses[name]
+                )
             is_settled = name in jobs and changed_in.get(name, 0) <= self._sequence
-            return self._views.status(jobs[name]) if is_settled else self._statuses[name]
+            return self._views.jobs.status(jobs[name]) if is_settled else self._statuses[name]
 
         return [status(name) for name in names]
 

@@ -1,7 +1,12 @@
 """What all parts of the state share: the tables, the scheduler, the time, and the batch being gathered."""
 
+from collections.abc import Callable
+from typing import NamedTuple
+
 from towline.coordinator.state.instructions import Batch, Instruction, Log, SendOrders, SiteOrder
-from towline.coordinator.state.records import Job, Site
+from towline.coordinator.state.job_states import HAS_EXIT, State
+from towline.coordinator.state.machine import events, table
+from towline.coordinator.state.records import Candidate, Job, Site
 from towline.coordinator.state.story import append_line
 from towline.coordinator.state.tables import Tables
 from towline.protocol.base import JobId, PilotId
@@ -9,6 +14,18 @@ from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import StoryLine
 from towline.scheduler.core import Scheduler
 from towline.scheduler.events import Event
+
+
+class Transition(NamedTuple):
+    """An event that has changed a job's state or its stored cuts, with both as they were before."""
+
+    event: events.Event
+    before: State
+    candidates: list[Candidate]
+
+    @property
+    def had_exit(self) -> bool:
+        return isinstance(self.before, HAS_EXIT) and self.before.exit is not None
 
 
 class Context:
@@ -28,6 +45,8 @@ class Context:
         self._unix_offset_s = unix_s - now_s
         self.scheduler_has_news = True
         self.due: dict[JobId, None] = {}  # jobs to look at before the batch is sealed
+        # They keep what only this leader knows in step with the records, and apply no events themselves.
+        self.observers: list[Callable[[Job, Transition], None]] = []
         self.garbage_marks = 0  # grows whenever stored data stops being needed
         self.sequence = 0
         # The running pilots that this leader has had no word of, with the last time at which they surely lived.
@@ -52,6 +71,22 @@ class Context:
     def repeat_s(self) -> float:
         """How long an order may show no effect before it is sent again."""
         return self.timing.lease_s / 2
+
+    def apply(self, job: Job, event: events.Event) -> bool:
+        """Changes the job, in this batch's commit. Returns False if it is in a state that ignores the event."""
+        before, candidates = job.state, job.candidates
+        if (lines := table.apply(job, event, self.tables.specs[job.id], self.unix_s)) is None:
+            return False
+        for line in lines:
+            self.narrate(job, *line)
+        if event.needs_commit:
+            self.tables.jobs.put(job.id, job)
+        self.touch(job.id)
+        if job.state is not before or job.candidates is not candidates:
+            transition = Transition(event, before, candidates)
+            for observer in self.observers:
+                observer(job, transition)
+        return True
 
     def save(self, job: Job) -> None:
         self.tables.jobs.put(job.id, job)

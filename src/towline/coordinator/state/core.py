@@ -78,7 +78,9 @@ class Coordinator:
         self._maintenance = StoreMaintenance(context, replication)
         self._lifecycle = Lifecycle(context, agents, replication, self._retention, self._maintenance)
         self._room = Room(context, replication, self._retention, self._lifecycle)
-        self._pilots = Pilots(context, self._lifecycle.runs.pilot_ended, self._lifecycle.runs.missing_pilots)
+        self._pilots = Pilots(
+            context, self._lifecycle.incarnations.pilot_ended, self._lifecycle.incarnations.missing_pilots
+        )
         self._submissions = Submissions(context, replication, self._retention)
         self.views = Views(context, agents, replication, self._lifecycle, self._traffic)
         self._lifecycle.inherit()
@@ -141,7 +143,7 @@ class Coordinator:
         if is_restored:
             unbilled_slot_s = self._pilots.unbilled_slot_s(site, hello.spent_until_at)
             self._agents.recall_spending(site, hello.spent_slot_s - unbilled_slot_s)
-        self._lifecycle.runs.greet(site, hello.incarnations)
+        self._lifecycle.incarnations.greet(site, hello.incarnations)
         self._take_reports(agent, hello.reports)
         if all(presence.greeted for presence in self._agents.sites.values()):
             self._plan_from_s = self._no_plan_before_s
@@ -151,7 +153,7 @@ class Coordinator:
     def renew(self, agent: Identity) -> SiteLease:
         self._rollback.require_current()
         self._agents.grant(agent.site, agent.name)
-        leased = self._lifecycle.runs.leased_at(agent.site)
+        leased = self._lifecycle.incarnations.leased_at(agent.site)
         left_slot_s = self.context.scheduler.budget_left_slot_s(self.context.now_s, agent.site)
         budget_slot_hours = self.context.deployment.sites[agent.site].budget_slot_hours
         return SiteLease(
@@ -172,7 +174,7 @@ class Coordinator:
         """The control store has replicated the batch of that revision. Returns the jobs whose status changes."""
         context = self.context
         if context.replicated_revision < context.awaited_revision:
-            context.due.update(dict.fromkeys(self._lifecycle.blocked))
+            context.due.update(dict.fromkeys(self._lifecycle.obstacles.announced))
         context.replicated, context.replicated_revision = promised, revision
         return self.committed_statuses.release(promised)
 
@@ -260,19 +262,20 @@ class Coordinator:
 
     def _tick(self) -> None:
         elapsed_s, self._ticked_s = self.context.now_s - self._ticked_s, self.context.now_s
-        for active in self._lifecycle.runs.active.values():
-            if active.profile and active.run.phase == "running" and len(active.sites) > 1:
+        for active in self._lifecycle.incarnations.active.values():
+            if active.profile and active.job.ranks == "running" and len(active.sites) > 1:
                 self._traffic.add_messages(active.sites, active.profile.cross_site_bytes_s * elapsed_s)
         self._agents.tick()
         self._pilots.tick(self._agents.silent_for_s)
         self._replication.tick()
         self._retention.tick()
-        self._maintenance.tick(self._lifecycle.runs)
+        self._maintenance.tick(self._lifecycle.incarnations)
         self._submissions.tick()
         self._lifecycle.tick()
         self._fencing.tick()
         self._traffic.tick()
         self._experience.tick()
+        self.tables.rewrite_converted()
 
     def _take_reports(self, agent: Identity, reports: list[Report]) -> None:
         for report in reports:

@@ -15,10 +15,11 @@ from msgspec.structs import replace
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import GatherInputs, Source
-from towline.coordinator.state.outcomes import Outcomes
+from towline.coordinator.state.machine.events import CannotRun
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.retention import Retention
+from towline.protocol import stops, waits
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.job_names import as_ranges
@@ -33,8 +34,8 @@ Gathered = Stored | StoreError | Refusal
 @dataclass
 class _Waiting:
     unfinished: set[JobId]
-    reason: str
-    failure: str | None = None
+    obstacle: waits.Obstacle
+    failure: stops.StopCause | None = None
     ticket: int | None = None  # of the GatherInputs that is under way
     retry_at_s: float = 0.0
     copying: Copying | None = None
@@ -48,13 +49,13 @@ def check_needs(context: Context, who: Identity, specs: list[JobSpec]) -> None:
 
 
 class Dependencies:
-    def __init__(self, context: Context, replication: Replication, retention: Retention, outcomes: Outcomes) -> None:
-        self._context, self._replication, self._retention, self._outcomes = context, replication, retention, outcomes
+    def __init__(self, context: Context, replication: Replication, retention: Retention) -> None:
+        self._context, self._replication, self._retention = context, replication, retention
         self._waiting: dict[JobId, _Waiting] = {}
         self._needed_by: dict[JobId, dict[JobId, None]] = defaultdict(dict)
 
-    def obstacle(self, job: Job) -> str | None:
-        return self._track(job).reason if self._waits(job) else None
+    def obstacle(self, job: Job) -> waits.Obstacle | None:
+        return self._track(job).obstacle if self._waits(job) else None
 
     def refuse_removal(self, job: Job) -> None:
         """Those that wait for a job which has not completed fail with it, and read nothing of it."""
@@ -68,7 +69,7 @@ class Dependencies:
             return self._tell_those_waiting(job) if job.outcome else None
         waiting, context = self._track(job), self._context
         if waiting.failure:
-            self._outcomes.end(job, "failed", waiting.failure)
+            context.apply(job, CannotRun(waiting.failure))
         elif waiting.copying:
             self._follow_copy(job, waiting, waiting.copying)
         elif waiting.unfinished or waiting.ticket is not None or context.now_s < waiting.retry_at_s:
@@ -87,7 +88,7 @@ class Dependencies:
             sites = list(dict.fromkeys([*result.sites, *self._sites_with_parts(name)]))
             waiting.copying = self._replication.begin(result.root, sites, sites, lambda: context.touch(name))
         elif isinstance(result, Refusal) or result.code == "invalid":
-            waiting.failure = str(result)
+            waiting.failure = stops.InputsRefused(str(result))
         else:
             self._try_again(waiting, str(result))
         context.touch(name)
@@ -98,7 +99,7 @@ class Dependencies:
     def _track(self, job: Job) -> _Waiting:
         if (waiting := self._waiting.get(job.id)) is None:
             needs = self._context.tables.specs[job.id].needs
-            waiting = self._waiting[job.id] = _Waiting(set(needs), f"it waits for {_jobs(needs)} to complete")
+            waiting = self._waiting[job.id] = _Waiting(set(needs), waits.AwaitsJobs(_jobs(needs)))
             for name in needs:
                 self._needed_by[name][job.id] = None
                 self._note(waiting, name)
@@ -109,8 +110,7 @@ class Dependencies:
         if needed and needed.outcome == "completed":
             waiting.unfinished.discard(name)
         elif needed is None or needed.outcome:
-            how = "was removed" if needed is None else "failed" if needed.outcome == "failed" else "was cancelled"
-            waiting.failure = waiting.failure or f"it needs job {name}, which {how}"
+            waiting.failure = waiting.failure or stops.NeededJobEnded(name, needed.outcome if needed else None)
 
     def _tell_those_waiting(self, ended: Job) -> None:
         for name in self._needed_by.get(ended.id, ()):
@@ -135,7 +135,8 @@ class Dependencies:
         for taken in spec.input_from:
             for giver in taken.jobs:
                 if (output := context.tables.jobs[giver].output) is None or replication.is_lost(output):
-                    return self._outcomes.end(job, "failed", f"every copy of the output of job {giver} is destroyed")
+                    context.apply(job, CannotRun(stops.NeededOutputDestroyed(giver)))
+                    return
                 inputs = replication.stored(context.tables.specs[giver].inputs)
                 sources.append(Source(giver, replication.stored(output), taken.pattern, taken.directory, inputs))
         sites = list(dict.fromkeys([*self._sites_with_parts(job.id), *replication.storage]))
@@ -143,7 +144,7 @@ class Dependencies:
         self._retention.open_upload(_hold_of(job), _hold_of(job))
         waiting.ticket = context.new_ticket()
         if not waiting.retry_at_s:
-            waiting.reason = f"its inputs are being gathered from {_jobs(spec.needs)}"
+            waiting.obstacle = waits.GatheringInputs(_jobs(spec.needs))
         context.instruct(
             GatherInputs(waiting.ticket, job.id, _hold_of(job), replication.stored(spec.inputs), sources, sites)
         )
@@ -155,12 +156,12 @@ class Dependencies:
         elif copying.lost or copying.stuck_for_s() > self._context.timing.patience_s:
             self._replication.end(copying)  # the only copy of the new tree may be the one that is out of reach
             waiting.copying = None
-            self._try_again(waiting, copying.lost or copying.trouble or "")
+            self._try_again(waiting, copying.lost or str(copying.trouble))
         elif copying.trouble:
-            waiting.reason = f"its inputs are not yet durable: {copying.trouble}"
+            waiting.obstacle = waits.InputsNotDurable(copying.trouble)
 
     def _try_again(self, waiting: _Waiting, problem: str) -> None:
-        waiting.reason = f"its inputs could not be gathered yet: {problem}"
+        waiting.obstacle = waits.InputsNotGathered(problem)
         waiting.retry_at_s = self._context.now_s + self._context.repeat_s
 
     def _release(self, job: Job, inputs: str) -> None:

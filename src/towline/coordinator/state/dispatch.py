@@ -1,50 +1,62 @@
-"""The orders that follow from an incarnation's record. They are sent again until reports have changed it."""
+"""Turns the orders that `machine/actions.py` names into messages, with what the leader knows of the stores."""
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.early_launches import EarlyLaunches
 from towline.coordinator.state.launches import launch_of
-from towline.coordinator.state.records import Job, Run
+from towline.coordinator.state.machine.actions import Order
+from towline.coordinator.state.records import IncarnationRecord, Job
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.tied_events import awaited_signal, due_events
-from towline.protocol.orders import AwaitHandlers, Halt, Launch, Stop, TakeCut, Unpark
+from towline.protocol.orders import AwaitHandlers, Launch, LeadOrder, Stop, TakeCut, Terminate, Unpark
 
 
 class Dispatch:
     def __init__(self, context: Context, replication: Replication, early: EarlyLaunches) -> None:
         self._context, self._replication, self._early = context, replication, early
 
-    def send(self, job: Job, run: Run) -> None:
-        context = self._context
-        incarnation, lead_site = run.incarnation, run.nodes[0].endpoint.site
-        if not run.is_live:
-            for site in run.sites:
-                context.order(site, Stop(incarnation=incarnation))
-            return
-        if run.phase == "starting":
-            launch = self._launch(job, run)
-            for site in run.sites:
-                context.order(site, launch)
-        if job.halting:
-            return context.order(lead_site, Halt(incarnation=incarnation))
-        if number := awaited_signal(job):
-            context.order(lead_site, AwaitHandlers(incarnation=incarnation, number=number))
-        if run.unpark_cut:
-            context.order(lead_site, Unpark(incarnation=incarnation, cut=run.unpark_cut, events=due_events(job)))
-        if run.asked_cut > run.answered_cut:
-            cut = TakeCut(incarnation=incarnation, cut=run.asked_cut, copy_to=run.copy_to, whole=run.whole)
-            cut.stay_parked, cut.urgency, cut.head_start_s = run.stay_parked, run.urgency, run.head_start_s
-            if job.wanted_cut and not cut.copy_to:  # a user waits, so it is copied while it is written
-                cut.copy_to = self._replication.likely_targets(list(run.sites))
-            # A copy that runs beside the write could not be measured first.
-            early = (site for site in cut.copy_to[1:] if site in run.sites or not self._replication.is_crowded(site))
-            cut.copy_to = [*cut.copy_to[:1], *early]
-            cut.next_nodes = self._early.next_nodes(job, run) if run.stay_parked else []
-            cut.events = due_events(job)
-            context.order(lead_site, cut)
+    def send(self, job: Job, incarnation: IncarnationRecord, orders: list[Order]) -> None:
+        for order in orders:
+            message = self._message(job, incarnation, order)
+            for site in [incarnation.nodes[0].endpoint.site] if isinstance(message, LeadOrder) else incarnation.sites:
+                self._context.order(site, message)
 
-    def _launch(self, job: Job, run: Run) -> Launch:
-        launch = launch_of(self._context.tables, self._replication, job, run.incarnation, run.nodes)
-        launch.resume, launch.early = self._replication.stored(run.resume) if run.resume else None, run.early
+    def _message(self, job: Job, incarnation: IncarnationRecord, order: Order) -> Launch | LeadOrder | Stop:
+        match order:
+            case Order.LAUNCH:
+                return self._launch(job, incarnation)
+            case Order.TERMINATE:
+                return Terminate(incarnation=incarnation.id)
+            case Order.AWAIT_HANDLERS:
+                return AwaitHandlers(incarnation=incarnation.id, number=awaited_signal(job) or 0)
+            case Order.UNPARK:
+                return Unpark(incarnation=incarnation.id, cut=incarnation.unpark_cut, events=due_events(job))
+            case Order.CUT:
+                return self._cut(job, incarnation)
+            case Order.STOP:
+                return Stop(incarnation=incarnation.id)
+
+    def _launch(self, job: Job, incarnation: IncarnationRecord) -> Launch:
+        launch = launch_of(self._context.tables, self._replication, job, incarnation.id, incarnation.nodes)
+        launch.resume = self._replication.stored(incarnation.resume) if incarnation.resume else None
         launch.repeats = sum(each.resumed_from == job.incarnations[-1].resumed_from for each in job.incarnations[:-1])
-        launch.placed_at, launch.events = run.placed_at, due_events(job)
+        launch.early, launch.placed_at = incarnation.early, incarnation.placed_at
+        launch.events = due_events(job)
         return launch
+
+    def _cut(self, job: Job, incarnation: IncarnationRecord) -> TakeCut:
+        copy_to, sites = incarnation.copy_to, incarnation.sites
+        if job.wanted_cut and not copy_to:  # a user waits, so it is copied while it is written
+            copy_to = self._replication.likely_targets(list(sites))
+        # A copy that runs beside the write could not be measured first.
+        early = (site for site in copy_to[1:] if site in sites or not self._replication.is_crowded(site))
+        return TakeCut(
+            incarnation=incarnation.id,
+            cut=incarnation.asked_cut,
+            copy_to=[*copy_to[:1], *early],
+            stay_parked=incarnation.stay_parked,
+            whole=incarnation.whole,
+            next_nodes=self._early.next_nodes(job, incarnation) if incarnation.stay_parked else [],
+            urgency=incarnation.urgency,
+            head_start_s=incarnation.head_start_s,
+            events=due_events(job),
+        )

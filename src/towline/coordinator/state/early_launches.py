@@ -11,7 +11,7 @@ from math import inf
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.launches import assignments, launch_of, next_epoch
-from towline.coordinator.state.records import Job, Run
+from towline.coordinator.state.records import IncarnationRecord, Job
 from towline.coordinator.state.replication import Replication
 from towline.protocol.base import Digest, Endpoint, Incarnation, JobId
 from towline.protocol.jobs import Stored
@@ -41,13 +41,13 @@ class EarlyLaunches:
         if (early := self._early.get(job.id)) and early.nodes == nodes:
             return
         self.call_off(job)
-        if nodes and job.run:  # a first launch has yet to fix the job's processor features
+        if nodes and job.incarnation:  # a first launch has yet to fix the job's processor features
             self._begin(job, nodes)
 
     def advance(self, job: Job) -> None:
         if (early := self._early.get(job.id)) is None:
             return
-        if job.outcome or job.halting or job.ending or job.held_by:
+        if job.outcome or job.is_terminating or job.exit or job.held_by:
             return self.call_off(job)
         context, resume = self._context, self._fill_from(job)
         root = resume.root if resume else None
@@ -58,20 +58,20 @@ class EarlyLaunches:
             early.root, early.sent_s = root, context.now_s
             self._send(job, early, resume)
 
-    def conclude(self, job: Job, run: Run) -> str:
-        """Returns the name of the early launch that this new incarnation takes over, if any."""
-        early = self._early.get(job.id)
-        if early and (early.epoch, early.nodes) == (job.epoch, run.nodes) and early.root in (None, run.resume):
+    def conclude(self, job: Job, epoch: int, nodes: list[Assignment]) -> str:
+        """Returns the name of the early launch that the next incarnation takes over, if any."""
+        early, resume = self._early.get(job.id), job.resume_point
+        if early and (early.epoch, early.nodes) == (epoch, nodes) and early.root in (None, resume and resume.root):
             return self._early.pop(job.id).name
         self.call_off(job)
         return ""
 
-    def next_nodes(self, job: Job, run: Run) -> list[Endpoint]:
-        """For each of the run's nodes, where its first rank is to go."""
+    def next_nodes(self, job: Job, incarnation: IncarnationRecord) -> list[Endpoint]:
+        """For each of its nodes, where its first rank is to go."""
         if (early := self._early.get(job.id)) is None:
             return []
         endpoints = {rank: node.endpoint for node in early.nodes for rank in node.ranks}
-        return [endpoints[node.ranks[0]] for node in run.nodes]
+        return [endpoints[node.ranks[0]] for node in incarnation.nodes]
 
     def _begin(self, job: Job, nodes: list[Assignment]) -> _Early:
         context = self._context
@@ -82,8 +82,8 @@ class EarlyLaunches:
 
     def _fill_from(self, job: Job) -> Stored | None:
         """What the job will resume from if all goes well. None while that is unknown, or it is too soon to read it."""
-        run = job.run
-        if not run or (run.is_live and not run.stay_parked) or (job.holds_slots and run.asked_cut > run.answered_cut):
+        last = job.incarnation
+        if not last or (job.is_live and not last.stay_parked) or (job.holds_slots and last.is_being_cut):
             return None
         if not job.candidates:
             return self._replication.stored(job.kept[-1].root) if job.kept else None

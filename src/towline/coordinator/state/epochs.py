@@ -6,6 +6,7 @@ launches only in a block of epochs whose floor another site has recorded, and ea
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Job
+from towline.protocol.waits import AwaitsEpochs
 
 # Ranks hold an epoch in 32 bits, so the blocks last for over 200,000 restarts. See journal/lone-coordinator-disk.md.
 EPOCHS_PER_BLOCK = 10_000
@@ -25,7 +26,7 @@ class EpochBlocks:
         if self._is_needed and not self._has_block and self._context.now_s >= self._take_at_s:
             self._take_next_block()
 
-    def obstacle(self, job: Job) -> str | None:
+    def obstacle(self, job: Job) -> AwaitsEpochs | None:
         """Why the job cannot be given an epoch now. Takes the next block if that is what it needs."""
         if not self._is_needed:
             return None
@@ -33,7 +34,7 @@ class EpochBlocks:
         if not self._has_block or job.epoch >= self._floor + EPOCHS_PER_BLOCK:
             self._take_next_block()
         if context.replicated_revision < context.awaited_revision:
-            return "the coordinator waits for the store of another site to record its next epochs"
+            return AwaitsEpochs()
         return None
 
     @property

@@ -1,20 +1,19 @@
 """What the coordinator stores. Fields that end in `_at` are Unix times, on which no promise depends."""
 
-from typing import Literal
-
+from towline.coordinator.state.job_states import HAS_EXIT, Ended, Exit, Outcome, Ranks, Stage, State, Terminating
 from towline.protocol.base import Digest, Incarnation, JobId, Record
-from towline.protocol.jobs import CheckpointStatus, IncarnationStatus
+from towline.protocol.jobs import CheckpointStatus, IncarnationStatus, JobSpec
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.orders import Assignment
 from towline.protocol.site import PilotNews
-from towline.protocol.snapshot import Phase
+from towline.protocol.steps import MAIN
+from towline.protocol.stops import StopCause
 from towline.protocol.store import DiskAge, Halt
 from towline.protocol.transfers import Urgency
 from towline.protocol.user_events import UserEvent
 
-RECORDS_VERSION = 2
-
-Outcome = Literal["completed", "failed", "cancelled"]
+RECORDS_VERSION = 3
+MAX_HISTORY = 1000  # incarnations, and checkpoints, that a job's status lists
 
 
 class Meta(Record):
@@ -45,21 +44,19 @@ class Meta(Record):
     unfenced_epochs: dict[JobId, int] = {}  # of the jobs that had slots when that began
 
 
-class Run(Record, omit_defaults=True):
+class IncarnationRecord(Record, omit_defaults=True):
     """A job's newest incarnation."""
 
-    incarnation: Incarnation
+    id: Incarnation
     nodes: list[Assignment]
     placed_at: float
-    phase: Literal["starting", "running", "stopping", "gone"] = "starting"
     resume: Digest | None = None
     early: str = ""  # the name of the early launch that it takes over
     on_loan: bool = False  # it was placed in slots that were reserved for another job
     started_at: float | None = None
-    end: str = ""  # why it was stopped
-    broken: bool = False  # a proxy or an agent said that it could not go on
-    strike: bool = False  # the incarnation went wrong on pilots that seemed healthy
-    lacking_site: str = ""  # as in `Broken`
+    stop_cause: StopCause | None = None
+    has_fault: bool = False  # something of Towline's went wrong on pilots that seemed healthy
+    lacking_site: str = ""  # the job is to keep off it, for want of a file or an instruction
     disturbed: bool = False  # a pilot or a site was lost or silent before its ranks were known to be dead
     closed: bool = False  # no further cut or exit of it is taken
     asked_cut: int = 0
@@ -79,7 +76,7 @@ class Run(Record, omit_defaults=True):
     stored_sites: list[str] = []
     event_cut: int = 0  # the newest cut that was ordered for a user's event
     ready_for: list[int] = []  # as in `EventsTaken`
-    step: Phase = "ranks"  # what its lead has last begun
+    step: int = MAIN  # the planned one that its lead has last begun
     lacked_bytes: int | None = None  # a cut or its output has found no room: about how much it needs, or 0
     counted_at: list[float] = []
     slowdown: float = 1.0  # of its steps, if it spans sites
@@ -87,8 +84,16 @@ class Run(Record, omit_defaults=True):
     least_room_bytes: int | None = None  # in the stores, since `lacked_bytes` was set
 
     @property
-    def is_live(self) -> bool:
-        return self.phase in ("starting", "running")
+    def is_being_cut(self) -> bool:
+        return self.asked_cut > self.answered_cut
+
+    @property
+    def unsaved_since_at(self) -> float | None:
+        return self.counted_at[-1] if self.counted_at else self.started_at
+
+    def expects(self, cut: int) -> bool:
+        """Whether a report that this cut is stored would be news."""
+        return self.stored_cut < cut <= self.asked_cut
 
     @property
     def sites(self) -> dict[str, int]:
@@ -128,60 +133,34 @@ class Checkpoint(Record):
     root: Digest
 
 
-class Ending(Record):
-    """The newest incarnation's exit, which does not count yet. It outlasts the job's end if it has only one copy."""
-
-    root: Digest | None
-    sources: list[str]
-    failure: str | None
-    exit_status: int
-    exited_at: float
-    halted: bool = False  # the program was stopped short, and these are its files as they stood
-    remark: str = ""  # as in `Exited`
-    is_abort: bool = False  # likewise
-    is_final: bool = False  # likewise
-    is_missing: bool = False  # the stores have once said that they have no whole copy
-
-
-class Halting(Record):
-    """The job is to end like this, as soon as its work is saved."""
-
-    outcome: Outcome
-    reason: str
-    asked_at: float
-
-
 class Job(Record, omit_defaults=True):
+    """Only `machine/` changes it, and the records inside it."""
+
     id: JobId
     user: str
     submitted_at: float
     submission: str
+    state: State
     first_submission: str = ""  # if it is a rerun: that of the job which it repeats, through any reruns between
-    run: Run | None = None
+    incarnation: IncarnationRecord | None = None  # its newest
     candidates: list[Candidate] = []
     kept: list[Checkpoint] = []  # oldest first
     missing: list[Checkpoint] = []  # no site has them. They stay until a newer one counts, as a disk may come back
-    ending: Ending | None = None
-    halting: Halting | None = None
-    outcome: Outcome | None = None
-    reason: str | None = None
-    ended_at: float | None = None
-    exit_status: int | None = None
-    output: Digest | None = None
     incarnations: list[IncarnationStatus] = []
     checkpoints: list[CheckpointStatus] = []
     cpu_flags: list[str] = []  # this and `level` are fixed at the job's first launch
     level: int = FIRST_LEVEL
     retries_used: int = 0
-    strikes: int = 0  # this, `excuses` and `setbacks` count since the last checkpoint
-    excuses: int = 0
-    setbacks: int = 0  # incarnations that have ended, for whatever reason
-    setback: str = ""  # the last such reason
+    # These three count since the last checkpoint.
+    faults_on_healthy_pilots: int = 0
+    excused_failures: int = 0  # that used no retry, since a pilot or a site was lost at the time
+    restarts: int = 0  # incarnations that have gone, for whatever cause
+    last_stop: StopCause | None = None  # of the last of those
     has_left_files: bool = False  # its story says that some are too large for its checkpoints
     lacking_sites: list[str] = []  # those that have refused a restore for want of such a file
-    unsaved_s: float = 0.0  # run time since it last finished a step, as `long_steps.py` counts it
+    unsaved_s: float = 0.0  # run time since it last finished a step, for `--checkpoint files`
     longest_unsaved_s: float = 0.0  # of one incarnation
-    false_starts: int = 0  # incarnations in a row that never ran
+    false_starts: int = 0  # launches in a row whose ranks never ran
     progress_s: float = 0.0
     state_bytes: int = 0
     story_lines: int = 0
@@ -189,13 +168,12 @@ class Job(Record, omit_defaults=True):
     held_by: str | None = None
     wanted_cut: int = 0  # a user waits for this cut of its newest incarnation, or a later one, to count
     failed_saves: int = 0  # how often the work that a user was waiting to have saved was lost first
-    work_lost: bool = False  # it had to end before the work that it was ending with was saved
     run_s: float = 0.0  # over all its incarnations; counted only if it has a limit
     goes_on_from: tuple[JobId, float] | None = None  # as in `JobStatus`
     rerun_of: list[JobId] = []  # as in `JobStatus`
     epochs_before: int = 0  # the epochs of the job whose checkpoint this job continues
-    roomless_runs: int = 0  # in a row. For this and `awaited_bytes`, see `roomless.py`
-    awaited_bytes: int = 0
+    tries_without_room: int = 0  # incarnations in a row whose work found no room in the stores
+    awaited_bytes: int = 0  # the room that it waits for, after too many of those
     events: list[UserEvent] = []  # see `user_events.py`
     has_gone_back: bool = False  # a restart has made it repeat work
     signals: list[int] = []  # these two are from an earlier release. 0 stands for a signal that was given up
@@ -207,17 +185,75 @@ class Job(Record, omit_defaults=True):
 
     @property
     def epoch(self) -> int:
-        return self.run.incarnation.epoch if self.run else self.epochs_before
+        return self.incarnation.id.epoch if self.incarnation else self.epochs_before
 
-    def has_left_work_at(self, site: str) -> bool:
-        """Whether its ranks have stopped, and it needs that site's stores for a cut or an output to count."""
-        if self.outcome or self.run is None or self.run.is_live:
-            return False
-        return any(site in each.sources for each in [*self.candidates[-1:], self.ending] if each)
+    @property
+    def stage(self) -> Stage:
+        return type(self.state), self.state.ranks
+
+    @property
+    def ranks(self) -> Ranks:
+        return self.state.ranks
+
+    @property
+    def is_live(self) -> bool:
+        return self.state.ranks in ("starting", "running")
 
     @property
     def holds_slots(self) -> bool:
-        return self.run is not None and self.run.phase != "gone"
+        return self.state.ranks != "gone"
+
+    @property
+    def is_terminating(self) -> bool:
+        return isinstance(self.state, Terminating)
+
+    @property
+    def exit(self) -> Exit | None:
+        return self.state.exit if isinstance(self.state, HAS_EXIT) else None
+
+    @property
+    def outcome(self) -> Outcome | None:
+        return self.state.outcome if isinstance(self.state, Ended) else None
+
+    @property
+    def output(self) -> Digest | None:
+        return self.state.output if isinstance(self.state, Ended) else None
+
+    @property
+    def work_lost(self) -> bool:
+        """Whether it had to end before the work that it was ending with was saved."""
+        return isinstance(self.state, Ended) and self.state.loss is not None and self.state.loss.was_being_saved
+
+    @property
+    def resume_point(self) -> Checkpoint | None:
+        return self.kept[-1] if self.kept else None
+
+    @property
+    def may_yet_be_saved(self) -> bool:
+        """Ranks may run before the report of their start has come. Stopped ones may yet report a cut or an exit."""
+        has_run = self.incarnation is not None and self.incarnation.started_at is not None
+        return bool(self.is_live or (self.holds_slots and has_run) or self.exit or self.candidates)
+
+    def candidate(self, cut: int) -> Candidate:
+        return next(each for each in self.candidates if each.cut == cut)
+
+    def is_parked(self, spec: JobSpec) -> bool:
+        """Whether the ranks stay still from the newest cut on. With `--checkpoint files` they first end their step."""
+        newest = self.incarnation
+        if newest is None or (spec.checkpoint == "files" and newest.is_being_cut):
+            return False
+        return newest.stay_parked and newest.unpark_cut < newest.asked_cut
+
+    def is_all_in(self, cut: int, spec: JobSpec) -> bool:
+        """Whether the ranks of the newest incarnation have done nothing that this cut of it lacks."""
+        newest = self.incarnation
+        return newest is None or newest.started_at is None or (self.is_parked(spec) and cut == newest.asked_cut)
+
+    def has_left_work_at(self, site: str) -> bool:
+        """Whether its ranks have stopped, and it needs that site's stores for a cut or an output to count."""
+        if self.outcome or self.is_live:
+            return False
+        return any(site in each.sources for each in [*self.candidates[-1:], self.exit] if each)
 
 
 class Submission(Record):

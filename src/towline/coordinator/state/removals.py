@@ -5,6 +5,7 @@ They are stored in pages of neighbouring ids, so that the removal of a large arr
 
 from collections.abc import Iterable
 
+from towline.coordinator.state.job_states import Ended
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.tables import Tables
 from towline.protocol.api import Removed
@@ -22,7 +23,8 @@ def note_removals(tables: Tables, jobs: Iterable[Job]) -> None:
     pages = tables.removed
     for job in jobs:
         page = pages.pop(key := _page_of(job.id), {})  # it becomes the newest
-        page[job.id] = end = Removed(user=job.user, state=job.outcome, exit_status=job.exit_status)
+        assert isinstance(job.state, Ended)
+        page[job.id] = end = Removed(user=job.user, state=job.outcome, exit_status=job.state.exit_status)
         end.failed_saves, end.work_lost = job.failed_saves, job.work_lost
         pages.put(key, page)
     surplus = sum(map(len, pages.values())) - MAX_REMOVED

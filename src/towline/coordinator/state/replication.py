@@ -12,6 +12,7 @@ from towline.coordinator.state.instructions import CallOff, MakeDurable
 from towline.coordinator.state.records import Copies
 from towline.protocol.base import Digest, JobId
 from towline.protocol.jobs import Stored
+from towline.protocol.stops import StorageTrouble
 from towline.protocol.store import Usage
 from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
@@ -66,7 +67,7 @@ class Copying:
     done: list[str] = field(default_factory=list)
     flying: dict[str, int] = field(default_factory=dict)  # tickets, by site
     tried_s: dict[str, float] = field(default_factory=dict)  # when the newest try began, by site
-    failures: dict[str, tuple[float, str]] = field(default_factory=dict)  # when and why, by site
+    failures: dict[str, tuple[float, StoreError]] = field(default_factory=dict)  # when and why, by site
     usage_before: dict[str, Usage] = field(default_factory=dict)  # of each site, when the copy began there
     # The sites that keep none of it for want of room: until when, and how many bytes were not enough.
     withdrawn: dict[str, tuple[float, int]] = field(default_factory=dict)
@@ -80,10 +81,10 @@ class Copying:
     may_return: bool = False  # once it is lost, it is looked for again
     search_gap_s: float = 0.0  # from one such search to the next. It grows, since each may hash all that is left
     inexplicable_since_s: float | None = None  # stuck and whole nowhere, although the stores are well
-    trouble: str | None = None
+    trouble: StorageTrouble | None = None
 
     def stuck_for_s(self) -> float:
-        return self.stuck.elapsed_s if self.trouble is not None else 0.0
+        return self.stuck.elapsed_s if self.trouble is not None and not self.durable else 0.0
 
 
 class Replication:
@@ -121,12 +122,18 @@ class Replication:
     def any_reachable(self, sites: Sequence[str]) -> bool:
         return any(site in self.storage and self.storage[site].reachable for site in sites)
 
-    def hindrance(self, sources: Sequence[str]) -> str | None:
+    def hindrance(self, sources: Sequence[str]) -> StorageTrouble | None:
         """Why nothing written at these sites could become durable now."""
         unfit = {site: each.fault for site, each in self.storage.items() if not each.reachable or each.usage.full}
         if len(self.storage) - len(unfit) >= self._needed:
             unfit = {site: problem for site, problem in unfit.items() if site in sources}
-        return "; ".join(filter(None, unfit.values())) or None
+        text = "; ".join(filter(None, unfit.values()))
+        return StorageTrouble(text, any(self.storage[site].usage.full for site in unfit)) if text else None
+
+    def room_bytes(self) -> int:
+        """What could be stored with all its copies."""
+        free_bytes = sorted((each.usage.free_bytes for each in self.storage.values()), reverse=True)
+        return min(free_bytes[: self._needed], default=0)
 
     def is_whole_in_reach(self, copying: Copying) -> bool:
         """Whether a site that has confirmed the root still has all its servers in reach."""
@@ -314,7 +321,7 @@ class Replication:
             # A root that has once been whole is well-formed, so there `invalid` is about the request.
             copying.lost = str(result)
         else:
-            copying.failures[site] = (self._context.now_s, str(result))
+            copying.failures[site] = (self._context.now_s, result)
             if result.code == "too_large":
                 self._await_room(copying, site)
         self._step(copying)
@@ -377,12 +384,11 @@ class Replication:
         if len(copying.done) + len(hopeful) >= self._needed:
             copying.trouble = None
             return copying.on_change() if was_stuck else None
-        problems = [
-            copying.failures[site][1] if site in copying.failures else f"the storage at {site} is out of reach"
-            for site in copying.targets
-            if site not in copying.done and site not in hopeful
-        ]
-        copying.trouble = "; ".join(dict.fromkeys(problems))
+        errors = {site: error for site, (_, error) in copying.failures.items()}
+        stuck = [site for site in copying.targets if site not in copying.done and site not in hopeful]
+        problems = (str(errors.get(site, f"the storage at {site} is out of reach")) for site in stuck)
+        lacks_room = any(site in errors and errors[site].code == "full" for site in stuck)
+        copying.trouble = StorageTrouble("; ".join(dict.fromkeys(problems)), lacks_room)
         if self.is_whole_in_reach(copying) or self.hindrance(copying.sources):
             copying.inexplicable_since_s = None
         elif copying.inexplicable_since_s is None:

@@ -11,6 +11,7 @@ from blake3 import blake3
 
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.context import Context, Stopwatch
+from towline.coordinator.state.machine.events import ReportsOver
 from towline.coordinator.state.records import Job, Pin, Upload
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.tied_events import put_roots
@@ -126,7 +127,7 @@ class Retention:
                 note(copying.root, [*copying.sources, *copying.done, *copying.flying])
         for job in tables.jobs.values():
             counted = counted_roots(job, tables.specs[job.id])
-            if job.outcome is not None and (job.run is None or job.run.closed):
+            if job.outcome is not None and (job.incarnation is None or job.incarnation.closed):
                 ended.update((root, replication.holders(root)) for root in counted)
                 continue
             inputs += input_roots(tables.specs[job.id])
@@ -135,17 +136,17 @@ class Retention:
             for candidate in job.candidates:
                 if not replication.turns_away(site, candidate.sources):  # else only while it is being copied there
                     note(candidate.root, candidate.sources)
-            if job.ending and job.ending.root not in withdrawn:
-                note(job.ending.root, job.ending.sources)
-            if (run := job.run) and not run.closed:
+            if job.exit and job.exit.root not in withdrawn:
+                note(job.exit.root, job.exit.sources)
+            if (incarnation := job.incarnation) and not incarnation.closed:
                 # A failed cut's hold has ended too. The lead builds no later cut on a cut that it could not store.
-                answered = max(run.stored_cut, run.answered_cut)
-                holds.append(Hold.of_cut(run.incarnation, answered + 1 if answered else 0))
-                if site in run.sites and run.phase == "starting":
-                    being_read.update([run.resume, *input_roots(tables.specs[job.id])])
-                note(run.resume)
-                if not replication.turns_away(site, run.stored_sites):
-                    note(run.stored_root, run.stored_sites)
+                answered = max(incarnation.stored_cut, incarnation.answered_cut)
+                holds.append(Hold.of_cut(incarnation.id, answered + 1 if answered else 0))
+                if site in incarnation.sites and job.ranks == "starting":
+                    being_read.update([incarnation.resume, *input_roots(tables.specs[job.id])])
+                note(incarnation.resume)
+                if not replication.turns_away(site, incarnation.stored_sites):
+                    note(incarnation.stored_root, incarnation.stored_sites)
         for root in [root for root in tables.copies if root not in live and root not in ended]:
             tables.copies.drop(root)
         copies = self._context.deployment.copies  # a stray part of a damaged root may be what its repair needs
@@ -163,27 +164,26 @@ class Retention:
             lasting=[root for root in lasting if root not in changing],
         )
 
-    def _close_gone_runs(self) -> None:
+    def _close_gone_incarnations(self) -> None:
         """Frees the half-written cut of a job that is held, waits or has ended.
 
         The report of a whole one may come late, so the hold ends only after `patience_s` with its sites in reach.
         """
         context, sites, watches = self._context, self._agents.sites, {}
         for job in self._tables.jobs.values():
-            if (run := job.run) and run.phase == "gone" and not run.closed:
-                watch = watches[run.incarnation] = self._gone.get(run.incarnation) or Stopwatch(context)
-                is_heard = all(site not in sites or sites[site].reachable for site in run.sites)
+            if (incarnation := job.incarnation) and job.ranks == "gone" and not incarnation.closed:
+                watch = watches[incarnation.id] = self._gone.get(incarnation.id) or Stopwatch(context)
+                is_heard = all(site not in sites or sites[site].reachable for site in incarnation.sites)
                 if watch.unbroken(holds=is_heard) > context.timing.patience_s:
-                    run.closed = True
+                    context.apply(job, ReportsOver())
                     context.garbage_marks += 1
-                    context.save(job)
         self._gone = watches
 
     def tick(self) -> None:
         now_s = self._context.now_s
         if now_s >= self._look_at_s:
             self._look_at_s = now_s + self._context.timing.lease_s
-            self._close_gone_runs()
+            self._close_gone_incarnations()
         for name in [name for name, end_s in self._upload_ends_s.items() if end_s < now_s]:
             self.close_upload(name)
             self._context.garbage_marks += 1

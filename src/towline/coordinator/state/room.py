@@ -27,6 +27,7 @@ from dataclasses import dataclass, field
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.lifecycle import Lifecycle
+from towline.coordinator.state.machine.events import CopyAimed, CutGivenUp, OlderCheckpointFreed
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication, Storage
 from towline.coordinator.state.retention import Retention
@@ -74,12 +75,12 @@ class Room:
     def admit(self, order: CutJob) -> bool:
         """Whether to order the cut. If not, the scheduler is told."""
         context, job = self._context, self._context.tables.jobs[order.job]
-        if not (run := job.run) or not run.is_live:
+        if not (incarnation := job.incarnation) or not job.is_live:
             return True
-        cut, needs = (job.id, job.epoch, run.asked_cut + 1), self._needs(job, order.copy_to)
+        cut, needs = (job.id, job.epoch, incarnation.asked_cut + 1), self._needs(job, order.copy_to)
         is_urgent = order.stay_parked or order.urgency == Urgency.RESCUE
         for site, size_bytes in needs.items():  # the job's last cut may have been ordered before its size was known
-            if not self._sites[site].reserved.get(last := (job.id, job.epoch, run.stored_cut), True):
+            if not self._sites[site].reserved.get(last := (job.id, job.epoch, incarnation.stored_cut), True):
                 self._sites[site].reserved[last] = size_bytes
         short = [site for site, size in needs.items() if size > self._spare_bytes(site, job.id, is_urgent)]
         if short and not self._may_try(job, short, is_urgent):
@@ -107,33 +108,38 @@ class Room:
         return storage.usage.free_bytes - sum(self._sites[site].reserved.values()) - owed_bytes
 
     def _may_try(self, job: Job, short: list[str], is_urgent: bool) -> bool:
-        context, run = self._context, job.run
-        assert run
+        context, incarnation = self._context, job.incarnation
+        assert incarnation
         rivals = {cut for site in short for cut in self._sites[site].reserved if cut[0] != job.id}
         if is_urgent:  # an urgent cut cannot wait for room to be made, so it waits only for other urgent cuts
             return not any(self._is_parked_for(cut) for cut in rivals)
         long_ago_s = context.now_s - context.timing.patience_s
         (_, epoch, number), tried_at_s = self._tried.get(job.id, (("", 0, 0), -math.inf))
-        has_just_failed = epoch == job.epoch and run.stored_cut < number and tried_at_s > long_ago_s
+        has_just_failed = epoch == job.epoch and incarnation.stored_cut < number and tried_at_s > long_ago_s
         has_waited = job.id in self._refused and self._refused[job.id].since_s < long_ago_s
         is_its_turn = not rivals or (has_waited and all(at_s < long_ago_s for _, at_s in self._tried.values()))
         return all(self._sites[site].is_exhausted for site in short) and is_its_turn and not has_just_failed
 
     def _is_parked_for(self, cut: _Cut) -> bool:
-        active = self._lifecycle.runs.active.get(cut[0])
-        return bool(active and active.run.is_live and active.run.stay_parked and active.run.answered_cut < cut[2])
+        active = self._lifecycle.incarnations.active.get(cut[0])
+        return bool(
+            active
+            and active.job.is_live
+            and active.incarnation.stay_parked
+            and active.incarnation.answered_cut < cut[2]
+        )
 
     def _size_bytes(self, job: Job) -> int:
         """The size of the job's next cut at a site that has none of its chunks."""
-        active = self._lifecycle.runs.active.get(job.id)
+        active = self._lifecycle.incarnations.active.get(job.id)
         measured = job.candidates[-1].size_bytes if job.candidates else job.state_bytes
         return measured or (active.profile.state_bytes if active and active.profile else 0)
 
     def _needs(self, job: Job, copy_to: list[str]) -> dict[str, int]:
         """Each site writes what its ranks have changed, and another that is to hold the cut may need all of it."""
-        assert job.run
-        size_bytes, ranks = self._size_bytes(job), job.run.sites
-        builds_on_last = 0 < job.run.stored_cut == job.run.answered_cut
+        assert job.incarnation
+        size_bytes, ranks = self._size_bytes(job), job.incarnation.sites
+        builds_on_last = 0 < job.incarnation.stored_cut == job.incarnation.answered_cut
         changed_bytes = self._changed_bytes.get(job.id, size_bytes) if builds_on_last else size_bytes
         shares = {site: changed_bytes * count // sum(ranks.values()) for site, count in ranks.items()}
         needs = {site: share for site, share in shares.items() if site in copy_to or not copy_to}
@@ -142,16 +148,16 @@ class Room:
 
     def _running(self) -> Iterator[Job]:
         jobs = self._context.tables.jobs
-        return (jobs[name] for name, active in self._lifecycle.runs.active.items() if active.run.is_live)
+        return (jobs[name] for name, active in self._lifecycle.incarnations.active.items() if active.job.is_live)
 
     def _under_way(self) -> Iterator[tuple[str, _Cut, int]]:
         copying_to = {each.root: each.flying for each in self._replication.active if each.trouble is None}
         for job in self._unfinished():
-            if not (run := job.run):
+            if not (incarnation := job.incarnation):
                 continue
-            if run.is_live and run.asked_cut > run.answered_cut:
-                for site, size_bytes in self._needs(job, run.copy_to).items():
-                    yield site, (job.id, job.epoch, run.asked_cut), size_bytes
+            if job.is_live and incarnation.is_being_cut:
+                for site, size_bytes in self._needs(job, incarnation.copy_to).items():
+                    yield site, (job.id, job.epoch, incarnation.asked_cut), size_bytes
             for candidate in job.candidates:
                 for site in copying_to.get(candidate.root, ()):
                     if [site] != candidate.sources:
@@ -185,9 +191,9 @@ class Room:
         """The job's next cut probably goes to the same sites as its last."""
         if job.id in self._refused:
             return self._refused[job.id].needs
-        assert job.run
+        assert job.incarnation
         holders = self._replication.holders(job.kept[-1].root) if job.kept else []
-        own = [site for site in job.run.sites if site in self._sites]
+        own = [site for site in job.incarnation.sites if site in self._sites]
         roomiest = sorted(self._sites, key=lambda site: -self._replication.storage[site].usage.free_bytes)
         return self._needs(job, list(dict.fromkeys([*own, *holders, *roomiest])))
 
@@ -245,14 +251,14 @@ class Room:
         }
         victims = [(job, cut) for job in self._unfinished() for cut in job.candidates[:-1] if cut.root in stuck]
         for job, candidate in victims:
-            self._lifecycle.checkpoints.give_up(job, candidate)
+            self._context.apply(job, CutGivenUp(candidate.cut))
         return bool(victims)
 
     def _with_spare_checkpoint(self, site: str) -> Iterator[Job]:
         replication, pins = self._replication, self._context.tables.pins
         for job in self._unfinished():
             if len(job.kept) > 1 and site in replication.holders(older := job.kept[0].root):
-                is_read = older in pins or (job.run is not None and job.run.resume == older)
+                is_read = older in pins or (job.incarnation is not None and job.incarnation.resume == older)
                 if not is_read and replication.is_safe(job.kept[-1].root):
                     yield job
 
@@ -263,13 +269,13 @@ class Room:
             if shortage_bytes <= 0:
                 break
             shortage_bytes -= self._size_bytes(job)
-            older, *job.kept = job.kept
+            older = job.kept[0]
+            self._context.apply(job, OlderCheckpointFreed())
             self._context.garbage_marks += 1
             if job.id not in self._told:
                 self._told.add(job.id)
                 text = f"checkpoint {older.number} makes room at {site}; while that is short, only the newest is kept"
                 self._context.narrate(job, "freed", text)
-            self._context.save(job)
         return bool(jobs)
 
     def _copy_stored_cuts(self, site: str) -> bool:
@@ -278,8 +284,8 @@ class Room:
         for job in self._running():
             if job.kept and job.candidates and site in (candidate := job.candidates[-1]).sources:
                 if not candidate.copy_to:
-                    candidate.copy_to = [*candidate.sources, *self._replication.holders(job.kept[-1].root)]
-                    self._context.save(job)
+                    copy_to = [*candidate.sources, *self._replication.holders(job.kept[-1].root)]
+                    self._context.apply(job, CopyAimed(candidate.cut, copy_to, candidate.urgency))
                 hopeful |= self._lifecycle.checkpoints.trouble(job) is None
         return hopeful
 
@@ -288,9 +294,9 @@ class Room:
 
         It is not if its last cut seemed too large and was stored all the same.
         """
-        assert job.run
+        assert job.incarnation
         (_, epoch, number), _ = self._tried.get(job.id, (("", 0, 0), 0.0))
-        if epoch == job.epoch and job.run.stored_cut >= number and job.id not in self._refused:
+        if epoch == job.epoch and job.incarnation.stored_cut >= number and job.id not in self._refused:
             return None
         storages = self._replication.storage
         roomy = sum(each.usage.free_bytes >= self._size_bytes(job) for each in storages.values())

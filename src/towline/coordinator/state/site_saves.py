@@ -11,18 +11,18 @@ def save_work(context: Context, lifecycle: Lifecycle, site: str, request: SaveWo
     jobs, pilots = context.tables.jobs, set(request.pilots)
 
     def last_ran_there(job: Job) -> bool:
-        nodes = job.run.nodes if job.run and job.outcome is None else []
+        nodes = job.incarnation.nodes if job.incarnation and job.outcome is None else []
         return any(node.pilot in pilots and node.endpoint.site == site for node in nodes) or job.has_left_work_at(site)
 
     def describe(job: Job) -> Saving:
         is_there = last_ran_there(job)
         has_copy = any(candidate.copy_to for candidate in job.candidates)
         stuck_s = lifecycle.outcomes.stuck_for_s(job)
-        is_stuck = stuck_s > context.timing.patience_s if job.ending else lifecycle.checkpoints.stuck_for_long(job)
+        is_stuck = stuck_s > context.timing.patience_s if job.exit else lifecycle.checkpoints.stuck_for_long(job)
         return Saving(
             failed_saves=job.failed_saves,
-            is_unsaved=is_there and bool(job.wanted_cut or job.halting or job.ending or has_copy),
-            is_being_copied=is_there and bool(job.ending or has_copy) and not is_stuck,
+            is_unsaved=is_there and bool(job.wanted_cut or job.is_terminating or job.exit or has_copy),
+            is_being_copied=is_there and bool(job.exit or has_copy) and not is_stuck,
         )
 
     if request.asked_for is not None:

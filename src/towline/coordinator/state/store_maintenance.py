@@ -4,11 +4,13 @@ import math
 from dataclasses import dataclass, field
 
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.incarnations import Incarnations
 from towline.coordinator.state.instructions import Collect, Log, ProbeStorage
+from towline.coordinator.state.job_states import OUTPUT_DESTROYED
+from towline.coordinator.state.machine.events import OutputAudited
 from towline.coordinator.state.records import Copies, Job
 from towline.coordinator.state.replication import Copying, Replication, Storage
 from towline.coordinator.state.retention import counted_roots
-from towline.coordinator.state.runs import Runs
 from towline.protocol.base import Digest
 from towline.protocol.store import Collected, DiskAge, Usage
 from towline.protocol.transfers import Urgency
@@ -20,7 +22,6 @@ LEAST_AUDIT_LEASES, MOST_AUDIT_LEASES = 30, 4320  # between two audits, which fi
 ROOTS_PER_AUDIT_LEASE = 20  # the more an audit costs, the rarer it is
 COLLECTION_DUTY = 0.25  # the most of its time that a store spends collecting
 GIVEN_UP_PATIENCES = 10  # copies at a site that has been away this long are made again elsewhere
-_OUTPUT_DESTROYED = "every copy of its output has since been destroyed"
 
 
 @dataclass
@@ -192,8 +193,7 @@ class StoreMaintenance:
             self._survey_at_s = context.now_s
             context.due.update((job.id, None) for job in context.tables.jobs.values() if job.missing)
             for job in self._owners_of_output(root):
-                job.reason = (job.reason or "").replace(f"\n({_OUTPUT_DESTROYED})", "").replace(_OUTPUT_DESTROYED, "")
-                job.reason = job.reason or None
+                context.apply(job, OutputAudited(is_lost=False))
                 context.narrate(job, "found", f"its output is back at {site}")
         if result.incomplete:
             self._survey()  # at once, or the site would look well for a moment
@@ -216,7 +216,7 @@ class StoreMaintenance:
             job
             for job in jobs
             if missed.intersection(counted_roots(job, tables.specs[job.id]))
-            or (job.ending and job.ending.is_missing and job.ending.root in missed)
+            or (job.exit and job.exit.is_missing and job.exit.root in missed)
         ]
         ruined = [job.id for job in owners if job.output is None or job.output in missed]
         storage.notices.pop("garbage", None)
@@ -261,10 +261,10 @@ class StoreMaintenance:
                 self._survey_at_s = min(self._survey_at_s, context.now_s)
         self._wake_jobs()
 
-    def tick(self, runs: Runs) -> None:
+    def tick(self, incarnations: Incarnations) -> None:
         context = self._context
         now_s, lease_s = context.now_s, context.timing.lease_s
-        spanned = {site for active in runs.active.values() if len(active.sites) > 1 for site in active.sites}
+        spanned = {site for active in incarnations.active.values() if len(active.sites) > 1 for site in active.sites}
         for site, chores in self._chores.items():
             # The stores pace their copies as soon as they hear that a job spans.
             if not chores.probing and (now_s >= chores.probe_at_s or spanned - chores.spanned):
@@ -335,8 +335,8 @@ class StoreMaintenance:
 
     def _tell_owners_of_lost_output(self, root: Digest) -> None:
         for job in self._owners_of_output(root):
-            job.reason = f"{job.reason}\n({_OUTPUT_DESTROYED})" if job.reason else _OUTPUT_DESTROYED
-            self._context.narrate(job, "lost", _OUTPUT_DESTROYED)
+            self._context.apply(job, OutputAudited(is_lost=True))
+            self._context.narrate(job, "lost", OUTPUT_DESTROYED)
 
     def _owners_of_output(self, root: Digest) -> list[Job]:
         return [job for job in self._context.tables.jobs.values() if job.output == root]

@@ -15,14 +15,16 @@ from msgspec.structs import replace
 from towline.coordinator.state.admission import check_key, check_specs
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import AnswerSubmission
+from towline.coordinator.state.job_states import Queued
 from towline.coordinator.state.keys import fingerprint, refuse_incomparable, require_repeat
 from towline.coordinator.state.lifecycle import describe, introduce
+from towline.coordinator.state.machine.events import Continued, KeyGivenUp, Repeated
 from towline.coordinator.state.records import Job, Submission
 from towline.coordinator.state.repeats import Repeats
 from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.retention import Retention, submission_name
 from towline.coordinator.state.story import page_keys
-from towline.coordinator.state.tied_events import inherited_puts, tied_events
+from towline.coordinator.state.tied_events import inherited_puts
 from towline.protocol.api import roots_of
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
@@ -34,7 +36,6 @@ MAX_JOBS = 200_000
 MAX_PENDING_PER_USER = 64
 COPY_WINDOW = 64
 SWEEP_PAGES = 2000
-RERUNS_REMEMBERED = 20
 
 
 @dataclass
@@ -177,8 +178,7 @@ class Submissions:
             tables.submissions.drop(name)
             tables.submissions.put(apart, submission)
             for job in filter(None, map(tables.jobs.get, submission.jobs)):
-                job.submission = apart
-                self._context.save(job)
+                self._context.apply(job, KeyGivenUp(apart))
         return tables.submissions[apart].jobs if apart in tables.submissions else []
 
     def refuse_all(self, refusal: Refusal) -> None:
@@ -255,21 +255,16 @@ class Submissions:
                 self._replication.record(dataclasses.replace(copying, root=root))
         jobs, repeats = [], {old: str(tables.meta.next_job + index) for index, old in enumerate(pending.reruns)}
         for index, spec in enumerate(pending.specs):
-            job = Job(id=str(tables.meta.next_job), user=pending.user, submitted_at=context.unix_s, submission=name)
+            job = Job(str(tables.meta.next_job), pending.user, context.unix_s, name, Queued())
             tables.meta.next_job += 1
-            if pending.reruns and (repeated := tables.jobs.get(pending.reruns[index])):
-                job.first_submission = repeated.origin
             tables.specs.put(job.id, _needing(spec, repeats) if repeats and spec.waits else spec)
             where = " and ".join(self._replication.holders(spec.inputs))
             context.narrate(job, "submitted", f"submitted by {job.user}; its inputs are durable at {where}")
             if pending.reruns:
-                earlier = tables.jobs.get(pending.reruns[index])  # it may have been removed meanwhile
-                job.rerun_of = [*(earlier.rerun_of if earlier else ()), pending.reruns[index]][-RERUNS_REMEMBERED:]
-                job.events = pending.puts[index]
-                if earlier and not pending.forerunners:
-                    self._tell_of_later_puts(job, earlier)
+                old = pending.reruns[index]
+                context.apply(job, Repeated(old, tables.jobs.get(old), pending.puts[index], bool(pending.forerunners)))
             if pending.forerunners:
-                self._go_on_from(job, pending.forerunners[index])
+                context.apply(job, Continued(pending.forerunners[index]))
             introduce(context, self._replication, job)
             context.promise(job.id)
             jobs.append(job.id)
@@ -279,22 +274,6 @@ class Submissions:
         self.repeats.add(pending.user, pending.once)
         self._retention.close_upload(name)
         return jobs
-
-    def _tell_of_later_puts(self, job: Job, old: Job) -> None:
-        for put in (event for event in tied_events(old) if event.files and event.checkpoint):
-            self._context.narrate(job, "not put", f"it starts without {put.what}, which job {old.id} got as it ran")
-
-    def _go_on_from(self, job: Job, old: Job) -> None:
-        """The new job takes over all the settings that the checkpoint's processes were started with."""
-        job.kept, job.checkpoints = (
-            old.kept[-1:],
-            [each for each in old.checkpoints if each.number == old.kept[-1].number],
-        )
-        job.cpu_flags, job.level, job.epochs_before = old.cpu_flags, old.level, old.epoch
-        job.progress_s, job.state_bytes = old.progress_s, old.state_bytes
-        job.goes_on_from = old.goes_on_from or (old.id, old.submitted_at)
-        job.has_gone_back = True
-        self._context.narrate(job, "inherited", f"it goes on from checkpoint {job.kept[-1].number} of job {old.id}")
 
     def _answer(self, name: str, answer: list[JobId] | Refusal) -> None:
         pending = self._pending.pop(name)

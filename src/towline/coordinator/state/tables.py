@@ -1,11 +1,12 @@
 """The stored records, as tables in memory that remember what has changed since the last commit."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, Generic, TypeVar
 
 import msgspec
 
+from towline.coordinator.state.earlier_records import convert_job
 from towline.coordinator.state.records import (
     RECORDS_VERSION,
     Account,
@@ -29,10 +30,12 @@ from towline.protocol.versions import check_version
 META_KEY = "meta"
 _RECORD_OVERHEAD_BYTES = 64
 _NEW_JOB_BYTES = 1000  # all its records but the spec
+REWRITTEN_BYTES = 1 << 20  # in one commit
 
 T = TypeVar("T")
 
 encode = msgspec.msgpack.Encoder().encode
+_decode_fields = msgspec.msgpack.Decoder(dict[str, Any]).decode
 
 
 class Table(dict[str, T], Generic[T]):
@@ -81,11 +84,33 @@ class Tables:
         self._stored_meta = records.get(META_KEY)
         self._limit_bytes, self._size_bytes, self._sizes = limit_bytes, 0, dict[str, int]()
         self._measure(records)
+        self._converted: dict[JobId, int] = {}  # rows that are still stored in an earlier form, with their sizes
         # Shorter keys first puts job ids in their numeric order.
         for key in sorted(records, key=lambda key: (len(key), key)):
             name, _, row = key.partition("/")
-            if (table := self._tables.get(name)) is not None:
-                table[row] = decode_record(key, records[key], table.decoder)
+            if name == self.jobs.name:
+                self.jobs[row] = self._decode_job(row, records[key])
+            elif (table := self._tables.get(name)) is not None:
+                table[row] = decode_record(key, records[key], table.decoder.decode)
+
+    def _decode_job(self, name: JobId, value: bytes) -> Job:
+        key = f"{self.jobs.name}/{name}"
+        try:
+            return decode_record(key, value, self.jobs.decoder.decode)
+        except Refusal:
+            if "state" in (row := decode_record(key, value, _decode_fields)):
+                raise
+        self._converted[name] = len(value)
+        return decode_record(key, value, lambda _: convert_job(row))
+
+    def rewrite_converted(self) -> None:
+        """Stores some of the rows that were converted on loading, so that a later term need not convert them again."""
+        size_bytes = 0
+        while self._converted and size_bytes < REWRITTEN_BYTES:
+            name, row_bytes = self._converted.popitem()
+            size_bytes += row_bytes
+            if name in self.jobs:
+                self.jobs.put(name, self.jobs[name])
 
     @property
     def changed_rows(self) -> int:
@@ -126,13 +151,13 @@ class Tables:
 def read_meta(records: Mapping[str, bytes | None]) -> Meta:
     if (stored := records.get(META_KEY)) is None:
         return Meta()
-    version = decode_record(META_KEY, stored, msgspec.msgpack.Decoder(Versioned)).version
+    version = decode_record(META_KEY, stored, msgspec.msgpack.Decoder(Versioned).decode).version
     check_version("the control store's set of records", version, RECORDS_VERSION, oldest=1)
-    return decode_record(META_KEY, stored, msgspec.msgpack.Decoder(Meta))
+    return decode_record(META_KEY, stored, msgspec.msgpack.Decoder(Meta).decode)
 
 
-def decode_record(key: str, value: bytes, decoder: msgspec.msgpack.Decoder[T]) -> T:
+def decode_record(key: str, value: bytes, decode: Callable[[bytes], T]) -> T:
     try:
-        return decoder.decode(value)
+        return decode(value)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise Refusal(f"the control store's record {key} is damaged: {error}") from None

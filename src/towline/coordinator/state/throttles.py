@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Job
 from towline.protocol.base import JobId
+from towline.protocol.waits import Throttled
 
 _Place = tuple[bool, int, bool, int]  # the lowest goes first, and it ends with the job's number
 
@@ -35,10 +36,12 @@ class Throttles:
         spec = self._context.tables.specs[job.id]
         if not spec.members_at_once:
             return
-        if not job.holds_slots and (job.outcome or job.halting or job.held_by or spec.waits or self._awaits_room(job)):
+        if not job.holds_slots and (
+            job.outcome or job.is_terminating or job.held_by or spec.waits or self._awaits_room(job)
+        ):
             return self.forget(job.id)
         priority = spec.priority if job.priority is None else job.priority
-        place = not job.holds_slots, -priority, job.run is None, int(job.id)
+        place = not job.holds_slots, -priority, job.incarnation is None, int(job.id)
         if job.id in self._places and self._places[job.id][1] == place:
             return
         self.forget(job.id)
@@ -61,10 +64,8 @@ class Throttles:
         for place in array.line[array.limit - 1 : array.limit + 1]:
             self._context.due[str(place[-1])] = None
 
-    def obstacle(self, job: Job) -> str | None:
+    def obstacle(self, job: Job) -> Throttled | None:
         if job.id not in self._places or job.holds_slots:
             return None
         array, place = self._places[job.id]
-        return (
-            f"its array runs {array.limit} at a time" if bisect.bisect_left(array.line, place) >= array.limit else None
-        )
+        return Throttled(array.limit) if bisect.bisect_left(array.line, place) >= array.limit else None

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from towline.coordinator.state.records import Job
 from towline.protocol.base import Digest
+from towline.protocol.stops import TieLost
 from towline.protocol.user_events import UserEvent
 
 _HISTORY = 32  # of the events that no restart needs any more, this many of each state stay in the record
@@ -34,15 +35,11 @@ def put_roots(job: Job) -> list[Digest]:
     return [event.files for event in job.events if event.files and event.state != "copying" and is_needed(job, event)]
 
 
-def lost_tie(job: Job) -> str | None:
+def lost_tie(job: Job) -> TieLost | None:
     """Why the job must not go on from the newest checkpoint that it has left."""
     for event in tied_events(job):
         if (event.checkpoint or 0) > newest_checkpoint(job):
-            remedy = "`towline rerun --from-checkpoint` goes on without it" if job.kept else "submit it again"
-            return (
-                f"it got {event.what} at checkpoint {event.checkpoint}, and every copy of that and of later ones has"
-                f" been destroyed. At an earlier point the effect might differ, so {remedy}"
-            )
+            return TieLost(event.what, event.checkpoint or 0, has_checkpoint=bool(job.kept))
     return None
 
 
@@ -57,7 +54,7 @@ def pruned(job: Job) -> list[UserEvent]:
 def awaited_signal(job: Job) -> int | None:
     """The next signal, if it waits until the ranks are ready for it."""
     number = next((event.signal for event in job.events if event.signal and event.state == "waiting"), None)
-    return number if job.has_gone_back and job.run and number not in job.run.ready_for else None
+    return number if job.has_gone_back and job.incarnation and number not in job.incarnation.ready_for else None
 
 
 def inherited_puts(old: Job, *, from_checkpoint: bool) -> list[UserEvent]:

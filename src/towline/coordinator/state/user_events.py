@@ -15,15 +15,18 @@ from dataclasses import dataclass, field
 
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context, Stopwatch
+from towline.coordinator.state.incarnations import Incarnations
+from towline.coordinator.state.machine import events
 from towline.coordinator.state.put_copies import PutCopies
-from towline.coordinator.state.records import Job, Run
+from towline.coordinator.state.records import IncarnationRecord, Job
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
-from towline.coordinator.state.runs import Runs
 from towline.coordinator.state.tied_events import awaited_signal, due_events, newest_checkpoint, pruned
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.orders import EventsTaken
+from towline.protocol.steps import MAIN
 from towline.protocol.user_events import UserEvent
+from towline.protocol.waits import AwaitsCatchUp, AwaitsHandler, EventAwaitsCheckpoint
 
 MAX_PENDING = 1000  # events of one job that a restart or its ranks have yet to take
 _PENDING = ("copying", "waiting")
@@ -45,9 +48,15 @@ class _Times:
 
 class UserEvents:
     def __init__(
-        self, context: Context, replication: Replication, retention: Retention, runs: Runs, checkpoints: Checkpoints
+        self,
+        context: Context,
+        replication: Replication,
+        retention: Retention,
+        incarnations: Incarnations,
+        checkpoints: Checkpoints,
     ) -> None:
-        self._context, self._replication, self._runs, self._checkpoints = context, replication, runs, checkpoints
+        self._context, self._replication = context, replication
+        self._incarnations, self._checkpoints = incarnations, checkpoints
         self.copies = PutCopies(context, replication, retention)
         self._times: dict[JobId, _Times] = {}
 
@@ -74,29 +83,25 @@ class UserEvents:
         if last := next((each for each in reversed(job.events) if each.signal), None):
             longest_s = _LONGEST_LATER_GAP_S if last.state in ("done", "missed") else _LONGEST_GAP_S
             event.gap_s = min(max(sent_at - last.sent_at, 0.0), longest_s)
-        self._add(job, event, "signalled")
+        self._add(job, event)
         if job.holds_slots and awaited_signal(job):
-            self._runs.send_soon(job)
+            self._incarnations.send_soon(job)
 
     def put(self, jobs: list[Job], key: str, files: Digest, what: str, uploaded_to: str) -> None:
         _require_room(jobs)
         for job in jobs:
             event = UserEvent(key=key, what=what, sent_at=self._context.unix_s, state="copying", files=files)
             event.uploaded_to = uploaded_to
-            if job.outcome is None:
-                self._add(job, event, "put")
+            self._add(job, event)
 
-    def _add(self, job: Job, event: UserEvent, kind: str) -> None:
-        job.events = [*pruned(job), event]
-        self._context.promise(job.id)
-        self._context.narrate(job, kind, f"{event.what} waits for a checkpoint")
+    def _add(self, job: Job, event: UserEvent) -> None:
+        if self._context.apply(job, events.UserEventSent(event)):
+            self._context.promise(job.id)
 
     # What the lead reports.
 
-    def taken(self, job: Job, run: Run, report: EventsTaken) -> None:
-        if (run.step, run.ready_for) != (report.phase, report.ready_for):
-            run.step, run.ready_for = report.phase, report.ready_for
-            self._context.save(job)
+    def taken(self, job: Job, report: EventsTaken) -> None:
+        self._context.apply(job, events.StepReported(report.step, report.ready_for))
         for event in job.events:
             if event.state == "tied" and (problem := report.problems.get(event.key)) is not None:
                 self._miss(job, event, problem) if problem else self._finish(job, event)
@@ -105,40 +110,32 @@ class UserEvents:
 
     def _adopt_former_signals(self, job: Job, had: int) -> None:
         """An earlier release listed a job's signals, and counted in each checkpoint how many its processes had had."""
-        sent_at, job.has_gone_back = [*job.signals_sent_at, *[0.0] * len(job.signals)], True
-        for index, number in list(enumerate(job.signals))[had:]:
+        numbers, sent_at = job.signals, [*job.signals_sent_at, *[0.0] * len(job.signals)]
+        self._context.apply(job, events.FormerSignalsCounted(had))
+        for index, number in list(enumerate(numbers))[had:]:
             if number:
                 key = f"former {job.epoch} {index}"
                 self._add_signal(job, key, number, sent_at[index] or float(index))  # if unknown, a second apart
-        job.signals, job.signals_sent_at = job.signals[:had], sent_at[:had]
-        self._context.save(job)
 
     def _finish(self, job: Job, event: UserEvent) -> None:
-        event.state, event.problem = "done", ""
-        self._context.save(job)
+        self._context.apply(job, events.UserEventDone(event.key))
 
     def _note_durable(self, job: Job, event: UserEvent) -> None:
-        event.state = "waiting"
+        self._context.apply(job, events.UserEventCopied(event.key))
         self.copies.leave(job.id, event.key)
-        self._context.save(job)
 
     def _miss(self, job: Job, event: UserEvent, problem: str) -> None:
         if event.state == "copying":
             self.copies.leave(job.id, event.key)
-        event.state, event.problem = "missed", problem
+        self._context.apply(job, events.UserEventMissed(event.key, problem))
         self._context.garbage_marks += bool(event.files)
-        self._tell_missed(job, event)
-
-    def _tell_missed(self, job: Job, event: UserEvent) -> None:
-        kind, verb = ("not put", "placed") if event.files else ("not signalled", "passed on")
-        self._context.narrate(job, kind, f"{event.what} is not {verb}: {event.problem}")
 
     # Moving them along.
 
     def before_placement(self, job: Job) -> None:
         """The job's last incarnation can add nothing any more, and the next will start from the newest checkpoint."""
-        if job.run and not _stands_at_checkpoint(job):
-            job.has_gone_back = True
+        if job.incarnation and not _stands_at_checkpoint(job):
+            self._context.apply(job, events.WentBack())
         for is_signal in (False, True):
             if lost_s := self._to_catch_up_s(job, is_signal=is_signal):
                 times = self._times_of(job)
@@ -148,8 +145,8 @@ class UserEvents:
 
     def _to_catch_up_s(self, job: Job, *, is_signal: bool) -> float:
         """How much of the work that the last incarnation has lost must be done again before a new event."""
-        run = job.run
-        if run is None or job.holds_slots or run.started_at is None or _stands_at_checkpoint(job):
+        incarnation = job.incarnation
+        if incarnation is None or job.holds_slots or incarnation.started_at is None or _stands_at_checkpoint(job):
             return 0.0
         if any(event.state == "done" for event in due_events(job)):
             most_s = _SETTLING_S
@@ -159,7 +156,7 @@ class UserEvents:
             most_s = _SETTLING_S if self._context.tables.specs[job.id].checkpoint == "process" else 0.0
         span = self._context.tables.spans.get(f"{job.id}/{job.epoch}")
         ended_at = span.end_s if span and span.end_s else self._context.unix_s
-        return max(0.0, min(ended_at - max([run.started_at, *run.counted_at]), most_s))
+        return max(0.0, min(ended_at - max([incarnation.started_at, *incarnation.counted_at]), most_s))
 
     def _would_overtake(self, job: Job, event: UserEvent) -> bool:
         """Whoever holds a job has chosen the point for its files."""
@@ -170,8 +167,13 @@ class UserEvents:
 
     def holds_ranks(self, job: Job) -> bool:
         """Whether a cut for an event is under way. One that let the ranks run on would spoil it."""
-        run = job.run
-        return run is not None and run.is_live and run.stay_parked and run.event_cut == run.asked_cut
+        incarnation = job.incarnation
+        return (
+            incarnation is not None
+            and job.is_live
+            and incarnation.stay_parked
+            and incarnation.event_cut == incarnation.asked_cut
+        )
 
     def advance(self, job: Job) -> None:
         if not job.events and job.id not in self._times:
@@ -180,20 +182,20 @@ class UserEvents:
             return self._give_up(job)
         for event in job.events:
             self._follow(job, event)
-        run = job.run
-        is_running = run is not None and run.phase == "running" and not run.stay_parked
-        is_unsure = any(event.state == "tied" for event in job.events) or self._runs.hindrance(job)
+        incarnation = job.incarnation
+        is_running = incarnation is not None and job.ranks == "running" and not incarnation.stay_parked
+        is_unsure = any(event.state == "tied" for event in job.events) or self._incarnations.hindrance(job)
         times = self._times_of(job)
         ran_s = times.ran.look(holds=is_running and not is_unsure)
         times.catch_up_s = {is_signal: wait_s for is_signal, wait_s in times.catch_up_s.items() if ran_s < wait_s}
-        if job.halting or job.ending:
+        if job.is_terminating or job.exit:
             return
         if _stands_at_checkpoint(job) or _is_at_rest(job):
             self._tie_ready(job)
-        if run and self.holds_ranks(job):
-            self._watch_cut(job, run)
-        elif run and is_running and any(self._ready(job)):
-            self._ask_for_cut(job, run)
+        if incarnation and self.holds_ranks(job):
+            self._watch_cut(job, incarnation)
+        elif incarnation and is_running and any(self._ready(job)):
+            self._ask_for_cut(job, incarnation)
 
     def _follow(self, job: Job, event: UserEvent) -> None:
         if event.state == "copying" and (problem := self.copies.follow(job, event)) is not None:
@@ -212,23 +214,19 @@ class UserEvents:
             yield event
 
     def _tie_ready(self, job: Job) -> None:
-        number = newest_checkpoint(job)
         for event in list(self._ready(job)):
             if event.signal and (not _stands_at_checkpoint(job) or any(each.signal for each in due_events(job))):
                 continue
             if event.signal:
                 self._times_of(job).ran.reset()
-            event.state, event.checkpoint = "tied", number
-            job.events = [*(each for each in job.events if each is not event), event] if event.files else job.events
-            job.missing = [each for each in job.missing if each.number < number]  # later ones lack the event
+            self._context.apply(job, events.UserEventTied(event.key))
             self._context.promise(job.id)
-            place = f"it goes on from checkpoint {number}" if number else "it starts"
-            self._context.narrate(job, "tied", f"it gets {event.what} as {place}")
 
-    def _ask_for_cut(self, job: Job, run: Run) -> None:
-        if self._context.now_s >= self._times_of(job).retry_at_s and not self._replication.hindrance(list(run.sites)):
-            self._checkpoints.ask_for_user(job, stay_parked=True)
-            job.wanted_cut = run.event_cut = run.asked_cut  # so it is copied at once
+    def _ask_for_cut(self, job: Job, incarnation: IncarnationRecord) -> None:
+        if self._context.now_s >= self._times_of(job).retry_at_s and not self._replication.hindrance(
+            list(incarnation.sites)
+        ):
+            self._checkpoints.ask_for_user(job, for_event=True)
             self._put_off_retry(job)
 
     def _put_off_retry(self, job: Job) -> None:
@@ -237,40 +235,41 @@ class UserEvents:
         wait_s = min(timing.lease_s / 4 * 2 ** min(times.failures, 20), timing.patience_s)
         times.retry_at_s, times.failures = self._context.now_s + wait_s, times.failures + 1
 
-    def _watch_cut(self, job: Job, run: Run) -> None:
+    def _watch_cut(self, job: Job, incarnation: IncarnationRecord) -> None:
         times = self._times_of(job)
-        if run.counted_cut == run.event_cut:
+        if incarnation.counted_cut == incarnation.event_cut:
             times.retry_at_s, times.failures = 0.0, 0
-        elif run.answered_cut == run.event_cut and (self._checkpoints.trouble(job) or not job.candidates):
+        elif incarnation.answered_cut == incarnation.event_cut and (
+            self._checkpoints.trouble(job) or not job.candidates
+        ):
             self._put_off_retry(job)
         else:
             return
         if job.held_by is None:
-            self._runs.unpark(job)
+            self._incarnations.unpark(job)
 
     def _give_up(self, job: Job) -> None:
         self._times.pop(job.id, None)
         for event in job.events:
             if event.state in _PENDING or (event.state == "tied" and job.outcome == "completed"):
                 self._miss(job, event, "the job ended first")
-            elif event.state == "tied" and not event.problem:  # it stays tied, for a rerun from that checkpoint
-                event.problem = "the job ended first"
-                self._tell_missed(job, event)
+            elif event.state == "tied" and not event.problem:
+                self._context.apply(job, events.UserEventMissed(event.key, "the job ended first", stays_tied=True))
 
     def _times_of(self, job: Job) -> _Times:
         return self._times.setdefault(job.id, _Times(Stopwatch(self._context)))
 
-    def reason(self, job: Job) -> str | None:
+    def wait(self, job: Job) -> AwaitsHandler | AwaitsCatchUp | EventAwaitsCheckpoint | None:
         """For the status of a job that runs."""
         if (event := next((each for each in job.events if each.state in _PENDING), None)) is None:
             return None
         if event.signal and awaited_signal(job):
-            return f"{event.what} waits until the ranks have a handler for it, since a restart has set them back"
+            return AwaitsHandler(event.what)
         if self._context.tables.specs[job.id].checkpoint == "files":
-            return f"{event.what} waits for a checkpoint, which comes between two steps"
+            return EventAwaitsCheckpoint(event.what, is_imaged=False)
         if self._would_overtake(job, event):
-            return f"{event.what} waits while the ranks repeat the work that a restart has lost"
-        return f"{event.what} waits for a checkpoint"
+            return AwaitsCatchUp(event.what)
+        return EventAwaitsCheckpoint(event.what)
 
 
 def _require_room(jobs: list[Job]) -> None:
@@ -281,18 +280,18 @@ def _require_room(jobs: list[Job]) -> None:
 
 def _has_had_ranks(job: Job) -> bool:
     """Whether a signal is for ranks that run, or that will again after a restart."""
-    if job.outcome or job.halting or job.ending or (run := job.run) is None:
+    if job.outcome or job.is_terminating or job.exit or (incarnation := job.incarnation) is None:
         return False
-    return job.has_gone_back or (run.step == "ranks" and (run.started_at is not None or bool(job.kept)))
+    return job.has_gone_back or (incarnation.step == MAIN and (incarnation.started_at is not None or bool(job.kept)))
 
 
 def _stands_at_checkpoint(job: Job) -> bool:
     """Whether the newest incarnation was parked for its newest checkpoint, and has not been told to go on."""
-    if (run := job.run) is None or not (run.stay_parked and job.kept):
+    if (incarnation := job.incarnation) is None or not (incarnation.stay_parked and job.kept):
         return False
-    return run.counted_cut == run.asked_cut and job.kept[-1].number == job.checkpoints[-1].number
+    return incarnation.counted_cut == incarnation.asked_cut and job.kept[-1].number == job.checkpoints[-1].number
 
 
 def _is_at_rest(job: Job) -> bool:
     """Whether it has no ranks, and no cut or exit can come of those that it had."""
-    return job.run is None or (not job.holds_slots and job.run.closed and not job.candidates)
+    return job.incarnation is None or (not job.holds_slots and job.incarnation.closed and not job.candidates)

@@ -11,6 +11,7 @@ from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.dependencies import check_needs
 from towline.coordinator.state.lifecycle import Lifecycle
+from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.removals import note_removals
 from towline.coordinator.state.replication import Replication
@@ -23,6 +24,7 @@ from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.job_names import is_given_id
 from towline.protocol.jobs import JobStatus, Program
+from towline.protocol.stops import BeingRemoved, Cancelled
 
 
 @dataclass
@@ -90,14 +92,14 @@ class UserRequests:
             case api.Cancel():
                 jobs = self._named(who, request.ids)
                 for job in jobs:
-                    self.lifecycle.halts.begin(job, "cancelled", f"cancelled by {who.name}")
-                return [self.views.status(job) for job in jobs]
+                    self._cancel(who, job)
+                return [self.views.jobs.status(job) for job in jobs]
             case api.SetPriority():
                 check_priority(request.priority)
                 jobs = self._named(who, request.ids)
                 for job in jobs if self._is_new(who, request.once) else ():
                     self.lifecycle.controls.set_priority(job, request.priority, who.name)
-                return [self.views.status(job) for job in jobs]
+                return [self.views.jobs.status(job) for job in jobs]
             case api.SendSignal():
                 return self._signal(who, request)
             case api.PutFiles():
@@ -112,7 +114,7 @@ class UserRequests:
                 raise Refusal("only an admin may accept a loss", "denied")
             case api.GetAccounts():
                 return slot_hours(
-                    self.context, who, request, [each.job for each in self.lifecycle.runs.active.values()]
+                    self.context, who, request, [each.job for each in self.lifecycle.incarnations.active.values()]
                 )
             case api.GetSites():
                 return self.views.sites()
@@ -122,6 +124,9 @@ class UserRequests:
                 statuses = self.committed_statuses.statuses(self.committed_statuses.find(who, []))
                 return self.views.timeline(statuses, request.last_s, self.committed_statuses.withholds)
         return None
+
+    def _cancel(self, who: Identity, job: Job) -> None:
+        self.context.apply(job, events.TerminationWanted("cancelled", Cancelled(who.name)))
 
     def _is_new(self, who: Identity, once: str) -> bool:
         """Notes the request as carried out, so ask only when nothing can refuse it any more."""
@@ -156,7 +161,7 @@ class UserRequests:
         jobs = self.context.tables.jobs
         made = [name for name in self.submissions.withdraw(who.name, request.key, request.once) if name in jobs]
         for name in made:
-            self.lifecycle.halts.begin(jobs[name], "cancelled", f"cancelled by {who.name}")
+            self._cancel(who, jobs[name])
         return made
 
     def _check_needs(self, who: Identity, request: api.Submit) -> None:
@@ -179,7 +184,7 @@ class UserRequests:
     def _ended(self, who: Identity, ids: list[JobId], verb: str, *, or_stuck: bool = False) -> list[Job]:
         jobs = self._named(who, ids)
         for job in jobs:
-            if job.outcome is None and not (or_stuck and self.lifecycle.halts.awaits_only_a_copy(job)):
+            if job.outcome is None and not (or_stuck and self.lifecycle.terminations.awaits_only_a_copy(job)):
                 raise Refusal(f"job {job.id} has not ended, so it cannot be {verb}; cancel it first", "not_ended")
         return jobs
 
@@ -216,7 +221,7 @@ class UserRequests:
                     controls.hold(job, who.name)
                 case "release":
                     controls.release(job, who.name)
-        return [self.views.status(job) for job in jobs]
+        return [self.views.jobs.status(job) for job in jobs]
 
     def _remove(self, who: Identity, ids: list[JobId]) -> None:
         tables = self.context.tables
@@ -232,7 +237,7 @@ class UserRequests:
             if job.holds_slots:
                 raise Refusal(f"the ranks of job {job.id} are still being stopped; try again shortly", "busy")
         for job in jobs:
-            self.lifecycle.halts.give_up(job)
+            self.context.apply(job, events.TerminationOver(BeingRemoved()))
             self.lifecycle.dependencies.advance(job)
             self.submissions.remove(job)
         self.submissions.forget_keys(jobs)

@@ -7,19 +7,18 @@ import msgspec
 from towline.coordinator.state.accounts import slots_by_site
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.incarnations import span_of
+from towline.coordinator.state.job_statuses import JobStatuses
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.records import Job, Pilot, Site
 from towline.coordinator.state.replication import Replication
-from towline.coordinator.state.runs import span_of
 from towline.coordinator.state.traffic import Traffic
 from towline.protocol.api import PilotStatus, SiteStatus
 from towline.protocol.base import JobId
 from towline.protocol.ensembles import by_submission, summarise
 from towline.protocol.identity import Identity
-from towline.protocol.jobs import BEING_SAVED, JobState, JobStatus
+from towline.protocol.jobs import JobStatus
 from towline.protocol.timeline import JobSpan, Outage, PilotSpan, RunSpan, Timeline
-
-SETBACKS_WORTH_TELLING = 3
 
 
 class Views:
@@ -32,94 +31,14 @@ class Views:
         self._replication = replication
         self._lifecycle = lifecycle
         self._traffic = traffic
-
-    def state_and_reason(self, job: Job) -> tuple[JobState, str | None]:
-        lifecycle = self._lifecycle
-        if job.outcome:
-            return job.outcome, job.reason
-        if job.halting:
-            trouble = lifecycle.outcomes.trouble(job) or lifecycle.runs.hindrance(job)
-            trouble = trouble or lifecycle.checkpoints.trouble(job)
-            if lifecycle.halts.awaits_only_a_copy(job):
-                trouble = f"{trouble}. `towline remove {job.id}` ends the wait, and deletes its files"
-            return "paused", job.halting.reason + BEING_SAVED + (f", but {trouble}" if trouble else "")
-        if reason := lifecycle.outcomes.waits_for(job):
-            return "paused" if lifecycle.outcomes.trouble(job) else "running", reason
-        active = lifecycle.runs.active.get(job.id)
-        if active is None and job.wanted_cut and job.held_by and (site := lifecycle.runs.unheard_site(job)):
-            give_up = f"`towline release {job.id}` lets it go on without that"
-            return "queued", f"{site} is out of reach, and may have stored its newest work; {give_up}"
-        if active is None and job.wanted_cut and job.candidates:
-            trouble = lifecycle.checkpoints.trouble(job)
-            return "queued", f"no checkpoint can count: {trouble}" if trouble else "its work is being saved"
-        if active is None:
-            return "queued", lifecycle.blocked.get(job.id) or self._context.scheduler.reason(job.id) or "to be placed"
-        if active.run.phase == "stopping":
-            return "paused", f"stopping its ranks: {active.run.end}"
-        if hindrance := lifecycle.runs.hindrance(job):
-            return "paused", hindrance
-        setbacks = None
-        if job.setbacks >= SETBACKS_WORTH_TELLING:
-            setbacks = f"it has restarted {job.setbacks} times with no checkpoint between, last because {job.setback}"
-            if self._tables.specs[job.id].checkpoint == "files":
-                setbacks += ". With --checkpoint files, a step that is lost runs again from its start"
-        if active.run.phase == "starting":
-            return "starting", setbacks
-        trouble = self._replication.short_of_room.get(job.id) or lifecycle.checkpoints.trouble(job)
-        if trouble := trouble or self._replication.hindrance(active.sites):
-            return "running", f"no checkpoint can count: {trouble}"
-        if job.held_by and not active.cut_problem:
-            return "paused", f"held by {job.held_by}{BEING_SAVED}"
-        if active.lingering:
-            return "running", f"its program has ended, and left {active.lingering} running in the background"
-        if active.cut_problem:
-            return "running", f"its last cut failed: {active.cut_problem}"
-        return "running", lifecycle.user_events.reason(job) or setbacks
-
-    def status(self, job: Job) -> JobStatus:
-        spec, run = self._tables.specs[job.id], job.run
-        state, reason = self.state_and_reason(job)
-        snapshot = job.output or (job.kept[-1].root if job.kept else None)
-        return JobStatus(
-            id=job.id,
-            state=state,
-            reason=reason,
-            ranks=spec.ranks,
-            sizes=spec.differing_sizes,
-            incarnations=job.incarnations,
-            checkpoints=job.checkpoints,
-            user=job.user,
-            name=spec.name,
-            member=spec.member,
-            submitted_at=job.submitted_at,
-            ended_at=job.ended_at,
-            exit_status=job.exit_status,
-            inputs=self._replication.stored(spec.inputs),
-            bundle=self._replication.stored(spec.bundle) if spec.bundle and spec.content_id else None,
-            snapshot=self._replication.stored(snapshot) if snapshot else None,
-            partial=job.output is not None and job.outcome != "completed",
-            checkpoint=self._replication.stored(job.kept[-1].root) if job.kept else None,
-            saving=bool(job.wanted_cut or job.halting) and job.outcome is None,
-            work_lost=job.work_lost,
-            failed_saves=job.failed_saves,
-            held=job.held_by is not None and job.outcome is None,
-            slowdown=self._context.scheduler.slowdown(job.id),
-            time_s=spec.time_s,
-            saved_s=job.progress_s,
-            goes_on_from=job.goes_on_from,
-            rerun_of=job.rerun_of,
-            input_path=spec.input_path,
-            events=[msgspec.structs.replace(event) for event in job.events],
-            running_since_at=_running_since_at(job),
-            lead=run.nodes[0].endpoint if run and run.phase == "running" else None,
-            starting_lead=run.nodes[0].endpoint if run and run.phase == "starting" else None,
-        )
+        self.jobs = JobStatuses(context, replication, lifecycle)
 
     def explanation(self, job: Job) -> str:
-        state, reason = self.state_and_reason(job)
+        status = self.jobs.status(job)
+        state, reason = status.state, status.reason
         headline = f"Job {job.id} {'has' if state in ('completed', 'failed') else 'is'} {state}"
         lines = [f"{headline}: {reason}" if reason else f"{headline}."]
-        if job.outcome is None and job.ending is None and job.halting is None:
+        if job.outcome is None and job.exit is None and not job.is_terminating:
             lines += self._context.scheduler.why(self._context.now_s, job.id)
         return "\n".join(lines)
 
@@ -133,8 +52,8 @@ class Views:
                 status.slots += pilot.slots
             if status:
                 status.granted_slot_s += pilot.granted_slot_s(self._context.unix_s)
-        for job, active in self._lifecycle.runs.active.items():
-            for site, slots in slots_by_site(active.run, self._tables.specs[job]).items():
+        for job, active in self._lifecycle.incarnations.active.items():
+            for site, slots in slots_by_site(active.incarnation, self._tables.specs[job]).items():
                 if site in statuses:
                     statuses[site].slots_busy += slots
         for name, status in statuses.items():
@@ -162,7 +81,10 @@ class Views:
         jobs = {job.id: job for job in statuses if shown(job.ended_at)}
         pilots = [pilot for table in (tables.past_pilots, tables.pilots) for pilot in table.values()]
         pilots = [pilot for pilot in pilots if pilot.started_at is not None and shown(pilot.ended_at)]
-        spans = [*tables.spans.values(), *(span_of(a.run, None) for a in self._lifecycle.runs.active.values())]
+        spans = [
+            *tables.spans.values(),
+            *(span_of(a.incarnation, None) for a in self._lifecycle.incarnations.active.values()),
+        ]
         spans = [msgspec.structs.replace(span, checkpoints_s=[]) if is_withheld(span.job) else span for span in spans]
         starts = [*(job.submitted_at for job in jobs.values()), *(pilot.requested_at for pilot in pilots)]
         origin = min(starts, default=context.unix_s)
@@ -217,7 +139,7 @@ class Views:
             reason = self._context.scheduler.pilot_reason(self._context.now_s, news.id)
             if news.state == "queued" and news.detail and news.detail not in reason:
                 reason += f"; the queue says: {news.detail}"
-        jobs = self._lifecycle.runs.jobs_on(news.id)
+        jobs = self._lifecycle.incarnations.jobs_on(news.id)
         return PilotStatus(
             id=news.id,
             site=pilot.site,
@@ -232,12 +154,6 @@ class Views:
             jobs=[job for job in jobs if who.may_see(self._tables.jobs[job].user)],
             reason=reason,
         )
-
-
-def _running_since_at(job: Job) -> float | None:
-    if (run := job.run) and (run.phase == "running" or (job.ending and not job.outcome) or job.outcome == "completed"):
-        return run.counted_at[-1] if run.counted_at else run.started_at
-    return None
 
 
 def _job_span(job: JobStatus, origin: float) -> JobSpan:

@@ -224,13 +224,4 @@ class Checkpoints:
         )
 
     def _refuse(self, order: TakeCut, error: CannotCut) -> None:
-        self._reply(
-            CutFailed(
-                incarnation=order.incarnation,
-                cut=order.cut,
-                reason=str(error),
-                lasting=error.lasting,
-                no_room=error.no_room,
-                tried_bytes=self._cutter.refused_bytes,
-            )
-        )
+        self._reply(CutFailed(incarnation=order.incarnation, cut=order.cut, cause=self._cutter.problem(error)))

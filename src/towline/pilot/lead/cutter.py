@@ -20,6 +20,7 @@ from towline.pilot.node.cut import ABORTED, site_to_write
 from towline.pilot.node.incarnation import FILES
 from towline.protocol import gang
 from towline.protocol.base import Endpoint, Refusal
+from towline.protocol.causes import CutProblem, Node
 from towline.protocol.jobs import Stored
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
 from towline.protocol.steps import Step
@@ -66,7 +67,8 @@ class Cutter:
         self._attempt = 0
         self._turn = asyncio.Lock()
         self._is_parked, self._thawed = False, Wakeup()
-        self.refused_bytes = 0  # the least that the last cut which failed would have written
+        self._refused_bytes = 0  # the least that the last cut which failed would have written
+        self._refused_by: Node | None = None
         self._whole_owed = self._is_whole = False
         self._written_at: set[str] = set()  # by the cuts that the next may build on
 
@@ -230,13 +232,18 @@ class Cutter:
         self._is_parked = False
         self._thawed.notify()
 
+    def problem(self, error: CannotCut) -> CutProblem:
+        """For the cut that has just failed."""
+        return CutProblem(str(error), error.lasting, error.no_room, self._refused_bytes, self._refused_by)
+
     @contextlib.asynccontextmanager
     async def _ended_on_refusal(self) -> AsyncIterator[None]:
         try:
             yield
         except (CannotCut, Refusal, StoreError, TimeoutError) as error:
+            self._refused_by = None if isinstance(error, TimeoutError) else self._gang.refusers.get(error)
             tried_bytes = await self.end()
-            self.refused_bytes = 0 if self._is_whole else tried_bytes  # or it counts what the stores have already
+            self._refused_bytes = 0 if self._is_whole else tried_bytes  # or it counts what the stores have already
             if isinstance(error, CannotCut):
                 raise
             code = None if isinstance(error, TimeoutError) else error.code

@@ -3,14 +3,18 @@
 import asyncio
 import logging
 from typing import Any
+from weakref import WeakKeyDictionary
 
 from towline.host.backoff import growing_waits
 from towline.host.clock import now_s
 from towline.host.tasks import together
 from towline.net.channel import Channel
-from towline.pilot.contracts import Peers
+from towline.pilot.contracts import CannotCut, Peers
 from towline.pilot.node.incarnation import NodeIncarnation
 from towline.protocol import gang
+from towline.protocol.base import Refusal
+from towline.protocol.causes import Node
+from towline.store.api import StoreError
 
 log = logging.getLogger(__name__)
 
@@ -53,17 +57,21 @@ class Gang:
         self.launch = own.context.launch
         self.nodes = range(len(self.launch.nodes))
         self.followers = {node: Follower(own.context.peers, node) for node in self.nodes[1:]}
+        self.refusers = WeakKeyDictionary[Exception, Node]()  # the node that gave each refusal
 
     async def ask(self, node: int, request: gang.Request, reply: Any = None) -> Any:
-        return await (self.followers[node].call(request, reply) if node else self.own.handle(request))
+        try:
+            return await (self.followers[node].call(request, reply) if node else self.own.handle(request))
+        except (CannotCut, Refusal, StoreError) as error:
+            self.refusers[error] = self.name(node)
+            raise
 
     async def ask_all(self, request: gang.Request, reply: Any = None) -> list[Any]:
         """Raises the first Refusal."""
         return await together(self.ask(node, request, reply) for node in self.nodes)
 
-    def describe(self, node: int) -> str:
-        assignment = self.launch.nodes[node]
-        return f"pilot {assignment.pilot} at {assignment.endpoint.site}"
+    def name(self, node: int) -> Node:
+        return self.launch.nodes[node].name
 
     def close(self) -> None:
         for follower in self.followers.values():

@@ -24,21 +24,21 @@ from towline.pilot.lead.user_events import UserEvents
 from towline.pilot.node.incarnation import NodeIncarnation
 from towline.protocol import gang
 from towline.protocol.base import Refusal
-from towline.protocol.gang import Failure, NodeState, StepState
+from towline.protocol.causes import Failure, NodeSilent, NoLease, OutputNotStored, PeerUnreachable, Stall
+from towline.protocol.gang import NodeState, StepState
 from towline.protocol.jobs import Stored
 from towline.protocol.looks import Looks
 from towline.protocol.orders import (
-    CANNOT_STORE,
     AwaitHandlers,
     BetweenSteps,
     Exited,
-    Halt,
-    Halted,
     Launch,
     LeadOrder,
     Report,
     Stalled,
     Started,
+    Terminate,
+    Terminated,
 )
 from towline.protocol.snapshot import Follow, Printed
 from towline.protocol.spawned import root_rank_of
@@ -80,7 +80,7 @@ class Lead:
         self._states = [NodeState(version=-1) for _ in self._gang.nodes]
         self._failure: Failure | None = None
         self._launched_s = now_s()
-        self._halt_ordered = self._has_begun = False
+        self._must_terminate = self._has_begun = False
         self._connected_by_s = 0.0
         self._while_running = Tasks(own.crash)
         self._planned, self._is_in_script = planned_steps(self._spec), False
@@ -100,10 +100,10 @@ class Lead:
 
     def order(self, order: LeadOrder) -> None:
         match order:
-            case Halt():
-                self._halt_ordered = True
+            case Terminate():
+                self._must_terminate = True
                 if not self._has_begun:
-                    self._report(Halted(incarnation=self._incarnation, root=None, sites=[]))
+                    self._report(Terminated(incarnation=self._incarnation, root=None, sites=[]))
             case AwaitHandlers():
                 self._events.await_handlers(order.number)
             case _:
@@ -122,9 +122,9 @@ class Lead:
             self._launched.note_states()
 
     async def _run(self) -> None:
-        halted = False
+        terminated = False
         try:
-            halted = not await self._run_steps()
+            terminated = not await self._run_steps()
         except Refusal as refusal:
             if refusal.code != gang.PASSING:
                 raise
@@ -135,27 +135,23 @@ class Lead:
         await self._events.finish()
         stored = await self._store_output()
         root, sites = (stored.root, stored.sites) if stored else (None, [])
-        if halted:  # a failure since the halt may have been caused by the kill
-            return self._report(Halted(incarnation=self._incarnation, root=root, sites=sites))
+        if terminated:  # a failure since the order may have been caused by the kill
+            return self._report(Terminated(incarnation=self._incarnation, root=root, sites=sites))
         self._report(
             Exited(
                 incarnation=self._incarnation,
                 root=root,
                 sites=sites,
-                failure=self._failure.text if self._failure else None,
-                exit_status=self._failure.exit_status if self._failure else 0,
-                is_abort=bool(self._failure and self._failure.is_abort),
-                is_final=bool(self._failure and self._failure.is_final),
+                cause=self._failure,
                 killed="" if self._failure else listed(self._gang.own.killed),
-                remark=self._gang.own.files.remark,
             )
         )
 
     async def _run_steps(self) -> bool:
-        """Returns whether the program came to its own end, good or bad, rather than being halted."""
+        """Returns whether the program came to its own end, good or bad, rather than being terminated."""
         own = self._gang.own
         await self._gang.ask_all(gang.Prepare())
-        await self._changes.until(lambda: not self._halt_ordered)  # a halt until now has been told that nothing ran
+        await self._changes.until(lambda: not self._must_terminate)  # if so, it has been told that nothing ran
         self._has_begun = True
         await self._events.deliver(self._launch.resume.root if self._launch.resume else None)
         first, *later = (step for step in self._planned if step.number >= own.first_step)
@@ -193,13 +189,13 @@ class Lead:
             self._checkpoints.plan_trials()
 
     async def _begin_next(self, step: Step, *, was_saved: bool) -> bool:
-        """Returns False if a failure or a Halt comes first."""
+        """Returns False if a failure or a Terminate comes first."""
         holding = self._while_running.start(self._hold_start(was_saved))
         holding.add_done_callback(lambda _: self._changes.notify())
         await self._changes.until(
-            lambda: (holding.done() and not self._checkpoints.keeps_parked) or self._failure or self._halt_ordered
+            lambda: (holding.done() and not self._checkpoints.keeps_parked) or self._failure or self._must_terminate
         )
-        if self._failure or self._halt_ordered:
+        if self._failure or self._must_terminate:
             return False
         self._connected_by_s, self._gang.own.lingered_s = math.inf, 0.0
         await self._cutter.begin(step)
@@ -221,7 +217,7 @@ class Lead:
         self._changes.notify()
 
     async def _await_end(self, step: Step) -> bool:
-        """Returns False if a Halt comes first."""
+        """Returns False if a Terminate comes first."""
 
         def states() -> list[StepState]:
             return [state.steps.get(step.number, StepState()) for state in self._states]
@@ -230,12 +226,12 @@ class Lead:
             return bool(self._failure) or all(state.has_finished for state in states())
 
         def awaited() -> str:
-            return "" if has_ended() or self._halt_ordered else awaited_names(states()) or self._launched.awaited()
+            return "" if has_ended() or self._must_terminate else awaited_names(states()) or self._launched.awaited()
 
-        while not (has_ended() or self._halt_ordered):
+        while not (has_ended() or self._must_terminate):
             if awaited():
                 self._fail(await limit_wait(self._gang, awaited, self._report))
-            await self._changes.until(lambda: has_ended() or self._halt_ordered or awaited())
+            await self._changes.until(lambda: has_ended() or self._must_terminate or awaited())
         return has_ended()
 
     async def _serve_cuts(self) -> None:
@@ -257,13 +253,9 @@ class Lead:
                     self._fail(Failure(text=str(error)))
                     return None
                 lacks_room.append(error.no_room)
-                reason = f"{CANNOT_STORE}: {error}" + (
-                    f". It has failed: {self._failure.text}" if self._failure else ""
-                )
-                report = Stalled(incarnation=self._incarnation, reason=reason, for_room=any(lacks_room))
-                report.failure = self._failure.text if self._failure and len(lacks_room) > len(sites) else None
-                report.tried_bytes = self._cutter.refused_bytes
-                self._report(report)
+                problem, has_tried_all = self._cutter.problem(error), len(lacks_room) > len(sites)
+                stall = OutputNotStored(problem, any(lacks_room), has_tried_all, self._failure)
+                self._report(Stalled(incarnation=self._incarnation, cause=stall))
                 await asyncio.sleep(_FINAL_RETRY_S)
             else:
                 # A part may have found fault with the job only now, and the watchers may not have heard yet.
@@ -272,27 +264,27 @@ class Lead:
                 self._gang.own.killed.update(name for state in states for name in state.killed)
                 return stored
 
-    def _stall(self) -> str | None:
+    def _stall(self) -> Stall | None:
         for node, follower in self._gang.followers.items():
             if follower.silent_since_s is not None and now_s() - follower.silent_since_s > self._beat_s:
-                return f"{self._gang.describe(node)} is out of reach"
+                return NodeSilent(self._gang.name(node))
         for node, state in enumerate(self._states):
             if not state.leased:
-                return f"{self._gang.describe(node)} has no lease"
+                return NoLease(self._gang.name(node))
             if state.unreachable:
-                return f"{self._gang.describe(node)} cannot reach {self._gang.describe(state.unreachable[0])}"
+                return PeerUnreachable(self._gang.name(node), self._gang.name(state.unreachable[0]))
         return None
 
     async def _report_stalls(self) -> None:
         reported, beats = None, 0
         while True:
             await asyncio.sleep(self._beat_s)
-            beats = beats + 1 if (reason := self._stall()) else 0
+            beats = beats + 1 if (stall := self._stall()) else 0
             leased = all(state.leased for state in self._states)
             connecting = leased and now_s() < self._connected_by_s and 0 < beats < _CONNECTING_BEATS
-            if reason != reported and not connecting:
-                reported = reason
-                self._report(Stalled(incarnation=self._incarnation, reason=reason))
+            if stall != reported and not connecting:
+                reported = stall
+                self._report(Stalled(incarnation=self._incarnation, cause=stall))
 
     async def _report_profiles(self) -> None:
         started_s, gap_s = now_s(), FIRST_PROFILE_S

@@ -6,7 +6,7 @@ import dataclasses
 import logging
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 
@@ -30,7 +30,16 @@ from towline.pilot.node.verdict import Ending, Loss, judge
 from towline.pilot.software.bundles import unpack_bundle
 from towline.protocol import gang
 from towline.protocol.base import Digest, Refusal
-from towline.protocol.gang import Failure, NodeState
+from towline.protocol.causes import (
+    DataUnreadable,
+    Failure,
+    FileLacking,
+    NetworkFault,
+    NodeBreakage,
+    NodeFault,
+    NodeUnavailable,
+)
+from towline.protocol.gang import NodeState
 from towline.protocol.looks import decode_looks
 from towline.protocol.orders import Broken, Launch, Report
 from towline.protocol.snapshot import Follow, Snapshot, decode_snapshot
@@ -53,6 +62,7 @@ class NodeIncarnation:
         self._killing, self._cleanup = contextlib.AsyncExitStack(), contextlib.AsyncExitStack()
         self._tasks = Tasks(self.crash)
         self._changes = Wakeup()
+        self._name = launch.nodes[node].name
         self._state = NodeState()
         self._broken = False
         self._lease_until_s = 0.0
@@ -94,7 +104,7 @@ class NodeIncarnation:
             fail=lambda text: self._fail(Failure(text=text)),
             break_off=self._break_here,
             software_reader=self._source,
-            avoid_site=lambda reason: self.break_off(reason, "restore", launch.nodes[node].endpoint.site),
+            avoid_site=lambda reason: self.break_off(reason, FileLacking),
             fence=makers.fence(node_resources.home, launch, node),
         )
         self._cleanup.callback(self.context.fence.close)
@@ -142,37 +152,33 @@ class NodeIncarnation:
         self.context.page.lease_until(self._lease_until_s)
         self._changes.notify()
 
-    def break_off(
-        self, reason: str, cause: Literal["pilot", "network", "restore", "data"] = "pilot", lacking_site: str = ""
-    ) -> None:
+    def break_off(self, reason: str, kind: type[NodeBreakage] = NodeUnavailable) -> None:
         """From here on this node helps with no cut and no exit."""
         if not self._broken:
             self._broken = True
-            log.warning("broken: %s", reason, extra=self.facts)
-            self._report(
-                Broken(incarnation=self._launch.incarnation, reason=reason, cause=cause, lacking_site=lacking_site)
-            )
+            log.warning("broken: %s", cause := kind(reason, self._name), extra=self.facts)
+            self._report(Broken(incarnation=self._launch.incarnation, cause=cause))
 
     def _break_here(self, reason: str) -> None:
         """For what went wrong on this node. On a healthy pilot it may well recur, so it is tried only a few times."""
-        self.break_off(reason, "restore" if self._node_resources.killed_at_s is None else "pilot")
+        self.break_off(reason, NodeFault if self._node_resources.killed_at_s is None else NodeUnavailable)
 
     def crash(self, error: BaseException) -> None:
         if isinstance(error, CannotStart):
             self._fail(Failure(text=str(error), exit_status=127))
         elif isinstance(error, StoreError):
-            self.break_off(f"its data could not be read: {error}", "data")
+            self.break_off(str(error), DataUnreadable)
         elif isinstance(error, NodeIsBusy):
             self.break_off(str(error))
         elif isinstance(error, LacksFile):
-            self.break_off(str(error), "restore", self._launch.nodes[self.context.node].endpoint.site)
+            self.break_off(str(error), FileLacking)
         elif not self._broken:
             log.error("the incarnation cannot go on", exc_info=error, extra=self.facts)
             self._break_here(str(error) or repr(error))
 
     def _fail(self, failure: Failure) -> None:
         if self._state.failure is None:
-            self._update(failure=failure)
+            self._update(failure=msgspec.structs.replace(failure, node=self._name))
 
     def _update(self, **changed: Any) -> None:
         if (state := msgspec.structs.replace(self._state, **changed)) != self._state:
@@ -273,7 +279,7 @@ class NodeIncarnation:
         log.info("ready", extra=self.facts | {"steps_s": self._times.ends_s})
 
     def _make_fabric(self, step: Step) -> Fabric:
-        context = dataclasses.replace(self.context, break_off=lambda why: self.break_off(why, "network"))
+        context = dataclasses.replace(self.context, break_off=lambda why: self.break_off(why, NetworkFault))
         return self.makers.fabric(context, step)
 
     async def _open_rank_processes(self) -> None:

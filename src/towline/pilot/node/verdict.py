@@ -3,9 +3,8 @@
 import re
 import signal
 from dataclasses import dataclass
-from typing import Literal
 
-from towline.protocol.gang import Failure
+from towline.protocol.causes import Failure, NodeFault, NodeUnavailable
 from towline.protocol.jobs import STDERR_ENDS
 
 _TERMINAL_CODE = re.compile(r"\x1b\[[0-?]*[ -/]*[@-~]")
@@ -49,7 +48,7 @@ class Ending:
 @dataclass(frozen=True)
 class Loss:
     reason: str
-    cause: Literal["pilot", "restore"]
+    cause: type[NodeUnavailable | NodeFault]
 
 
 def with_stderr(text: str, stderr: str) -> str:
@@ -65,9 +64,9 @@ def judge(ending: Ending, *, warned: bool, oom_killed: bool, stderr: str) -> Fai
         text = f"{ending.who} ran out of memory and was killed by the kernel"
     elif warned:
         # If the program itself failed, it will fail again on the next pilot, so blaming this one costs only time.
-        return Loss(f"{text} while its pilot was ending", "pilot")
+        return Loss(f"{text} while its pilot was ending", NodeUnavailable)
     elif killed:
-        return Loss(text, "restore")
+        return Loss(text, NodeFault)
     if ending.lowered_limits:
         text += f" (its node allows less than the submitter had: {', '.join(ending.lowered_limits)})"
     status = ending.shell_status if ending.abort_code is None else ending.abort_code % 256

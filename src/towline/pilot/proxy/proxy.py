@@ -16,6 +16,7 @@ from towline.pilot.proxy.early_launches import EarlyLaunches, GivenUp
 from towline.pilot.proxy.hosted_launch import HostedLaunch
 from towline.pilot.proxy.uplink import Uplink
 from towline.protocol.base import Incarnation, PilotId, Refusal
+from towline.protocol.causes import Node, NodeFault, NodeUnavailable
 from towline.protocol.looking import ListFiles, ReadFile
 from towline.protocol.looks import GetLooks
 from towline.protocol.orders import Broken, EarlyLaunch, Gone, Launch, Report, Stop
@@ -125,18 +126,19 @@ class Proxy:
         if incarnation in self._reports:
             return self._uplink.send(NodeReports(reports=list(self._reports[incarnation].values())))
         self._reports[incarnation] = {}
+        name = Node(self._info.endpoint.site, self._pilot, self._node, self._info.endpoint.address)
         if (node := self._place_in(launch)) is None:  # a new agent mistook this proxy for the pilot's earlier one
             reason = f"the queue has started pilot {self._pilot} afresh"
-            return self._report(Broken(incarnation=incarnation, reason=reason, cause="pilot"))
+            return self._report(Broken(incarnation=incarnation, cause=NodeUnavailable(reason, name)))
         try:
             hosted = self._early.hand_over(launch, node) or HostedLaunch(
                 self._node_resources, launch, node, self._report
             )
         except GivenUp as error:
-            return self._report(Broken(incarnation=incarnation, reason=str(error), cause="pilot"))
+            return self._report(Broken(incarnation=incarnation, cause=NodeUnavailable(str(error), name)))
         except (OSError, ValueError, Refusal) as error:
             reason = f"pilot {self._pilot} could not take it: {error}"
-            return self._report(Broken(incarnation=incarnation, reason=reason, cause="restore"))
+            return self._report(Broken(incarnation=incarnation, cause=NodeFault(reason, name)))
         log.info("launching as node %d of %d", node, len(launch.nodes), extra=hosted.on_node.facts)
         self._hosted[incarnation] = hosted
         hosted.launch(launch)

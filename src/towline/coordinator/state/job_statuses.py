@@ -1,0 +1,138 @@
+"""What users are told of a job in each state: one of the states that they know, and its cause."""
+
+from collections.abc import Callable
+from typing import Any
+
+from towline.coordinator.state import job_states as states
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.lifecycle import Lifecycle
+from towline.coordinator.state.records import Job
+from towline.coordinator.state.replication import Replication
+from towline.protocol import waits
+from towline.protocol.jobs import JobCause, JobState, JobStatus
+from towline.protocol.stops import StorageTrouble
+
+RESTARTS_WORTH_TELLING = 3
+
+Shown = tuple[JobState, JobCause | None]
+
+
+class JobStatuses:
+    def __init__(self, context: Context, replication: Replication, lifecycle: Lifecycle) -> None:
+        self._context, self._replication, self._lifecycle = context, replication, lifecycle
+        self._incarnations, self._checkpoints = lifecycle.incarnations, lifecycle.checkpoints
+        self._by_state: dict[type[states.State], Callable[[Job, Any], Shown]] = {
+            states.Queued: self._queued,
+            states.Starting: self._starting,
+            states.Running: self._running,
+            states.Stopping: self._stopping,
+            states.Committing: self._committing,
+            states.Terminating: self._terminating,
+            states.Ended: self._ended,
+        }
+
+    def shown(self, job: Job) -> Shown:
+        return self._by_state[type(job.state)](job, job.state)
+
+    def status(self, job: Job) -> JobStatus:
+        spec, stored = self._context.tables.specs[job.id], self._replication.stored
+        state, cause = self.shown(job)
+        status = JobStatus(
+            id=job.id,
+            state=state,
+            reason=None,
+            cause=cause,
+            ranks=spec.ranks,
+            sizes=spec.differing_sizes,
+            incarnations=job.incarnations,
+            checkpoints=job.checkpoints,
+            user=job.user,
+            name=spec.name,
+            member=spec.member,
+            submitted_at=job.submitted_at,
+            inputs=stored(spec.inputs),
+            bundle=stored(spec.bundle) if spec.bundle and spec.content_id else None,
+            failed_saves=job.failed_saves,
+            slowdown=self._context.scheduler.slowdown(job.id),
+            time_s=spec.time_s,
+            saved_s=job.progress_s,
+            goes_on_from=job.goes_on_from,
+            rerun_of=job.rerun_of,
+            input_path=spec.input_path,
+            events=job.events,
+        )
+        if job.kept:
+            status.snapshot = status.checkpoint = stored(job.kept[-1].root)
+        if isinstance(ended := job.state, states.Ended):
+            status.reason, status.ended_at, status.exit_status = str(ended) or None, ended.at, ended.exit_status
+            status.work_lost = job.work_lost
+            if ended.output:
+                status.snapshot, status.partial = stored(ended.output), state != "completed"
+        else:
+            status.reason = str(cause) if cause else None
+            status.saving, status.held = job.wanted_cut > 0 or job.is_terminating, job.held_by is not None
+        if incarnation := job.incarnation:
+            ranks, lead = job.ranks, incarnation.nodes[0].endpoint
+            status.lead = lead if ranks == "running" else None
+            status.starting_lead = lead if ranks == "starting" else None
+            if ranks == "running" or state == "completed" or (job.exit and not job.outcome):
+                status.running_since_at = incarnation.unsaved_since_at
+        return status
+
+    def _queued(self, job: Job, _: states.Queued) -> Shown:
+        if job.wanted_cut and job.held_by and (site := self._incarnations.unheard_site(job)):
+            return "queued", waits.SiteMayHaveWork(job.id, site)
+        if job.wanted_cut and job.candidates:
+            trouble = self._checkpoints.trouble(job)
+            return "queued", waits.NothingCanCount(trouble) if trouble else waits.SavingLastCut()
+        obstacle = self._lifecycle.obstacles.announced.get(job.id)
+        return "queued", obstacle or waits.AwaitsPlacement(self._context.scheduler.reason(job.id) or "to be placed")
+
+    def _starting(self, job: Job, _: states.Starting) -> Shown:
+        hindrance = self._incarnations.hindrance(job)
+        return ("paused", hindrance) if hindrance else ("starting", self._restarts(job))
+
+    def _running(self, job: Job, _: states.Running) -> Shown:
+        if hindrance := self._incarnations.hindrance(job):
+            return "paused", hindrance
+        active = self._incarnations.active[job.id]
+        if trouble := self._storage_trouble(job, active.sites):
+            return "running", waits.NothingCanCount(trouble)
+        if job.held_by and not active.cut_problem:
+            return "paused", waits.SavingForHold(job.held_by)
+        if active.lingering:
+            return "running", waits.Lingering(active.lingering)
+        if active.cut_problem:
+            return "running", waits.LastCutFailed(active.cut_problem)
+        return "running", self._lifecycle.user_events.wait(job) or self._restarts(job)
+
+    def _stopping(self, job: Job, _: states.Stopping) -> Shown:
+        return "paused", waits.StoppingRanks(job.incarnation.stop_cause if job.incarnation else None)
+
+    def _committing(self, job: Job, state: states.Committing) -> Shown:
+        if obstacle := self._lifecycle.outcomes.obstacle(job):
+            return "paused" if self._lifecycle.outcomes.trouble(job) else "running", obstacle
+        # Its output has been out of reach for so long that it is to run again.
+        return self._queued(job, states.Queued()) if state.ranks == "gone" else self._stopping(job, states.Stopping())
+
+    def _terminating(self, job: Job, state: states.Terminating) -> Shown:
+        if trouble := self._lifecycle.outcomes.trouble(job):
+            return "paused", waits.SavingToEnd(state.cause, trouble, removable=job.id)
+        return "paused", waits.SavingToEnd(
+            state.cause, self._incarnations.hindrance(job) or self._checkpoints.trouble(job)
+        )
+
+    def _ended(self, _: Job, state: states.Ended) -> Shown:
+        return state.outcome, state.cause
+
+    def _storage_trouble(self, job: Job, sites: list[str]) -> StorageTrouble | None:
+        if shortage := self._replication.short_of_room.get(job.id):
+            return StorageTrouble(shortage, lacks_room=True)
+        if trouble := self._checkpoints.trouble(job):
+            return trouble
+        return self._replication.hindrance(sites)
+
+    def _restarts(self, job: Job) -> waits.Restarting | None:
+        if job.restarts < RESTARTS_WORTH_TELLING:
+            return None
+        return waits.Restarting(job.restarts, job.last_stop, self._context.tables.specs[job.id].checkpoint == "process")

@@ -1,0 +1,319 @@
+"""What can happen to a job. `table.py` says in which states each event counts."""
+
+from collections.abc import Sequence
+from typing import ClassVar
+
+import msgspec
+
+from towline.coordinator.state.job_states import Outcome
+from towline.coordinator.state.records import Checkpoint, Job
+from towline.protocol import orders
+from towline.protocol.base import Digest, JobId
+from towline.protocol.causes import Breakage, Failure
+from towline.protocol.stops import StopCause, Unsaved
+from towline.protocol.transfers import Urgency
+from towline.protocol.user_events import UserEvent
+
+
+class Event(msgspec.Struct):
+    needs_commit: ClassVar[bool] = True  # False: a measurement, which is stored with the job's next other change
+
+
+# A new job
+
+
+class Repeated(Event):
+    """It is a rerun of that job."""
+
+    id: JobId
+    earlier: Job | None  # None: it has been removed meanwhile
+    puts: list[UserEvent]  # those that it gets too
+    from_checkpoint: bool
+
+
+class Continued(Event):
+    """It goes on from the newest checkpoint of that ended job."""
+
+    earlier: Job
+
+
+# The incarnation
+
+
+class Placed(Event):
+    epoch: int
+    nodes: list[orders.Assignment]
+    why: str = ""
+    cpu_flags: list[str] = []  # the baseline, if this is its first launch
+    on_loan: bool = False
+    early: str = ""
+
+
+class PlacementRefused(Event):
+    """The scheduler has chosen a node that is no longer there."""
+
+
+class Started(Event):
+    pass
+
+
+class StopWanted(Event):
+    cause: StopCause
+
+
+class Disturbed(Event):
+    """A pilot or a site of the incarnation has been lost, or has kept it waiting for too long."""
+
+    cause: StopCause
+
+
+class Broke(Event):
+    cause: Breakage
+
+
+class RanksGone(Event):
+    """No lease of the incarnation can be left."""
+
+    has_silent_site: bool = False
+    older_site: str | None = None  # one of its sites whose processors are older than another's that it may use
+    ran_s: float = 0.0
+    met_wall_limit: bool = False
+
+
+class ReportsOver(Event):
+    """No report of a cut or an exit of the incarnation is waited for any longer."""
+
+
+# The end
+
+
+class Exited(Event):
+    root: Digest | None
+    sites: list[str]
+    failure: Failure | None = None
+    killed: str = ""
+    was_hindered: bool = False  # its nodes had lost a lease or each other
+
+
+class Terminated(Event):
+    """Its lead has answered the order to terminate."""
+
+    root: Digest | None
+    sites: list[str]
+
+
+class LateFilesStored(Event):
+    """A report of stored files has come after the job's end."""
+
+    root: Digest
+    sites: list[str]
+    cut: int | None = None  # None: they are the incarnation's last
+    has_succeeded: bool = False
+
+
+class ExitCounted(Event):
+    sites: list[str]
+
+
+class ExitGivenUp(Event):
+    """The files of a failed program are waited for no longer."""
+
+    why: Unsaved
+
+
+class ExitDestroyed(Event):
+    why: Unsaved
+    cannot_rerun: StopCause | None = None
+
+
+class TerminationWanted(Event):
+    outcome: Outcome
+    cause: StopCause
+
+
+class TerminationOver(Event):
+    unsaved: Unsaved | None = None  # why the wait for its work has been given up
+
+
+class CannotRun(Event):
+    cause: StopCause
+
+
+class OutputAudited(Event):
+    is_lost: bool
+
+
+# Cuts and checkpoints
+
+
+class CutAsked(Event):
+    copy_to: list[str]
+    urgency: Urgency
+    stay_parked: bool = False
+    head_start_s: float = 0.0
+    for_event: bool = False  # a user's, which is to be tied to it
+
+
+class Unparked(Event):
+    pass
+
+
+class CutStored(Event):
+    report: orders.CutStored
+    superseded: Sequence[int]  # the earlier cuts that nobody waits for
+    has_one_copy: bool = False  # the deployment keeps no second
+
+
+class CutRefused(Event):
+    cut: int
+    lacked_bytes: int | None = None  # if it found no room: about how much it needs
+
+
+class CutEstimated(Event):
+    cut: int
+    progress_s: float | None
+
+
+class CopyAimed(Event):
+    cut: int
+    copy_to: list[str]  # empty: it is called off
+    urgency: Urgency
+
+
+class CutTroubled(Event):
+    """Its copy is stuck or lost."""
+
+    cut: int
+
+
+class CutDestroyed(Event):
+    cut: int
+    detail: str
+
+
+class CutStranded(Event):
+    """A cut that wrote everything again has a part on a server that is down."""
+
+    cut: int
+
+
+class CutGivenUp(Event):
+    cut: int
+
+
+class CutCounted(Event):
+    cut: int
+    sites: list[str]
+    progress_s: float | None
+    has_one_copy: bool = False
+
+
+class OlderCheckpointFreed(Event):
+    pass
+
+
+class CheckpointLost(Event):
+    checkpoint: Checkpoint
+
+
+class CheckpointFound(Event):
+    checkpoint: Checkpoint
+    sites: list[str]
+
+
+# Users
+
+
+class SaveWanted(Event):
+    pass
+
+
+class SaveMissed(Event):
+    """The wanted cut will never come, since the ranks are gone."""
+
+
+class Held(Event):
+    user: str
+
+
+class Released(Event):
+    user: str
+
+
+class PrioritySet(Event):
+    priority: int
+    user: str
+
+
+class KeyGivenUp(Event):
+    submission: str  # its new name
+
+
+# Users' signals and files, each named by its key
+
+
+class UserEventSent(Event):
+    event: UserEvent
+
+
+class UserEventCopied(Event):
+    key: str
+
+
+class UserEventTied(Event):
+    key: str
+
+
+class UserEventDone(Event):
+    key: str
+
+
+class UserEventMissed(Event):
+    key: str
+    problem: str
+    stays_tied: bool = False  # for a rerun from that checkpoint
+
+
+class StepReported(Event):
+    step: int
+    ready_for: list[int]
+
+
+class WentBack(Event):
+    """It is about to repeat work."""
+
+
+class FormerSignalsCounted(Event):
+    """Its processes have had so many of the signals that an earlier release listed."""
+
+    count: int
+
+
+# Measurements
+
+
+class RanFor(Event):
+    seconds: float
+
+
+class WorkCredited(Event):
+    until_at: float
+
+
+class SlowdownMeasured(Event):
+    needs_commit = False
+    slowdown: float
+
+
+class OutputLackedRoom(Event):
+    size_bytes: int
+
+
+class RoomSeen(Event):
+    needs_commit = False
+    free_bytes: int
+
+
+class ClockStepped(Event):
+    step_s: float
+    until_at: float  # times after this one are on the new clock already
