@@ -250,7 +250,7 @@ int needs_no_mapping(struct call *call) {
 
 void note_sought(const char *path) {
     const struct mount *own_row;
-    if (!path || (*path == '/' && !find_mount(path, strlen(path), &own_row))) return;
+    if (!path || !has_mounts() || (*path == '/' && !find_mount(path, strlen(path), &own_row))) return;
     const char *name = basename(path);
     struct sought *slot = &file_table->sought[hash_bytes(0, name, strlen(name)) % SOUGHT_NAMES];
     struct timespec now;
