@@ -43,6 +43,9 @@ under any name. Comparing extents first means that a file which was only appende
 
 What an old release lost at its own restarts stays lost: `e28670a` kept no earlier version, and `7f5d46f` none from `$TMPDIR`. The test showed the latter.
 
+The tests earned their time at once. A new note of names that were not found looked a path up among the job's mounts, and a job of `e28670a` has none. Each of its new
+processes crashed, and no other test noticed.
+
 ## Tests and cases that no longer apply
 
 | Was | Now |

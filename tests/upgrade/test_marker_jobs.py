@@ -105,6 +105,7 @@ def test_stored_jobs_with_markers_end_with_every_record(commit, old, new, hurry)
         assert resuming.records(new, "means") == steps(*restarts, STEPS)[lost_by_release:]
         assert resuming.records(new, "log") == steps(STEPS)
         assert resuming.records(new, "forcing") == []
+        assert "NAME.before-restart-N" in new("history", resuming.id).stdout
         assert failing.records(new, "history") == steps(1, 5)
         assert waiting.records(new, "history") == steps(STEPS)
 

@@ -438,7 +438,7 @@ class RankProcesses:
     def _processes_by_rank(self) -> dict[int, list[int]]:
         """A job of an earlier release was never charged for orphans, or for the children of other threads."""
         families = self.processes.families()
-        if self._context.launch.level < 2:
+        if self._context.launch.level < Since.CHARGED_ORPHANS:
             families = {rank: list(memory.family(pid)) for rank, pid in self.processes.pids().items()}
         by_rank: dict[int, list[int]] = {}
         for each, pids in families.items():

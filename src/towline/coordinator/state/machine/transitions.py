@@ -52,6 +52,10 @@ OLD_CODE = (
     "an earlier release launched it, so its ranks keep that release's code and the faults that the changelog names."
     " `towline rerun` starts it anew without them"
 )
+HAD_MARKERS = (
+    ". Its restart markers are no longer used: after one start from its last set, it goes on with process images."
+    " Files of that set that it overwrites are kept as NAME.before-restart-N"
+)
 
 _NAMED_AFTER: dict[Ranks, State] = {each.ranks: each for each in (Queued(), Starting(), Running(), Stopping())}
 
@@ -83,7 +87,7 @@ def place(change: Change, event: events.Placed) -> None:
     origin = f"checkpoint {resume.number}" if resume else "the start"
     change.narrate("placed", f"placed ({where}) to run from {origin}" + (event.why and f": {event.why}"))
     if job.level < LEVEL and resume:
-        change.narrate("outdated", OLD_CODE)
+        change.narrate("outdated", OLD_CODE + HAD_MARKERS * bool(change.spec.restart_marker))
 
 
 def start(change: Change, _: events.Started) -> None:
