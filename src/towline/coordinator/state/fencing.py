@@ -33,9 +33,10 @@ class Fencing:
         self._note(who.name)
         meta.is_shared |= who.role != "admin"
         self._begin_if_shared()
-        if who.name != meta.first_person and (count := sum(map(self._runs_unfenced, meta.unfenced_epochs))):
+        unfenced = (self._context.tables.jobs[name] for name in meta.unfenced_epochs if self._runs_unfenced(name))
+        if count := sum(job.user != who.name for job in unfenced):
             raise Refusal(
-                f"{count} of {meta.first_person}'s jobs began before the deployment had a second user, and could read"
+                f"{count} of the other users' jobs began while the deployment fenced no job, and so they could read"
                 " your data. They are being saved, to go on behind a fence. Try again shortly. If it lasts, an admin"
                 " can ask `towline why`, or cancel them",
                 MOVING_BEHIND_FENCES,
