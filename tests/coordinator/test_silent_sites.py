@@ -70,6 +70,8 @@ def test_a_cut_is_still_waited_for_if_a_store_server_is_away_with_the_agent():
     stop_agent(scene, "b")
     scene.servers_with(scene.record(job).candidates[-1].root)[0].stop(4 * TIMING.patience_s)
     scene.faults.strike("storage_full", "a", 0)
+    # While `a` is believed to be full no cut can count, and the scheduler rightly prefers a new run.
+    scene.until(lambda: not any(site.problem for site in scene.ask(api.GetSites()) if site.name == "a"))
     scene.ask(api.Drain(site="a", draining=False))
     assert next_launch(scene, job).resumed_from == 1
 
