@@ -8,12 +8,13 @@ from towline.client import Client
 from towline.coordinator.state import committed_statuses
 from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.instructions import Batch
+from towline.protocol.deployment import Timing
 from towline.protocol.jobs import JobStatus
 
 
 def test_a_slow_witness_does_not_keep_a_job_at_a_status_from_before_a_request():
     context = SimpleNamespace(now_s=0.0, tables=SimpleNamespace(jobs={}), changed_in={})
-    context.timing = SimpleNamespace(lease_s=20.0)
+    context.timing = Timing()
     statuses = CommittedStatuses(context, None)
     for revision, (promised, saving) in enumerate([("1", False), ("1", False), ("", True), ("1", True)], 1):
         status = JobStatus(

@@ -24,7 +24,6 @@ class Rig:
         self.context = SimpleNamespace(
             now_s=0.0,
             timing=TIMING,
-            repeat_s=5.0,
             deployment=scene.deployment,
             tables=SimpleNamespace(copies={}),
             new_ticket=lambda: next(tickets),

@@ -8,6 +8,7 @@ import pytest
 from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.cutter import Cutter
 from towline.protocol import gang
+from towline.protocol.deployment import Timing
 
 
 async def no_steps():
@@ -19,7 +20,7 @@ class Nodes:
 
     def __init__(self, job, patience_s):
         self.job, self.files_at = job, {}
-        deployment = SimpleNamespace(timing=SimpleNamespace(patience_s=patience_s, lease_s=20))
+        deployment = SimpleNamespace(timing=Timing(patience_s=patience_s))
         context = SimpleNamespace(home=SimpleNamespace(deployment=deployment))
         self.own = SimpleNamespace(context=context, lingered_s=0.0, steps=SimpleNamespace(current=1))
         self.own.parts = lambda final: {}

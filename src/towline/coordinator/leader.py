@@ -113,7 +113,7 @@ class Leader:
 
     async def caught_up(self, awaited: Callable[[], str]) -> None:
         """Returns once the records are known to hold every promise of earlier terms."""
-        if not await self._await_replication(0, self._state.context.timing.lease_s / 8):
+        if not await self._await_replication(0, self._state.context.timing.mirror_wait_s):
             raise not_leader(
                 awaited() or "it cannot tell whether its disk is current until the other sites' stores answer"
             )

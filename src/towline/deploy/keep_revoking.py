@@ -27,7 +27,7 @@ async def _keep_trying(path: Path) -> None:
     while list_file(home := Home(path)).exists():
         revocations_of(home).learn(list_file(home).read_bytes())
         coordinators = [each for each in services(home.deployment) if each.kind == "coordinator"]
-        wait_s = home.deployment.timing.lease_s / 4
+        wait_s = home.deployment.timing.revocation_call_s
         for admin in (each for each in home.people() if each.role == "admin"):  # some may have been revoked
             if len(await revocation_push.tell(Network(home, admin), coordinators, wait_s)) < len(coordinators):
                 return

@@ -35,8 +35,7 @@ _LITTLE_MEMORY_BYTES = 500_000_000  # for each rank
 def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Finding]:
     """Tries all sites at the same time, since each may have a long queue."""
     with Client(home.path) as client:
-        # A problem may pass, or have been mended already. The agent tries again within `patience_s`.
-        lasting_s = 1.25 * home.deployment.timing.patience_s
+        lasting_s = home.deployment.timing.lasting_problem_s
         limits_s = dict.fromkeys(sites, time.monotonic() + wait_s)
         well_at_s = dict.fromkeys(sites, time.monotonic())
         old_pilots = {pilot.id for pilot in client.pilots(include_ended=True) if pilot.state == "ended"}

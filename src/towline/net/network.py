@@ -50,7 +50,7 @@ class Network:
         self.home, self.identity = home, identity
         self.deployment = home.deployment
         self.credential = Credential(home, identity)
-        self.silence_s = max(3.0, self.deployment.timing.lease_s / 2)
+        self.silence_s = self.deployment.timing.silence_s
         self._turns = itertools.count(secrets.randbelow(1024))
         self._gateways = Hops(self.call if identity.is_person else self.call_gateway)  # a laptop's network may hiccup
         self._turnstiles: weakref.WeakValueDictionary[Endpoint, asyncio.Semaphore] = weakref.WeakValueDictionary()

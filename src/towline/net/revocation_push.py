@@ -35,10 +35,10 @@ async def keep_telling(network: Network) -> None:
 
     A daemon that was away might otherwise make no handshake, and so not learn of the list, for a long time.
     """
-    revocations, lease_s = network.credential.revocations, network.deployment.timing.lease_s
+    revocations, timing = network.credential.revocations, network.deployment.timing
     number, untold = 0, list[Service]()
     while True:
         if revocations.number > number:
             number, untold = revocations.number, services(network.deployment)
-        untold = list(await tell(network, untold, lease_s / 4))
-        await asyncio.sleep(lease_s / 8)
+        untold = list(await tell(network, untold, timing.revocation_call_s))
+        await asyncio.sleep(timing.revocation_repeat_s)

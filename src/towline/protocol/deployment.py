@@ -11,6 +11,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from towline.protocol.base import Endpoint
+from towline.protocol.intervals import Intervals
 from towline.protocol.providers import ProviderConfig
 
 DEPLOYMENT_VERSION = 1
@@ -28,8 +29,8 @@ class Config(msgspec.Struct, kw_only=True, forbid_unknown_fields=True, omit_defa
     pass
 
 
-class Timing(Config):
-    lease_s: Positive = 20.0  # coordinator to agent; each lease below it is shorter. Other time-outs scale with it.
+class Timing(Config, Intervals):
+    lease_s: Positive = 20.0  # coordinator to agent; each lease below it is shorter. See `intervals.py`
     patience_s: Positive = 90.0  # how long a silent site or pilot is waited for before its jobs restart elsewhere
     idle_pilot_s: float = 300.0  # how long a pilot that nothing needs is kept
     orphan_s: Positive = 900.0  # a pilot that has had no agent for this long ends itself
@@ -38,6 +39,7 @@ class Timing(Config):
         """Pilots are sent the deployment as JSON, which has no `inf`."""
         for name in self.__struct_fields__:
             setattr(self, name, min(getattr(self, name), _LONGEST_S))
+        self.assert_order()
 
 
 class CoordinatorConfig(Config):
@@ -116,7 +118,7 @@ class SiteConfig(Config):
 
     def wind_up_s(self, timing: Timing) -> float:
         """How long before its budget ends the site is closed, beside the time that it takes to write its jobs."""
-        return min(2 * timing.patience_s, 0.1 * (self.wall_limit_s or math.inf))
+        return min(timing.departure_margin_s, 0.1 * (self.wall_limit_s or math.inf))
 
 
 class LinkConfig(Config):

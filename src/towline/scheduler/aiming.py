@@ -14,7 +14,6 @@ from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
 
 PATIENT_MOVES = 4  # a job waits for slots at its own site for this many times the cost of a move
-READY_PATIENCES = 2  # once it needs nothing but slots, it waits for at most this many times `patience_s`
 GANGS_ON_ORDER = 4  # a site that is so many gangs short will surely have slots for a job that made way
 
 
@@ -65,7 +64,7 @@ def worse_than_waiting(state: State, job: Job, wanted_back: Counter[Site]) -> li
     home = job.stay.site
     if home is None or not job.can_use(home) or job.wait.displaced_why or must_span(job):
         return []
-    if job.needs_only_slots and state.now_s > job.wait.ready_s + READY_PATIENCES * state.timing.patience_s:
+    if job.needs_only_slots and state.now_s > job.wait.ready_s + state.timing.home_wait_s:
         return []  # it has waited long enough, whatever is expected of its own site
     is_quick = home.waits.typical_s < costs.usual_move_s(job) and state.now_s >= home.retry_at_s
     is_coming = (home.on_demand or is_quick) and _has_room_for(job, home)

@@ -7,7 +7,6 @@ from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 from towline.scheduler.wording import duration, rate
 
-MEMORY_PATIENCES = 40  # the span of the moving averages, in `patience_s`: an hour by default
 TELLING_SHARE = 0.02  # an uplink is reported once jobs wait for it for this share of their time
 LATE = 2  # storage is reported once unsaved work is this many times the jobs' interval between cuts
 NEARLY_FULL = 0.1
@@ -15,7 +14,7 @@ NEARLY_FULL = 0.1
 
 def review(state: State) -> None:
     """Keeps moving averages of how many of each site's jobs run, and how many stand still for its uplink."""
-    kept = math.exp(-state.tick_s / (MEMORY_PATIENCES * state.timing.patience_s))
+    kept = math.exp(-state.tick_s / state.timing.bottleneck_memory_s)
     stopped = [job.cuts.stored[-1] for job in state.jobs.values() if job.phase != "running" and job.cuts.stored]
     for site in state.sites.values():
         waiting = sum(site in cut.sites for cut in stopped) if site.gives_cuts else 0

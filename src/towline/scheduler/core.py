@@ -117,7 +117,7 @@ class Scheduler:
         if state.changed:
             per_job_s = REFILL_GAP_S_PER_JOB if state.has_slots_to_refill else PLACEMENT_GAP_S_PER_JOB
             gap_s = per_job_s * max(len(state.jobs) - FEW_JOBS, 0)
-            return min(self._placed_s + min(gap_s, state.timing.lease_s / 4), state.next_departure_s)
+            return min(self._placed_s + min(gap_s, state.timing.longest_placement_gap_s), state.next_departure_s)
         if not state.jobs and not state.pilots:
             return math.inf
         return min(self._ticked_s + state.tick_s, state.next_departure_s, state.next_silence_s, state.next_budget_s)
@@ -127,7 +127,7 @@ class Scheduler:
         if self._is_placing or not self._provisioning_is_stale:
             return math.inf
         gap_s = PROVISIONING_GAP_S_PER_JOB * max(len(self.state.jobs) - FEW_JOBS, 0)
-        return self._provisioned_s + min(gap_s, self.state.timing.lease_s / 2)
+        return self._provisioned_s + min(gap_s, self.state.timing.longest_provisioning_gap_s)
 
     @property
     def wake_at_s(self) -> float | None:

@@ -112,7 +112,7 @@ def usual_margin_s(job: Job, gang: Gang, timing: Timing) -> float:
 def margin_s(job: Job, sites: dict[Site, int], timing: Timing) -> float:
     """How long before a deadline the last cut must begin. It allows for a slow store and a change of leader."""
     life_s = min(site.life_s for site in sites)
-    return min(2 * store_s(job, sites) + min(2 * timing.patience_s, SPARE_LIFE * life_s), 0.4 * life_s)
+    return min(2 * store_s(job, sites) + min(timing.departure_margin_s, SPARE_LIFE * life_s), 0.4 * life_s)
 
 
 def least_life_s(job: Job, site: Site, timing: Timing) -> float:

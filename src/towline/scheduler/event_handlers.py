@@ -5,6 +5,7 @@ import math
 
 import msgspec
 
+from towline.protocol.intervals import doubled
 from towline.protocol.site import UNMASKED, PilotNews, cannot_fence
 from towline.scheduler import baselines, costs, events, moves
 from towline.scheduler.admission import ranks_per_node, refusal
@@ -385,14 +386,15 @@ class EventHandlers:
         state = self._state
         if state.now_s >= site.retry_at_s:  # requests that were made together fail together, and count once
             site.refusals += 1
-            site.retry_at_s = state.now_s + state.timing.lease_s * min(2.0 ** min(site.refusals, 20) / 8, 90)
+            wait_s = doubled(state.timing.pilot_retry_s, site.refusals, state.timing.longest_pilot_retry_s)
+            site.retry_at_s = state.now_s + wait_s
         site.refusal = reason
 
     def _pilot_ended(self, pilot: Pilot, news: PilotNews) -> None:
         state, site = self._state, pilot.site
         state.forget_pilot(pilot)
         if pilot.is_probe and not pilot.nodes:
-            site.probe_at_s, site.refusal = state.now_s + 10 * state.timing.patience_s, news.detail
+            site.probe_at_s, site.refusal = state.now_s + state.timing.pilot_probe_gap_s, news.detail
         elif not pilot.nodes:
             self._refused(site, news.detail or "the pilot ended before it started")
         elif not pilot.warned and news.end != "expired":

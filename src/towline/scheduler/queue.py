@@ -16,7 +16,6 @@ BEHIND_QUANTILE = 0.6
 BUSY_QUANTILE = 0.4
 LATE_SHARE = 0.75  # of the time that all its user's work will take: a job that is likely to need as much goes first
 LUCK_TO_COME = 0.03  # the share of its remaining run time that a member may still lose by bad luck
-OVERDUE_PATIENCES = 160  # the least wait, in `patience_s`, after which a job is overdue: four hours by default
 TURNS_PER_JOB = 300  # a turn lasts at least the job's run time over this
 MOVES_PER_TURN = 15  # a job runs for this many times the cost of a move before it is moved for another's sake
 
@@ -47,7 +46,7 @@ def update_horizons(state: State) -> None:
     for user in state.users.values():
         # Slots that others leave are anybody's, so nobody's work takes longer than everybody's.
         user.horizon_s, user.queue = min(user.horizon_s, state.horizon_s), None
-        overdue_at_s = now_s + max(2 * user.horizon_s, 2 * user.longest_s, OVERDUE_PATIENCES * state.timing.patience_s)
+        overdue_at_s = now_s + max(2 * user.horizon_s, 2 * user.longest_s, state.timing.overdue_s)
         for job in user.seekers:
             job.wait.overdue_at_s = min(job.wait.overdue_at_s, overdue_at_s)
 

@@ -11,12 +11,11 @@ from towline.scheduler import queue
 from towline.scheduler.jobs import Job, User
 from towline.scheduler.state import State
 
-HALF_LIFE_PATIENCES = 240  # of past use: six hours by default
 FORGOTTEN_SLOTS = 0.01
 
 
 def note_use(state: State, elapsed_s: float) -> None:
-    kept = 0.5 ** (elapsed_s / (HALF_LIFE_PATIENCES * state.timing.patience_s)) if elapsed_s < math.inf else 1.0
+    kept = 0.5 ** (elapsed_s / state.timing.share_half_life_s) if elapsed_s < math.inf else 1.0
     recent = {name: kept * slots for name, slots in state.recent_slots.items() if slots > FORGOTTEN_SLOTS}
     for name, user in state.users.items():
         recent[name] = kept * state.recent_slots.get(name, 0.0) + (1 - kept) * user.slots

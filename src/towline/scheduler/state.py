@@ -18,7 +18,7 @@ TRIES_WITHOUT_ROOM = 2  # the first may write much at once. If it counts, the se
 class State:
     def __init__(self, sites: dict[str, SiteConfig], links: list[LinkConfig], timing: Timing) -> None:
         self.timing = timing
-        self.tick_s = timing.patience_s / 3  # slow changes are looked at this often
+        self.tick_s = timing.scheduler_tick_s
         self.sites = {name: Site(name, config, timing.patience_s) for name, config in sites.items()}
         configured = {frozenset(link.between): link for link in links}
         for one, other in itertools.permutations(self.sites.values(), 2):

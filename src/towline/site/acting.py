@@ -59,7 +59,7 @@ class ActingAgent:
         self._network, self._provider, self._queue_timeout_s = network, provider, settings.timeout_s
         self._save, self._may_greet = save, may_greet
         self._address = deployment.sites[site].agents[int(network.identity.name)].address
-        self._lease_s = deployment.timing.lease_s
+        self._timing = deployment.timing
         self._loop = asyncio.get_running_loop()
         self._proxies: dict[int, Channel] = {}
         self._links = itertools.count()
@@ -196,7 +196,7 @@ class ActingAgent:
                     log.warning("the coordinator turned this agent away: %s", error)
                     if isinstance(error, Refusal) and error.code == REPLACED:
                         raise  # or it would cancel the other agent's pilots, from which it hears nothing
-                    await asyncio.sleep(self._lease_s / 10)
+                    await asyncio.sleep(self._timing.greeting_retry_s)
                 finally:
                     self._leader = None
                     self._handle(ev.Disconnection())
@@ -213,7 +213,7 @@ class ActingAgent:
 
         self._handle(ev.Connection())
         assert self._hello
-        async with asyncio.timeout(max(3.0, self._lease_s / 2)):  # then the greeting is written afresh
+        async with asyncio.timeout(self._timing.silence_s):  # then the greeting is written afresh
             leader, welcome = await find_leader(self._network, self._hello, Welcome, SiteOrders, receive)
         self._leader = leader
         log.info("joined the coordinator of term %d", welcome.term)
@@ -232,7 +232,7 @@ class ActingAgent:
 
     async def _renew(self, leader: Channel) -> None:
         try:
-            lease = await leader.call(RenewLease(), SiteLease, timeout_s=self._lease_s)
+            lease = await leader.call(RenewLease(), SiteLease, timeout_s=self._timing.lease_s)
         except (OSError, Refusal) as error:
             leader.close(f"it did not renew the lease: {error!r}")
         else:

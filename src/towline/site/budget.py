@@ -17,15 +17,12 @@ from towline.site.leases import Leases
 from towline.site.pilot import Pilot
 from towline.site.pilots import Pilots
 
-_MARGIN_LEASES = 0.25  # for a pilot to end in. It is also twice the gap between two leases
-_UNWATCHED_PATIENCES = 1.5  # for a pilot to set itself up, wait for an agent in vain, and end
-
 
 class Budget:
     def __init__(self, pilots: Pilots, leases: Leases, timing: Timing, now_s: float) -> None:
         self.limits: SiteConfig | None = None
         self._pilots, self._leases, self._timing = pilots, leases, timing
-        self._margin_s = _MARGIN_LEASES * timing.lease_s
+        self._margin_s = timing.budget_margin_s
         self._left_slot_s: float | None = None
         self._told_at_s = now_s
         self._charged: dict[PilotId, Pilot] = {}  # since then
@@ -82,7 +79,7 @@ class Budget:
             left_slot_s -= slots * max((pilot.since_s if pilot.state == "ended" else now_s) - since_s, 0.0)
             live_slots += slots * (pilot.state != "ended")
         self._ends_at_s = now_s + left_slot_s / max(live_slots, 1) - self._margin_s
-        unwatched_s = _UNWATCHED_PATIENCES * self._timing.patience_s
+        unwatched_s = self._timing.unwatched_pilot_s
         costs = (self._slots(each) * min(unwatched_s, each.request.wall_s or math.inf) for each in self._waiting())
         self._reserve_s = sum(costs) / max(live_slots, 1)
 

@@ -26,7 +26,7 @@ _CLOCK_MARGIN = 0.95  # two hosts' clocks may run at slightly different rates
 
 
 @dataclass
-class Run:
+class LocalIncarnation:
     """One incarnation's part at this site."""
 
     known_at_s: float
@@ -42,7 +42,7 @@ class Leases:
     def __init__(
         self, site: str, timing: Timing, order: Callable[[NodeKey, Order], None], report: Callable[[Report], None]
     ) -> None:
-        self.runs: dict[Incarnation, Run] = {}
+        self.runs: dict[Incarnation, LocalIncarnation] = {}
         self.highest_epochs: dict[JobId, int] = {}
         self.blind_until_s = 0.0
         self._blind_since_s, self._blind_for_s = 0.0, timing.lease_s
@@ -100,7 +100,7 @@ class Leases:
                 granted.append(incarnation)
         return NodeLease(lease_s=left_s * _CLOCK_MARGIN, incarnations=granted)
 
-    def adopt(self, node: NodeKey, incarnation: Incarnation, now_s: float) -> Run | None:
+    def adopt(self, node: NodeKey, incarnation: Incarnation, now_s: float) -> LocalIncarnation | None:
         """A proxy says that it has this incarnation. It is told to stop if it should not."""
         if self._is_stranger(node, incarnation):
             self._order(node, Stop(incarnation=incarnation))
@@ -123,13 +123,13 @@ class Leases:
         job, epoch = incarnation.job, incarnation.epoch
         return epoch < self.highest_epochs.get(job, 0) or epoch <= self._gone.get(job, 0)
 
-    def _begin(self, incarnation: Incarnation, now_s: float) -> Run:
+    def _begin(self, incarnation: Incarnation, now_s: float) -> LocalIncarnation:
         older = Incarnation(incarnation.job, self.highest_epochs.get(incarnation.job, 0))
         if older.epoch < incarnation.epoch:
             _note(self.highest_epochs, incarnation)
             if older in self.runs:
                 self.stop(older, now_s)
-        run = self.runs[incarnation] = Run(now_s)
+        run = self.runs[incarnation] = LocalIncarnation(now_s)
         return run
 
     def admit(self, launch: Launch, now_s: float) -> bool:
@@ -189,7 +189,7 @@ class Leases:
         elif run.holders.pop(node, None) is not None:
             self._settle(report.incarnation, run, now_s)
 
-    def _keep(self, run: Run, report: Report) -> None:
+    def _keep(self, run: LocalIncarnation, report: Report) -> None:
         if not (isinstance(report, Broken) and Broken in run.reports):  # the first names the cause
             run.reports.pop(type(report), None)
             run.reports[type(report)] = report
@@ -220,7 +220,7 @@ class Leases:
             if node in run.awaited:
                 run.awaited[node] = math.inf
 
-    def _settle(self, incarnation: Incarnation, run: Run, now_s: float) -> None:
+    def _settle(self, incarnation: Incarnation, run: LocalIncarnation, now_s: float) -> None:
         if not run.stopped or (not run.launched and now_s < self.blind_until_s):
             return
         if all(until_s <= now_s for until_s in run.holders.values()):

@@ -20,7 +20,6 @@ from towline.site.events import Cancel, Instruction, NodeKey, Send, TieLifeline
 from towline.site.pilot import Node, Pilot
 
 MAX_ENDED = 4096  # kept so that a repeated request is not submitted again
-_START_PATIENCES = 4  # set-up lines and a cold shared file system make a start slow
 _RELEASE_GRACE_S = 1.0  # for proxies to clean up before the queue kills them
 
 
@@ -84,7 +83,7 @@ class Pilots:
 
     def _bring_forward(self, pilot: Pilot, deadline_s: float) -> None:
         """Moves the pilot's deadline earlier. Every estimate errs on the late side, so the earliest is the best."""
-        if pilot.deadline_s is None or deadline_s < pilot.deadline_s - self._timing.lease_s / 20:
+        if pilot.deadline_s is None or deadline_s < pilot.deadline_s - self._timing.deadline_precision_s:
             pilot.deadline_s = deadline_s
             if pilot.state == "running":
                 self._on_change(pilot)
@@ -107,7 +106,7 @@ class Pilots:
             return False
         node.has_lifeline, node.dead = False, died
         node.retie_at_s = now_s + node.retie_gap_s
-        node.retie_gap_s = min(2 * node.retie_gap_s + self._timing.lease_s / 20, self._timing.patience_s)
+        node.retie_gap_s = min(2 * node.retie_gap_s + self._timing.first_agent_retry_s, self._timing.patience_s)
         if died:
             self.end(pilot, self._likely_end(pilot, now_s), f"the proxy of node {key[1]} has ended", now_s)
         return died
@@ -145,7 +144,7 @@ class Pilots:
     def _judge(self, pilot: Pilot, now_s: float) -> None:
         timing = self._timing
         silence_s = pilot.silence_s(now_s)
-        quiet = not pilot.nodes or silence_s > timing.lease_s / 2
+        quiet = not pilot.nodes or silence_s > timing.quiet_proxy_s
         in_grace = pilot.kill_at_s is not None and now_s < pilot.kill_at_s and bool(pilot.links)
         ends_at_s = pilot.deadline_s if pilot.kill_at_s is None else pilot.kill_at_s
         setup_s = pilot.listed.setup_s if pilot.listed else 0.0
@@ -161,7 +160,7 @@ class Pilots:
             self.is_trusted
             and pilot.state == "queued"
             and pilot.starting_at_s is not None
-            and now_s - pilot.starting_at_s > _START_PATIENCES * max(timing.patience_s, timing.lease_s) + setup_s
+            and now_s - pilot.starting_at_s > timing.slow_start_s + setup_s
         ):
             detail = (
                 f"it started, but only {len(pilot.nodes)} of its proxies reached the agent."
@@ -176,7 +175,7 @@ class Pilots:
         self.end(pilot, self._likely_end(pilot, now_s), detail, now_s)
 
     def _likely_end(self, pilot: Pilot, now_s: float) -> PilotEnd:
-        return pilot.likely_end(now_s, slack_s=self._timing.lease_s / 4)
+        return pilot.likely_end(now_s, slack_s=self._timing.deadline_slack_s)
 
     def end(self, pilot: Pilot, end: PilotEnd, detail: str, now_s: float) -> None:
         if self.live.pop(pilot.id, None) is None:

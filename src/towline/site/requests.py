@@ -93,7 +93,7 @@ class Requests:
     def setback(self, problem: str, now_s: float) -> None:
         self._submit_problem, self._is_unclear = problem, False
         if now_s >= self._paused_until_s:  # requests that fail together count once
-            self._pause_s = min(max(2 * self._pause_s, self._timing.lease_s / 20), self._timing.patience_s)
+            self._pause_s = min(max(2 * self._pause_s, self._timing.first_agent_retry_s), self._timing.patience_s)
             self._paused_until_s = now_s + self._pause_s
 
     def success(self) -> None:

@@ -22,7 +22,6 @@ from towline.site.requests import Requests
 from towline.site.saved_state import SavedState
 
 _BATCH_S = 0.005  # news goes out at once after a lull, and at most this often in a rush
-_MAX_RENEWAL_GAP_S = 1.0  # renewals are also how a dead leader is noticed
 _SPENDING_STEP = 0.001  # what is spent of a budget is saved whenever it has changed by this share
 
 
@@ -86,13 +85,13 @@ class AgentState:
         )
 
     def handle(self, event: ev.Event, now_s: float) -> list[ev.Instruction]:
-        if now_s - self._review_at_s > self._timing.lease_s / 4:
+        if now_s - self._review_at_s > self._timing.agent_frozen_s:
             self.pilots.excuse_silence(now_s)
         self._now_s, self.pilots.is_trusted = now_s, self.leases.is_established(now_s)
         self._apply(event, now_s)
         if now_s >= self._review_at_s:
             self._review(now_s)
-        self.ready = self.ready or now_s - self._began_at_s > self._timing.lease_s / 5 or self._has_heard_all()
+        self.ready = self.ready or now_s - self._began_at_s > self._timing.agent_ready_s or self._has_heard_all()
         self.requests.advance(now_s)
         self._save(now_s)
         self._speak(now_s)
@@ -152,13 +151,13 @@ class AgentState:
             self._highest_promise, self._unsaved, self._save_at_s = promise, True, now_s
 
     def _review(self, now_s: float) -> None:
-        self._review_at_s = now_s + min(self._timing.lease_s / 20, _MAX_RENEWAL_GAP_S / 2)
+        self._review_at_s = now_s + self._timing.agent_review_s
         self.pilots.review(now_s)
         self.leases.review(now_s)
         self.budget.review(now_s)
-        for key in self.leases.deaf_nodes(now_s - self._timing.patience_s / 2):
+        for key in self.leases.deaf_nodes(now_s - self._timing.deaf_proxy_s):
             pilot, node = self.pilots.get(key[0]), self.pilots.node(key)
-            if pilot and node and now_s - node.heard_at_s < self._timing.lease_s / 2:
+            if pilot and node and now_s - node.heard_at_s < self._timing.quiet_proxy_s:
                 self.pilots.end(pilot, "lost", f"node {key[1]} does not acknowledge a launch", now_s)
 
     def _has_heard_all(self) -> bool:
@@ -200,7 +199,7 @@ class AgentState:
             self.highest_term, self._unsaved = term, True
         if not self._welcomed:
             self._welcomed, self._renew_at_s = True, now_s
-            if now_s - self._greeted_at_s > self._timing.lease_s / 20:  # the greeting's deadlines have gone stale
+            if now_s - self._greeted_at_s > self._timing.deadline_precision_s:  # so its deadlines are stale
                 self._changed |= {id: pilot for id, pilot in self.pilots.live.items() if pilot.state == "running"}
             if self._has_standby:  # until this moment the coordinator may have been leasing to another agent
                 self.leases.assume_leased(now_s)
@@ -315,7 +314,7 @@ class AgentState:
     def _save(self, now_s: float) -> None:
         if self._unsaved and self._saving is None and (self._to_launch or now_s >= self._save_at_s):
             self._unsaved, self._saving, self._to_launch = False, self._to_launch, []
-            self._save_at_s = now_s + self._timing.lease_s / 20
+            self._save_at_s = now_s + self._timing.agent_save_gap_s
             self._unsaved_requests = dict.fromkeys(self._unsaved_requests, True)
             self._out.append(ev.Save(self.memory()))
 
@@ -336,7 +335,7 @@ class AgentState:
             return
         if self._renewal_asked_at_s is None and now_s >= self._renew_at_s:
             self._renewal_asked_at_s = now_s
-            self._renew_at_s = now_s + min(self._timing.lease_s / 8, _MAX_RENEWAL_GAP_S)
+            self._renew_at_s = now_s + self._timing.agent_renewal_s
             self._out.append(ev.Renew())
         problem = self._disk_problem or self.requests.problem
         if (self._changed or self._reports or problem != self._told_problem) and now_s >= self._told_at_s + _BATCH_S:

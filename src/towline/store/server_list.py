@@ -15,8 +15,6 @@ from towline.net.network import Network
 from towline.protocol.identity import Identity
 from towline.protocol.store import Addresses, Roster
 
-_UNLISTED_LEASES = 3  # a server that runs calls the others several times in each lease
-
 
 class ServerList:
     def __init__(self, network: Network) -> None:
@@ -66,5 +64,5 @@ class ServerList:
         listed = map(str, range(len(self.addresses.get(site, ()))))
         if (caller.role, caller.site) == ("store", site) and caller.name not in listed:
             self._unlisted_at_s = now_s()
-        is_stale = now_s() < self._unlisted_at_s + _UNLISTED_LEASES * self._deployment.timing.lease_s
+        is_stale = now_s() < self._unlisted_at_s + self._deployment.timing.unlisted_server_s
         return Roster(b"" if is_stale else self._fingerprint, self._given.get(site, []))

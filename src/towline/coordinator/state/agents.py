@@ -121,7 +121,7 @@ class Agents:
 
     def _has_just_woken(self) -> bool:
         now_s, lease_s = self._context.now_s, self._context.timing.lease_s
-        if now_s - self._looked_s > lease_s / 2:
+        if now_s - self._looked_s > self._context.timing.leader_frozen_s:
             self._awake_since_s = now_s
         self._looked_s = now_s
         return now_s - self._awake_since_s < lease_s

@@ -129,7 +129,7 @@ class CommittedStatuses:
 
         def status(name: JobId) -> JobStatus:
             if withheld := self._withheld.get(name):
-                is_stuck = context.now_s > withheld[0].since_s + context.timing.lease_s / 8
+                is_stuck = context.now_s > withheld[0].since_s + context.timing.mirror_wait_s
                 return (
                     replace(self._statuses[name], cause=WITHHELD, reason=str(WITHHELD))
                     if is_stuck

@@ -67,11 +67,6 @@ class Context:
         """At the start of a term. It leaves out the time since the last commit, as this host's clock may differ."""
         return max(0.0, self.tables.meta.committed_at - since_at)
 
-    @property
-    def repeat_s(self) -> float:
-        """How long an order may show no effect before it is sent again."""
-        return self.timing.lease_s / 2
-
     def apply(self, job: Job, event: events.Event) -> bool:
         """Changes the job, in this batch's commit. Returns False if it is in a state that ignores the event."""
         before, candidates = job.state, job.candidates

@@ -56,7 +56,7 @@ class Controls:
             if not self._incarnations.unheard_site(job):
                 context.apply(job, events.SaveMissed())
         elif job.ranks == "running" and not active.incarnation.is_being_cut and context.now_s >= active.ask_again_s:
-            active.ask_again_s = context.now_s + context.repeat_s / 4
+            active.ask_again_s = context.now_s + context.timing.user_cut_repeat_s
             self._checkpoints.ask_for_user(job)
 
     def count_run_time(self, job: Job) -> None:

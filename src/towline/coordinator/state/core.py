@@ -43,7 +43,7 @@ from towline.scheduler import instructions as plans
 from towline.scheduler.core import Scheduler
 from towline.store.api import StoreError
 
-MAX_TICK_S = 0.5
+HALTED_TICK_S = 0.5
 
 
 class Coordinator:
@@ -96,10 +96,9 @@ class Coordinator:
             self.views,
             self.committed_statuses,
         )
-        self._tick_s = min(MAX_TICK_S, deployment.timing.lease_s / 10)
+        self._tick_s = deployment.timing.leader_tick_s
         self._ticked_s = now_s - self._tick_s
-        # Plans made before the agents have reported would take their sites for lost.
-        self._plan_from_s = now_s + max(plan_after_s, deployment.timing.lease_s / 2)
+        self._plan_from_s = now_s + max(plan_after_s, deployment.timing.first_plan_s)
         self._no_plan_before_s = now_s + plan_after_s
         self._unfinished = False
 
@@ -222,7 +221,7 @@ class Coordinator:
     def wake_at_s(self) -> float:
         context = self.context
         if self._rollback.is_halted:
-            return context.now_s + MAX_TICK_S
+            return context.now_s + HALTED_TICK_S
         tick_at_s = context.now_s if self._unfinished else self._ticked_s + self._tick_s
         plan_at_s = context.now_s if context.scheduler_has_news else context.scheduler.wake_at_s
         if plan_at_s is None or self.tables.meta.outlast_leases:

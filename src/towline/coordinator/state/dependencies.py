@@ -162,7 +162,7 @@ class Dependencies:
 
     def _try_again(self, waiting: _Waiting, problem: str) -> None:
         waiting.obstacle = waits.InputsNotGathered(problem)
-        waiting.retry_at_s = self._context.now_s + self._context.repeat_s
+        waiting.retry_at_s = self._context.now_s + self._context.timing.order_repeat_s
 
     def _release(self, job: Job, inputs: str) -> None:
         context, spec = self._context, self._context.tables.specs[job.id]

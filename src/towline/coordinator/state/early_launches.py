@@ -54,7 +54,7 @@ class EarlyLaunches:
         if early.root not in (None, root) or early.epoch != next_epoch(context.tables, job):
             self.call_off(job)
             early = self._begin(job, early.nodes)
-        if root != early.root or context.now_s >= early.sent_s + context.repeat_s:
+        if root != early.root or context.now_s >= early.sent_s + context.timing.order_repeat_s:
             early.root, early.sent_s = root, context.now_s
             self._send(job, early, resume)
 

@@ -18,8 +18,7 @@ class EpochBlocks:
         is_embedded = context.deployment.is_one_machine and context.deployment.copies == 1
         self._is_needed = context.is_mirrored and not is_embedded
         self._has_block = context.term == 1  # a new deployment has the first block
-        # Not at once, or a coordinator that fails again and again would use the blocks up.
-        self._take_at_s = context.now_s + context.timing.lease_s / 4
+        self._take_at_s = context.now_s + context.timing.epoch_block_delay_s
 
     def tick(self) -> None:
         """Takes a block before any job needs it, in case the other sites are out of reach by then."""

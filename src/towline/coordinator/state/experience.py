@@ -5,7 +5,6 @@ from towline.coordinator.state.instructions import Log
 from towline.scheduler import ExperienceError
 
 KEY = "experience"
-SAVE_EVERY_LEASES = 3
 
 
 class Experience:
@@ -22,6 +21,6 @@ class Experience:
 
     def tick(self) -> None:
         context = self._context
-        if context.tables.pilots and context.now_s >= self._saved_s + SAVE_EVERY_LEASES * context.timing.lease_s:
+        if context.tables.pilots and context.now_s >= self._saved_s + context.timing.experience_save_s:
             self._saved_s = context.now_s
             context.tables.notes.put(KEY, context.scheduler.experience(context.now_s))

@@ -186,7 +186,7 @@ class Incarnations:
     def send(self, job: Job, orders: list[Order]) -> None:
         """Unless they have been sent a moment ago."""
         active, context = self.active[job.id], self._context
-        if context.now_s >= active.ordered_s + context.repeat_s:
+        if context.now_s >= active.ordered_s + context.timing.order_repeat_s:
             active.ordered_s = context.now_s
             self._dispatch.send(job, active.incarnation, orders)
             if not job.is_live:  # it may have no fence to wait for
@@ -264,9 +264,8 @@ class Incarnations:
         return stall.lacks_room or not any(each.reachable and not each.usage.full for each in storages)
 
     def _is_long_missing(self, pilot: PilotId) -> bool:
-        """A living proxy finds a new agent within a second or two."""
         context = self._context
-        return context.now_s > self.missing_pilots.get(pilot, context.now_s) + context.timing.lease_s / 4
+        return context.now_s > self.missing_pilots.get(pilot, context.now_s) + context.timing.missing_pilot_s
 
     def _follow(self, job: Job, transition: Transition) -> None:
         if job.ranks == transition.before.ranks or job.incarnation is None:

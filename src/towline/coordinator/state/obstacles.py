@@ -14,6 +14,7 @@ from towline.coordinator.state.throttles import Throttles
 from towline.protocol import waits
 from towline.protocol.base import JobId
 from towline.protocol.causes import Breakage
+from towline.protocol.intervals import doubled
 from towline.scheduler.events import JobBlocked
 
 FREE_FAILED_LAUNCHES = 2
@@ -88,8 +89,8 @@ class Obstacles:
         """For a job whose launch has just come to an end, or to nothing."""
         context = self._context
         if (beyond := _failed_launches(job) - FREE_FAILED_LAUNCHES) > 0:
-            rest_s = context.timing.lease_s / 40 * 2 ** min(20, beyond)
-            self._rest_until_s[job.id] = context.now_s + min(rest_s, context.timing.patience_s)
+            rest_s = doubled(context.timing.launch_rest_s, beyond, context.timing.patience_s)
+            self._rest_until_s[job.id] = context.now_s + rest_s
 
     def _follow(self, job: Job, transition: Transition) -> None:
         if job.outcome or job.is_live:

@@ -139,7 +139,7 @@ class Pilots:
                 self._note_return(site)
                 self._silent_sites.remove(site)
         for name, ordered_s in list(self._ordered_s.items()):
-            if context.now_s >= ordered_s + context.repeat_s:
+            if context.now_s >= ordered_s + context.timing.order_repeat_s:
                 self._send_order(self._pilots[name])
         for name, listed_s in list(self._listed_s.items()):
             # A restarted agent goes by its memory, until it has missed the pilot's proxies.

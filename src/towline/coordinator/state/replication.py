@@ -11,14 +11,13 @@ from towline.coordinator.state.context import Context, Stopwatch
 from towline.coordinator.state.instructions import CallOff, MakeDurable
 from towline.coordinator.state.records import Copies
 from towline.protocol.base import Digest, JobId
+from towline.protocol.intervals import doubled
 from towline.protocol.jobs import Stored
 from towline.protocol.stops import StorageTrouble
 from towline.protocol.store import Usage
 from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 
-_FIRST_ABSENCE_PATIENCES, _LONGEST_ABSENCE_PATIENCES = 10, 160
-_LONGEST_SEARCH_GAP_PATIENCES = 40
 _MORE_ROOM = 1.1  # a withdrawn copy returns early if there is this much more room than it had
 
 
@@ -198,12 +197,13 @@ class Replication:
         for copying in self.active:
             is_stuck = site in copying.failures and copying.stuck_for_s() > context.timing.patience_s
             if copying.afresh and is_stuck and site not in copying.withdrawn and self.is_whole_in_reach(copying):
-                patiences = min(_FIRST_ABSENCE_PATIENCES << copying.withdrawals, _LONGEST_ABSENCE_PATIENCES)
+                timing = context.timing
+                away_s = doubled(timing.first_withdrawal_s, copying.withdrawals, timing.longest_withdrawal_s)
                 usage = self.storage[site].usage
                 before = copying.usage_before.pop(site, usage)
                 # The first try may have begun on old figures. The next is not begun unless it seems to fit.
                 room_bytes = before.free_bytes if copying.withdrawals else 0
-                copying.withdrawn[site] = context.now_s + patiences * context.timing.patience_s, room_bytes
+                copying.withdrawn[site] = context.now_s + away_s, room_bytes
                 copying.withdrawals += 1
                 if site in copying.flying:
                     self._call_off(copying, site)
@@ -228,7 +228,7 @@ class Replication:
 
     def _note_crowded(self, site: str) -> None:
         context = self._context
-        self.storage[site].crowded_until_s = context.now_s + _FIRST_ABSENCE_PATIENCES * context.timing.patience_s
+        self.storage[site].crowded_until_s = context.now_s + context.timing.first_withdrawal_s
 
     def turns_away(self, site: str, sources: Sequence[str]) -> bool:
         """Whether the site wants all of a cut or none. If a source is in trouble, its part may be the only copy."""
@@ -254,7 +254,7 @@ class Replication:
             self._note_crowded(site)
         if self.is_whole_in_reach(copying):
             # A restart waits for a cut only for `patience_s`.
-            for_s = context.timing.lease_s / 4 if copying.is_cut else context.timing.patience_s
+            for_s = context.timing.cut_room_wait_s if copying.is_cut else context.timing.patience_s
             copying.withdrawn[site] = context.now_s + for_s, self.storage[site].usage.free_bytes
 
     def awaits_room_at(self, site: str) -> bool:
@@ -345,7 +345,7 @@ class Replication:
         timing, gap_s = self._context.timing, max(copying.search_gap_s, self._context.timing.lease_s)
         if self._context.now_s > max(copying.tried_s.values()) + gap_s:
             copying.lost, copying.may_return = None, False
-            copying.search_gap_s = min(2 * gap_s, _LONGEST_SEARCH_GAP_PATIENCES * timing.patience_s)
+            copying.search_gap_s = min(2 * gap_s, timing.longest_search_gap_s)
 
     def _step(self, copying: Copying) -> None:
         if copying.durable or copying.lost:
@@ -357,7 +357,9 @@ class Replication:
         for site in sorted(idle, key=lambda site: copying.failures[site][0] if site in copying.failures else -1e18):
             if len(copying.done) + len(copying.flying) >= self._needed:
                 break
-            resting = site in copying.failures and context.now_s < copying.failures[site][0] + context.repeat_s / 4
+            resting = (
+                site in copying.failures and context.now_s < copying.failures[site][0] + context.timing.copy_retry_s
+            )
             if self.storage[site].reachable and not resting and site not in copying.withdrawn:
                 copying.usage_before.setdefault(site, self.storage[site].usage)
                 ticket = copying.flying[site] = context.new_ticket()

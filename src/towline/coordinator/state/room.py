@@ -36,7 +36,6 @@ from towline.protocol.transfers import Urgency
 from towline.scheduler import events
 from towline.scheduler.instructions import CutJob
 
-_REFUSAL_LEASES = 10  # a refused cut keeps its turn for longer than the scheduler waits to ask again
 _MEMORY_OF_SIZES = 0.9  # a guess that is too low fails a cut, so it falls slowly
 
 _Cut = tuple[JobId, int, int]  # with its epoch and number
@@ -166,7 +165,7 @@ class Room:
     def probed(self, site: str) -> None:
         self._retention.note_used(self._replication.storage[site].usage.arrivals)
         running = {job.id: job for job in self._running()}
-        forgotten_s = self._context.now_s - _REFUSAL_LEASES * self._context.timing.lease_s
+        forgotten_s = self._context.now_s - self._context.timing.refused_cut_turn_s
         self._refused = {
             name: each
             for name, each in self._refused.items()

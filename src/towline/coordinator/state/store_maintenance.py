@@ -18,10 +18,8 @@ from towline.scheduler.events import StorageChanged
 from towline.store.api import StoreError
 
 MAX_REPAIRS = 32
-LEAST_AUDIT_LEASES, MOST_AUDIT_LEASES = 30, 4320  # between two audits, which find damage: ten minutes to a day
 ROOTS_PER_AUDIT_LEASE = 20  # the more an audit costs, the rarer it is
 COLLECTION_DUTY = 0.25  # the most of its time that a store spends collecting
-GIVEN_UP_PATIENCES = 10  # copies at a site that has been away this long are made again elsewhere
 
 
 @dataclass
@@ -72,7 +70,7 @@ class StoreMaintenance:
                 shrunk, chores.vanished_bytes = chores.vanished_bytes > 0, 0
             replaced = self._note_disks(site, result.disks)
             storage.notices["slow"] = "; ".join(result.slow)
-            is_late = context.now_s >= self._began_s + context.timing.lease_s / 4
+            is_late = context.now_s >= self._began_s + context.timing.probe_gap_s
             if site in self._unaudited and is_late and storage.replaced_at_s is None:
                 storage.notices["audit"] = "its disks are being checked, which may show a need for repair"
             changed = result.servers_up != before.servers_up or result.unreadable != before.unreadable
@@ -146,10 +144,10 @@ class StoreMaintenance:
         chores.collecting_since_s = None
         # A collection that was slow only because of an outage must not put off the next for longer still.
         cost_s, chores.took_s = min(context.now_s - began_s, chores.took_s), context.now_s - began_s
-        chores.rested_at_s = context.now_s + max(context.timing.lease_s / 2, cost_s / COLLECTION_DUTY)
+        chores.rested_at_s = context.now_s + max(context.timing.collection_rest_s, cost_s / COLLECTION_DUTY)
         if isinstance(result, StoreError):
             chores.audit_at_s = 0.0 if chores.auditing else chores.audit_at_s
-            chores.garbage_marks, chores.rested_at_s = -1, context.now_s + context.timing.lease_s / 2
+            chores.garbage_marks, chores.rested_at_s = -1, context.now_s + context.timing.collection_rest_s
             context.instruct(Log("storage", f"could not collect at {site}: {result}"))
             chores.failing_since_s = context.now_s if chores.failing_since_s is None else chores.failing_since_s
             if context.now_s > chores.failing_since_s + context.timing.lease_s:
@@ -167,7 +165,7 @@ class StoreMaintenance:
         if result.freed_bytes or storage.usage.full:
             chores.probe_at_s = 0.0
         if result.partial:  # the audit is repeated, since garbage is left and a server may be gone for good
-            chores.audit_at_s = min(chores.audit_at_s, context.now_s + context.timing.patience_s / 2)
+            chores.audit_at_s = min(chores.audit_at_s, context.now_s + context.timing.doubt_audit_s)
         elif chores.auditing and storage.replaced_at_s is not None and storage.replaced_at_s <= began_s:
             storage.replaced_at_s = None
             del storage.notices["disk"]
@@ -207,7 +205,7 @@ class StoreMaintenance:
             chores.doubt_since_s = None
             return
         chores.doubt_since_s = context.now_s if chores.doubt_since_s is None else chores.doubt_since_s
-        chores.audit_at_s = min(chores.audit_at_s, context.now_s + context.timing.patience_s / 2)
+        chores.audit_at_s = min(chores.audit_at_s, context.now_s + context.timing.doubt_audit_s)
 
     def _explain_kept_garbage(self, storage: Storage, result: Collected) -> None:
         tables, missed = self._context.tables, set(result.missed)
@@ -263,12 +261,12 @@ class StoreMaintenance:
 
     def tick(self, incarnations: Incarnations) -> None:
         context = self._context
-        now_s, lease_s = context.now_s, context.timing.lease_s
+        now_s, timing = context.now_s, context.timing
         spanned = {site for active in incarnations.active.values() if len(active.sites) > 1 for site in active.sites}
         for site, chores in self._chores.items():
             # The stores pace their copies as soon as they hear that a job spans.
             if not chores.probing and (now_s >= chores.probe_at_s or spanned - chores.spanned):
-                chores.probing, chores.probe_at_s = True, now_s + lease_s / 4
+                chores.probing, chores.probe_at_s = True, now_s + timing.probe_gap_s
                 chores.probing_after_s = chores.collected_since_s
                 chores.spanned = spanned
                 context.instruct(ProbeStorage(site, sorted(spanned)))
@@ -281,17 +279,17 @@ class StoreMaintenance:
                 storage.arrived.clear()
                 if audit:
                     chores.audited_disks = dict(chores.disks)
-                    leases = len(context.tables.copies) / ROOTS_PER_AUDIT_LEASE
-                    chores.audit_at_s = now_s + min(max(leases, LEAST_AUDIT_LEASES), MOST_AUDIT_LEASES) * lease_s
+                    gap_s = len(context.tables.copies) / ROOTS_PER_AUDIT_LEASE * timing.lease_s
+                    chores.audit_at_s = now_s + min(max(gap_s, timing.shortest_audit_gap_s), timing.longest_audit_gap_s)
                 context.instruct(Collect(site, audit))
         if now_s >= self._survey_at_s:
-            self._survey_at_s = now_s + lease_s
+            self._survey_at_s = now_s + timing.lease_s
             self._survey()
 
     def _survey(self) -> None:
         """Starts repairs of the roots that have too few copies, and ends those of roots that nobody needs."""
         context, replication, tables = self._context, self._replication, self._context.tables
-        limit_s = GIVEN_UP_PATIENCES * context.timing.patience_s
+        limit_s = context.timing.absent_storage_s
         present = {site for site in replication.storage if self._away_for_s(site) < limit_s}
         short = {
             root

@@ -239,7 +239,7 @@ class Submissions:
             if copying.lost:
                 self._answer(name, Refusal(f"the inputs are no longer stored; submit again ({copying.lost})", "lost"))
                 return 0
-            if copying.stuck_for_s() > min(context.timing.patience_s, 2 * context.timing.lease_s):
+            if copying.stuck_for_s() > context.timing.stuck_submission_s:
                 text = f"the inputs cannot be stored at {context.deployment.copies} sites: {copying.trouble}"
                 self._answer(name, Refusal(text, "storage"))
                 return 0

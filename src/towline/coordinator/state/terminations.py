@@ -18,8 +18,6 @@ from towline.coordinator.state.records import Job
 from towline.protocol.base import JobId
 from towline.protocol.stops import NothingStored, Unsaved
 
-MOST_PATIENCES = 10  # for a lead that stores nothing, although nothing is known to be wrong
-
 
 @dataclass
 class _Wait:
@@ -65,8 +63,8 @@ class Terminations:
         trouble = self._incarnations.hindrance(job)
         if wait.troubled.unbroken(holds=trouble is not None) > patience_s:
             return trouble
-        if wait.idle.look(holds=True) > MOST_PATIENCES * patience_s:
-            return NothingStored(MOST_PATIENCES * patience_s)
+        if wait.idle.look(holds=True) > context.timing.idle_termination_s:
+            return NothingStored(context.timing.idle_termination_s)
         return None
 
     def _follow(self, job: Job, transition: Transition) -> None:

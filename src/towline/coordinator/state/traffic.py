@@ -39,7 +39,7 @@ class Traffic:
         context, samples = self._context, self._context.tables.traffic
         self._add_copies()
         elapsed_s = context.now_s - self._since_s
-        if elapsed_s < 3 * context.timing.lease_s:
+        if elapsed_s < context.timing.traffic_sample_s:
             return
         self._since_s = context.now_s
         if rates := [(source, target, size / elapsed_s) for (source, target), size in self._bytes.items() if size]:

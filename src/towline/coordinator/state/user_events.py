@@ -23,6 +23,7 @@ from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.tied_events import awaited_signal, due_events, newest_checkpoint, pruned
 from towline.protocol.base import Digest, JobId, Refusal
+from towline.protocol.intervals import doubled
 from towline.protocol.orders import EventsTaken
 from towline.protocol.steps import MAIN
 from towline.protocol.user_events import UserEvent
@@ -232,7 +233,7 @@ class UserEvents:
     def _put_off_retry(self, job: Job) -> None:
         """A job whose cuts keep failing must get most of its time to run."""
         times, timing = self._times_of(job), self._context.timing
-        wait_s = min(timing.lease_s / 4 * 2 ** min(times.failures, 20), timing.patience_s)
+        wait_s = doubled(timing.first_event_cut_retry_s, times.failures, timing.patience_s)
         times.retry_at_s, times.failures = self._context.now_s + wait_s, times.failures + 1
 
     def _watch_cut(self, job: Job, incarnation: IncarnationRecord) -> None:

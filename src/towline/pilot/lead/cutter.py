@@ -31,8 +31,6 @@ from towline.store.client import StoreClient
 
 log = logging.getLogger(__name__)
 
-_MOST_ALLOCATING_S = 2.0  # by which a cut may come late, so that its pause is shorter
-
 
 @dataclass(frozen=True)
 class Capture:
@@ -119,7 +117,7 @@ class Cutter:
     async def _capture(self, stay_parked: bool, final: bool, copy_to: Sequence[str], urgency: Urgency) -> Capture:
         times = Stopwatch()
         if not final:
-            allocate_s = 0.0 if stay_parked else min(_MOST_ALLOCATING_S, self._timing.patience_s / 4)
+            allocate_s = 0.0 if stay_parked else self._timing.cut_allocation_s
             async with asyncio.timeout(self._timing.patience_s):  # or the parked ranks would wait for the backlog
                 await self._gang.ask_all(gang.CatchUp(allocate_s=allocate_s, copy_to=list(copy_to), urgency=urgency))
         times.note("catch up")

@@ -62,7 +62,7 @@ class Lead:
         self._launch, self._report = own.context.launch, report
         self._incarnation, self._spec = self._launch.incarnation, self._launch.spec
         self._timing = own.context.home.deployment.timing
-        self._beat_s = min(1.0, self._timing.lease_s / 4)
+        self._beat_s = self._timing.heartbeat_s
         self._gang = Gang(own)
         self._cutter = Cutter(self._gang, store, lambda: self._launched.freeze())
         self._changes = Wakeup()

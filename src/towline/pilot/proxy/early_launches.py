@@ -20,7 +20,6 @@ from towline.protocol.orders import Broken, EarlyLaunch, Launch, Report
 
 log = logging.getLogger(__name__)
 
-KEPT_FOR_LEASES = 3  # an early launch is given up after this many leases without its order being repeated
 _MOST_NAMES_REMEMBERED = 10_000
 
 
@@ -58,7 +57,7 @@ class EarlyLaunches:
             return self._give_up(job) if early and early.order.launch.early == name else self._note_end(name, False)
         if early and early.order.launch.early != name:
             self._give_up(job)
-        kept_s = KEPT_FOR_LEASES * self._node_resources.home.deployment.timing.lease_s
+        kept_s = self._node_resources.home.deployment.timing.early_launch_life_s
         expiry = asyncio.get_running_loop().call_later(kept_s, self._give_up, job)
         if early := self._early.get(job):
             early.expiry.cancel()

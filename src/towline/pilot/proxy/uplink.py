@@ -22,7 +22,6 @@ from towline.protocol.pilot import RELEASED, Join, NodeLease, NodeOrders, Redepl
 log = logging.getLogger(__name__)
 
 _RENEWALS_PER_LEASE = 5
-_LONGEST_RETRY_S = 1.0
 
 
 class Node(Protocol):
@@ -90,7 +89,7 @@ class Uplink:
         return f"it has had no agent for {self._longest_wait_s:g} s"
 
     def _retries(self) -> Iterator[float]:
-        return growing_waits(min(_LONGEST_RETRY_S, self._timing.lease_s / 10), growth=2)
+        return growing_waits(self._timing.longest_uplink_retry_s, growth=2)
 
     async def _join(self, agent: Endpoint) -> Channel:
         link = await self._network.dial(agent, role="agent", timeout_s=self._network.silence_s)
@@ -123,7 +122,7 @@ class Uplink:
         self._renew_now.set()
 
     async def _renew(self, channel: Channel) -> None:
-        usual_gap_s = self._timing.lease_s / 2 / _RENEWALS_PER_LEASE
+        usual_gap_s = self._timing.proxy_renewal_s
         waits_for_lease = functools.partial(growing_waits, usual_gap_s, growth=1.2)
         waits = waits_for_lease()
         try:

@@ -6,6 +6,7 @@ times faster than links, so jobs are cut as often as risk warrants, and only som
 Estimates decide order and timing. They never decide that an idle link or store is waited for.
 """
 
+from towline.protocol.intervals import doubled
 from towline.scheduler import events
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import UnparkJob
@@ -159,7 +160,8 @@ class Transfers:
         self.copies.end(cuts.writing)
         self.writes.end(job)
         cuts.failures += 1
-        cuts.no_cut_before_s = state.now_s + state.timing.lease_s * min(2.0 ** min(cuts.failures, 20) / 32, 8)
+        wait_s = doubled(state.timing.cut_retry_s, cuts.failures, state.timing.longest_cut_retry_s)
+        cuts.no_cut_before_s = state.now_s + wait_s
         if job.departure and (job.departure.optional or not cuts.are_possible):
             state.call_off_departure(job)
         state.set_pace(job)
