@@ -78,7 +78,7 @@ def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Find
 def _has_failed_a_pilot(client: Client, site: str, old_pilots: set[str]) -> bool:
     pilots = (pilot for pilot in client.pilots(include_ended=True) if pilot.site == site and pilot.id not in old_pilots)
     ended = (pilot for pilot in pilots if pilot.state == "ended" and pilot.started_at is None)
-    return any(pilot.reason.startswith(("refused", "lost")) for pilot in ended)
+    return any(pilot.end in ("refused", "lost") for pilot in ended)
 
 
 def _submit(client: Client, site: str) -> str:

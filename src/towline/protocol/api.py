@@ -8,6 +8,7 @@ random `once`, and is carried out only once. A user reads and changes only their
 from typing import Literal
 
 from towline.protocol.base import Digest, JobId, Message, PilotId, Record
+from towline.protocol.causes import PilotEnd
 from towline.protocol.jobs import JobSpec, JobState, JobStatus
 from towline.protocol.site import LimitsCheck, NodeInfo
 
@@ -252,6 +253,7 @@ class PilotStatus(Record):
     deadline_at: float | None = None
     ended_at: float | None = None
     jobs: list[JobId] = []
+    end: PilotEnd | None = None
     reason: str = ""  # why it is held, or why it ended
 
 

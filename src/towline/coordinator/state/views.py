@@ -152,6 +152,7 @@ class Views:
             deadline_at=pilot.deadline_at,
             ended_at=pilot.ended_at,
             jobs=[job for job in jobs if who.may_see(self._tables.jobs[job].user)],
+            end=news.end,
             reason=reason,
         )
 
