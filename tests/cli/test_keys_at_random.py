@@ -94,5 +94,5 @@ def test_a_repeat_is_refused_unless_it_would_give_the_same_output(request, tmp_p
                 refused[-1], job.key = False, None
             if not refused[-1]:
                 fresh = outcome(client, client.submit(job))
-                assert fresh == first or ("failed" in (first[0], fresh[0]) and place == "sent"), (changed, steps)
+                assert fresh == first, (changed, steps)
     assert any(refused)
