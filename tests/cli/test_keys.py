@@ -99,6 +99,20 @@ def test_until_a_job_has_ended_all_that_went_beside_its_script_counts(towline, c
     client.cancel(first)
 
 
+def test_a_submission_that_another_overtakes_is_compared_too(towline, client, tmp_path, monkeypatch):
+    code, job = python_job(towline, tmp_path, "open('settings').read()", software="mine")
+    client.wait(client.submit(job))
+    (code / "settings").write_text("2")
+    check = Submission.check
+
+    async def find_the_key_free(submission):
+        return (await check(submission))[0], False
+
+    monkeypatch.setattr(Submission, "check", find_the_key_free)
+    with pytest.raises(Refusal, match="settings, and that has changed"):
+        client.submit(job)
+
+
 def test_what_a_job_has_read_counts_while_it_runs_is_held_and_has_moved(towline, client):
     towline.script("go", "cat ../forcing; touch read; sleep 600")
     (forcing := towline.cwd.parent / "forcing").write_text("old")

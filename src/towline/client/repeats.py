@@ -25,7 +25,7 @@ from towline.host.looks import look_at, names_in
 from towline.host.tasks import for_each
 from towline.protocol.api import GetJobs
 from towline.protocol.base import Digest, JobId, Refusal
-from towline.protocol.jobs import ENDED, JobStatus, Stored
+from towline.protocol.jobs import ENDED, JobSpec, JobStatus, Stored
 from towline.protocol.looks import MOST_LOOKS, Look, Use, decode_looks
 from towline.protocol.snapshot import decode_snapshot
 from towline.protocol.software import (
@@ -55,6 +55,16 @@ async def require_same_files(session: Session, members: Sequence[Member], ids: S
     jobs = await session.leader.call(GetJobs(ids=list(ids), missing_ok=True), list[JobStatus])
     comparison, member_of = _Comparison(session), dict(zip(ids, members, strict=True))
     await for_each(jobs, lambda job: comparison.require_same(job, member_of[job.id]), _JOBS_AT_ONCE)
+
+
+async def require_same_if_overtaken(
+    session: Session, members: Sequence[Member], specs: Sequence[JobSpec], ids: Sequence[JobId]
+) -> None:
+    """While `specs` were uploaded, another submission may have taken the key. `ids` are then its jobs."""
+    with contextlib.suppress(ConnectionError):  # jobs that have been acknowledged must be shown
+        first = await session.leader.call(GetJobs(ids=[ids[0]], missing_ok=True), list[JobStatus])
+        if first and first[0].bundle and first[0].bundle.root != specs[0].bundle:
+            await require_same_files(session, members, ids)
 
 
 class _Comparison:

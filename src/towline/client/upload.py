@@ -15,7 +15,7 @@ import msgspec
 
 from towline.client.members import Member
 from towline.client.names import find_jobs, read_words
-from towline.client.repeats import require_same_files
+from towline.client.repeats import require_same_files, require_same_if_overtaken
 from towline.client.sending import upload_to_any_site
 from towline.client.session import Session
 from towline.programs.environment import lasting_settings
@@ -84,7 +84,10 @@ class Submission:
                 await self.withdraw()  # which frees the room
             raise
         request = Submit(key=key, specs=specs, uploaded_to=site, listed=_is_listed(specs), once=self._once)
-        return await session.leader.call(request, list[JobId])
+        ids = await session.leader.call(request, list[JobId])
+        if self._may_repeat:
+            await require_same_if_overtaken(session, members, specs, ids)
+        return ids
 
     async def withdraw(self) -> None:
         """Makes sure that no job comes of this try, or raises."""
