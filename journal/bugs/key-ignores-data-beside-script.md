@@ -8,4 +8,6 @@ Found by a model that ran real applications. Under a used key, the submission go
 
 **Tried and rejected.** Putting them into `content_id`: fetching results into the project's folder, or noting a job's id there, would refuse the script's next run.
 
-**Test.** `tests/cli/test_keys.py`, `test_a_file_that_went_beside_the_script_...`. What is left is [key-ignores-new-file-beside-script](key-ignores-new-file-beside-script.md).
+**Since.** That left [key-ignores-new-file-beside-script](key-ignores-new-file-beside-script.md), and [a record of reads](../keys.md) has replaced the fix.
+
+**Test.** `tests/cli/test_keys.py`, `test_once_a_job_has_ended_...`.

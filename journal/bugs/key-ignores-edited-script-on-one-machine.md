@@ -11,6 +11,6 @@ Files below `TOWLINE_WRITABLE` are left out, since the job itself changes them. 
 
 **Rejected.** Adding them to `content_id`: every key from before the upgrade would then be refused.
 
-**Left.** [key-ignores-unnamed-file-on-one-machine](key-ignores-unnamed-file-on-one-machine.md).
+**Since.** That left [key-ignores-unnamed-file-on-one-machine](key-ignores-unnamed-file-on-one-machine.md), and [a record of reads](../keys.md) has replaced the fix.
 
-**Test.** `tests/cli/test_keys.py`, `test_code_and_arguments_that_stay_...`. The first try missed a module beside the script, which is not on the interpreter's own path.
+**Test.** `tests/cli/test_keys.py`, `test_code_and_data_that_stay_...`. The first try missed a module beside the script, which is not on the interpreter's own path.

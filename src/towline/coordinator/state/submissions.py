@@ -95,6 +95,7 @@ class Submissions:
             owner = f"job {jobs[0]}" if len(jobs) == 1 else f"jobs {jobs[0]}-{jobs[-1]}"
             if submission.level == FIRST_LEVEL:  # that release describes the same job in another way
                 raise refuse_incomparable(owner)
+            owner += ", of an earlier release" * (submission.level < LEVEL)  # which may have chosen other files to send
             earlier = [tables.specs.get(job) or submission.removed.get(job, "") for job in jobs]
             require_repeat(self._less_later_namesakes(specs, earlier), earlier, owner, fully=uploaded)
             if uploaded:
