@@ -102,9 +102,9 @@ def many(ranks):
         job = submit(lab, prepare(scratch / "in", MANY.format(gates=scratch / "shared")), 4)
         events = client.follow([job])
         for step in (50, 1000):
-            next(event for event in events if f"after {step}".encode() in getattr(event, "data", b""))
+            assert any(f"after {step}".encode() in getattr(event, "data", b"") for event in events), client.status(job)
             lab.towline("checkpoint", job)
-            figures = wait_until(lambda: [line.figures for line in client.history(job) if line.figures])[-1]
+            figures = wait_until(lambda: [line.figures for line in client.story(job) if line.figures])[-1]
             sizes = f"holds {figures['size_bytes'] / 1e6:.2f} MB, and wrote {figures['written_bytes'] / 1e6:.2f}"
             print(f"after {step} steps: a checkpoint {sizes}. Proxies: {proxies_kib(lab.home)} KiB", flush=True)
             (scratch / "shared" / str(step)).touch()

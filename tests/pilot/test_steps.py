@@ -115,7 +115,7 @@ async def test_a_step_with_a_failed_task_can_still_be_moved(two_sites):
 async def test_a_rank_that_is_killed_from_outside_is_no_failure_of_its_step(two_sites):
     spec = await batch(two_sites, 2, "srun sh -c '[ $PMI_RANK = 1 ] && kill -KILL $$; sleep 1000'; echo $?")
     run = two_sites.launch(spec, await two_sites.add_nodes("a", "b"))
-    assert "rank 1 of `srun sh` was killed by signal 9" in (await run.report(Broken)).reason
+    assert "rank 1 of `srun sh` was killed by signal 9" in (await run.report(Broken)).cause.text
     assert not run.reports(Exited)
 
 
@@ -216,8 +216,9 @@ async def test_a_cut_can_wait_for_the_boundary_between_two_steps(two_sites, tmp_
     script = f"srun sh -c 'echo one; until [ -e {gate} ]; do sleep 0.05; done'; srun echo two"
     spec, nodes = await batch(rig, 2, script, checkpoint=checkpoint), await rig.add_nodes("a", "b")
     run = rig.launch(spec, nodes)
-    if checkpoint == "files":
-        assert (await run.report(BetweenSteps)).memory_bytes > 0
+    boundary = await run.report(BetweenSteps)
+    assert boundary.memory_bytes > 0 and boundary.waits_for_cut == (checkpoint == "files")
+    if boundary.waits_for_cut:
         await run.cut()
     while not await follow(rig, run, {}):
         pass

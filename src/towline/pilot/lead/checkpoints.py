@@ -117,8 +117,7 @@ class Checkpoints:
         self._changes.notify()
         try:
             boundary.waits_for_cut = self._only_between_steps and not self._waiting()
-            if boundary.waits_for_cut:
-                self._report(boundary)
+            self._report(boundary)
             if boundary.waits_for_cut:
                 await self._changes.until(lambda: self._waiting() or self._answered != answered, self._patience_s)
             await self._changes.until(may_start)
