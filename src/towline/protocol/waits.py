@@ -120,6 +120,9 @@ class AwaitsPlacement(Cause, frozen=True):
 
     text: str
 
+    def __str__(self) -> str:
+        return self.text  # with no template, since most jobs of a long queue have this cause
+
 
 class SavingForHold(Cause, frozen=True):
     words = "held by {user}; its work is being saved"

@@ -103,6 +103,11 @@ class Replication:
     def stored(self, root: Digest) -> Stored:
         """Sites within reach come first. One whose disk has just been replaced is named only for want of another."""
         holders = self.holders(root)
+        for site in holders:
+            if (storage := self.storage[site]).replaced_at_s is not None or not storage.reachable:
+                break
+        else:  # every status asks this, and usually all is well
+            return Stored(root=root, sites=holders)
         holders = [site for site in holders if self.storage[site].replaced_at_s is None] or holders
         return Stored(root=root, sites=sorted(holders, key=lambda site: not self.storage[site].reachable))
 
