@@ -15,7 +15,6 @@
 struct node_page {
     _Alignas(64) _Atomic int64_t lease_until_ns; /* on CLOCK_BOOTTIME; the proxy writes it */
     int64_t level; /* written before any process starts */
-    _Atomic int64_t holds_starts; /* a new process waits while this is set, since its parent could not be parked */
 };
 _Static_assert(offsetof(struct node_page, level) == 8, "pilot/page.py has the same layout");
 

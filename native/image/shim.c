@@ -173,7 +173,6 @@ __attribute__((constructor)) static void set_up(int argc, char **argv, char **en
     set_up_signals();
     set_up_cpuid(variable(env, "TOWLINE_CPUID_MASK="));
     set_up_parking();
-    while (page->holds_starts) SYS(nanosleep, &((struct timespec){0, FIRST_NAP_NS}));
     if (files_start) files_start(argc, argv, env);
     set_up_software(argc, argv, env);
 }

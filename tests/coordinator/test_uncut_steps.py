@@ -1,7 +1,9 @@
 """A job with `--checkpoint files` is saved between its steps, and given up if one of them fits no pilot."""
 
+import msgspec
 import pytest
 
+from tests.simulation.users import Wish
 from tests.support.scene import Scene
 from towline.protocol import api
 from towline.protocol.steps import BEFORE, MAIN
@@ -52,3 +54,15 @@ def test_one_that_only_loses_its_pilots_by_chance_goes_on():
         scene.kill_pilots()
     scene.until(lambda: "runs again from its start" in (scene.status(job).reason or ""))
     assert scene.status(job).state != "failed"
+
+
+def test_an_estimate_that_fits_no_pilot_fails_the_job_at_once(monkeypatch):
+    spec_of = Wish.spec
+    monkeypatch.setattr(Wish, "spec", lambda *args: msgspec.structs.replace(spec_of(*args), time_s=70.0))
+    scene = Scene(wall_limit_s=40.0)
+    one_step = scene.submit(steps=5, own_restarts=True)
+    two_steps = scene.submit(steps=5, after=True, own_restarts=True)
+    scene.settle()
+    status = scene.status(one_step)
+    assert (status.state, status.incarnations) == ("failed", []) and "shorter legs" in status.reason
+    assert scene.status(two_steps).state == "completed"

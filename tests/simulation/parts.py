@@ -147,8 +147,6 @@ class _FrozenFiles(Frozen):
 
 
 class Workspace(_Part):
-    remark = ""
-
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context)
         self._stored: dict[bytes, Digest] = {}

@@ -80,8 +80,6 @@ _SMALL_BYTES, _SMALL_BYTES_ACROSS_SITES = 16 << 10, 1 << 10  # a file up to this
 class Workspace:
     """Implements `Part`. `roots` and `cwd` are real paths on this node, which processes are not shown."""
 
-    remark = ""  # nothing about files is left for a completed job's owner to be told
-
     def __init__(self, context: NodeContext) -> None:
         self._context, self._ranks = context, list(context.launch.nodes[context.node].ranks)
         root = context.data_dir.resolve() / "files"

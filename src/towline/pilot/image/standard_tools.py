@@ -28,7 +28,8 @@ def _has_help_of(tool: bytes, path: bytes, inode: int) -> bool:
 
 def _tool_of(pid: int) -> bytes | None:
     """A restored process, or one that the job's own loader started, has its program only among its mappings."""
-    tool = os.path.basename(procfs.read(pid, "cmdline").partition(b"\0")[0])
+    words = procfs.read(pid, "cmdline").split(b"\0")
+    tool = words[1] if (name := os.path.basename(words[0])) == b"busybox" and words[1:] else name
     if tool not in _HELP_TEXTS:
         return None
     code = (each for each in procfs.regions(procfs.read_smaps(pid)) if each.inode and b"x" in each.permissions)
