@@ -5,6 +5,7 @@ import pytest
 
 from tests.simulation.users import Wish
 from tests.support.scene import Scene
+from towline.coordinator.state.lifecycle import describe
 from towline.protocol import api
 from towline.protocol.steps import BEFORE, MAIN
 
@@ -62,7 +63,11 @@ def test_an_estimate_that_fits_no_pilot_fails_the_job_at_once(monkeypatch):
     scene = Scene(wall_limit_s=40.0)
     one_step = scene.submit(steps=5, own_restarts=True)
     two_steps = scene.submit(steps=5, after=True, own_restarts=True)
-    scene.settle()
+    scene.until(lambda: scene.status(two_steps).state == "completed")
     status = scene.status(one_step)
     assert (status.state, status.incarnations) == ("failed", []) and "shorter legs" in status.reason
-    assert scene.status(two_steps).state == "completed"
+
+
+def test_the_estimate_of_a_batch_script_says_nothing_of_one_step():
+    spec = msgspec.structs.replace(Wish(1, 1, own_restarts=True).spec(""), time_s=1e6, batch=True)
+    assert describe("1", "ann", spec).uncut_s == 0

@@ -39,7 +39,7 @@ async def test_work_is_waited_for_whatever_its_name_directory_or_use_of_the_proc
 @pytest.mark.parametrize("quiet", [QUIET, ""], ids=["redirected", "holding the output"])
 async def test_one_that_outlasts_the_limit_fails_the_job_for_good_and_the_files_are_kept(rig, quiet):
     exited = await run(rig, f"{quiet}echo made > result; ({MONITOR}) &", linger_s=1, after="touch never")
-    assert "sh still ran in the background 1 s after" in exited.failure and exited.is_final
+    assert "sh still ran in the background 1 s after" in exited.failure and exited.cause.is_final
     assert [path.name for path in (await rig.fetch(exited)).iterdir()] == ["result"]
 
 

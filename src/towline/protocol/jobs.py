@@ -122,9 +122,9 @@ class JobSpec(Record):
         return sum(program.ranks for program in self.programs)
 
     @property
-    def step_count(self) -> int:
-        """The ranks are one step, and `before` and `after` one each."""
-        return 1 + bool(self.before) + bool(self.after)
+    def longest_step_s(self) -> float:
+        """By the estimate, one of its steps takes at least this long. A batch script may have any number of steps."""
+        return 0.0 if self.batch else (self.time_s or 0.0) / (1 + bool(self.before) + bool(self.after))
 
     @property
     def sizes(self) -> list[ProgramSize]:

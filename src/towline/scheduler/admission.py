@@ -11,13 +11,8 @@ from towline.scheduler.sites import Site
 
 def ranks_per_node(sites: dict[str, Site], job: JobSubmitted) -> dict[Site, int]:
     """For each site that the job may use and that can run at least one rank, how many fit on a node."""
-    lasting = (site for site in _allowed(sites, job) if site.life_s >= _longest_step_s(job))
+    lasting = (site for site in _allowed(sites, job) if site.life_s >= (job.uncut_s or 0))
     return {site: ranks for site in lasting if (ranks := ranks_in(job, _empty_node(site)))}
-
-
-def _longest_step_s(job: JobSubmitted) -> float:
-    """By the job's estimate, it must at some point run for at least this long without a cut."""
-    return job.time_s / job.uncut_steps if job.time_s and job.uncut_steps else 0.0
 
 
 def ranks_in(job: JobSubmitted, node: packing.Space) -> int:
@@ -37,7 +32,7 @@ def refusal(sites: dict[str, Site], job: JobSubmitted) -> str | None:
     allowed = _allowed(sites, job)
     if not allowed:
         return "none of the sites that it may use runs pilots"
-    if (step_s := _longest_step_s(job)) > (life_s := max(site.life_s for site in allowed)):
+    if (step_s := job.uncut_s or 0) > (life_s := max(site.life_s for site in allowed)):
         return (
             f"it can never fit: with --checkpoint files it is saved only between steps, and by its --time a step takes"
             f" {step_s:g} s or more, but no pilot lives longer than {life_s:g} s. Use --checkpoint process, or split"

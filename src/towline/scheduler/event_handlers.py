@@ -168,7 +168,7 @@ class EventHandlers:
             cpu_flags_fixed=bool(event.cpu_flags),
             wait=Wait(since_s=state.now_s - event.age_s),
             progress=Progress(event.progress_s),
-            cuts=Cuts(saved_s=event.progress_s, checkpoint_sites=holders, are_possible=not event.uncut_steps),
+            cuts=Cuts(saved_s=event.progress_s, checkpoint_sites=holders, are_possible=event.uncut_s is None),
             measured=Measured(size_bytes=event.state_bytes),
         )
         baselines.choose(job)

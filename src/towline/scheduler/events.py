@@ -35,7 +35,8 @@ class JobSubmitted(Record):
     sizes: list[ProgramSize] = []
     sites: list[str] = []  # where it may run; empty: anywhere
     time_s: float | None = None
-    uncut_steps: int = 0  # if it can be cut only between its steps, how many it has. It asks for those cuts itself
+    # Set if it is cut only between its steps, which it asks for itself: its longest step takes at least this long.
+    uncut_s: float | None = None
     checkpoint_every_s: float | None = None
     priority: int = 0
     any_vendor: bool = False  # it computes the same on processors of all vendors

@@ -71,7 +71,7 @@ def describe(job: JobId, user: str, spec: JobSpec) -> news.JobSubmitted:
         max_slowdown=spec.max_slowdown,
         max_uncopied_s=spec.max_uncopied_s,
         time_s=spec.time_s,
-        uncut_steps=spec.step_count if spec.checkpoint == "files" else 0,
+        uncut_s=spec.longest_step_s if spec.checkpoint == "files" else None,
         checkpoint_every_s=spec.checkpoint_every_s,
         priority=spec.priority,
     )

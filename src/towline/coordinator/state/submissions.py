@@ -72,7 +72,7 @@ class Submissions:
         shapes = {(*s.sizes, *s.sites): s for s in specs}
         for spec in shapes.values():
             shape = describe("", user, spec)
-            shape.time_s = None  # an estimate that fits no pilot fails only its own job
+            shape.uncut_s = None  # an estimate that fits no pilot fails only its own job
             if reason := context.scheduler.refusal(shape):
                 raise Refusal(reason, "never_fits")
         if len(context.tables.jobs) + len(specs) > MAX_JOBS:
