@@ -156,6 +156,8 @@ static long touch(struct call *call, struct entry *entry, int at, const char *pa
         attributes->atime_ns = times.atime_ns;
         attributes->read_ns = 0;
         attributes->excused = 1;
+        struct timespec now[] = {{0, UTIME_NOW}, {0, UTIME_OMIT}}; /* on the disk: see pilot/access_times.py */
+        SYS(utimensat, at, *path ? path : 0, now, *path ? flags : 0);
     }
     struct record what = {TOUCHED, .second_bytes = sizeof times, .a = mode, .time_ns = now_ns};
     record(call, entry, what, "", (char *)&times);

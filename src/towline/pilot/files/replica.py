@@ -13,6 +13,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
+from towline.pilot.access_times import is_unread, unread_ns
 from towline.pilot.files.changes import (
     Change,
     ContentChange,
@@ -51,10 +52,14 @@ from towline.pilot.files.spans import END, Spans
 from towline.pilot.files.unconfirmed import UnconfirmedByFile
 
 UNASKED = 0  # in `missing`; any other value is the number of the fetch that is under way
-_UNREAD_NS = 0  # the access time on the disk of a file that may lack content, until something reads it
 
 # Sets aside what a cut still needs of a range, before it is overwritten: the file's id, the range, and a descriptor.
 Preserve = Callable[[int, int, int, int], Awaitable[None]]
+
+
+def _set_times(fd: int, inode: Inode) -> None:
+    """Gives a file on the disk the model's modification time, and marks it as unread."""
+    os.utime(fd, ns=(unread_ns(os.fstat(fd).st_ctime_ns), inode.mtime_ns))
 
 
 class Replica:
@@ -285,7 +290,7 @@ class Replica:
         if stat.S_ISREG(inode.mode):
             fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, stat.S_IMODE(inode.mode), dir_fd=at)
             try:
-                os.utime(fd, ns=(inode.mtime_ns, inode.mtime_ns))
+                _set_times(fd, inode)
                 self.slots[inode.id] = self.file_table.add(status := os.fstat(fd), inode.id)
                 for start, end, _ in inode.sources.within():
                     self._mark_missing(inode.id, start, end)
@@ -307,7 +312,7 @@ class Replica:
         """On the disk, of a directory or a symbolic link."""
         if is_directory := stat.S_ISDIR(inode.mode):  # the working directory is reached through a link
             os.chmod(path, stat.S_IMODE(inode.mode), dir_fd=self.root_fd)
-        os.utime(path, ns=(inode.mtime_ns, inode.mtime_ns), dir_fd=self.root_fd, follow_symlinks=is_directory)
+        os.utime(path, ns=(time.time_ns(), inode.mtime_ns), dir_fd=self.root_fd, follow_symlinks=is_directory)
 
     async def apply_touch(self, change: Touched) -> None:
         if (inode := self.model.inodes.get(change.id)) is None:
@@ -387,7 +392,7 @@ class Replica:
 
     def restore_times(self, inode: Inode, fd: int) -> None:
         self.attributes(inode.id).excused = False
-        os.utime(fd, ns=(_UNREAD_NS, inode.mtime_ns))
+        _set_times(fd, inode)
         self.entry(inode.id).note(os.fstat(fd))
         self.show(inode)
 
@@ -464,7 +469,7 @@ class Replica:
 
     def was_read_unseen(self, file_id: int, status: os.stat_result) -> bool:
         """Whether a raw system call has read the file while its content was not current here."""
-        if status.st_atime_ns == _UNREAD_NS:
+        if is_unread(status):
             return False
         entry, attributes = self.entry(file_id), self.attributes(file_id)
         is_behind = file_id in self.missing or (self.file_table.header.unwatched and entry.flags & FOREIGN)
@@ -478,7 +483,7 @@ class Replica:
         if not self.file_table.header.unwatched or self.may_be_mapped(file_id):
             return
         shown = self.attributes(file_id)
-        if status.st_atime_ns == _UNREAD_NS or status.st_atime_ns <= shown.btime_ns or shown.excused:
+        if is_unread(status) or status.st_atime_ns <= shown.btime_ns or shown.excused:
             return
         root = bytes(self.root)
         if any(each[2] == status.st_ino for process in processes_in(root) for each in shared_mappings(process, root)):

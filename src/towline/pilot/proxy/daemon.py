@@ -24,6 +24,7 @@ from towline.host.sightings import Sightings
 from towline.net.interfaces import address_faster_than, fastest_address
 from towline.net.network import Network
 from towline.net.sockets import UNIX, join_address, split_address
+from towline.pilot.access_times import keep_renewing
 from towline.pilot.directories import MEMORY_PATH, HeldDirectory
 from towline.pilot.fence import why_no_fence
 from towline.pilot.node.peer_connections import PeerConnections
@@ -110,6 +111,7 @@ async def serve(args: argparse.Namespace) -> None:
         listener = stack.enter_context(await network.listen(address, proxy.answer))
         for directory in held:
             loop.run_in_executor(None, directory.sweep)
+        stack.callback(asyncio.create_task(keep_renewing(held[1].path)).cancel)
         if args.node == 0 and (sightings := Sightings(home, args.site)).are_kept:
             every_s = home.deployment.timing.lease_s / 2
             threading.Thread(target=sightings.keep_noting, args=(args.pilot, every_s), daemon=True).start()

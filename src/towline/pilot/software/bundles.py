@@ -10,6 +10,7 @@ import functools
 import os
 import stat
 import tempfile
+import time
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -189,7 +190,7 @@ class BundleFiles:
             await for_each(file.extents, fill, _AT_ONCE)
             os.ftruncate(fd, file.size_bytes)
             os.fchmod(fd, file.mode & 0o777 | 0o400)
-            os.utime(fd, ns=(file.mtime_ns, file.mtime_ns))
+            os.utime(fd, ns=(time.time_ns(), file.mtime_ns))  # a purge would take a copy that seems unused
 
     async def _shared_chunk(self, chunk: Digest) -> Data:
         """Keeps the chunk for a while, since the other small files in it are often needed next."""
