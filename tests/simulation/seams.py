@@ -22,6 +22,7 @@ from tests.simulation.kernel import Kernel
 from tests.simulation.wire import Wire
 from towline.coordinator.state.machine import actions, table
 from towline.host import ballast, disk, sqlite
+from towline.host.threads import ThreadPool
 from towline.net import lifeline
 from towline.protocol.store import BULK_BYTES
 from towline.store import fleet, pack, wire, writer
@@ -56,6 +57,7 @@ _STAND_INS: list[tuple[object, object]] = [
     (secrets, SimpleNamespace(token_hex=lambda size: _kernels[0].random.randbytes(size).hex())),
     (gc, SimpleNamespace(collect=_nothing)),
     (ThreadPoolExecutor, _Threads),
+    (ThreadPool, _Threads),
     # The job's state machine is real, but watched
     (table.apply, transitions.checked_apply),
     (actions.actions, lambda job: transitions.shuffled_actions(job, _kernels[0].duty_draws)),

@@ -11,6 +11,7 @@ from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.replica import Replica
 from towline.host.daemon import run_daemon
 from towline.host.home import Home
+from towline.host.tasks import watched
 from towline.net.network import Network
 from towline.net.revocation_push import keep_telling
 from towline.protocol.base import Refusal
@@ -56,7 +57,7 @@ async def serve(home: Home, site: str, index: int) -> None:
 
             web = await start_web(home, network.identity, address, replica.ask, replica.metrics)
             stack.push_async_callback(web.close)
-        stack.callback(asyncio.create_task(keep_telling(network)).cancel)
+        stack.callback(watched(asyncio.create_task(keep_telling(network))).cancel)
         await replica.campaign_forever()
 
 

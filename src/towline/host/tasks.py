@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
+on_failure: list[Callable[[], None]] = []  # called by `report_failure`
 
 
 async def cancel_all(tasks: Iterable[asyncio.Future[Any]]) -> None:
@@ -54,14 +55,28 @@ async def uninterrupted(work: Coroutine[object, object, T]) -> T:
     return await asyncio.shield(task)
 
 
-def _log_failure(error: BaseException) -> None:
+def report_failure(error: BaseException) -> None:
+    """For a background task whose error nobody awaits. A daemon then exits, and is started again (`daemon.py`)."""
     log.error("a background task failed", exc_info=error)
+    for hook in on_failure:
+        hook()
+
+
+def watched(task: asyncio.Task[T]) -> asyncio.Task[T]:
+    """Every task that is not in a `Tasks`, and whose result nobody awaits, must pass through this."""
+
+    def ended(_: object) -> None:
+        if not task.cancelled() and (error := task.exception()):
+            report_failure(error)
+
+    task.add_done_callback(ended)
+    return task
 
 
 class Tasks:
     """Background tasks that are cancelled together by `close`. `on_error` gets the exception of each that fails."""
 
-    def __init__(self, on_error: Callable[[BaseException], None] = _log_failure) -> None:
+    def __init__(self, on_error: Callable[[BaseException], None] = report_failure) -> None:
         self._on_error = on_error
         self._running: set[asyncio.Task[Any]] = set()
 

@@ -20,6 +20,7 @@ from typing import Any, Literal, TypeVar, cast, overload
 
 import msgspec
 
+from towline.host.tasks import watched
 from towline.net.frames import LENGTH_BYTES, SealedFrames
 from towline.net.link import TAG_BYTES, Link
 from towline.protocol.base import Message, Refusal
@@ -83,10 +84,11 @@ class Channel(asyncio.BufferedProtocol):
         self._tick_s = (silence_s or link.silence_s) / _TICKS_OF_SILENCE
         self._silent_ticks, self._spoke = 0, False
         self._timer = self._loop.call_later(self._tick_s, self._tick)
-        self._attaching = self._loop.create_task(self._attach())
+        self._attaching = self._loop.create_task(self._attach())  # if it fails, `_tick` closes the channel
         self._has_heard = self._peer_is_prompt = False
         self._pong_due_s = math.inf
-        self._watching = self._loop.create_task(self._leave_if_hung(link.dial_again)) if link.dial_again else None
+        again = link.dial_again
+        self._watching = watched(self._loop.create_task(self._leave_if_hung(again))) if again else None
 
     @property
     def is_open(self) -> bool:

@@ -82,7 +82,10 @@ def watch(gateway: Hashable, sock: socket.socket) -> None:
         return
     with _lock:
         if not _hosts:
-            threading.Thread(target=_keep_watch, name="watchdog", daemon=True).start()
+            try:
+                threading.Thread(target=_keep_watch, name="watchdog", daemon=True).start()
+            except RuntimeError:  # no thread can be started now, so this socket has only its ordinary time-outs
+                return
         _hosts.setdefault(gateway, _Host()).sockets.add(sock)
 
 

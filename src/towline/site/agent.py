@@ -14,6 +14,7 @@ from towline.host.clock import now_s
 from towline.host.daemon import run_daemon
 from towline.host.home import Home
 from towline.host.sightings import Sightings
+from towline.host.tasks import watched
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.net.network import Network
@@ -62,7 +63,7 @@ class Agent:
 
     async def run(self) -> None:
         with await self._network.listen(self._agents[self._index].address, self._serve):
-            pulse = asyncio.create_task(self._keep_pulse())
+            pulse = watched(asyncio.create_task(self._keep_pulse()))
             try:
                 while True:
                     views = await self._look()

@@ -12,7 +12,6 @@ import math
 import secrets
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
@@ -20,6 +19,7 @@ from blake3 import blake3
 
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks, for_each
+from towline.host.threads import ThreadPool
 from towline.net.network import Network
 from towline.protocol.base import Digest, Endpoint
 from towline.protocol.store import IN_DOUBT, Addresses, Claim
@@ -55,7 +55,7 @@ class Fleet:
         self.background = Tasks()
         self.spanning = Spanning(network)
         self.server_list = ServerList(network)
-        self.disk_threads = ThreadPoolExecutor(_DISK_THREADS, "packs")  # made on demand
+        self.disk_threads = ThreadPool(_DISK_THREADS, "packs")  # made on demand
         # A node keeps to one server for its packs, whose connections to other sites are then up to speed.
         self.pack_key = secrets.token_hex(4)
         self._last_with_pack: dict[str, Server] = {}  # by site

@@ -16,11 +16,11 @@ import struct
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Any, TypeVar
 
 import msgspec
 
+from towline.host.threads import ThreadPool
 from towline.net.channel import decoder_of
 from towline.net.frames import LENGTH_BYTES, SEALED_OVERHEAD_BYTES, SealedFrames
 from towline.net.link import Link
@@ -45,7 +45,7 @@ _LEAST_PACED_BYTES = 16 << 10
 T = TypeVar("T")
 Chunks = dict[Digest, Data]
 Take = Callable[[Chunks], None]
-_threads = ThreadPoolExecutor(1024, "wire")  # made on demand; most only wait on a socket
+_threads = ThreadPool(1024, "wire")  # made on demand; most only wait on a socket
 
 
 class Header(msgspec.Struct, array_like=True):

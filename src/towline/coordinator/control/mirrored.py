@@ -40,7 +40,7 @@ from towline.coordinator.control.mirror import Claim, Mirror, ask_claim, read_al
 from towline.coordinator.control.standing import Standing
 from towline.coordinator.state.tables import META_KEY, read_meta
 from towline.host.backoff import growing_waits
-from towline.host.tasks import cancel_all
+from towline.host.tasks import cancel_all, watched
 from towline.net.network import Network
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
@@ -239,7 +239,7 @@ class MirroredStore:
             if self._suffice(found, is_new):
                 enough.set()
 
-        asking = [asyncio.create_task(ask(server)) for server in self._servers]
+        asking = [watched(asyncio.create_task(ask(server))) for server in self._servers]
         try:
             while not enough.is_set():
                 try:
@@ -293,8 +293,8 @@ class MirroredTerm:
 
     async def begin(self) -> None:
         await self._write({})
-        self._tasks = [asyncio.create_task(self._follow(mirror, news)) for mirror, news in self._mirrors.items()]
-        self._tasks += [asyncio.create_task(self._prove()), asyncio.create_task(self._rewrite_mirrors())]
+        works = [*itertools.starmap(self._follow, self._mirrors.items()), self._prove(), self._rewrite_mirrors()]
+        self._tasks = [watched(asyncio.create_task(work)) for work in works]
         await self._mirrored()
 
     async def load(self) -> dict[str, bytes]:

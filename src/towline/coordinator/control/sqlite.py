@@ -11,7 +11,6 @@ import math
 import os
 import sqlite3
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
@@ -19,6 +18,7 @@ from towline.coordinator.control.api import Changes, Deposed
 from towline.host.ballast import Ballast
 from towline.host.disk import sync_directory
 from towline.host.sqlite import close_to_others, create_private, is_damaged, move_aside
+from towline.host.threads import ThreadPool
 from towline.protocol.versions import check_version
 
 SQLITE_VERSION = 1
@@ -43,7 +43,7 @@ class SqliteStore:
         close_to_others(self._path)
         self._ballast = Ballast(self._path)
         self._lock = os.open(directory / "lock", os.O_RDWR | os.O_CREAT, 0o600)
-        self._thread = ThreadPoolExecutor(1, "sqlite")
+        self._thread = ThreadPool(1, "sqlite")
         self._database: sqlite3.Connection | None = None
 
     async def campaign(self, above: int = 0) -> "SqliteTerm":

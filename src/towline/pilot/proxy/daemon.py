@@ -21,6 +21,8 @@ from towline.host.home import Home
 from towline.host.log import log_to_stderr
 from towline.host.resources import IN_MEMORY, core_count, file_system, memory_limit_bytes
 from towline.host.sightings import Sightings
+from towline.host.tasks import watched
+from towline.host.threads import ThreadPool
 from towline.net.interfaces import address_faster_than, fastest_address
 from towline.net.network import Network
 from towline.net.sockets import UNIX, join_address, split_address
@@ -80,6 +82,7 @@ def _vacate_on_signal(proxy: Proxy, notice_s: float) -> None:
 
 
 async def serve(args: argparse.Namespace) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPool())
     home = Home(args.home)
     site = home.deployment.sites.get(args.site)
     if site is None or not site.agents:
@@ -111,7 +114,7 @@ async def serve(args: argparse.Namespace) -> None:
         listener = stack.enter_context(await network.listen(address, proxy.answer))
         for directory in held:
             loop.run_in_executor(None, directory.sweep)
-        stack.callback(asyncio.create_task(keep_renewing(held[1].path)).cancel)
+        stack.callback(watched(asyncio.create_task(keep_renewing(held[1].path))).cancel)
         if args.node == 0 and (sightings := Sightings(home, args.site)).are_kept:
             every_s = home.deployment.timing.lease_s / 2
             threading.Thread(target=sightings.keep_noting, args=(args.pilot, every_s), daemon=True).start()

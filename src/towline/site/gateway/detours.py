@@ -9,6 +9,7 @@ import socket
 import weakref
 from collections.abc import Awaitable, Callable
 
+from towline.host.tasks import watched
 from towline.net.watchdog import hang_up
 
 log = logging.getLogger(__name__)
@@ -26,7 +27,7 @@ class Detours:
     def add(self, site: str, sock: socket.socket) -> None:
         if site not in self._sockets:
             self._sockets[site] = weakref.WeakSet()
-            self._tasks.add(task := asyncio.create_task(self._await_link(site)))
+            self._tasks.add(task := watched(asyncio.create_task(self._await_link(site))))
             task.add_done_callback(self._tasks.discard)
         self._sockets[site].add(sock)
 

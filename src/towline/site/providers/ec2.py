@@ -14,7 +14,6 @@ import math
 import shlex
 import tarfile
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 import botocore.config
@@ -25,6 +24,7 @@ from msgspec.structs import replace
 from towline.host.aws import RenewedClient
 from towline.host.clock import now_s
 from towline.host.sightings import Sightings
+from towline.host.threads import ThreadPool
 from towline.net import sockets
 from towline.protocol.base import PilotId
 from towline.protocol.identity import Identity
@@ -44,7 +44,7 @@ _Place = tuple[str, str]  # an instance type and a subnet
 T = TypeVar("T")
 
 # Calls to a silent API must not take the threads that the agent needs to save its state, for which launches wait.
-_threads = ThreadPoolExecutor(32, "ec2")
+_threads = ThreadPool(32, "ec2")
 
 
 class Ec2Provider:

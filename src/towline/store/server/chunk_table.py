@@ -10,13 +10,13 @@ import itertools
 import sqlite3
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
 from msgspec.structs import astuple
 
 from towline.host.tasks import for_each
+from towline.host.threads import ThreadPool
 from towline.protocol.base import Digest
 from towline.protocol.store import Hold
 from towline.store.api import StoreError
@@ -38,7 +38,7 @@ class ChunkTable:
         self._blobs = blobs
         self._unsettled: list[str] = []  # used only by the index's thread
         self.index = Index(path / INDEX_FILE, self._settle, suspect=suspect)
-        self._threads = ThreadPoolExecutor(_DISK_THREADS, "disk")
+        self._threads = ThreadPool(_DISK_THREADS, "disk")
         self.unreadable: dict[Digest, Finding] = {}
         self.dying: Counter[Digest] = Counter()
         self.thinned_packs: set[str] = set()  # packs that may have room to free

@@ -16,7 +16,6 @@ import sqlite3
 import threading
 from collections import deque
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 from typing import Any, TypeVar
@@ -27,7 +26,8 @@ from towline.host.ballast import Ballast
 from towline.host.clock import now_s
 from towline.host.disk import sync_directory
 from towline.host.sqlite import MAX_VARIABLES, create_private, is_damaged, is_full, move_aside
-from towline.host.tasks import batches
+from towline.host.tasks import batches, watched
+from towline.host.threads import ThreadPool
 from towline.protocol.versions import check_version
 from towline.store.api import StoreError
 
@@ -171,7 +171,7 @@ class Index:
         self._before_commit = before_commit
         self._reader, self._scanner = connect(path), connect(path)
         self._reading, self._scanning = threading.Lock(), threading.Lock()
-        self._thread = ThreadPoolExecutor(1, "index")
+        self._thread = ThreadPool(1, "index")
         self._waiting: list[tuple[Change[Any], asyncio.Future[Any]]] = []  # bounded by the requests in progress
         self._ballast, self._waiting_frees_room = Ballast(path), False
         self._committer: asyncio.Task[None] | None = None
@@ -246,7 +246,7 @@ class Index:
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
         self._waiting.append((change, future))
         if self._committer is None or self._committer.done():
-            self._committer = asyncio.create_task(self._commit_waiting())
+            self._committer = watched(asyncio.create_task(self._commit_waiting()))
         return future
 
     async def put_fact(self, key: str, value: object, *, frees_room: bool = False) -> None:

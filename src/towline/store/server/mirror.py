@@ -5,11 +5,11 @@ It has a file of its own. So it outlives a damaged index, and the coordinator's 
 
 import asyncio
 import sqlite3
-from concurrent.futures import ThreadPoolExecutor
 
 from towline.host.ballast import Ballast
 from towline.host.disk import sync_directory
 from towline.host.sqlite import is_full
+from towline.host.threads import ThreadPool
 from towline.protocol.mirror import (
     MIRROR_PAGE_BYTES,
     MirrorMark,
@@ -46,7 +46,7 @@ class MirrorFile:
     def __init__(self, index: Index) -> None:
         self._index, self._path = index, index.path.parent / MIRROR_FILE
         self._ballast = Ballast(self._path)
-        self._thread = ThreadPoolExecutor(1, "mirror")
+        self._thread = ThreadPool(1, "mirror")
         self._db: sqlite3.Connection | None = None
         self._inode = 0
         self._is_suspect = False

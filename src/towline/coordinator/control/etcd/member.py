@@ -37,6 +37,7 @@ from towline.coordinator.control.etcd.salvage import MEMBER, ReplicaDisk, Salvag
 from towline.coordinator.control.etcd.writes import split
 from towline.coordinator.control.standing import Standing
 from towline.host.clock import now_s
+from towline.host.tasks import watched
 from towline.net.network import Network
 from towline.protocol.base import Refusal
 
@@ -222,7 +223,7 @@ class Member:
         self.etcd, self.admission = etcd, Admission(etcd, self._deployment)
         led_at_s = now_s()
         works = (self._pair_off(etcd, self.admission), _keep_checking(etcd), keep_room(etcd, quota_bytes()))
-        chores = [asyncio.create_task(work) for work in works]
+        chores = [watched(asyncio.create_task(work)) for work in works]
         try:
             while etcd.is_alive:
                 if etcd.damage:

@@ -27,7 +27,7 @@ from towline.coordinator.control.etcd.term import EtcdTerm
 from towline.coordinator.control.etcd.writes import settled_head, write
 from towline.host.clock import now_s
 from towline.host.home import Home
-from towline.host.tasks import cancel_all
+from towline.host.tasks import cancel_all, watched
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.net.network import Network
@@ -76,7 +76,7 @@ class EtcdStore:
             raise Refusal(f"another coordinator is using {self._directory}") from None
         self._stack.enter_context(await self._network.listen(str(self._config.etcd_client), self._serve))
         runs = (self._member.run(), self._note_busy_spells(), *(peer.watch() for peer in self._member.peers))
-        self._tasks = [asyncio.create_task(run) for run in runs]
+        self._tasks = [watched(asyncio.create_task(run)) for run in runs]
 
     async def close(self) -> None:
         if self._term:

@@ -10,6 +10,7 @@ from towline.coordinator.control.api import Changes, Deposed
 from towline.coordinator.control.checksum import RunningChecksum
 from towline.coordinator.control.etcd.client import Etcd, EtcdDamage, EtcdError, Position
 from towline.coordinator.control.etcd.writes import write
+from towline.host.tasks import watched
 
 _QUORUM_LIMIT_S = 4.0  # rides out an election of etcd's own
 _CONFIRM_EVERY_S = 0.25
@@ -22,7 +23,7 @@ class EtcdTerm:
         self._etcd, self._position, self.limit_bytes = etcd, position, limit_bytes
         self._checksum: RunningChecksum | None = None
         self._end: asyncio.Future[str] = asyncio.get_running_loop().create_future()
-        self._watcher = asyncio.create_task(self._watch())
+        self._watcher = watched(asyncio.create_task(self._watch()))
 
     @property
     def number(self) -> int:
