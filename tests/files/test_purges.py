@@ -28,9 +28,13 @@ async def test_old_inputs_and_times_that_a_job_sets_are_old_only_to_the_job(job)
     a, b = await job.start(2)
     await a.shell("echo x > set; touch -d @2000 set; cp -p folder/full copy; mkdir made; touch -d @3000 made")
     for process in (a, b):
-        assert (
-            await process.shell("stat -c %Y empty folder set copy made")
-        ).split() == ["1000", "1000", "2000", "1000", "3000"]
+        assert (await process.shell("stat -c %Y empty folder set copy made")).split() == [
+            "1000",
+            "1000",
+            "2000",
+            "1000",
+            "3000",
+        ]
         assert await process.shell("stat -c %X empty set") == "1000\n2000\n"
     await job.cut()
     assert [path for path in unused_for_a_day(job.path) if not path.is_relative_to(job.inputs)] == []
