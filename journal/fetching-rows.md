@@ -22,13 +22,14 @@ four passes of fixes: [a dropped row](bugs/fetch-takes-owners-row-for-the-jobs.m
 
 - **A file with the job's content and its time to the nanosecond needs no record.** Without that rule, a second fetch with a full home directory was refused though it had nothing to do. It
   applies only where the records fail: applied always, it dropped a row in a test in which two jobs' files had one time.
-- **A receipt is blind to other accounts.** A colleague's fetch finds the file as submitted, and appends. The submitter's receipt then still says that nothing was added. So a fetch that has no receipt leaves
-  an extended attribute, and one that cannot save its records deletes the receipts. On a file system without attributes, this needs two accounts, a later append by someone else, and a second fetch.
+- **A receipt is blind to other accounts.** A colleague's fetch finds the file as submitted, and appends. The submitter's receipt then still says that nothing was added. So a fetch that has no receipt first
+  [stamps the directory](bugs/colleagues-fetch-goes-unnoticed.md), and one that cannot save its records deletes the receipts.
 - **A table that is deleted and made again** from one job's input may hold other jobs' rows, or the old file may have been moved back. The ledger now keeps the size and time at which fetches left it, and
   adds earlier rows again only if those still hold and both jobs were given the same table.
 - **A killed append** is mended from its intention. We first asked whenever less than a page of rows was found, since the kill may have come just before the write and the rows be someone else's. That refused the
   tests in which a fetch is killed at some call, which is what the intention is for. Now bytes that lie exactly where the append was to begin count as its own, and equal rows further on make it ask.
-  To go wrong, the kill must fall between the ledger's write and the append, and the very next bytes that anyone adds must be the job's.
+  To go wrong, the kill must fall between the ledger's write and the append, and the very next bytes that anyone adds must be the job's. An append that fails with an error
+  [leaves no such doubt](bugs/failed-append-takes-next-row.md).
 
 ## The property
 

@@ -12,6 +12,7 @@ from towline.host.removal import remove_tree
 from towline.store.tree import Directory, Extent, File, HardLink, Symlink, Tree, read_tree
 from towline.store.tree_in import TreeUploader
 from towline.store.tree_patterns import Patterns
+from towline.store.tree_scan import STAMP_NAME
 
 
 def shell(directory, script):
@@ -74,7 +75,8 @@ class Played:
     def _walk(self):
         paths = self.inputs.paths
         outside = sorted([*paths.directories_on_the_way, *paths.links_on_the_way, *paths.targets])
-        todo = outside[::-1] + sorted(map(self._real, os.listdir(bytes(self.directory))), reverse=True)
+        names = set(os.listdir(bytes(self.directory))) - {STAMP_NAME}
+        todo = outside[::-1] + sorted(map(self._real, names), reverse=True)
         while todo:
             if os.path.lexists(real := todo.pop()):
                 yield real, (status := os.lstat(real))

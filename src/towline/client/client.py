@@ -12,7 +12,6 @@ from typing import Any, Literal, TypeVar
 from towline.client import download, late_inputs, looking, output, putting, rescue, upload
 from towline.client.connection import Connection
 from towline.client.fetching.merging import OnConflict
-from towline.client.fetching.receipts import write_receipts
 from towline.client.job import Job
 from towline.client.members import Member, expand
 from towline.client.names import find_ids, find_jobs, listed, read_words
@@ -87,12 +86,10 @@ class Client:
         """KeyboardInterrupt withdraws the submission, and cancels any jobs that it has made."""
         submission = upload.Submission(self._session, members, key)
         try:
-            ids = self._run(submission.send(progress))
-            write_receipts(zip(ids, (member.directory for member in members), strict=True))
+            return self._run(submission.send(progress))
         except KeyboardInterrupt:
             self._run(submission.withdraw())
             raise
-        return ids
 
     def check(self, job: Job) -> list[JobSpec]:
         """A dry run: raises the Refusal that `submit` would, sends no files, and returns what each member would run."""

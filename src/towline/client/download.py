@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from towline.client.fetching.destination import Fetch, write_job
 from towline.client.fetching.merging import OnConflict
+from towline.client.fetching.receipts import deployment_of
 from towline.client.fetching.record import Holder, Owner, count_if_whole, prune_records
 from towline.client.session import Session
 from towline.host.tasks import for_each
@@ -131,7 +132,7 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
     first_id, submitted_at = job.goes_on_from or (job.id, job.submitted_at)
     identity = f"{first_id} {submitted_at} {job.inputs.root}"
     shared.own_jobs.update([identity] if job.user == session.network.identity.name else [])
-    shared.rerun_of[identity] = job.rerun_of
+    shared.rerun_of[identity], shared.deployment = job.rerun_of, deployment_of(session.network.home)
     reader, root = session.store.reader(job.inputs.sites), os.path.realpath(os.fsencode(directory))
     owners = {job.id: Owner.JOB} if job.member is None else {str(job.member): Owner.MEMBER}
     owner, holder = owners.get(directory.name, Owner.UNKNOWN), Holder(job.name, job.submitted_at)

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from towline.client.fetching.receipts import deployment_of, write_receipts
 from towline.client.members import Member
 from towline.client.names import find_jobs, read_words
 from towline.client.repeats import require_same_files, require_same_if_overtaken
@@ -87,6 +88,9 @@ class Submission:
         ids = await session.leader.call(request, list[JobId])
         if self._may_repeat:
             await require_same_if_overtaken(session, members, specs, ids)
+        # A repeat gets no receipt, since its jobs may have been fetched already.
+        made = zip(ids, (member.directory for member in members), strict=True)
+        await asyncio.to_thread(write_receipts, made, deployment_of(session.network.home))
         return ids
 
     async def withdraw(self) -> None:

@@ -14,6 +14,7 @@ from towline.store.tree import MAX_LINKS, SubmitterPaths, is_within, parents_of
 
 MAX_ENTRIES = 2_000_000
 DRAFT_NAME = re.compile(rb"\.towline-[0-9a-f]{16}(-[0-9a-f]{8})?")  # what a fetch that was killed leaves behind
+STAMP_NAME = b".towline-fetched"  # see client/fetching/receipts.py
 
 _KERNELS = (b"/dev/", b"/proc/", b"/sys/")
 _REFUSED = {stat.S_IFIFO: "a named pipe", stat.S_IFBLK: "a device", stat.S_IFCHR: "a device"}
@@ -164,7 +165,8 @@ class Scanner:
 
     def _children(self, directory: bytes) -> Iterator[bytes]:
         for name in os.listdir(directory):
-            if (path := directory + b"/" + name) not in self._exclude and not DRAFT_NAME.fullmatch(name):
+            is_towlines = name == STAMP_NAME or DRAFT_NAME.fullmatch(name)
+            if (path := directory + b"/" + name) not in self._exclude and not is_towlines:
                 yield path
 
 

@@ -13,7 +13,7 @@ from towline.client.fetching.merging import needs_a_choice
 from towline.client.fetching.plan import Adding, FileStep, Way
 from towline.client.fetching.receipts import Receipt
 from towline.client.fetching.record import state_folder
-from towline.client.fetching.transfer import changed_meanwhile, opened, opened_to_write, status_of
+from towline.client.fetching.transfer import changed_meanwhile, naming, opened, opened_to_write, status_of
 from towline.protocol.base import Refusal
 
 
@@ -94,6 +94,11 @@ class Appends:
 
     def save_intentions(self, *, is_last_copy: bool) -> None:
         """Refuses if a repeated fetch could not tell what this one has appended, unless the lines would be lost."""
+        if self._gaining and self._receipt.has_been_overtaken() and not is_last_copy:
+            raise changed_meanwhile(min(self._gaining))
+        if self._gaining and not self._receipt.exists:
+            with contextlib.suppress(*[Refusal] * is_last_copy), naming(self._receipt.directory):
+                self._receipt.tell_its_holder()
         try:
             if self._has_news:
                 save_ledger(self._ledger)
@@ -113,12 +118,17 @@ class Appends:
         name, status = step.adding.name, os.lstat(step.names[0])
         if name in self._only_fetched:
             self._ledger.left[name] = status.st_size, status.st_mtime_ns
-        if name in self._gaining and not self._receipt.exists:
-            self._receipt.mark(step.names[0])
         if (table := self._ledger.tables.get(name)) and self._job in table.jobs:
             lines = Lines(step.file.size_bytes, step.adding.lines.pieces if pieces is None else pieces)
             lines.sent = step.adding.sent if lines.end > step.adding.sent_bytes else None
             table.jobs[self._job] = lines
+
+    def note_stopped(self, steps: list[FileStep]) -> None:
+        """After an error. What the files gain from now on is not the job's, though it may equal the job's lines."""
+        for step in steps:
+            if step.adding and (pending := step.adding.lines.pending):
+                with contextlib.suppress(OSError):
+                    pending.until = status.st_size if (status := status_of(step.names[0])) else 0
 
     def save(self) -> None:
         with contextlib.suppress(OSError):  # the intentions and the files say the same

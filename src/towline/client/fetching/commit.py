@@ -25,6 +25,7 @@ from towline.client.fetching.transfer import (
     status_of,
 )
 from towline.host.removal import remove_tree
+from towline.protocol.base import Refusal
 from towline.store.times import both_times, mtime_of
 from towline.store.tree import MAX_NAME_BYTES, Directory, File, Symlink
 from towline.store.tree_out import write_all
@@ -126,6 +127,9 @@ class Commit:
                     else:
                         self._put_file(step)
                         appends.note_done(step, pieces_in(real, step.adding.sent_bytes, step.file.size_bytes))
+        except Refusal:
+            appends.note_stopped(steps)
+            raise
         finally:
             appends.save()
 

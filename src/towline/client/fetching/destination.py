@@ -53,6 +53,7 @@ class Fetch:
     may_go_on: bool = False  # the job can be resumed, so even after mirroring another fetch of it may follow
     own_jobs: set[str] = field(default_factory=set)  # those that the person who fetches has submitted
     rerun_of: dict[str, Sequence[JobId]] = field(default_factory=dict)  # by job: those whose results it replaces
+    deployment: str = ""  # as in the jobs' receipts
     results: set[bytes] = field(default_factory=set)  # the real paths of the directories that the fetch fills
     patterns: Patterns = field(default_factory=Patterns)
     copies: LocalCopies = field(default_factory=LocalCopies)
@@ -136,7 +137,7 @@ def _plan(
         if fetch.patterns:
             wanted = narrowed(sent, wanted, record, fetch.patterns)
         planner = Planner(root, wanted, sent, record, job, updates, fetch.mirrors, edited, diverged)
-        planner.rerun_of, planner.replaced = rerun_of, replaced
+        planner.rerun_of, planner.replaced, planner.deployment = rerun_of, replaced, fetch.deployment
         if updates:
             planner.root_modes, planner.nameless = view.root_modes, () if fetch.patterns else view.nameless
         # The bit would lend this user's group to a program that is, or may be a copy of, somebody else's.

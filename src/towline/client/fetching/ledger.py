@@ -30,7 +30,7 @@ class Pending(msgspec.Struct, array_like=True):
 
     end: int  # in the job's file
     at: int  # the size of the file here, before it
-    until: int | None = None  # the size when the next job's append began
+    until: int | None = None  # the size when it failed, or when the next job's append began
 
 
 class Lines(msgspec.Struct, array_like=True):

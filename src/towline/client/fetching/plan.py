@@ -119,6 +119,7 @@ class Planner:
     nameless: Sequence[Item] = ()  # inputs that the job changed and then removed
     mode_bits: int = FILE_MODE_BITS  # those that a file may get
     rerun_of: Sequence[JobId] = ()
+    deployment: str = ""  # as in the job's receipt
     replaced: set[bytes] = field(default_factory=set)  # files that the job appended to, and whose place it is to take
 
     def __post_init__(self) -> None:
@@ -134,7 +135,7 @@ class Planner:
 
     @functools.cached_property
     def receipt(self) -> Receipt:
-        return Receipt(self.root, self.job, self.rerun_of)
+        return Receipt(self.root, self.job, self.rerun_of, self.deployment)
 
     def draft_in(self, directory: bytes, *content: object) -> bytes:
         """The name depends on the content, so that a repeated fetch finds and reuses its drafts.
@@ -469,7 +470,9 @@ class Planner:
             return "has changed, and this machine has no record of the job's submission and of its earlier fetches"
         if self.receipt.tries_in(names) - {self.job}:
             return "has had the lines of another try of the job added, and has changed since"
-        if not lines and (self.receipt.tries_in(names) or self.receipt.is_marked(names[0])):
+        if self.receipt.is_outdated:
+            return "may have had lines of the job added by a fetch of which this machine has no record"
+        if not lines and self.receipt.tries_in(names):
             return "has had lines of the job added by a fetch of which this machine has no record"
         if lines and lines.only_below is None:
             return ""

@@ -27,6 +27,7 @@ from towline.store.tree import File, Symlink
 RECORD_VERSION = 1
 _CHECKED_FOR_PRUNING = 8
 _LOCK_POLL_S = 0.02
+_LOCK = struct.Struct("hhqqi4x")  # struct flock
 _RETIRED = ".runs"
 
 T = TypeVar("T")
@@ -155,14 +156,27 @@ def remove_state(directory: bytes, suffix: str) -> None:
 async def taking_turns(directory: bytes) -> AsyncIterator[None]:
     """Locks out other fetches to the same directory, as when several runs end together.
 
-    The lock is not on the directory itself, which the caller's own script may have locked.
+    It does not use `flock` on the directory, with which the caller's own script may have locked it.
     """
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(OSError):  # no place for records, or no locks there
             locks = _open_locks(stack)
             while not _lock(locks, directory, fcntl.F_OFD_SETLK):
                 await asyncio.sleep(_LOCK_POLL_S)
+        with contextlib.suppress(OSError):
+            stack.callback(os.close, fd := os.open(directory, os.O_RDONLY | os.O_DIRECTORY))
+            while not _is_only_reader(fd):
+                await asyncio.sleep(random.uniform(0, 2 * _LOCK_POLL_S))
         yield
+
+
+def _is_only_reader(directory_fd: int) -> bool:
+    """Keeps out other accounts, which have their own file of locks. A directory can only be locked for reading."""
+    fcntl.fcntl(directory_fd, fcntl.F_OFD_SETLK, _LOCK.pack(fcntl.F_RDLCK, os.SEEK_SET, 0, 1, 0))
+    other = fcntl.fcntl(directory_fd, fcntl.F_OFD_GETLK, _LOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 1, 0))
+    if is_shared := _LOCK.unpack(other)[0] != fcntl.F_UNLCK:
+        fcntl.fcntl(directory_fd, fcntl.F_OFD_SETLK, _LOCK.pack(fcntl.F_UNLCK, os.SEEK_SET, 0, 1, 0))
+    return not is_shared
 
 
 @contextlib.contextmanager
@@ -186,7 +200,7 @@ def _lock(fd: int, name: bytes, command: int) -> bool:
     """The lock belongs to the open file, so it also keeps out another client in the same process."""
     byte = int.from_bytes(blake3(name).digest(7))
     try:
-        fcntl.fcntl(fd, command, struct.pack("hhqqi", fcntl.F_WRLCK, os.SEEK_SET, byte, 1, 0))
+        fcntl.fcntl(fd, command, _LOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, byte, 1, 0))
     except (BlockingIOError, PermissionError):
         return False
     return True
