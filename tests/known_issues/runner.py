@@ -9,19 +9,18 @@ class BugShows(Exception):
     pass
 
 
-def known_issue(name):
-    """Marks a test that returns whether Towline did right. It is skipped if it cannot be set up, and is never red."""
+def known_issue(name, *, is_race=False):
+    """Marks a test that returns whether Towline did right.
+
+    It fails on any error. It also fails once Towline does right, unless the bug is a race and so may not show.
+    """
 
     def mark(test):
         @functools.wraps(test)
         def run(*args, **kwargs):
-            try:
-                is_right = test(*args, **kwargs)
-            except Exception as error:
-                pytest.skip(f"{name} could not be set up: {error!r}")
-            if not is_right:
+            if not test(*args, **kwargs):
                 raise BugShows(name)
 
-        return pytest.mark.xfail(raises=BugShows, reason=name, strict=False)(run)
+        return pytest.mark.xfail(raises=BugShows, reason=name, strict=not is_race)(run)
 
     return mark

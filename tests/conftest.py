@@ -1,0 +1,37 @@
+"""Marks each test with its tier, by its path. `scripts/test -m unit` is the quick run."""
+
+from pathlib import Path
+
+# The first tier with a matching prefix counts.
+TIERS = {
+    "upgrade": ("upgrade/",),
+    "lab": (
+        *("cli/", "end_to_end/", "fabric/", "fence/", "install/", "known_issues/", "lab/", "other_mpis/", "pilot/"),
+        *("promises/", "web/", "coordinator/etcd/", "coordinator/test_daemon", "net/test_watchdog"),
+        *("site/test_slurm", "site/test_ec2", "site/test_doctor", "store/test_disk_errors"),
+    ),
+    "simulation": (
+        *("sim/", "coordinator/test_simulation", "coordinator/test_broken_simulated_builds"),
+        *("coordinator/test_promises", "coordinator/test_user_events", "coordinator/test_churn"),
+    ),
+    "unit": ("",),
+}
+TOP = Path(__file__).parent
+
+
+def pytest_configure(config):
+    for tier in TIERS:
+        config.addinivalue_line("markers", f"{tier}: a tier of docs/testing.md")
+
+
+def tier_of(path):
+    return next(tier for tier, prefixes in TIERS.items() if str(path.relative_to(TOP)).startswith(prefixes))
+
+
+def pytest_itemcollected(item):
+    item.add_marker(tier_of(item.path))
+
+
+def pytest_collection_modifyitems(items):
+    """The upgrade tests take minutes each. At the end of the list they would keep one worker busy alone."""
+    items.sort(key=lambda item: tier_of(item.path) != "upgrade")
