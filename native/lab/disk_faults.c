@@ -17,7 +17,7 @@
 
 struct faults {
     char failing_path[PATH_MAX]; /* reads of the files under it fail with EIO */
-    uint32_t operation_us; /* how long the disk takes for one operation */
+    uint32_t operation_us; /* how long the disk takes for one operation; UINT32_MAX: it is hung */
 };
 _Static_assert(offsetof(struct faults, operation_us) == 4096, "see lab/disk_faults.py");
 
@@ -44,9 +44,11 @@ static int must_fail(int fd) {
 }
 
 static void take_time(unsigned operations) {
-    if (!faults || !faults->operation_us) return;
+    uint32_t operation_us = 0;
+    while (faults && (operation_us = faults->operation_us) == UINT32_MAX) usleep(10000);
+    if (!operation_us) return;
     pthread_mutex_lock(&disk);
-    usleep(operations * faults->operation_us);
+    usleep(operations * operation_us);
     pthread_mutex_unlock(&disk);
 }
 

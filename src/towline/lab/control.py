@@ -18,6 +18,7 @@ DaemonFault = Literal[
     "disk_damaged",
     "disk_unreadable",
     "disk_slow",
+    "disk_hung",
 ]
 PilotFault = Literal["expire_pilot", "preempt_pilot", "kill_pilot", "crash_pilot", "outlive_kill", "isolate_pilot"]
 QueueFault = Literal["queue_hides", "submit_times_out"]

@@ -1,4 +1,4 @@
-"""What a disk can do short of being lost: be slow, fail its reads for a while, or change a bit and say nothing."""
+"""What a disk can do short of being lost: be slow or hung, fail its reads for a while, or silently change a bit."""
 
 import contextlib
 import os
@@ -8,6 +8,7 @@ from pathlib import Path
 from towline.host.native import NATIVE_DIR
 
 _PATH_MAX = 4096
+_HUNG = 2**32 - 1
 _BYTES_PER_FLIP = 64 << 10
 _MOST_FLIPS_IN_A_FILE = 8
 
@@ -23,9 +24,10 @@ class DiskSwitch:
         self.environment = {"LD_PRELOAD": str(library), "TOWLINE_DISK_FAULTS": str(switch)}
 
     def limit_iops(self, iops: float | None) -> None:
-        """Syncs then take turns, and four operations each."""
+        """Syncs then take turns, and four operations each. At 0 they hang until the limit is changed."""
+        operation_us = 0 if iops is None else round(1e6 / iops) if iops else _HUNG
         with self.switch.open("r+b", buffering=0) as file:
-            os.pwrite(file.fileno(), round(1e6 / iops if iops else 0).to_bytes(4, "little"), _PATH_MAX)
+            os.pwrite(file.fileno(), operation_us.to_bytes(4, "little"), _PATH_MAX)
 
     def fail_reads(self, under: Path | None) -> None:
         """Reads of every file whose path begins so fail with EIO. None: they work again."""

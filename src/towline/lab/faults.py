@@ -124,6 +124,8 @@ class Faults:
             case "disk_slow":
                 iops = max(1.0, _USUAL_IOPS * _needed(strike, "factor", strike.factor))
                 return [strike.daemon], [self._daemon(strike).slow_disk(iops)]
+            case "disk_hung":
+                return [strike.daemon], [self._daemon(strike).slow_disk(0.0)]
             case "disk_unreadable":
                 return [strike.daemon], [self._daemon(strike).fail_reads()]
             case "copy_disk":

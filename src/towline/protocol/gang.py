@@ -249,6 +249,7 @@ class NodeStored(Record):
     written_bytes: int
     left_behind: list[str] = []  # as in `CutStored`
     in_use: list[bytes] = []  # as in `Snapshot`
+    other_sites: list[str] = []  # as in `SiteWriter`
 
 
 class EndCut(Message):

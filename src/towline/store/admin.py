@@ -29,8 +29,10 @@ from towline.protocol.store import (
 from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
+from towline.store.hangs import SURELY_HUNG_S, or_elsewhere, unless_hung
 from towline.store.remote import Quiet, Server
 
+_UPKEEP_PATIENCE_S = 4 * SURELY_HUNG_S  # with a hung server, which answers a probe of its usage sooner
 _SHOWN_LAG_S = 2.0  # a server is then called slow even if its site has no better one
 
 
@@ -44,7 +46,7 @@ async def _ask_all(servers: Iterable[Server], request: Callable[[Server], Messag
 
     async def ask(server: Server) -> None:
         try:
-            answers[server] = await server.call(request(server), reply)
+            answers[server] = await unless_hung(server.call(request(server), reply), [server], _UPKEEP_PATIENCE_S)
         except StoreError as error:
             errors.append(error)
 
@@ -94,17 +96,24 @@ class StoreAdmin:
 
     async def _ask_any(self, site: str, key: str, request: Message, reply: Any, prompt_tries: int = 0) -> Any:
         """The first `prompt_tries` servers are given up on as soon as they are quiet, or slower than the next."""
-        servers = self._fleet.ranked(site, key)
-        for tried, server in enumerate(servers, 1):
-            try:
-                asking = server.call(request, reply)
-                is_too_slow = self._fleet.is_slow if tried < len(servers) else None
-                return await (server.promptly(asking, is_too_slow) if tried <= prompt_tries else asking)
-            except StoreError as error:
-                is_gone = error.code == "unreachable" and server.is_suspect()
-                another_may_do = error.code == "newer" or is_gone or isinstance(error, Quiet)
-                if tried == len(servers) or not another_may_do:
-                    raise
+        return await self._ask_in_turn(self._fleet.ranked(site, key), request, reply, prompt_tries)
+
+    async def _ask_in_turn(self, servers: Sequence[Server], request: Message, reply: Any, prompt_tries: int) -> Any:
+        server, *others = servers
+
+        def ask_others() -> Awaitable[Any]:
+            return self._ask_in_turn(others, request, reply, prompt_tries - 1)
+
+        try:
+            asking = server.call(request, reply)
+            if prompt_tries > 0:
+                return await server.promptly(asking, self._fleet.is_slow_or_hung if others else None)
+            return await (or_elsewhere(asking, [server], ask_others) if others else asking)
+        except StoreError as error:
+            is_gone = error.code == "unreachable" and server.is_suspect()
+            if not (others and (error.code == "newer" or is_gone or isinstance(error, Quiet))):
+                raise
+        return await ask_others()
 
     async def make_durable(
         self,
@@ -121,13 +130,17 @@ class StoreAdmin:
 
         It is also the repair. From before the call, every collection at `site` must be told to keep `root`.
         `urgent`: a person waits, so it soon fails at a silent site for which another could stand in.
+        It fails at a site whose servers are all hung: at once if a job waits and another site could stand in.
         """
         request = MakeDurable(leader=self._leader(), root=root, sources=list(sources), urgency=urgency, afresh=afresh)
         request.most_bytes = most_bytes
-        last_resort = site in sources or len(self._fleet.search_order()) <= self._fleet.network.deployment.copies
-        prompt_tries = len(self._fleet.servers(site)) - last_resort if urgent else 0
+        deployment, servers = self._fleet.network.deployment, self._fleet.servers(site)
+        has_spare_site = len(self._fleet.search_order()) > deployment.copies
+        prompt_tries = len(servers) - (site in sources or not has_spare_site) if urgent else 0
+        is_pressing = has_spare_site and (urgent or afresh or urgency <= Urgency.MOVE)
+        patience_s = 0.0 if is_pressing else max(SURELY_HUNG_S, deployment.timing.lease_s)
         try:
-            return int(await self._ask_any(site, root, request, int, prompt_tries))
+            return int(await unless_hung(self._ask_any(site, root, request, int, prompt_tries), servers, patience_s))
         finally:
             self._copied.setdefault(site, set()).add(root)
 
@@ -205,7 +218,7 @@ async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -
         slow=[
             f"{server} is slow: a commit takes {server.lag_s:.1f} s"
             for server in answers
-            if fleet.is_slow(server) or server.lag_s > _SHOWN_LAG_S
+            if (fleet.is_slow(server) or server.lag_s > _SHOWN_LAG_S) and not server.is_hung()
         ],
         unreadable=any(part.unreadable for part in parts),
         failing=all(part.failing for part in parts),

@@ -10,7 +10,7 @@ from towline.net.network import Network
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.store import MAX_DIGESTS, Addresses, Get, GetThrough, Hold, WarmUp
 from towline.protocol.transfers import Urgency
-from towline.store.api import Data, Reader, StoreError, Writer
+from towline.store.api import Data, Reader, StoreError
 from towline.store.direct_reads import DirectReads
 from towline.store.fleet import Fleet
 from towline.store.joining import Joiner
@@ -70,7 +70,7 @@ class NearestReader:
                     if chunk in (found := await server.promptly(server.fetch(request))):
                         return found[chunk]
                 except StoreError as error:
-                    if error.code != "unreachable" or not server.is_suspect():
+                    if error.code != "unreachable" or not (server.is_suspect() or server.is_hung()):
                         raise
         try:
             return await self._fleet.get(chunk, self._sites, self._urgency)
@@ -115,7 +115,9 @@ class StoreClient:
             raise StoreError("no site of this deployment has a store", "invalid")
         return sites[0]
 
-    def writer(self, site: str, hold: Hold, copy_to: Sequence[str] = (), urgency: Urgency = Urgency.RESTART) -> Writer:
+    def writer(
+        self, site: str, hold: Hold, copy_to: Sequence[str] = (), urgency: Urgency = Urgency.RESTART
+    ) -> SiteWriter:
         """`copy_to` lists sites best first. As many of them as must hold the data start copying at once.
 
         A writer needs no closing. Once a call has raised StoreError, every later one does.
@@ -147,12 +149,13 @@ class StoreClient:
         return not missing
 
     async def answering_first(self, sites: Sequence[str]) -> list[str]:
-        """The same sites, beginning with the first at which a server answers promptly."""
+        """The same sites, beginning with the first at which a server answers promptly and is not hung."""
         for at, site in enumerate(sites[:-1]):
             for server in self._fleet.ranked(site, ""):
                 with contextlib.suppress(StoreError):
                     await server.promptly(server.get([]))
-                    return [*sites[at:], *sites[:at]]
+                    if not server.is_hung():
+                        return [*sites[at:], *sites[:at]]
         return [*sites[-1:], *sites[:-1]]
 
     async def all_answer(self, sites: Iterable[str]) -> bool:

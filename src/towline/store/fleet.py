@@ -1,8 +1,8 @@
 """The store servers of a deployment, as one process sees them.
 
 Each chunk ranks a site's servers by a hash, and belongs on the first that works. It may be on any of them all the
-same, so a search ends only when every server has answered. A slow server is tried after the others, and a
-suspect one last.
+same, so a search ends only when every server has answered. A slow server is tried after the others, then a hung
+one, and a suspect one last.
 """
 
 import asyncio
@@ -13,7 +13,7 @@ import secrets
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
 from blake3 import blake3
 
@@ -25,6 +25,7 @@ from towline.protocol.base import Digest, Endpoint
 from towline.protocol.store import IN_DOUBT, Addresses, Claim
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError
+from towline.store.hangs import SURELY_HUNG_S, first_of, or_elsewhere, until_hung
 from towline.store.pack import is_shared
 from towline.store.remote import Quiet, Server
 from towline.store.server_list import ServerList
@@ -141,8 +142,9 @@ class Fleet:
         return sorted(self._servers, key=lambda site: (rank.get(site, 2), self._rtt_ms.get(site, math.inf)))
 
     def ranked(self, site: str, key: str) -> list[Server]:
-        def rank(server: Server) -> tuple[bool, bool, bytes]:
-            return server.is_suspect(), self.is_slow(server), blake3(f"{key}/{server.index}".encode()).digest(8)
+        def rank(server: Server) -> tuple[bool, bool, bool, bytes]:
+            luck = blake3(f"{key}/{server.index}".encode()).digest(8)
+            return server.is_suspect(), server.is_hung(), self.is_slow(server), luck
 
         return sorted(servers, key=rank) if len(servers := self.servers(site)) > 1 else servers[:]
 
@@ -150,6 +152,9 @@ class Fleet:
         """Whether the server is much slower than another of its site. When all are slow, none is avoided."""
         others = (each for each in self.servers(server.site) if not each.is_suspect())
         return server.lag_s > _SLOW_LAG_S and any(server.lag_s > _SLOW_FACTOR * each.lag_s for each in others)
+
+    def is_slow_or_hung(self, server: Server) -> bool:
+        return server.is_hung() or self.is_slow(server)
 
     def coordinating_server(self, site: str) -> Server:
         """The server that hands out turns for the whole site. A slow disk does not matter for that."""
@@ -208,9 +213,17 @@ class Fleet:
             shares[next(server for server in self.ranked(site, digest) if server not in failed)].append(digest)
 
         async def place_share(server: Server) -> None:
+            def elsewhere() -> Awaitable[None]:
+                return self.spread(site, shares[server], place, {**failed, server: Quiet(f"{server} is hung")})
+
             try:
                 placing = place(server, shares[server])
-                await (placing if patient or len(self.servers(site)) == 1 else server.promptly(placing, self.is_slow))
+                if not patient and len(self.servers(site)) > 1:
+                    await server.promptly(placing, self.is_slow_or_hung)
+                elif len(failed) + 1 < len(self.servers(site)):
+                    await or_elsewhere(placing, [server], elsewhere)
+                else:
+                    await placing
             except StoreError as error:
                 if error.code not in ("unreachable", "full"):
                     raise
@@ -312,14 +325,28 @@ class Fleet:
         found: dict[Digest, tuple[Server, int]] = {}
         errors: list[StoreError] = []
         request = Claim(digests=list(digests), with_doubts=True, hashed_within_s=hashed_within_s, afresh=afresh)
-        patient = patient or len(digests) > MAX_PROMPT_DIGESTS
         waiting, enough = len(servers), asyncio.Event()
+
+        def may_leave(server: Server) -> bool:
+            """The last of this site's servers is waited for, since what it holds would otherwise be copied again."""
+            is_last = server.site == self.network.identity.site and all(map(Server.is_hung, self.servers(server.site)))
+            return server.is_hung() and not is_last
+
+        async def leave_if_hung(server: Server) -> NoReturn:
+            while not may_leave(await until_hung([server], SURELY_HUNG_S)):
+                await asyncio.sleep(SURELY_HUNG_S)
+            raise Quiet(f"{server} is hung")
 
         async def ask(server: Server) -> None:
             nonlocal waiting
             try:
                 asking = server.call(request, dict[Digest, int])
-                sizes = await (asking if patient else server.promptly(asking))
+                if patient:
+                    sizes = await asking
+                elif len(digests) > MAX_PROMPT_DIGESTS:
+                    sizes = await first_of(asking, lambda: leave_if_hung(server))
+                else:
+                    sizes = await server.promptly(asking, may_leave)
                 found.update((d, (server, size)) for d, size in sizes.items() if size != IN_DOUBT and d not in found)
                 if IN_DOUBT in sizes.values():
                     errors.append(StoreError(f"{server} cannot read all that it holds"))

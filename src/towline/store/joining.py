@@ -35,7 +35,11 @@ class Joiner(Generic[Item, Answer]):
         if self._senders < _REQUESTS_AT_ONCE:
             self._senders += 1
             self._background.start(self._send_waiting())
-        return await answer
+        try:
+            return await answer
+        except asyncio.CancelledError:  # a hung server would otherwise keep every item in memory
+            self._waiting = deque(each for each in self._waiting if not each[1].done())
+            raise
 
     async def _send_waiting(self) -> None:
         try:

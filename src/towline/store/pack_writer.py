@@ -18,6 +18,7 @@ from towline.protocol.store import DropPack, HandOver, Hold, OpenPacks, PackDire
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError, digest_of
 from towline.store.fleet import Fleet
+from towline.store.hangs import or_elsewhere
 from towline.store.pack import MAX_PACK_CHUNKS, PackFile, Place, encode_ending, lay_out, read_range
 from towline.store.pool import finished_digest
 from towline.store.remote import Server
@@ -251,6 +252,8 @@ class PackWriter:
             if not self._server and not await self._open_directory():
                 self._has_given_up = True
                 return None
+            if self._server and self._server.is_hung():  # only for now, since it may turn out to be slow
+                return None
             # What has not been handed over is in no count, so it must not run far ahead of the server's word.
             while sum(min(pack.end, pack.most_bytes) for pack in self._sealing.values()) > self._directory.most_bytes:
                 await asyncio.wait(self._sealing, return_when=asyncio.FIRST_COMPLETED)
@@ -270,9 +273,9 @@ class PackWriter:
         return pack
 
     async def _open_directory(self) -> bool:
-        """At any one server that shares its file system with this node, has room, and is not slow."""
+        """At any one server that shares its file system with this node, has room, and is neither hung nor slow."""
         for server in self._fleet.ranked(self._site, self._fleet.pack_key):
-            if not server.is_suspect() and (top := await self._fleet.shared_directory(server)):
+            if not (server.is_suspect() or server.is_hung()) and (top := await self._fleet.shared_directory(server)):
                 try:
                     directory = await server.promptly(server.call(OpenPacks(hold=self._hold), PackDirectory))
                 except StoreError as error:
@@ -321,7 +324,7 @@ class PackWriter:
                     copy_to=self._copy_to,
                     urgency=self._urgency,
                 )
-                self._directory.most_bytes = await self._server.call(request, int)
+                await or_elsewhere(self._ask_to_take(request), [self._server], lambda: self._send_again(pack))
             except (OSError, StoreError) as error:
                 self._give_up(error)
                 with contextlib.suppress(OSError):
@@ -332,6 +335,10 @@ class PackWriter:
                     await self._drop(pack)
         except (OSError, StoreError) as error:
             self._failure = self._failure or (error if isinstance(error, StoreError) else StoreError(str(error)))
+
+    async def _ask_to_take(self, request: HandOver) -> None:
+        assert self._server
+        self._directory.most_bytes = await self._server.call(request, int)
 
     async def _drop(self, pack: _Pack) -> None:
         if self._server and not self._server.is_suspect():

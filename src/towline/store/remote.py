@@ -76,11 +76,12 @@ class Server:
         self._answer_s = _ANSWER_S + _DIAL_ROUND_TRIPS * rtt_s
         self._heard_at_s = -math.inf
         self._quiet = False
-        self._lag_s = 0.0
+        self._lag_s = self._hung_s = 0.0
         self.takes_parts = False
         self.shared_directory: Path | None = None
         self.unshared_since_s = -math.inf  # when this host last found that it cannot use the server's directory
         self._checking: asyncio.Task[None] | None = None
+        self._refreshing: asyncio.Task[None] | None = None
 
     def __str__(self) -> str:
         return f"store {self.index} at {self.site}"
@@ -95,6 +96,22 @@ class Server:
     def lag_s(self) -> float:
         """How long its disk took for a commit, if it has said so lately."""
         return self._lag_s if now_s() < self._heard_at_s + self._network.silence_s else 0.0
+
+    @property
+    def hung_s(self) -> float:
+        """For how long its disk has been hung, if it has said so lately. See `hangs.py`."""
+        return self._hung_s if now_s() < self._heard_at_s + self._network.silence_s else 0.0
+
+    def is_hung(self) -> bool:
+        return self.hung_s > 0
+
+    def refresh(self) -> asyncio.Task[None] | None:
+        """Probes it, unless it has just been heard."""
+        if now_s() - self._heard_at_s < DOUBT_S / 2:
+            return None
+        if not self._refreshing or self._refreshing.done():
+            self._refreshing = self._background.start(self.probe())
+        return self._refreshing
 
     @property
     def disagreement(self) -> str | None:
@@ -118,7 +135,7 @@ class Server:
         with contextlib.suppress(StoreError):
             await self.call(request)
 
-    async def promptly(self, call: Awaitable[T], is_too_slow: Callable[["Server"], bool] | None = None) -> T:
+    async def promptly(self, call: Awaitable[T], is_too_slow: Callable[["Server"], bool] | None = is_hung) -> T:
         """Awaits `call` for any length of time, but raises Quiet once the server stops answering or proves too slow."""
         task = asyncio.ensure_future(call)
         try:
@@ -127,7 +144,7 @@ class Server:
                 if self._quiet or self.is_silent():
                     raise Quiet(f"{self} is out of reach: it does not answer")
                 if is_too_slow and is_too_slow(self):
-                    raise Quiet(f"{self} is slow")
+                    raise Quiet(f"{self} is {'hung' if self.is_hung() else 'slow'}")
                 if now_s() - self._heard_at_s < DOUBT_S:
                     await asyncio.wait([task], timeout=DOUBT_S)
                     continue
@@ -244,7 +261,7 @@ class Server:
             raise StoreError(f"{self} is out of reach: {error}") from None
         self._probe_at_s, self._quiet, self._timed_out, self._heard_at_s = None, False, False, now_s()
         self._lag_s, self.takes_parts = header.lag_s, header.is_part is not None
-        self._roster = header.roster
+        self._roster, self._hung_s = header.roster, header.hung_s
         self._server_list.hear(self.site, self.index, header.roster)
         if header.error == "lost" and self.disagreement:
             raise StoreError(f"it found no copy, but {self.disagreement}")

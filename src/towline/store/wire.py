@@ -56,6 +56,7 @@ class Header(msgspec.Struct, array_like=True):
     lag_s: float = 0.0  # in a reply: how long the server's disk takes for a commit at present
     is_part: bool | None = None  # None: the sender's release knows of no parts
     roster: Roster | None = None  # in a reply
+    hung_s: float = 0.0  # in a reply: for how long the server's disk has been hung
 
 
 def decode(data: Data | msgspec.Raw, shape: Any) -> Any:
@@ -74,7 +75,7 @@ class Wire:
         self._max_header_bytes = max_header_bytes
         self._framing = SealedFrames(link.send_key, link.receive_key)
         self._busy: asyncio.Future[Any] | None = None
-        self.lag_s = 0.0
+        self.lag_s = self.hung_s = 0.0
         self.roster: Roster | None = None
         timeout = struct.pack("ll", *divmod(int(link.silence_s * 1e6), 1_000_000))
         for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
@@ -248,7 +249,7 @@ class Wire:
         self, body: object, chunks: Sequence[Data], error: ErrorCode | None = None, is_part: bool = False
     ) -> Iterator[memoryview]:
         """Frames of data share one buffer."""
-        header = WIRE_VERSION, body, list(map(len, chunks)), error, self.lag_s, is_part, self.roster
+        header = WIRE_VERSION, body, list(map(len, chunks)), error, self.lag_s, is_part, self.roster, self.hung_s
         yield self._framing.seal(msgspec.msgpack.encode(header))
         data = memoryview(chunks[0] if len(chunks) == 1 else b"".join(chunks))
         buffer = borrow(min(len(data), _FRAME_BYTES) + SEALED_OVERHEAD_BYTES)

@@ -1,6 +1,7 @@
 """Writes to one site: chunks are hashed, gathered into messages, and stored in the background.
 
 A node that shares a file system with its site's store writes a cut there as packs. All else goes through the servers.
+While all of those are hung, a cut goes to other sites.
 """
 
 import asyncio
@@ -17,7 +18,8 @@ from towline.protocol.base import Digest
 from towline.protocol.store import FINAL_CUT_AGAIN, MAX_DIGESTS, Claim, Hold, Put
 from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
-from towline.store.fleet import Fleet
+from towline.store.fleet import Fleet, worst
+from towline.store.hangs import SURELY_HUNG_S, or_elsewhere, unless_hung
 from towline.store.joining import Joiner
 from towline.store.manifest import save_manifest
 from towline.store.pack_writer import PackWriter
@@ -51,6 +53,8 @@ class SiteWriter:
     def __init__(self, fleet: Fleet, site: str, hold: Hold, copy_to: Sequence[str], urgency: Urgency) -> None:
         self._fleet, self._site, self._hold, self._urgency = fleet, site, hold, urgency
         self._copy_to = [other for other in copy_to[: fleet.network.deployment.copies] if other != site]
+        self._preferred = copy_to
+        self.other_sites: set[str] = set()  # those that have taken parts of a cut because this site was hung
         self._gathered: Chunks = {}
         self._gathered_bytes = 0
         self._recent: OrderedDict[Digest, None] = OrderedDict()
@@ -155,13 +159,33 @@ class SiteWriter:
         """Messages are joined only within a site, since a long way needs many streams."""
         if self._is_repeat:
             chunks = await self._lacked_by_all(chunks)
-        await self._fleet.patiently(lambda: self._spread(chunks, may_join=self._is_own_cut))
+        fleet, servers = self._fleet, self._fleet.servers(self._site)
+        writing = fleet.patiently(lambda: self._spread(self._site, chunks, may_join=self._is_own_cut))
+        if self._hold.epoch and len(fleet.search_order()) > 1:
+            await or_elsewhere(writing, servers, lambda: self._to_another_site(chunks))
+        elif self._copy_to and len(fleet.search_order()) > fleet.network.deployment.copies:
+            await unless_hung(writing, servers, SURELY_HUNG_S)  # the client then uploads to the next site
+        else:
+            await writing
+
+    async def _to_another_site(self, chunks: Chunks) -> None:
+        """Best is one that is to get a copy anyway."""
+        fleet, errors = self._fleet, list[StoreError]()
+        sites = [site for site in dict.fromkeys([*self._preferred, *fleet.search_order()]) if site != self._site]
+        for site in sorted(sites, key=lambda site: all(map(Server.is_suspect, fleet.servers(site)))):
+            try:
+                await unless_hung(self._spread(site, chunks, may_join=False), fleet.servers(site))
+            except StoreError as error:
+                errors.append(error)
+            else:
+                return self.other_sites.add(site)
+        raise worst(errors)
 
     async def _lacked_by_all(self, chunks: Chunks) -> Chunks:
         """An earlier try may have left a chunk on any server of the site."""
         for server in self._fleet.responsive(self._site):
             with contextlib.suppress(StoreError):
-                had = await self._claim(server, list(chunks))
+                had = await unless_hung(self._claim(server, list(chunks)), [server])
                 chunks = {digest: data for digest, data in chunks.items() if digest not in had}
         return chunks
 
@@ -172,14 +196,14 @@ class SiteWriter:
             had |= await server.call(claim, dict[Digest, int])
         return had
 
-    async def _spread(self, chunks: Chunks, *, may_join: bool) -> None:
+    async def _spread(self, site: str, chunks: Chunks, *, may_join: bool) -> None:
         def place(server: Server, digests: list[Digest]) -> Awaitable[None]:
             share = {digest: chunks[digest] for digest in digests}
             if not may_join:
                 return self._store_at(server, [share])
             return self._joiners.setdefault(server, Joiner(server, self._store_at, self._fleet.background)).ask(share)
 
-        await self._fleet.spread(self._site, chunks, place, patient=self._hold.epoch > 0)
+        await self._fleet.spread(site, chunks, place, patient=self._hold.epoch > 0)
 
     async def _store_at(self, server: Server, messages: list[Chunks]) -> None:
         chunks = {digest: data for message in messages for digest, data in message.items()}
@@ -189,7 +213,8 @@ class SiteWriter:
         if missing and self._fleet.is_slow(server) and not was_slow:  # its answer has just said so
             groups = fit_messages({digest: len(data) for digest, data in missing.items()})
             await together(
-                self._spread({digest: missing[digest] for digest in group}, may_join=False) for group in groups
+                self._spread(server.site, {digest: missing[digest] for digest in group}, may_join=False)
+                for group in groups
             )
         elif missing:
             put = Put(hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)

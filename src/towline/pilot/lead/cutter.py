@@ -187,7 +187,7 @@ class Cutter:
         nodes: list[gang.NodeStored] = await self._gang.ask_all(request, gang.NodeStored)
         capture.times.note("store")
         site = site_to_write(self._store, copy_to)
-        sites = sorted({site, *(node.site for node in nodes)})
+        sites = sorted({site, *(each for node in nodes for each in (node.site, *node.other_sites))})
         self._written_at.update(sites)
         writer = self._store.writer(site, Hold.of_cut(self._gang.launch.incarnation, cut), copy_to, request.urgency)
         names = dict.fromkeys(name for node in nodes for name in node.parts)
@@ -210,6 +210,8 @@ class Cutter:
         manifests += [snapshot.looks] if snapshot.looks else []
         root = await writer.put_manifest(msgspec.msgpack.encode(snapshot), manifests=manifests)
         await writer.sync()
+        sites = sorted({*sites, *writer.other_sites})
+        self._written_at.update(sites)
         capture.times.note("root")
         size_bytes, written_bytes = sum(node.size_bytes for node in nodes), sum(node.written_bytes for node in nodes)
         facts = {"steps_s": capture.times.ends_s, "size_bytes": size_bytes, "written_bytes": written_bytes}

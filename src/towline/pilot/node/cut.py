@@ -216,7 +216,7 @@ class NodeCuts:
         hashes = step.cut >= FINAL_CUT  # a move may be racing its pilot's end
         if step.confirm_at and not await self._store.all_held(counting.only_named, step.confirm_at, hashes=hashes):
             raise CannotCut("the store has lost a part of an earlier cut, so everything is to be written again")
-        self._sizes = counting.sizes
+        self._sizes, stored.other_sites = counting.sizes, sorted(writer.other_sites)
         return stored
 
     async def close(self) -> None:

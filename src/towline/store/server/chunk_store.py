@@ -36,7 +36,6 @@ from towline.store.server.verifier import Verifier
 
 _ROWS_AT_ONCE = 256
 _INSERT_ATTEMPTS = 5
-_LATE_WRITE_S = 0.15  # a caller that asks after such a write should hear whether the disk has become slow
 
 Look = Callable[[Row], Finding | None]
 log = logging.getLogger(__name__)
@@ -206,7 +205,6 @@ class ChunkStore:
             rows.append(Row(digest, len(chunks[digest]), name, stamp))
 
         with self.room.reserving(sum(map(len, chunks.values()))), self.table.changing_files(large):
-            late = asyncio.get_running_loop().call_later(_LATE_WRITE_S, self.index.measure_lag)
             try:
                 for outcome in await asyncio.gather(*map(write_blob, large), return_exceptions=True):
                     if outcome:
@@ -217,8 +215,6 @@ class ChunkStore:
                 if error.code == "full":  # after any other error, the index may name them
                     await self.table.delete_blobs(rows)
                 raise
-            finally:
-                late.cancel()
 
     async def insert(
         self, rows: list[Row], hold: Hold | None, *, proven: bool = True, also: Change[None] | None = None

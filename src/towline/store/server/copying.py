@@ -155,7 +155,7 @@ class Puller:
         missing = await self._missing(digests, hold)
         name = self._fleet.network.identity.name
         others = [server for server in self._fleet.responsive(self._site) if str(server.index) != name]
-        beside, _ = await self._fleet.locate(missing, others)
+        beside, _ = await self._fleet.locate(missing, [server for server in others if not server.is_hung()])
         return [digest for digest in missing if digest not in beside]
 
     async def _missing(self, digests: Sequence[Digest], hold: Hold | None) -> list[Digest]:
@@ -165,7 +165,7 @@ class Puller:
     async def _find_holders(
         self, digests: list[Digest], sources: Sequence[str], failed: dict[Server, StoreError]
     ) -> dict[Server, dict[Digest, int]]:
-        """In the order that was asked for, in which a restore reads. Suspect servers are asked last."""
+        """In the order that was asked for, in which a restore reads. Suspect and hung servers are asked last."""
         searched = self._fleet.server_list.addresses
         others = [site for site in self._fleet.search_order(sources) if site != self._site]
         sites = [[s for s in self._fleet.servers(site) if s not in failed] for site in (*others, self._site)]
@@ -175,13 +175,13 @@ class Puller:
         async def ask(servers: list[Server], *, patient: bool) -> list[Digest]:
             found, silent = await self._fleet.locate(digests, servers, patient=patient)
             errors.extend(silent)
-            answered.extend(server for server in servers if not server.is_suspect())
+            answered.extend(server for server in servers if not (server.is_suspect() or server.is_hung()))
             for digest in filter(found.__contains__, digests):
                 held[found[digest][0]][digest] = found[digest][1]
             return [digest for digest in digests if digest not in found]
 
         for servers in sites:
-            digests = await ask([server for server in servers if not server.is_suspect()], patient=False)
+            digests = await ask([each for each in servers if not (each.is_suspect() or each.is_hung())], patient=False)
         digests = await ask([server for servers in sites for server in servers if server not in answered], patient=True)
         if digests and searched == self._fleet.server_list.addresses:  # else the next round asks the new servers too
             raise self._fleet.not_found(digests[0], errors, searched, searched)

@@ -185,6 +185,15 @@ class Index:
         """How long a commit takes. A single slow commit does not count, unless it is still going on."""
         return max(sorted(self._commits_s)[1], now_s() - self._committing_since_s)
 
+    @property
+    def committing_since_s(self) -> float:
+        """Infinite while no commit is under way."""
+        return self._committing_since_s
+
+    @property
+    def longest_recent_commit_s(self) -> float:
+        return max(self._commits_s)
+
     def measure_lag(self) -> None:
         """Makes a commit, unless one is under way, so that `lag_s` shows how the disk is doing now."""
         if self._committer is None or self._committer.done():

@@ -2,17 +2,23 @@
 
 import asyncio
 import contextlib
+import math
 import secrets
-from collections.abc import Iterator
+from collections.abc import Awaitable, Iterator
+from typing import NoReturn
 
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks
 from towline.store.api import MAX_CHUNK_BYTES, StoreError, digest_of
+from towline.store.hangs import HUNG_AFTER_S, SURELY_HUNG_S, first_of
 from towline.store.server.blobs import Blobs, as_store_error
 from towline.store.server.chunk_table import ChunkTable
 
 _SLOW_WRITE_S = 2.0
 _TRIAL_WAIT_S = 0.5
+_LATE_WRITE_S = 0.15  # a caller that asks after such a write should hear whether the disk has become slow
+_TIMES_SLOWER = 4  # than its recent commits, before a disk is called hung
+_LOOK_EVERY_S = 0.25
 
 
 class Medium:
@@ -24,16 +30,40 @@ class Medium:
         self._writing_since_s: dict[object, float] = {}  # oldest first
         self._trial: asyncio.Task[None] | None = None
         self._trial_began_s = 0.0
+        self._wrote_at_s = -math.inf
+
+    @property
+    def hung_s(self) -> float:
+        """For how long a commit or a trial has been under way with no write ending, if that is too long; or else 0."""
+        index, is_trying = self._table.index, self._trial and not self._trial.done()
+        since_s = min(index.committing_since_s, self._trial_began_s if is_trying else math.inf)
+        stalled_s = now_s() - max(since_s, self._wrote_at_s)
+        return stalled_s if stalled_s > max(HUNG_AFTER_S, _TIMES_SLOWER * index.longest_recent_commit_s) else 0.0
+
+    async def until_not_hung(self) -> None:
+        while self.hung_s:
+            await asyncio.sleep(_LOOK_EVERY_S)
+
+    async def unless_surely_hung(self, work: Awaitable[None]) -> None:
+        async def give_up() -> NoReturn:
+            while self.hung_s < SURELY_HUNG_S:
+                await asyncio.sleep(_LOOK_EVERY_S)
+            raise StoreError("it is hung, since its storage finishes no write")
+
+        await first_of(work, give_up)
 
     @contextlib.contextmanager
     def writing(self) -> Iterator[None]:
         self._writing_since_s[write := object()] = now_s()
+        late = asyncio.get_running_loop().call_later(_LATE_WRITE_S, self._table.index.measure_lag)
         try:
             yield
+            self._wrote_at_s = now_s()
         except StoreError as error:
             self._failure = StoreError(f"it cannot write: {error}", error.code)
             raise
         finally:
+            late.cancel()
             del self._writing_since_s[write]
 
     async def require_writable(self, background: Tasks, silence_s: float) -> None:

@@ -143,7 +143,7 @@ class Requests:
             chunks = await wire.read_chunks(header)
             try:
                 answer = await wire.while_working(asyncio.ensure_future(self._answer(wire.peer, request, chunks)))
-                wire.lag_s = self._store.index.lag_s
+                wire.lag_s, wire.hung_s = self._store.index.lag_s, self._store.medium.hung_s
                 if isinstance(answer, Sending) and answer.parts:
                     await wire.send_parts(answer.parts, answer.bytes_s)
                     await wire.while_working(asyncio.ensure_future(self.sender.finish(answer)))
@@ -169,6 +169,8 @@ class Requests:
             return
         urgency = Urgency.RESCUE if request.urgency is None else request.urgency
         if isinstance(request, Put):
+            if self._store.medium.hung_s:  # what it took in would stay in memory, even once the caller had gone
+                await wire.while_working(asyncio.ensure_future(self._store.medium.until_not_hung()))
             rank = self._first_seen.rank(request.hold, urgency if size_bytes >= BULK_BYTES else Urgency.RESCUE)
         else:
             rank = urgency, now_s()
@@ -277,7 +279,7 @@ class Requests:
             case GetUsage():
                 if request.leader:
                     with contextlib.suppress(StoreError):
-                        await self._fence.admit_leader(request.leader)
+                        await self._store.medium.unless_surely_hung(self._fence.admit_leader(request.leader))
                         if request.spanned is not None:
                             self._fleet.spanning.note(request.spanned)
                 if request.leader and self._fence.is_foreign_to(request.leader):
@@ -344,18 +346,22 @@ class Requests:
             error = next(iter(store.table.unreadable.values())).error
             usage.problem = f"{self._name} cannot read {len(store.table.unreadable):,} of its chunks: {error}"
         try:
-            store.room.require(MAX_CHUNK_BYTES)
-            if "disk" not in facts:
-                await store.index.put_fact("disk", self._new_disk_identity)
-            # This also tries a write, because free space does not show a file system's quota.
-            await store.index.put_fact("probes", facts.get("probes", 0) + 1)
-            await store.medium.require_writable(self._fleet.background, self._fleet.network.silence_s)
+            await store.medium.unless_surely_hung(self._require_writable())
         except StoreError as refusal:
             usage.full, usage.free_bytes, usage.problem = True, 0, f"{self._name}: {refusal}"
             usage.failing = refusal.code != "full"
         age = DiskAge(identity=facts.get("disk", self._new_disk_identity), probes=facts.get("probes", 0))
         usage.disks = {int(self._fleet.network.identity.name): age}
         return usage
+
+    async def _require_writable(self) -> None:
+        store, facts = self._store, self._store.index.facts
+        store.room.require(MAX_CHUNK_BYTES)
+        if "disk" not in facts:
+            await store.index.put_fact("disk", self._new_disk_identity)
+        # This also tries a write, because free space does not show a file system's quota.
+        await store.index.put_fact("probes", facts.get("probes", 0) + 1)
+        await store.medium.require_writable(self._fleet.background, self._fleet.network.silence_s)
 
     async def _retry_unreadable(self) -> None:
         with contextlib.suppress(StoreError):

@@ -1,0 +1,79 @@
+"""Getting past a server that answers, but whose disk finishes no write.
+
+Only the server can tell that, and it says so in each reply (`server/medium.py`). Even it cannot be sure, since a hang
+begins like one slow commit. So a write is not given up: it is made elsewhere too, and the first to end is taken.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NoReturn, TypeVar
+
+from towline.host.clock import now_s
+from towline.store.api import StoreError
+from towline.store.remote import DOUBT_S, Quiet, Server
+
+HUNG_AFTER_S = 2.0
+SURELY_HUNG_S = 5.0  # after which a person is told
+_LONGEST_LOOK_GAP_S = 5.0
+_RETRY_S = 1.0
+
+T = TypeVar("T")
+
+
+async def first_of(work: Awaitable[T], rival: Callable[[], Awaitable[T]]) -> T:
+    """Gives the result or the error of whichever ends first, and cancels the other."""
+
+    async def compete() -> T:
+        return await rival()
+
+    tasks = [asyncio.ensure_future(work), asyncio.ensure_future(compete())]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return (tasks[0] if tasks[0].done() else tasks[1]).result()
+    finally:
+        for task in tasks:
+            if not task.cancel() and not task.cancelled():
+                task.exception()  # or asyncio would log the loser's
+        del tasks, task  # an error's traceback would keep the chunks of `work` until a garbage collection
+
+
+async def until_hung(servers: Sequence[Server], for_s: float = 0.0) -> Server:
+    """Returns a server that has been hung for so long, once each of the others is too, or is out of reach.
+
+    It asks less often as time passes, since thousands of nodes may be waiting for a server that is only busy.
+    """
+    began_s, wait_s = now_s(), DOUBT_S
+    while True:
+        hung = [server for server in servers if server.hung_s > for_s]
+        if hung and all(server in hung or server.is_suspect() for server in servers):
+            return hung[0]
+        await asyncio.sleep(wait_s)
+        if probes := [probe for server in servers if (probe := server.refresh())]:
+            await asyncio.wait(probes, timeout=DOUBT_S)
+        waited_s = now_s() - began_s
+        wait_s = max(HUNG_AFTER_S + DOUBT_S / 2 - waited_s, min(waited_s / 4, _LONGEST_LOOK_GAP_S))
+
+
+async def unless_hung(work: Awaitable[T], servers: Sequence[Server], for_s: float = 0.0) -> T:
+    """Raises Quiet once these servers have been hung for so long."""
+
+    async def give_up() -> NoReturn:
+        raise Quiet(f"{await until_hung(servers, for_s)} is hung: its disk finishes no write")
+
+    return await first_of(work, give_up)
+
+
+async def or_elsewhere(work: Awaitable[T], servers: Sequence[Server], elsewhere: Callable[[], Awaitable[T]]) -> T:
+    """While these servers are hung, tries `elsewhere` beside `work`."""
+
+    async def keep_trying() -> T:
+        while True:
+            await until_hung(servers)
+            try:
+                return await elsewhere()
+            except StoreError as error:
+                if error.code not in ("unreachable", "full"):
+                    raise
+            await asyncio.sleep(_RETRY_S)
+
+    return await first_of(work, keep_trying)
