@@ -30,14 +30,16 @@ def time_submission(lab, scratch):
     return time.monotonic() - began_s
 
 
-def start_jobs(lab, scratch, count):
+def member_job(scratch, **options):
     inputs = Path(tempfile.mkdtemp(dir=scratch))
     subprocess.run(
         ["mpicc.mpich", "-O2", "-o", inputs / "member", Path(__file__).parent / "programs/member.c"], check=True
     )
-    job = Job(
-        command=["./member", "32", "1000000", "200", "0", "sleep"], ranks=2, input=str(inputs), checkpoint_every="2s"
-    )
+    return Job(command=["./member", "32", "1000000", "200", "0", "sleep"], ranks=2, input=str(inputs), **options)
+
+
+def start_jobs(lab, scratch, count):
+    job = member_job(scratch, checkpoint_every="2s")
     with Client(lab.home) as client:
         ids = [client.submit(job)[0] for _ in range(count)]
         wait_until(lambda: all(client.status(each).checkpoints for each in ids))

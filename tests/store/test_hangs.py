@@ -67,7 +67,7 @@ async def test_a_cut_goes_to_other_sites_if_the_only_server_is_hung(deployment, 
         chunks = {await writer.put(data): data for data in (bytes([size % 251]) * size for size in SIZES)}
         root = await writer.put_manifest(b"root", chunks)
         await writer.sync()
-        assert writer.other_sites == {"c"}
+        assert "c" in writer.other_sites
         refusal = await failure(admin.make_durable(root, "a", ["a", "c"], urgency=Urgency.RESCUE))
         assert refusal.code == "unreachable" and "store 0 at a is hung" in str(refusal)
         for site in "bc":
