@@ -75,14 +75,15 @@ async def test_a_cut_goes_to_other_sites_if_the_only_server_is_hung(deployment, 
         await assert_readable(stores.client("a"), chunks)
 
 
-async def test_a_hung_server_is_named_until_it_recovers_and_then_takes_its_copy(deployment):
+async def test_a_hung_server_is_named_until_it_recovers_and_then_takes_its_copy(deployment, monkeypatch):
+    monkeypatch.setattr("towline.store.admin._UPKEEP_PATIENCE_S", 0.0)  # as after a long hang
     async with deployment("ab", 1) as (stores, disk):
         admin = stores.admin()
         root, chunks = await write(stores.client("b"), "b")
         disk.limit_iops(0)
         copying = asyncio.create_task(admin.make_durable(root, "a", ["b"]))
         usage = await admin.usage("a")
-        assert "store 0 at a: it is hung" in usage.problem and usage.failing and not usage.slow
+        assert usage.free_bytes and "store 0 at a: it is hung" in usage.problem and usage.failing and not usage.slow
         assert not copying.done()  # no other site could stand in
         disk.limit_iops(None)
         await copying

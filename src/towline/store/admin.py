@@ -32,7 +32,7 @@ from towline.store.fleet import Fleet
 from towline.store.hangs import SURELY_HUNG_S, or_elsewhere, unless_hung
 from towline.store.remote import Quiet, Server
 
-_UPKEEP_PATIENCE_S = 4 * SURELY_HUNG_S  # with a hung server, which answers a probe of its usage sooner
+_UPKEEP_PATIENCE_S = 4 * SURELY_HUNG_S  # with a hung server
 _SHOWN_LAG_S = 2.0  # a server is then called slow even if its site has no better one
 
 
@@ -46,7 +46,8 @@ async def _ask_all(servers: Iterable[Server], request: Callable[[Server], Messag
 
     async def ask(server: Server) -> None:
         try:
-            answers[server] = await unless_hung(server.call(request(server), reply), [server], _UPKEEP_PATIENCE_S)
+            asking = server.call(request(server), reply)  # even a hung server reports its usage
+            answers[server] = await (asking if reply is Usage else unless_hung(asking, [server], _UPKEEP_PATIENCE_S))
         except StoreError as error:
             errors.append(error)
 

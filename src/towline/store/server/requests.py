@@ -348,7 +348,8 @@ class Requests:
         try:
             await store.medium.unless_surely_hung(self._require_writable())
         except StoreError as refusal:
-            usage.full, usage.free_bytes, usage.problem = True, 0, f"{self._name}: {refusal}"
+            usage.full, usage.problem = True, f"{self._name}: {refusal}"
+            usage.free_bytes = usage.free_bytes if store.medium.hung_s else 0  # or more disk space would be advised
             usage.failing = refusal.code != "full"
         age = DiskAge(identity=facts.get("disk", self._new_disk_identity), probes=facts.get("probes", 0))
         usage.disks = {int(self._fleet.network.identity.name): age}
