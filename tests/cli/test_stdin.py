@@ -83,3 +83,22 @@ def test_a_piped_template_is_refused(script):
     run = "$T run -n 1 --array 7 --template in"
     assert "only a file can be filled" in script(f"echo 'n={{member}}' > in; cat in | {run} cat", exits_with=1)
     assert script(f"{run} cat < in; echo other | {run} cat - in").split() == ["n=7", "other", "n=7"]
+
+
+@pytest.mark.parametrize(
+    ("step", "expected"),
+    [
+        ("srun echo ran; mpiexec -n 1 echo too", "ran\nran\ntoo\n"),
+        ("echo deck | mpiexec -n 1 cat", "deck\n"),
+        ("mpiexec sh -c '[ $PMI_RANK = 0 ] || cat; echo ran'", "ran\nran\n"),
+        ("mpiexec -n 1 cat", "read its standard input"),
+        ("srun sh -c '[ $SLURM_PROCID = 0 ] || cat'", "read its standard input"),
+    ],
+)
+def test_a_batch_script_from_ssh_fails_only_if_a_rank_reads(user, step, expected):  # noqa: F811
+    user.script("job.sh", step)
+    command = [user.program, "submit", "-n", "2", "--batch", "job.sh"]
+    with subprocess.Popen(command, cwd=user.cwd, env=user.env, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as silent:
+        job = silent.stdout.read().decode()
+    [end] = ends(user, job)
+    assert end == expected if expected.endswith("\n") else expected in end

@@ -69,8 +69,9 @@ class Inherited(Record):
 
     umask: int
     soft_limits: dict[int, int]  # by RLIMIT number
-    has_input: bool  # its stdin is not /dev/null
+    has_input: bool  # its stdin is neither /dev/null nor withheld
     joins_outputs: bool  # its stdout and stderr lead to one place, so each rank gets one pipe for both
+    has_withheld_input: bool = False  # so the ranks get that in its place: see pilot/node/withheld_stdin.py
 
 
 class Step(Record):
@@ -97,6 +98,11 @@ class Step(Record):
     @property
     def ranks(self) -> int:
         return sum(self.counts)
+
+    @property
+    def readers(self) -> int:
+        """How many ranks of a launched step, from the first on, get its launcher's input."""
+        return {"all": self.ranks, "first": 1, "none": 0}[self.request.input_for] if self.request else 0
 
     def program_index(self, rank: int) -> int:
         return next(index for index, end in enumerate(itertools.accumulate(self.counts)) if rank < end)

@@ -79,8 +79,8 @@ class StepInput(Record):
 
     @classmethod
     def of(cls, step: Step) -> "StepInput":
-        assert step.request and step.inherited
-        readers = {"all": step.ranks, "first": 1, "none": 0}[step.request.input_for] * step.inherited.has_input
+        assert step.inherited
+        readers = step.readers * step.inherited.has_input
         return cls(read_to=dict.fromkeys(map(step.id_of, range(readers)), 0))
 
     @property

@@ -84,10 +84,7 @@ class RankProcesses:
         if self._spec.stdin:
             self._stdin = files.cwd / self._spec.stdin
         self._withheld_stdin: WithheldStdin | None = None
-        is_here = any(map(self._gets_stdin, steps.by_number[MAIN].processes))
-        if bundle and is_here and (cause := read_submitter(bundle).withheld_stdin):
-            self._withheld_stdin = WithheldStdin(context, cause)
-            self._stdin = self._withheld_stdin.path
+        self._why_withheld = read_submitter(bundle).withheld_stdin if bundle else ""
         settings = read_settings(bundle)
         self._lowered_limits = tuple(lowered(settings.soft_limits).values()) if settings else ()
         self._statuses: dict[int, asyncio.Future[int]] = {}
@@ -140,6 +137,11 @@ class RankProcesses:
 
     def _gets_stdin(self, process: int) -> bool:
         return process == self._steps.by_number[MAIN].step.first_id
+
+    def _gets_withheld_stdin(self, process: int) -> bool:
+        if (step := self._steps.of(process).step).inherited:
+            return step.inherited.has_withheld_input and step.rank_of(process) < step.readers
+        return bool(self._why_withheld) and self._gets_stdin(process)
 
     def _setups(self, each: NodeStep, process: int) -> list[RankSetup]:
         rank = each.step.rank_of(process)
@@ -273,6 +275,11 @@ class RankProcesses:
         pipes = self._steps.of(process).pipes
         stdio = pipes.open(process) if pipes else Stdio(self._open_stdin(process), *self._output.open_pipes(process))
         try:
+            if self._gets_withheld_stdin(process):
+                self._withheld_stdin = self._withheld_stdin or WithheldStdin(self._context, self._why_withheld)
+                withheld = self._context.fence.open(bytes(self._withheld_stdin.path), os.O_RDONLY | job_input.MARK)
+                os.dup2(withheld, stdio.stdin, inheritable=False)
+                os.close(withheld)
             yield stdio
         finally:
             for fd in (stdio.stdin, stdio.stdout, stdio.stderr):

@@ -19,6 +19,7 @@ from towline.host.tasks import Tasks, cancel_all
 from towline.net.sockets import short_path
 from towline.pilot.contracts import NodeContext
 from towline.pilot.image import limits, procfs
+from towline.pilot.node.withheld_stdin import is_withheld
 from towline.protocol.base import Record
 from towline.protocol.steps import Inherited
 
@@ -72,13 +73,15 @@ class Launchers(Protocol):
     async def await_news(self, step: int, wants_input: bool) -> None: ...
 
 
-def _describe(pid: int, launcher: Launcher, directory: bytes) -> Call:
+def _describe(context: NodeContext, pid: int, launcher: Launcher, directory: bytes) -> Call:
     argv, variables = (procfs.read(pid, name).split(b"\0")[:-1] for name in ("cmdline", "environ"))
     stdin, stdout, stderr = (_status_of(pid, fd) for fd in range(3))
+    has_withheld_input = is_withheld(context, stdin)
     inherited = Inherited(
         umask=int(procfs.table(pid, "status")[b"Umask"], 8),
         soft_limits=limits.read_limits(pid)[0],
-        has_input=bool(stdin and stdin.st_rdev != os.stat(os.devnull).st_rdev),
+        has_input=bool(stdin and stdin.st_rdev != os.stat(os.devnull).st_rdev and not has_withheld_input),
+        has_withheld_input=has_withheld_input,
         joins_outputs=bool(stdout and stderr and os.path.samestat(stdout, stderr)),
     )
     env = {name: value for name, equals, value in (each.partition(b"=") for each in variables) if name and equals}
@@ -132,7 +135,7 @@ class StandIns:
         data, call = question[_QUESTION.size :] if size_bytes >= 0 else None, None
         if not step:
             pid = struct.unpack("3i", caller.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
-            call, data = _describe(pid, self._identify(pid), data or b""), None
+            call, data = _describe(self._context, pid, self._identify(pid), data or b""), None
         launchers = self._launchers()
         assert launchers
         step = launchers.launch(call) if call else step

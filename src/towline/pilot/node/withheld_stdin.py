@@ -1,9 +1,11 @@
 """Stands in for a standard input that `submit` could not give to the job. Reading it fails the job.
 
-An empty input in its place would let the program run on its defaults, and complete with a wrong result.
+An empty input in its place would let the program run on its defaults, and complete with a wrong result. A
+launcher reads ahead whether or not its ranks will, so it is not given this to pass on. Its ranks get their own.
 """
 
 import asyncio
+import contextlib
 import ctypes
 import os
 
@@ -12,13 +14,20 @@ from towline.pilot.image import procfs
 from towline.pilot.image.event_files import SYS_INOTIFY_ADD_WATCH, SYS_INOTIFY_INIT1
 
 _IN_ACCESS = 1
+_NAME = "withheld-stdin"
+
+
+def is_withheld(context: NodeContext, stdin: os.stat_result | None) -> bool:
+    with contextlib.suppress(FileNotFoundError):
+        return stdin is not None and os.path.samestat(stdin, (context.run_dir / _NAME).stat())
+    return False
 
 
 class WithheldStdin:
-    """Make it on the node of rank 0 before that starts or is restored."""
+    """Make it on the node of a process that gets it, before that starts or is restored."""
 
     def __init__(self, context: NodeContext, cause: str) -> None:
-        self.path = context.run_dir / "withheld-stdin"
+        self.path = context.run_dir / _NAME
         self.path.write_bytes(b"\n")  # a read of no bytes makes no event
         self._context, self._cause = context, cause
         self._fd = procfs.system_call(SYS_INOTIFY_INIT1, os.O_CLOEXEC | os.O_NONBLOCK)
