@@ -46,7 +46,7 @@ async def through_restarts(rig, spec, seed, longest_s=0.25, on_cut=lambda width:
         answer = await run.report(CutStored | CutFailed | Exited)
         if isinstance(answer, Exited):
             return answer, widths
-        assert isinstance(answer, CutStored), answer
+        assert isinstance(answer, CutStored), str(answer.cause)
         checkpoint = Stored(root=answer.root, sites=answer.sites)
         widths.append(await running_steps(rig, checkpoint))
         on_cut(widths[-1])

@@ -1,0 +1,128 @@
+"""Random batch scripts give the stdout, files and status of a real Slurm, through moves and kills at any moment."""
+
+import os
+import random
+
+import msgspec
+import pytest
+
+from tests.other_mpis.installations import MPIS
+from tests.pilot.test_steps import through_restarts
+from tests.support import legs
+from tests.support.scenario import files_of
+from tests.support.slurm import PATH, needs_slurm, slurm_clusters
+from towline.client import Job
+from towline.client.members import expand
+from towline.protocol.store import Hold
+from towline.store.tree_in import TreeUploader
+
+SLOTS = 4
+SEEDS = range(int(os.environ.get("TOWLINE_TEST_SCRIPTS", "2")))  # for each MPI
+BUILDS = {"mpich": ([legs.MPICC], []), "openmpi4": (MPIS["openmpi4"].compilers[".c"], MPIS["openmpi4"].libraries)}
+# Slurm runs the MPICH build, whose whole numbers are those of any MPI. A step that had to wait sleeps a minute.
+UNDER_SLURM = ["SLURM_MPI_TYPE=pmi2", "SLURM_OVERLAP=1", "HYDRA_BOOTSTRAP=fork", f"PATH={legs.MPICC.parent}:{PATH}"]
+
+
+class Script:
+    """What it prints and writes has only one order, whatever the timing."""
+
+    def __init__(self, seed):
+        self.chance, self.names = random.Random(seed), iter(range(1000))
+
+    def launcher(self, most=SLOTS):
+        count = self.chance.randint(1, most)
+        forms = [f"srun -n {count}", f"srun --ntasks={count} --exact", f"timeout 500 srun -n{count}"]
+        forms += [f"mpiexec -n {count}", f"$MPIEXEC -np {count}", *["srun"] * (most == SLOTS)]
+        return self.chance.choice(forms)
+
+    def leg(self, name="tide", most=SLOTS):
+        return f"{self.launcher(most)} $TOP/legs {name} {self.chance.randint(1, 8)} {self.chance.choice([0, 10, 40])}"
+
+    def one_leg(self):
+        log = f"log.{next(self.names)}"
+        forms = [
+            "{}",
+            f"{{}} >{log}",
+            "{} >>all.log",
+            f"{{}} | tee {log}",
+            "{} | tail -n 1",
+            'echo "got $({})" | cksum',
+        ]
+        return self.chance.choice(forms).format(self.leg())
+
+    def legs_at_once(self):
+        names = [f"part{next(self.names)}" for _ in range(self.chance.randint(2, 3))]
+        starts = "".join(f"{self.leg(name, 2)} >{name}.log &\n" for name in names)
+        return f"{starts}wait\ncat {' '.join(f'{name}.log' for name in names)}"
+
+    def tasks(self):
+        count = self.chance.randint(1, SLOTS)
+        return f"srun -l -n {count} sh -c 'echo $SLURM_PROCID of $SLURM_NTASKS $MARK $(umask); sleep 0.1' | sort"
+
+    def with_input(self):
+        source, count = f"seq {self.chance.choice([1, 1000, 9000])}", self.chance.randint(1, SLOTS)
+        return self.chance.choice([f"{source} | srun -n {count} cksum", "seq 99 | mpiexec -n 1 cksum"])
+
+    def failure(self):
+        status, count = self.chance.randint(1, 9), self.chance.randint(1, SLOTS)
+        forms = [
+            f"srun -n {count} sh -c 'exit $((SLURM_PROCID + {status}))'",
+            f"mpiexec -n 1 sh -c 'exit {status}'",
+        ]
+        return (
+            f"{self.chance.choice([*forms, 'srun -n 1 ./absent', f'srun -n {SLOTS + 1} true'])} >/dev/null || echo $?"
+        )
+
+    def serial(self):
+        number = next(self.names)
+        forms = [f"mkdir d{number} && cd d{number}", f"export MARK={number}", "umask 027", "sleep 0.2"]
+        return self.chance.choice([*forms, f"echo {number} >>trail"])
+
+    def loop(self):
+        return f"for turn in 1 2; do\n{self.one_leg()}\ndone"
+
+    def text(self):
+        kinds = [self.one_leg, self.legs_at_once, self.tasks, self.with_input, self.failure, self.serial, self.loop]
+        lines = [kind() for kind in self.chance.sample(kinds + self.chance.choices(kinds, k=3), 10)]
+        last = f"srun -n 2 sh -c 'exit {self.chance.choice([0, 0, 5])}'"
+        return "\n".join(["#!/bin/bash", "TOP=$PWD MPIEXEC=mpirun", "umask 022", *lines, last, ""])
+
+
+@pytest.fixture(scope="module")
+def slurm(tmp_path_factory):
+    with slurm_clusters(tmp_path_factory.mktemp("slurm"), ["a"], nodes=1) as clusters:
+        yield clusters["a"]
+
+
+def made_in(directory):
+    return {name: data for name, data in files_of(directory).items() if name != "legs"}
+
+
+def under_slurm(cluster, work, text):
+    (legs.prepare(work) / "job.sh").write_text(text)
+    outputs = ["-o", work.with_name("stdout"), "-e", work.with_name("stderr")]
+    sbatch = ["env", *UNDER_SLURM, "sbatch", "--wait", f"-n{SLOTS}", "-D", work, *outputs, work / "job.sh"]
+    status = cluster.run("sh", "-c", '"$@" >/dev/null; echo $?', "sh", *sbatch)
+    return work.with_name("stdout").read_text(), made_in(work), int(status)
+
+
+async def spec_of(rig, inputs):
+    [member] = expand(Job(command="./job.sh", ranks=SLOTS, batch=True, input=inputs))
+    writer = rig.store.writer(rig.store.nearest_site(), Hold.of_upload("rig"))
+    uploader = TreeUploader(writer)
+    trees = {"inputs": await uploader.put_directory(inputs), "bundle": await uploader.put_files(member.bundle)}
+    await writer.sync()
+    return msgspec.structs.replace(member.spec, **trees)
+
+
+@needs_slurm
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("mpi", BUILDS)
+async def test_a_random_script(two_sites, slurm, tmp_path, mpi, seed):
+    inputs = legs.prepare(tmp_path / "in", *BUILDS[mpi])
+    (inputs / "job.sh").write_text(text := Script(f"{mpi} {seed}").text())
+    exited, widths = await through_restarts(two_sites, await spec_of(two_sites, inputs), seed, longest_s=0.8)
+    found = await two_sites.printed(exited), made_in(await two_sites.fetch(exited)), exited.exit_status
+    expected = under_slurm(slurm, tmp_path / "stock", text)
+    assert found == expected, (text, await two_sites.printed(exited, "stderr"), (tmp_path / "stderr").read_text())
+    assert widths
