@@ -60,6 +60,17 @@ def test_run_takes_a_script_that_is_not_executable(towline):  # noqa: F811
     assert (towline("run", "-n", 8, "--batch", "job.sh").stdout, legs.made_in(towline.cwd)) == legs.expected(8)
 
 
+def test_a_checkpoint_between_steps_is_small(towline):  # noqa: F811
+    legs.prepare(towline.cwd)
+    (towline.cwd / "job.sh").write_text("#!/bin/bash\nsrun ./legs tide 1 0\nsrun ./legs tide 1 0\n")
+    towline("submit", "-n", 4, "--checkpoint", "files", "--batch", "job.sh")
+    towline("wait", "last")
+    with Client(towline.home) as client:
+        written = [line.figures["written_bytes"] for line in client.story("1") if line.kind == "checkpointed"]
+    first, second = written
+    assert first < 8e6 and second < 1e6  # on one machine, the first also has copies of bash and of the C library
+
+
 def test_a_python_script_launches_steps_through_the_api(towline):  # noqa: F811
     (towline.cwd / "drive.py").write_text(
         "import subprocess\n"

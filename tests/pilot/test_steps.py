@@ -1,14 +1,18 @@
 """Steps that a batch script launches, on real proxies at two sites."""
 
 import asyncio
+import os
 import random
 import sys
+import uuid
+from pathlib import Path
 
 import msgspec
 import pytest
 
 from tests.pilot.test_moves import follow
 from tests.support import legs
+from towline.pilot.image.restore import read_nodes
 from towline.pilot.node import saved_steps
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import BetweenSteps, Broken, CutFailed, CutStored, Exited, Started, TakeCut
@@ -231,3 +235,46 @@ async def test_a_cut_can_wait_for_the_boundary_between_two_steps(two_sites, tmp_
 
     run = rig.launch(spec, nodes[::-1], saved)
     assert await rig.printed(await run.report(Exited)) == "one\none\ntwo\ntwo\n"
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+async def test_a_file_that_a_step_leaves_in_shared_memory_is_never_missed_in_silence(two_sites, tmp_path, is_moved):
+    rig, gate, name = two_sites, tmp_path / "gate", f"/dev/shm/left-{uuid.uuid4()}"
+    script = f"srun -n 1 touch {name}; echo made; until [ -e {gate} ]; do sleep 0.05; done; srun -n 1 ls {name}"
+    spec, nodes = await batch(rig, 2, script + " || true"), await rig.add_nodes("a", "b")
+    run = rig.launch(spec, nodes)
+    await run.report(Started)
+    while not await follow(rig, run, {}):
+        pass
+    if is_moved:
+        checkpoint = await run.cut(stay_parked=True)
+        await run.stop()
+        run = rig.launch(spec, nodes[::-1], checkpoint)
+    gate.touch()
+    assert name in (await run.report(Exited)).failure
+
+
+async def test_many_steps_leave_nothing_behind(two_sites, tmp_path):
+    """In the run directory, in the proxies' descriptors, or in a checkpoint."""
+    rig = two_sites
+    script = f"""
+        for gate in 3 30; do
+            for turn in $(seq $gate); do echo x | srun ./legs a 1 0 >log; done
+            echo $gate; until [ -e {tmp_path}/$gate ]; do sleep 0.05; done
+        done
+    """
+    nodes, counts = await rig.add_nodes("a", "a", "b"), []
+    run = rig.launch(await batch(rig, 3, script, legs.prepare(tmp_path / "in")), nodes)
+    await run.report(Started)
+    for seen_bytes, gate in ((0, "3"), (2, "30")):
+        while not await follow(rig, run, {0: (seen_bytes, 0)}):
+            pass
+        reader = rig.store.reader((checkpoint := await run.cut()).sites)
+        parts = msgspec.msgpack.decode(await reader.get_manifest(checkpoint.root), type=Snapshot).parts
+        assert (await read_nodes(reader, parts["images"])).manifests.keys() == {0}
+        assert parts.keys() == {"files", "images"}
+        tops = [Path(node.joins[0].info.endpoint.address.removeprefix("unix:")).parent for node in nodes]
+        files = sum(len(list(top.glob("*/*"))) for top in tops)
+        counts.append((files, sum(len(os.listdir(f"/proc/{node.process.pid}/fd")) for node in nodes)))
+        (tmp_path / gate).touch()
+    assert all(late < early + 20 for early, late in zip(*counts, strict=True)), counts

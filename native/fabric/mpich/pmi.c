@@ -36,7 +36,7 @@ static void answer_get(const char *key) {
     else if (!strncmp(key, "PMI_process_mapping", 19)) /* a node each, so that nothing depends on the placement */
         ANSWER("cmd=get_result rc=0 value=(vector,(0,%s,1))\n", variable("PMI_SIZE", "1"));
     else if (!strncmp(key, "PMI_hwloc_xmlfile", 17)) /* the real hardware is slow to list, and changes at each move */
-        ANSWER("cmd=get_result rc=0 value=%s/topology.xml\n", shim_world_dir());
+        ANSWER("cmd=get_result rc=0 value=%s/topology.xml\n", shim_run_dir());
     else
         ANSWER("cmd=get_result rc=0 value=unavailable\n");
 }

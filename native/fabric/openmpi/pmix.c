@@ -63,7 +63,7 @@ static struct value text(const char *format, int value) {
 /* The real hardware is slow to list, and changes at each move. */
 static struct value topology(void) {
     char path[128], xml[4096];
-    snprintf(path, sizeof path, "%s/topology.xml", shim_world_dir());
+    snprintf(path, sizeof path, "%s/topology.xml", shim_run_dir());
     shim_enter();
     long fd = SYS(open, path, 0), length = SYS(read, fd, xml, sizeof xml - 1);
     SYS(close, fd);

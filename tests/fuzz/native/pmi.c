@@ -14,7 +14,7 @@
 __thread bool spawn_is_too_long;
 
 int shim_rank(void) { return 3; }
-const char *shim_world_dir(void) { return "/run"; }
+const char *shim_run_dir(void) { return "/run"; }
 int shim_world(void) { return 0; }
 void shim_enter(void) {}
 void shim_leave(void) {}

@@ -8,6 +8,7 @@ import os
 import shutil
 import socket
 from collections.abc import Sequence
+from pathlib import Path
 
 import msgspec
 
@@ -69,9 +70,15 @@ def _share_out(free_bytes: int, local_ranks: int, planes: int, spawned: int) -> 
     return size, free_bytes // (2 * rings_in_use * size)
 
 
+def _write_topology(run_dir: Path) -> None:
+    """All worlds share it, since a rank may have it open at a cut that is still being stored when its step ends."""
+    if not (path := run_dir / environment.TOPOLOGY_NAME).exists():
+        path.write_text(environment.TOPOLOGY)
+
+
 def prepare_serial_steps(context: NodeContext) -> None:
     """Writes what their processes read. Each MPI program in such a step is a world of one."""
-    (context.run_dir / environment.TOPOLOGY_NAME).write_text(environment.TOPOLOGY)
+    _write_topology(context.run_dir)
     addresses.write(context)
     (alone := context.run_dir / "alone").mkdir()
     NodeFile.create(alone, 0, 1, [0], _MIN_RING_BYTES, _limits(1), own_cores=False, spin_s=0)
@@ -86,7 +93,7 @@ class Fabric:
     def __init__(self, context: NodeContext, step: Step) -> None:
         self.aborted: asyncio.Future[tuple[int, int]] = asyncio.get_running_loop().create_future()
         """The process and the code of the first MPI_Abort. That process then exits with the code."""
-        self._step = step
+        self._step, self._run_dir = step, context.run_dir
         placed = step.ranks_by_node(node.ranks for node in context.launch.nodes)
         nodes = [
             msgspec.structs.replace(node, ranks=ranks) for node, ranks in zip(context.launch.nodes, placed, strict=True)
@@ -143,7 +150,7 @@ class Fabric:
         self._make_mailboxes(ring_bytes, planes, sending_planes)
         if context.launch.level >= Since.OWN_COLLECTIVES:
             self._prepare_collectives(free_bytes)
-        (context.run_dir / environment.TOPOLOGY_NAME).write_text(environment.TOPOLOGY)
+        _write_topology(self._run_dir)
         addresses.write(context)
         self._listen_for_reports()
         if others := self._others:

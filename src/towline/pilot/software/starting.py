@@ -95,6 +95,7 @@ class Starter:
     def __init__(
         self, software: Software, view: View, sites_files: SitesFiles, bundle: Path, run_dir: Path, launch: Launch
     ) -> None:
+        self._is_batch = launch.spec.batch
         self._uses_mpich = not launch.spec.mpi.startswith("openmpi")
         self._tuned_levels = tuned_levels(launch.cpu_flags or cpu_flags())
         # An older process would take the folder of a link for that of its library.
@@ -154,6 +155,8 @@ class Starter:
             inner.is_lasting &= start.is_lasting
             if inner.file != line[1] or COMMAND_VARIABLE in inner.env or file != name:
                 start = inner
+            elif self._is_batch:  # the kernel starts it, but its images are 20 MB smaller if it does not load MPI
+                start.env["LD_PRELOAD"] = inner.env.get("LD_PRELOAD", caller.preload)
         if COMMAND_VARIABLE in start.env:
             start.env[COMMAND_VARIABLE] = os.path.basename(name)
         return start
