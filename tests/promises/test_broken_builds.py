@@ -66,7 +66,7 @@ def isolate_its_pilot(stage):
 BROKEN = {
     "records are forgotten": (
         *(1, "acknowledged, but is not listed", NARROW, restart_the_coordinator),
-        *("src/towline/coordinator/state/tables.py", "self._tables.get(name)", "None"),
+        *("src/towline/coordinator/state/tables.py", "for key in sorted(records, ", "for key in sorted([], "),
     ),
     "part of a gang starts": (
         *(2, "started in a gang of only", WIDE, leave_alone),
@@ -85,7 +85,7 @@ BROKEN = {
     ),
     "an older checkpoint is restored": (
         *(4, "resumed from before", NARROW, kill_its_pilot),
-        *("src/towline/coordinator/state/runs.py", "= job.kept[-1] if", "= job.kept[0] if"),
+        *("src/towline/coordinator/state/records.py", "return self.kept[-1] if", "return self.kept[0] if"),
     ),
     "a lease never ends": (
         *(5, "of a newer gang had started", NARROW, isolate_its_pilot),
@@ -97,7 +97,7 @@ BROKEN = {
     ),
     "a restore repeats a user's signal": (
         *(0, "but its user sent", COUPLED, signal_it_and_kill_its_pilot),
-        *("src/towline/coordinator/state/dispatch.py", "run.placed_at, due_events(job)", "run.placed_at, job.events"),
+        *("src/towline/coordinator/state/dispatch.py", "launch.events = due_events(job)", "launch.events = job.events"),
     ),
 }
 
