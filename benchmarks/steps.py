@@ -4,7 +4,7 @@
 
 `start` times a step from the launcher's call to its return, under Towline and under a private Slurm, on one node and on
 two. The ranks run `true`, or an MPI program that only meets once. `many` runs 1,000 steps, and gives the size of a
-checkpoint between two steps and the lead's memory, early and late.
+checkpoint between two steps and the lead's memory, after 50, 500 and all.
 """
 
 import argparse
@@ -34,7 +34,7 @@ done
 MANY = """#!/bin/bash
 for step in $(seq 1000); do
     srun ./hello >last || exit
-    case $step in 50|1000) echo after $step; until [ -e {gates}/$step ]; do sleep 0.2; done;; esac
+    case $step in 50|500|1000) echo after $step; until [ -e {gates}/$step ]; do sleep 0.2; done;; esac
 done
 """
 
@@ -101,7 +101,7 @@ def many(ranks):
     with tempfile.TemporaryDirectory() as name, lab_of(scratch := Path(name), 2, 4) as lab, Client(lab.home) as client:
         job = submit(lab, prepare(scratch / "in", MANY.format(gates=scratch / "shared")), 4)
         events = client.follow([job])
-        for step in (50, 1000):
+        for step in (50, 500, 1000):
             assert any(f"after {step}".encode() in getattr(event, "data", b"") for event in events), client.status(job)
             lab.towline("checkpoint", job)
             figures = wait_until(lambda: [line.figures for line in client.story(job) if line.figures])[-1]
