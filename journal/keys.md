@@ -47,3 +47,6 @@ nothing shows what it read. Its old list of hashes has no paths, and could only 
 
 `tests/cli/test_keys_at_random.py` makes a random tree and random looks, changes one thing, and requires a refusal or an equal fresh run. It does so on one machine, at a site with no
 shared disk, and at one with. Every file has one size and time, so only bytes tell them apart. `SEEDS=N` runs more.
+
+It runs no MPI, and so missed that Open MPI's components lie at a made-up path, which was recorded as the submitter's. Every repeat of such a job was then refused. The fault campaigns, whose users
+submit everything twice, found that. `tests/other_mpis/test_on_one_machine.py` now repeats a job of each MPI.

@@ -28,6 +28,8 @@ site on purpose.
 | **Bring what a compiled program seems to start** | Chosen, if it imports `system`, `popen` or the like. A wrong guess costs only bytes. Python and Perl are left out, since a stray word would bring a whole environment. |
 | **Require any other command to be the submitter's build** | Chosen. The survey has a hash of each command on `PATH`: of its size and first page if that holds the linker's build id, and else of all of it. For 1,234 commands the survey grew by 35 kB. A command that the submitter lacks is compared between nodes. |
 
+A test that a shared input of 40 MiB is stored once allowed 20 MiB for software, and the spare commands passed that. Its limits now add their size, and keep their margins.
+
 The spare commands are no part of the hash that a key stands for. Otherwise an update of any of them, or this change itself, would refuse every repeat.
 
 | Option for data below `/usr`, `/var` and `/opt` | Verdict |

@@ -1,7 +1,9 @@
 import os
+from pathlib import Path
 
 from tests.support.lab import site, start_lab, trace, wait_until  # noqa: F401
 from towline.client import Client, Job
+from towline.client.members import expand
 
 FORCING_BYTES = 40 << 20
 
@@ -32,5 +34,8 @@ def test_a_large_input_that_members_share_is_stored_and_sent_once_per_site(start
                 assert int(b"".join(client.logs(status.id))) == FORCING_BYTES
         wait_until(lambda: sum(each.stored_bytes for each in client.sites()) >= 2 * FORCING_BYTES)
         sites = client.sites()
-    assert max(each.stored_bytes for each in sites) < 1.5 * FORCING_BYTES
-    assert sum(each.sent_bytes for each in sites) < 3 * FORCING_BYTES
+        member = expand(job, client.home.deployment)[0]
+    spare = (source for name, source in member.bundle.items() if name not in member.software)
+    spare_bytes = sum(source.stat().st_size for source in spare if isinstance(source, Path))  # the standard commands
+    assert max(each.stored_bytes for each in sites) < 1.5 * FORCING_BYTES + spare_bytes
+    assert sum(each.sent_bytes for each in sites) < 3 * FORCING_BYTES + 2 * spare_bytes

@@ -193,3 +193,13 @@ def test_ranks_may_read_the_variables_that_a_step_saved(towline, tmp_path, name)
     ranks = [f"rank {str(rank) * (1 if name == 'intel' else 2)}" for rank in (0, 1)]
     assert sorted(done.stdout.splitlines()) == ["1", "1", "1", "2", "2", *ranks]
     assert towline("run", "-n", 2, "--", "sh", "-c", "env -i HOME=$TMPDIR ./model").stdout == "1\n1\n"
+
+
+@pytest.mark.parametrize("software", [[], ["--software", "mine"]], ids=["in place", "sent"])
+@pytest.mark.parametrize("name", MPIS)
+def test_a_job_that_has_run_is_repeated_under_its_key(towline, name, software):
+    MPIS[name].build("features.c", towline.cwd)
+    words = ["submit", "--key", "k", *software, "-n", 3, "./model", "3", "wbi"]
+    first = towline(*words).stdout
+    towline("wait", "last")
+    assert towline(*words).stdout == first

@@ -12,9 +12,10 @@ from towline.host.looks import look_at, pack_names
 from towline.pilot.software.left_behind import Was, is_of_the_machine
 from towline.pilot.software.view import Found, JobFiles, View
 from towline.protocol.looks import MOST_LOOKS, Look, Use
-from towline.protocol.software import CACHES_FOLDER, LIBC_DATA
+from towline.protocol.software import CACHES_FOLDER, LIBC_DATA, LISTINGS, OPEN_MPI_COMPONENTS, UNLISTED
 
 _SHARED_MEMORY = "/dev/shm"  # where a job makes files of its own beside those of the machine
+_MADE_UP = (OPEN_MPI_COMPONENTS, LISTINGS, UNLISTED)  # no machine has these
 
 
 class LookRecorder:
@@ -49,6 +50,8 @@ class LookRecorder:
             self._looks.append(look)
 
     def _counts(self, path: str) -> bool:
+        if path.startswith(_MADE_UP):
+            return False
         if is_of_the_machine(path) or LIBC_DATA.fullmatch(path) or CACHES_FOLDER.fullmatch(path):
             return False
         return not (self._view.is_left_to_site(path) or self._job.has_made(os.fsencode(path)))
