@@ -26,7 +26,7 @@ def verdicts(findings):
 
 
 def test_it_passes_a_sound_site_and_names_what_is_broken_at_another(start_lab):
-    lab = start_lab(trace(site("a"), site("b")))
+    lab = start_lab(trace(site("a"), site("b")), agents=2)
     found = json.loads(lab.towline("doctor", "b", "--json").stdout)
     assert {each["verdict"] for each in found} == {"ok"}
     assert {"storage", "agent", "test pilot", "checkpoint"} <= {each["check"] for each in found}

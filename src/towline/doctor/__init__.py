@@ -7,6 +7,7 @@ from towline.client.session import find_person
 from towline.doctor.finding import Finding
 from towline.doctor.host import check_host
 from towline.doctor.routes import check_routes
+from towline.doctor.survival import check_hosts, check_sites
 from towline.doctor.trial import run_trials
 from towline.host.home import Home
 from towline.host.services import services
@@ -20,12 +21,16 @@ def examine(home: Home, sites: Sequence[str] = (), pilot_wait_s: float = 600.0) 
     """Checks every site if `sites` is empty. A test pilot is requested at each, unless `pilot_wait_s` is zero."""
     home.check_sites(sites)
     known = home.deployment.sites
+    is_of_all = not sites
     sites, identity = list(dict.fromkeys(sites or known)), _identity(home)
     failing = set()
     for find in (lambda: check_host(home, sites), lambda: asyncio.run(check_routes(home, identity, sites))):
         for finding in find():
             failing |= {finding.site} if finding.verdict == "fail" else set()
             yield finding
+    if not failing:
+        yield from check_sites(home.deployment) if is_of_all else ()
+        yield from (finding for name in sites for finding in check_hosts(home.deployment, name))
     with_pilots = [name for name in sites if known[name].provider and pilot_wait_s]
     if not identity.is_person:
         remedy = "run `towline doctor` with a user's credential too"
