@@ -21,6 +21,7 @@ from towline.site.providers.base import QueueError, QueueRefusal, Site
 
 MAX_OUTPUT_BYTES = 64 << 20
 _NODE_SCRIPT, BATCH_SCRIPT = ".sh", ".batch"
+_BEGINNING_CHARACTERS = 1 << 16
 _KEEP_LOGS_S = 7 * 86400
 # After an error with these words the request may still have been accepted, so it does not count as refused.
 _IN_DOUBT = re.compile(r"timed? ?out|connect|to contact|communicat|socket|temporarily|zero bytes|end of file", re.I)
@@ -160,6 +161,13 @@ class PilotFiles:
 
     def has_log(self, pilot: PilotId) -> bool:
         return self.log(pilot).exists()
+
+    def beginning(self, pilot: PilotId) -> str:
+        try:
+            with self.log(pilot).open(errors="replace") as file:
+                return file.read(_BEGINNING_CHARACTERS)
+        except OSError:
+            return ""
 
     def last_words(self, pilot: PilotId) -> str:
         """The end of the pilot's output, which says why a pilot ended as soon as it started."""

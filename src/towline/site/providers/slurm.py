@@ -2,9 +2,12 @@
 
 By default Slurm accepts a job that can never start, and keeps it pending. One that is too long is shortened where it
 stands in the queue. Any other is reported as refused, with Slurm's reason.
+
+A pilot whose proxy fails at birth on some node is reported as lost, and the next pilots exclude that node.
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 import os
@@ -17,7 +20,8 @@ from towline.protocol.base import PilotId
 from towline.protocol.providers import Listed, PilotRequest, SlurmConfig
 from towline.protocol.site import LimitsCheck
 from towline.site.providers import shell
-from towline.site.providers.base import QueueError, Site
+from towline.site.providers.bad_nodes import BadNodes
+from towline.site.providers.base import QueueError, QueueRefusal, Site
 from towline.site.providers.slurm_limits import Limits, compare, read_limits
 from towline.site.providers.wall_times import SHORTEST_WALL_S, SHRUNK_WALL_S, WallTimes
 
@@ -43,6 +47,8 @@ _BEYOND_THE_ALLOCATION = re.compile(
 )  # what is left of it, or may run at once
 _OF_ONE_PARTITION = re.compile(r"Partition\w+|BadConstraints|(Account|QOS)NotAllowed")
 _USER_LIMIT = re.compile(r"QOSMax\w+PerUser(Limit)?")
+_FAILED_TASKS = re.compile(r"^srun: error: ([\w.,\[\]-]+): tasks? [\d,-]+: Exited with exit code \d+$", re.MULTILINE)
+_BIRTH_S = 300.0  # for so long after its start, a pilot's output is searched for those
 _STALE_REASON_S = 90.0  # a reason may outlast its cause until Slurm's next full pass
 _ALLOCATION_LASTS_S = 3600.0  # other jobs end, and allocations are renewed
 # `--mem=0` grants all that Slurm counts on a node. Where it counts none, that is 1 MB.
@@ -86,6 +92,9 @@ class SlurmProvider:
         self._wall_times = WallTimes()
         self._over_limit_since_s: dict[PilotId, float] = {}
         self._shortened_at_s: dict[PilotId, float] = {}
+        self._bad_nodes = BadNodes()
+        self._born_at_s: dict[PilotId, float] = {}  # when each was first seen to have started
+        self._stillborn: dict[PilotId, str] = {}  # with what happened
 
     async def check_limits(self) -> LimitsCheck:
         try:
@@ -100,7 +109,15 @@ class SlurmProvider:
         await self._wall_times.submit(request, self._send)
 
     async def _send(self, request: PilotRequest) -> None:
-        (await shell.run(["sbatch", *self._options(request)], self._env, self._script(request))).check_submission()
+        async def send(*more: str) -> None:
+            command = ["sbatch", *self._options(request), *more]
+            (await shell.run(command, self._env, self._script(request))).check_submission()
+
+        if bad := self._bad_nodes.resting():
+            users_own = shell.option(self._config.options, "x", "exclude") or self._env.get("SBATCH_EXCLUDE")
+            with contextlib.suppress(QueueRefusal):  # perhaps too few nodes are left, and the fault is not theirs
+                return await send(f"--exclude={','.join(filter(None, (users_own, *bad)))}")
+        await send()
 
     def _options(self, request: PilotRequest) -> list[str]:
         site, config = self._site.config, self._config
@@ -148,6 +165,7 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
             for each in listing
             if is_idle and _USER_LIMIT.fullmatch(each.detail)
         }
+        await self._look_at_births([each for each in listing if each.state != "queued"])
         for listed in listing:
             # With none of the user's jobs running, the pilot is over that limit by itself.
             is_over_limit = now_s() - self._over_limit_since_s.get(listed.id, math.inf) > _STALE_REASON_S
@@ -165,6 +183,23 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
             id: at_s for id, at_s in self._shortened_at_s.items() if at_s > now_s() - _NEW_REASON_WITHIN_S
         }
         return listing
+
+    async def _look_at_births(self, started: list[Listed]) -> None:
+        """`srun` names the nodes whose tasks have failed, while the pilot's other proxies wait in vain for them."""
+        self._born_at_s = {each.id: self._born_at_s.get(each.id, now_s()) for each in started}
+        self._stillborn = {id: detail for id, detail in self._stillborn.items() if id in self._born_at_s}
+        for listed in started:
+            is_young = now_s() < self._born_at_s[listed.id] + _BIRTH_S and listed.end in (None, "lost")
+            if is_young and listed.id not in self._stillborn:
+                output = await asyncio.to_thread(self._files.beginning, listed.id)
+                if nodes := _FAILED_TASKS.findall(output):
+                    minutes = max(map(self._bad_nodes.note, nodes)) / 60
+                    self._stillborn[listed.id] = (
+                        f"its proxy failed on {','.join(nodes)}, which new pilots leave out for {minutes:.0f} min; "
+                        f"{self._files.last_words(listed.id)}"
+                    )
+            if detail := self._stillborn.get(listed.id):
+                listed.state, listed.end, listed.detail = "ended", "lost", detail
 
     async def _mend(self, listed: Listed) -> None:
         """Shortens the pilot if that is what it needs, and marks it as refused if no partition will ever take it."""
