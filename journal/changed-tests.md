@@ -243,3 +243,14 @@ See [user-events](user-events.md). The author of the change judged these.
 | `scheduler/test_transfers.py` | The test of the cut after a signal is gone. | The scheduler no longer hears of signals. |
 | `known_issues`: the stop file, and the fast restart | Replaced by `end_to_end/test_put.py` and `test_events_at_random.py`. | The stop file is now sent with `put`, and no signal comes while the stores are full. |
 | `simulation/checker.py` | A job with `--checkpoint files` may fail if its step can outlast a site's wall limit. | That is the documented result, and new draws met it. |
+
+## The job's state machine
+
+See [job-state-machine](job-state-machine.md). The author of the change judged these.
+
+| Test | Change | Judgement |
+|---|---|---|
+| `coordinator/test_promises.py`, one wipe | It destroys the cuts only once each root is on two servers. | The test was wrong: a copy was still on its way, and outlived the wipe. It failed before the change too. |
+| `coordinator/test_silent_sites.py`, a server away with the agent | It opens site `a` only once the coordinator knows that `a` has room. | The test was wrong: while no cut can count, a new run is the intended choice. 5 of 10 seeds failed at `eda2cb8`, and none now. |
+| `simulation/checker.py`, `simulation/events.py`, the tests of `Stalled` and `Broken` | They test a cause's type in the place of its words. | As strict, or stricter. |
+| Broken builds, in `coordinator/` and `promises/` | They break the same rules in the code's new form. | Each is caught with the same verdict. |

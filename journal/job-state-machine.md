@@ -80,8 +80,32 @@ the old sentences one last time, to tell the loss of work from the cause. An old
   after, to the millisecond. In those that were read, the first difference is one message sent or not sent, which moves the later draws.
 - `tests/simulation/transitions.py` judges each event against a graph and invariants that are written apart from the table.
 - `test_machine.py` runs seeds with every cause's words replaced by a counter, and requires the same events at the same times.
+- 800 new seeds passed with the duties shuffled: 600 from 910,000, and 200 from 920,000 with `--events 3`.
 - The simulation found the one bug of the change: the lead looked up which node had refused a cut in a weak dictionary, and a `TimeoutError` cannot
   be a key of one.
+
+## What it costs the leader
+
+Processor time of the state alone, in ms, with 4,000 jobs: 50 running, 1,950 queued and 2,000 ended. Each figure is the best of several tries, and the
+range is over three runs, old and new side by side on a machine that was overloaded. `benchmarks/control_plane.py` has not been run on the change.
+
+| | Before | After |
+|---|---|---|
+| Loading the records, to the first batch | 160 to 177 | 149 to 184 |
+| The same, if every row is converted | | 365 to 405, once |
+| One tick over the running jobs | 0.48 to 0.50 | 0.49 to 0.54 |
+| All statuses, encoded | 35 to 41 | 30 to 43 |
+| Cancelling 1,700 queued jobs | 56 to 79 | 57 to 80 |
+| Bytes of a status | 462 | 513 |
+
+The first version loaded 15% slower. A shortcut in `Replication.stored` and in the commonest cause's words brought that within the noise. A status is
+larger because it has the cause twice, as a record and in words. A client could make the words itself, and save those bytes.
+
+## The intervals
+
+Some eighty expressions scaled `lease_s` or `patience_s`. They are now attributes of `Timing`, from `protocol/intervals.py`, so no constructor had to
+change. No value changed: 16 of 16 seeds told the same story. Left where they are: the margin for clock drift, the scrub's rest, which is stored as a
+count of leases, and the trace simulator's and the lab's own steps.
 
 ## What behaves differently
 
