@@ -59,3 +59,16 @@ def test_one_that_stayed_behind_fails_the_job_that_asks_until_the_user_decides(u
 def test_one_that_libraries_ask_for_too_is_looked_for_in_the_program(user):  # noqa: F811
     build(user, source=ASKING + 'const char *name = "SLURM_JOB_NODELIST";')
     assert "names the variable SLURM_JOB_NODELIST" in user("run", "-n", 1, "./ask", status=1, **ALLOCATION).stderr
+
+
+def test_an_array_that_is_submitted_from_within_another_never_gives_all_members_one_index_unasked(user):  # noqa: F811
+    def printed(*command):
+        ids = user("submit", "-n", 1, "--array", "1-2", *command, **outer).stdout.split()
+        user("wait", *ids)
+        return [user("logs", job).stdout.strip() for job in ids]
+
+    build(user)
+    outer, named = {"SLURM_ARRAY_TASK_ID": "7"}, ["--", "printenv", "SLURM_ARRAY_TASK_ID"]
+    assert "its own array or" in user("submit", "-n", 1, "--array", "1-2", *named, status=1, **outer).stderr
+    assert printed("--env", "SLURM_ARRAY_TASK_ID", *named) == ["7", "7"]
+    assert printed("--", "./ask", "ARRAY_TASK_ID") == ["1", "2"]

@@ -16,12 +16,19 @@ from pathlib import Path
 
 import msgspec
 
-from towline.host.elf import ELF_MAGIC, is_elf
-from towline.programs.queue_names import refuse_empty_variables
+from towline.host.elf import ELF_MAGIC
+from towline.programs.queue_names import QueueNames, is_shell_script
 from towline.programs.text_inputs import text_inputs
 from towline.programs.tools import preloaded
 from towline.protocol.base import Refusal
-from towline.protocol.queue_variables import ALWAYS_TRUE, QUEUE_VARIABLE, SIGN_OF_A_QUEUE, Facts, true_variables
+from towline.protocol.queue_variables import (
+    ALWAYS_TRUE,
+    OF_AN_ARRAY,
+    QUEUE_VARIABLE,
+    SIGN_OF_A_QUEUE,
+    Facts,
+    true_variables,
+)
 from towline.protocol.settings import SETTINGS_VERSION, ProcessSettings, Submitter, decode_settings, withheld_remedy
 from towline.protocol.software import SYSTEM_PATH
 
@@ -196,8 +203,15 @@ class Shell:
         # The job has true values of some of the queue's variables. Under `mpiexec` it would have had the others too.
         left = set(filter(QUEUE_VARIABLE.fullmatch, os.environ.keys() - self.env.keys())) - ALWAYS_TRUE
         self._of_the_queue = frozenset(name for name in left if not SIGN_OF_A_QUEUE.fullmatch(name)) - self.secrets
+        self._queue_names, self._of_two_arrays = QueueNames(frozenset(left - self.secrets)), frozenset[str]()
         self._modules_in = functools.cache(_modules_in)
         self._secrets_in_inputs = functools.cache(self._find_secrets_in_inputs)
+
+    def set_array(self, members: Collection[int]) -> None:
+        """As under `sbatch`, the job's own array takes the place of one from within which it is submitted."""
+        if members:
+            self.array, self._of_two_arrays = [len(members), min(members), max(members)], OF_AN_ARRAY & {*self.env}
+            self.env = {name: value for name, value in self.env.items() if name not in OF_AN_ARRAY}
 
     @functools.cached_property
     def for_sites_software(self) -> dict[str, str]:
@@ -261,17 +275,25 @@ class Shell:
 
     @functools.cached_property
     def _queues_with_values(self) -> set[str]:
-        of_arrays = Facts(member=0, members=0, first_member=0, last_member=0) if self.array else Facts()
-        return {*filter(QUEUE_VARIABLE.fullmatch, self.env), *ALWAYS_TRUE, *true_variables(of_arrays)}
+        return {*filter(QUEUE_VARIABLE.fullmatch, self.env), *ALWAYS_TRUE, *(OF_AN_ARRAY if self.array else ())}
 
-    def refuse_queue_variables(self, code: Collection[Path], texts: Sequence[str], given: Mapping[str, str]) -> None:
-        """Refuses a job that would read one of a queue's variables as empty."""
-        refuse_empty_variables(code, texts, self._queues_with_values, given)
-        # A binary is caught when it asks, but for these. A library's question cannot be told from its own.
+    def refuse_queue_variables(
+        self, code: Collection[Path], inputs: Path, texts: Sequence[str], given: Mapping[str, str]
+    ) -> None:
+        """Refuses a job that would read one of a queue's variables as empty, or one that could have two values."""
+        self._queue_names.refuse_empty(code, inputs, texts, self._queues_with_values, given)
+        # A program is caught when it asks, but for these. A library's question cannot be told from its own.
         unwatched = frozenset(filter(_PROBED_BY_LIBRARIES.fullmatch, self._of_the_queue)).difference(given)
-        for path in sorted(filter(is_elf, code)) if unwatched else ():
+        for path in sorted(path for path in code if not is_shell_script(path)) if unwatched else ():
             for name in sorted(_named_in(path, path.stat().st_mtime_ns, unwatched)):
                 raise Refusal(f"{path} names the variable {name}, {withheld_remedy(name)}")
+        if twofold := self._of_two_arrays.difference(given):
+            named = [_named_in(path, path.stat().st_mtime_ns, twofold) for path in code]
+            for name in sorted(_words_among(twofold, os.fsencode("\n".join(texts))).union(*named)):
+                raise Refusal(
+                    f"the job names {name}, which may mean its own array or the one that it is submitted from. Pass"
+                    f" your shell's value with --env {name}, or unset it there to get the job's own"
+                )
 
     def _find_secrets_in_inputs(self, directory: Path) -> list[tuple[str, frozenset[str]]]:
         found = ((str(path), _words_among(self.secrets, text)) for path, text in text_inputs(directory))

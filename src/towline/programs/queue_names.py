@@ -1,18 +1,21 @@
-"""Refuses shell code that would read a queue's variable as empty.
+"""Refuses code that would read a queue's variable as empty.
 
-A shell looks its variables up in its own memory, so nothing can be caught while it runs. Code that tests whether such a
-variable is set, or gives it a default, is written to run outside a queue too, and passes.
+A shell looks its variables up in its own memory, and so do `make` and Perl, so nothing can be caught while they run.
+A read passes if it has a default, or if it depends on a test for that queue: such code is written to run without one.
 """
 
 import functools
+import os
 import re
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from towline.programs.shell_text import SHELL, code_lines, read_script
+from towline.programs.shell_commands import Command, outermost_commands
+from towline.programs.shell_text import COMMAND_START, SHELL, code_lines, read_script
+from towline.programs.text_inputs import text_inputs
 from towline.protocol.base import Refusal
-from towline.protocol.queue_variables import QUEUE_VARIABLE, queue_remedy
+from towline.protocol.queue_variables import QUEUE_VARIABLE, queue_of, queue_remedy
 from towline.protocol.software import SYSTEM_PATH
 
 _NAME = rf"\b(?P<name>{QUEUE_VARIABLE.pattern})\b"
@@ -24,65 +27,161 @@ _TESTS = (
     re.compile(rf"\bcase[ \t]+{_WORD}\s+in\s+\(?(?:{_NOTHING}|\?\*)\)"),
     re.compile(rf"(?:-v[ \t]+|\$\{{?\?|(?:\bif|!)[ \t]+printenv[ \t]+){_NAME}"),  # $?NAME is csh's
     re.compile(rf"\$\{{{_NAME}:?\+"),
+    re.compile(rf"""=["']?\$\{{{_NAME}:?-"""),  # for a later test of the copy
 )
-_GIVEN_A_VALUE = (re.compile(rf"{_NAME}:?[=?]"), re.compile(rf"\bsetenv[ \t]+{_NAME}"))  # ${NAME:?} fails by name
+_GIVEN_A_VALUE = (
+    re.compile(
+        rf"(?:{COMMAND_START}|\b(?:export|env|declare|typeset|local|readonly)(?:[ \t]+[-\w]\S*)*?[ \t]+)"
+        rf"""{_NAME}=(?!["']?\$\{{?(?P=name)\b(?!:?[-=]))""",
+        re.MULTILINE,
+    ),
+    re.compile(rf"\$\{{{_NAME}:?[=?]"),  # ${NAME:?} fails by name
+    re.compile(rf"\bsetenv[ \t]+{_NAME}"),
+)
 _TAKES_NO_VALUE = re.compile(rf"\$\{{{_NAME}:?-|\bunset(?:env)?\b[ \t\w-]*|[ \t]#[ \t][^\n\"']*$", re.MULTILINE)
-_TAKES_A_VALUE = re.compile(r"""(?:\$\{?#?|\[["']?|ENV\{["']?)\w+|(?:\(\(|\$\[|\blet\b)[^\n"';]*""")
-_LOOKS_NAMES_UP = re.compile(r"\$\{!|\b(eval|printenv|(declare|local|typeset)[ \t]+-n)\b")
+_TAKES_A_VALUE = re.compile(r"""(?:\$\{?#?|\[["']?|ENV\{["']?)\w+|(?:\(\(|\$\[|\blet\b|\benv *\|)[^\n"';]*""")
+_TAKEN_IN_OTHER_TEXT = re.compile(rf"""(?:\$[({{]?|ENV(?:\{{|IRON\[)["']?){_NAME}(?!:?[-=?+])""")
+_LOOKS_NAMES_UP = re.compile(r"\$\{!|\b(eval|printenv|envsubst|(declare|local|typeset)[ \t]+-n)\b")
+_MAKES_CAPITALS = re.compile(r"\^\^|@U\}|\btr\b|toupper")
 _START_OF_A_NAME = re.compile(r"(SLURM|PBS|LSB)(_([A-Z]+_)*)?")
 _ENDS = ("JOB_ID", "JOBID", "JOB_NODELIST", "NODELIST", "NODEFILE", "ARRAY_TASK_ID", "ARRAY_JOB_ID", "ARRAY_INDEX")
+_USUAL_NAMES = frozenset(f"{queue}_{end}" for queue in ("SLURM", "PBS", "LSB") for end in _ENDS)
+_CHOOSES = re.compile(r"\b(if|case|while|until)\b|&&|\|\|")
+_LEAVES = re.compile(r"\b(exit|return|exec(?![ \t]*\d*[<>]))\b")
+_DIRECTIVE = re.compile(r"^#(SBATCH|PBS|BSUB|\$ -)", re.MULTILINE)
+_THE_COMMAND = "the job's command"
 
 
 @dataclass(frozen=True)
-class _Names:
+class _Script:
+    user: str  # as a refusal names it
     code: str
-    tested: frozenset[str]
-    read: frozenset[str]
+
+    @functools.cached_property
+    def commands(self) -> list[Command]:
+        return list(outermost_commands(self.code, os.path.basename(self.user)))
 
 
-def refuse_empty_variables(
-    code: Collection[Path], texts: Sequence[str], present: Collection[str], given: Mapping[str, str]
-) -> None:
-    """`texts` are the job's commands, `present` the variables that it will have, and `given` those of `--env`."""
-    own = sorted(path for path in code if not SYSTEM_PATH.match(str(path)))
-    users = {"the job's command": _names_in("\n".join(texts))}
-    users |= {str(path): _names_in_file(path, path.stat().st_mtime_ns) for path in own}
-    with_value = {*present, *given} - {name for name, value in given.items() if not value}
-    # What such code runs or sources may lie behind its test.
-    probing = {user: names.code for user, names in users.items() if names.tested - with_value}
-    for user, names in users.items():
-        empty = sorted(names.read - with_value - given.keys())
-        if empty and user not in probing and not any(Path(user).name in text for text in probing.values()):
-            others = f". The same goes for {', '.join(empty[1:])}" * (len(empty) > 1)
-            raise Refusal(f"{user} reads the variable {empty[0]}, {queue_remedy(empty[0])}{others}")
+class QueueNames:
+    """One for all members of a submission. `left_behind` are the submitter's variables that the job will lack."""
+
+    def __init__(self, left_behind: frozenset[str]) -> None:
+        self._left_behind = left_behind
+        self._text_of, self._in_inputs = functools.cache(_text_of), functools.cache(_taken_in_inputs)
+        self._reads = functools.lru_cache(16)(self._find_reads)
+
+    def refuse_empty(
+        self,
+        code: Collection[Path],
+        inputs: Path,
+        texts: Sequence[str],
+        present: Collection[str],
+        given: Mapping[str, str],
+    ) -> None:
+        """`texts` are the job's commands, `present` the variables that it will have, and `given` those of `--env`."""
+        own = tuple(sorted(path for path in code if not SYSTEM_PATH.match(str(path))))
+        with_value = frozenset({*present, *given} - {name for name, value in given.items() if not value})
+        for user, names in self._reads(own, inputs, "\n".join(texts), with_value):
+            if empty := sorted(names - with_value - given.keys()):
+                others = f". The same goes for {', '.join(empty[1:])}" * (len(empty) > 1)
+                raise Refusal(f"{user} reads the variable {empty[0]}, {queue_remedy(empty[0])}{others}")
+
+    def _find_reads(
+        self, code: Sequence[Path], inputs: Path, command: str, with_value: frozenset[str]
+    ) -> list[tuple[str, set[str]]]:
+        texts = {path: self._text_of(path) for path in code}
+        scripts = [_Script(_THE_COMMAND, "\n".join(code_lines(command)))]
+        scripts += [_Script(str(path), text) for path, text in texts.items() if is_shell_script(path)]
+        looks_up = any(_LOOKS_NAMES_UP.search(script.code) for script in scripts)
+        reads = list(self._unguarded_reads(scripts, with_value, looks_up=looks_up))
+        # To any other text an unset variable is what it would be under `mpiexec`, unless the submitter has it.
+        others = {path: _taken_in(text) for path, text in texts.items() if not is_shell_script(path)}
+        if self._left_behind or looks_up:
+            others |= {path: names for path, names in self._in_inputs(inputs).items() if path.resolve() not in texts}
+        for path, names in others.items():
+            is_expanded = looks_up and path not in texts and any(path.name in script.code for script in scripts)
+            reads.append((str(path), names if is_expanded else names & self._left_behind))
+        return reads
+
+    def _unguarded_reads(
+        self, scripts: list[_Script], with_value: frozenset[str], *, looks_up: bool
+    ) -> Iterator[tuple[str, set[str]]]:
+        def read_in(code: str) -> set[str]:
+            """Where names are looked up, any word may be a name or part of one, also a script's argument."""
+            rest = _TAKES_NO_VALUE.sub(" ", code)
+            words = _words(rest if looks_up else " ".join(_TAKES_A_VALUE.findall(rest)))
+            if looks_up:
+                words |= set(_put_together(words, parts, _USUAL_NAMES | self._left_behind))
+                words |= set(map(str.upper, words)) if _MAKES_CAPITALS.search(rest) else set()
+            return {word for word in words if QUEUE_VARIABLE.fullmatch(word) and not word.endswith("_")}
+
+        parts = _words(" ".join(script.code for script in scripts)) if looks_up else set()
+        if not (empty := {name for script in scripts for name in read_in(script.code)} - with_value):
+            return
+        empty -= {name for script in scripts for name in _found(_GIVEN_A_VALUE, script.code)}
+        for queue in sorted(set(map(queue_of, empty))):
+            guarded = _guarded(scripts, queue, with_value)
+            for script in scripts:
+                rest = "\n".join(each.text for at, each in enumerate(script.commands) if (script, at) not in guarded)
+                yield script.user, {name for name in read_in(rest) & empty if queue_of(name) == queue}
 
 
-@functools.lru_cache(maxsize=256)
-def _names_in_file(path: Path, mtime_ns: int) -> _Names:
-    """None for a binary, or for a script in another language, in which an unset variable is not an empty one."""
-    text = read_script(path)
-    first = text.partition("\n")[0]
-    is_shell = re.search(rf"\b{SHELL}\b", first) if first.startswith("#!") else path.suffix not in (".py", ".jl", ".R")
-    return _names_in(text if is_shell and "\0" not in text else "")
+def _guarded(scripts: list[_Script], queue: str, with_value: frozenset[str]) -> set[tuple[_Script, int]]:
+    """The commands that run, or not, according to a test for that queue."""
+    guarded: set[tuple[_Script, int]] = set()
+    answers: set[str] = set()  # the variables and functions that pass the test's result on
+    called: set[str] = set()  # what the guarded commands name, which may be functions and files
+    while True:
+        count = len(guarded)
+        for script in scripts:
+            left: set[str] = set()  # the functions and the file that a guarded command may have left by now
+            for at, (within, text) in enumerate(script.commands):
+                is_test = queue in map(queue_of, _found(_TESTS, text) - with_value)
+                is_test |= bool(_CHOOSES.search(text) and answers & _words(text))
+                if is_test or within in called or left & {within, script.user}:
+                    guarded.add((script, at))
+                    called |= set(re.findall(r"[\w:.+-]+", text))
+                if is_test:
+                    answers |= {within, *re.findall(r"(\w+)[ \t]*=", text)}
+                    left |= {within if way == "return" else script.user for way in _LEAVES.findall(text)}
+        if len(guarded) == count:
+            return guarded
 
 
-def _names_in(text: str) -> _Names:
-    code = "\n".join(code_lines(text))
-    tested = {found["name"] for each in _TESTS for found in each.finditer(code)}
-    given = {found["name"] for each in _GIVEN_A_VALUE for found in each.finditer(code)}
-    rest = _TAKES_NO_VALUE.sub(" ", code)
-    if _LOOKS_NAMES_UP.search(rest):  # then any word may be a name, or part of one
-        words = set(re.findall(r"\w+", rest))
-        words.update(list(_put_together(words)))
-    else:
-        words = set(re.findall(r"\w+", " ".join(_TAKES_A_VALUE.findall(rest))))
-    read = {word for word in words - given if QUEUE_VARIABLE.fullmatch(word) and not word.endswith("_")}
-    return _Names(code, frozenset(tested), frozenset(read))
+def is_shell_script(path: Path) -> bool:
+    with path.open("rb") as file:
+        start = os.fsdecode(file.read(256))
+    if start.startswith("#!"):
+        return bool(re.search(rf"\b{SHELL}\b", start.partition("\n")[0]))
+    return "\0" not in start and path.suffix not in (".py", ".jl", ".R")
 
 
-def _put_together(words: set[str]) -> Iterator[str]:
-    """The usual names of which both the start and the rest are among the words."""
-    ends = {word.lstrip("_") for word in words}
+def _text_of(path: Path) -> str:
+    """Without comments. Nothing for a binary."""
+    return "" if "\0" in (text := read_script(path)) else "\n".join(code_lines(text))
+
+
+def _taken_in_inputs(directory: Path) -> dict[Path, set[str]]:
+    """A batch script that merely lies there, such as the one that is submitting, does not count."""
+    texts = ((path, os.fsdecode(data)) for path, data in text_inputs(directory) if b"$" in data or b"ENVIRON" in data)
+    found = {path: _taken_in("\n".join(code_lines(text))) for path, text in texts if not _DIRECTIVE.search(text)}
+    return {path: names for path, names in found.items() if names}
+
+
+def _taken_in(text: str) -> set[str]:
+    return _found([_TAKEN_IN_OTHER_TEXT], text)
+
+
+def _found(patterns: Iterable[re.Pattern[str]], code: str) -> set[str]:
+    return {found["name"] for pattern in patterns for found in pattern.finditer(code)}
+
+
+def _words(code: str) -> set[str]:
+    return set(re.findall(r"\w+", code))
+
+
+def _put_together(words: set[str], parts: set[str], names: Collection[str]) -> Iterator[str]:
+    """The names that begin with one of the words, and end with one of the parts."""
+    ends = {part.lstrip("_") for part in words | parts}
     for start in filter(_START_OF_A_NAME.fullmatch, words):
-        names = (f"{start.partition('_')[0]}_{end}" for end in _ENDS)
         yield from (name for name in names if name.startswith(start) and name[len(start) :].lstrip("_") in ends)

@@ -71,6 +71,13 @@ def one_rank_a_node(
 
 
 ALWAYS_TRUE = frozenset(true_variables(one_rank_a_node(0, 1, 1, "", "", None, [])))
+OF_AN_ARRAY = frozenset(true_variables(Facts(member=0, members=0, first_member=0, last_member=0)))
+
+
+def queue_of(name: str) -> str:
+    """The same for all variables of one queue."""
+    start = name.partition("_")[0]
+    return {"SLURMD": "SLURM", "LS": "LSB", "PE": "SGE", "NSLOTS": "SGE"}.get(start, start)
 
 
 def queue_remedy(name: str) -> str:
