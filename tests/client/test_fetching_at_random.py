@@ -7,9 +7,10 @@ import stat
 
 import pytest
 
-from tests.client.played import Played, shell
+from tests.client.played import Played, played, shell
 from tests.client.test_fetching import Killed
 from towline.client.fetching import commit
+from towline.protocol.base import Refusal
 
 SEEDS = range(int(os.environ.get("TOWLINE_FETCH_SEEDS", "40")))
 SETUP = """
@@ -167,3 +168,33 @@ async def test_a_rerun_after_a_try_that_stopped_half_way(top, seed):
     job.name = "2 0.7 inputs"
     await job.fetch(rerun_of={job.name: ["1"]})
     assert seen_from(job.directory).items() >= expected.items()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+async def test_jobs_that_share_a_table_which_is_deleted_now_and_then(top, seed):
+    """Later jobs are submitted with some of the earlier ones' rows. None is missing, unless its fetch has asked."""
+
+    async def is_asked(job, version):
+        try:
+            assert await job.fetch(version) == []
+        except Refusal as refusal:
+            assert refusal.code == "conflict"
+            return True
+        return False
+
+    rng, reached, rows, table = random.Random(seed), {}, [], top / "run/table"
+    for number in range(30):
+        if not reached or (kind := rng.choice("sdffffff")) == "s":
+            rows += [f"{number}.{step}" for step in range(3)]
+            scripts = [f"echo {row} >> table" for row in rows[-3:]]
+            reached[await played(top, "", *scripts, appended="table", name=str(number))] = 0
+        elif kind == "d":
+            table.unlink(missing_ok=True)
+        else:
+            job = rng.choice(list(reached))
+            reached[job] = rng.randint(reached[job], 2)
+            await is_asked(job, reached[job])
+    asked = {job.name for job in reached if await is_asked(job, 2)}
+    found = table.read_text().split()
+    assert len(found) == len(set(found))
+    assert {row for row in rows if row.partition(".")[0] not in asked} <= set(found) <= set(rows)

@@ -254,6 +254,12 @@ def test_a_shell_gets_a_plain_or_quoted_value_as_it_stands(value):
             assert subprocess.check_output(["bash", "-c", code]) == f"{value}|{value}|".encode()
 
 
+@pytest.mark.parametrize("code", ['echo "{a:quoted}"', "x='{a:quoted}'"])
+def test_quotes_around_a_quoted_value_would_undo_its_own(code):
+    with pytest.raises(Refusal, match="remove those around it"):
+        fill(code, {"a": "$(touch bad)"}, may_be_code=True)
+
+
 def test_a_date_with_its_time_is_taken_where_no_shell_would_split_it():
     values = {"t": "2024-01-31 06:00:00"}
     for text in ("{t}", "--start={t}", "start='{t}',", './model "{t}"'):

@@ -127,3 +127,12 @@ def test_any_code_counts_for_one_that_mpiexec_would_have_passed_on(tmp_path, mon
     with pytest.raises(Refusal, match=r"the variable SLURM_(MEM_PER_NODE|JOB_NODELIST), "):
         check(tmp_path, code)
     assert check(tmp_path, code, env=dict.fromkeys(allocation[1:], ""))
+
+
+def test_scripts_that_merely_lie_there_turn_no_job_away_inside_an_allocation(tmp_path, monkeypatch):
+    (tmp_path / "driver").write_text("#!/bin/sh\ntowline run -n 1 ./go > log.$SLURM_JOB_ID\n")
+    (tmp_path / "portable.sh").write_text('[ -n "$SLURM_JOB_ID" ] && echo $SLURM_JOB_NODELIST\n')
+    (tmp_path / "slurm-4.out").write_text("SLURM_JOB_ID=4\n")
+    for variable in ("SLURM_JOB_ID", "SLURM_JOB_NODELIST"):
+        monkeypatch.setenv(variable, "4")
+    assert check(tmp_path, "eval true")

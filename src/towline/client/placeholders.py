@@ -67,6 +67,8 @@ def fill(text: str, values: Values, *, may_be_code: bool = False) -> str:
             return found[0]
         if (value := values[name]) is None:
             raise Refusal(f"the table has no value for {found[0]}")
+        if mark == ":" and form == "quoted" and shlex.quote(value) != value and _is_between_quotes(found):
+            raise Refusal(f"{found[0]} brings its own quotes for the value {value!r}: remove those around it")
         if mark == ":" and form in ("text", "quoted"):
             return shlex.quote(value) if form == "quoted" else value
         shown = _format(found[0], value, form if mark == ":" else "") if mark else value
@@ -82,10 +84,14 @@ def fill(text: str, values: Values, *, may_be_code: bool = False) -> str:
 
 def _stands_apart(found: re.Match[str]) -> bool:
     """Whether no reader splits it at a space: it is the whole word, an option's value, or has quotes around it."""
+    if found.end() == len(found.string):
+        return bool(re.fullmatch(r"(--?[\w-]+=)?", found.string[: found.start()]))
+    return _is_between_quotes(found)
+
+
+def _is_between_quotes(found: re.Match[str]) -> bool:
     start, end, text = *found.span(), found.string
-    if end == len(text):
-        return bool(re.fullmatch(r"(--?[\w-]+=)?", text[:start]))
-    return text[start - 1 : start] == text[end] and text[end] in "'\""
+    return text[start - 1 : start] + text[end : end + 1] in ("''", '""')
 
 
 def columns_named_in(text: str) -> set[str]:

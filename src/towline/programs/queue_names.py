@@ -15,7 +15,7 @@ from towline.programs.shell_commands import Command, outermost_commands
 from towline.programs.shell_text import COMMAND_START, SHELL, code_lines, read_script
 from towline.programs.text_inputs import text_inputs
 from towline.protocol.base import Refusal
-from towline.protocol.queue_variables import QUEUE_VARIABLE, queue_of, queue_remedy
+from towline.protocol.queue_variables import QUEUE_VARIABLE, SIGN_OF_A_QUEUE, queue_of, queue_remedy
 from towline.protocol.software import SYSTEM_PATH
 
 _NAME = rf"\b(?P<name>{QUEUE_VARIABLE.pattern})\b"
@@ -162,10 +162,15 @@ def _text_of(path: Path) -> str:
 
 
 def _taken_in_inputs(directory: Path) -> dict[Path, set[str]]:
-    """A batch script that merely lies there, such as the one that is submitting, does not count."""
+    """A script that merely lies there may be the one that is submitting. So a batch script does not
+    count, nor the job's id in any other script, nor a text that tests for a queue.
+    """
     texts = ((path, os.fsdecode(data)) for path, data in text_inputs(directory) if b"$" in data or b"ENVIRON" in data)
-    found = {path: _taken_in("\n".join(code_lines(text))) for path, text in texts if not _DIRECTIVE.search(text)}
-    return {path: names for path, names in found.items() if names}
+    found = {}
+    for path, text in texts:
+        if (names := _taken_in("\n".join(code_lines(text)))) and not (_DIRECTIVE.search(text) or _found(_TESTS, text)):
+            found[path] = {name for name in names if not (text.startswith("#!") and SIGN_OF_A_QUEUE.fullmatch(name))}
+    return found
 
 
 def _taken_in(text: str) -> set[str]:
