@@ -34,7 +34,10 @@ def check(directory, code, **fields):
         ("printf 'SLURM_JOB_ID=%s' $SLURM_JOB_ID", "SLURM_JOB_ID"),
         ("export SLURM_JOB_ID=$SLURM_JOB_ID", "SLURM_JOB_ID"),
         ('[ -n "$SLURM_JOB_ID" ] && echo queued; mkdir out.$SLURM_JOB_ID', "SLURM_JOB_ID"),
-        ('if [ -n "$SLURM_JOB_ID" ]\nthen echo done\nfi # it\'s over\necho $SLURM_ARRAY_TASK_ID', "SLURM_ARRAY_TASK_ID"),
+        (
+            'if [ -n "$SLURM_JOB_ID" ]\nthen echo done\nfi # it\'s over\necho $SLURM_ARRAY_TASK_ID',
+            "SLURM_ARRAY_TASK_ID",
+        ),
         ('main() {\n[ -n "$SLURM_JOB_ID" ] && x=1\necho $SLURM_JOB_ID\n}\nmain', "SLURM_JOB_ID"),
         ('hello() { [ -n "$SLURM_JOB_ID" ] || return; }; hello; echo $SLURM_JOB_ID', "SLURM_JOB_ID"),
         ('if [ -n "$PBS_JOBID" ]; then id=$PBS_JOBID; else id=$SLURM_JOB_ID; fi', "SLURM_JOB_ID"),
