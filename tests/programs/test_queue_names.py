@@ -70,7 +70,7 @@ def test_a_read_is_refused_until_the_user_decides(tmp_path, code, name):
         "python3 -c \"import os; print((os.environ.get('SLURM_JOB_ID')))\"",
         '[ -n "$SLURM_JOB_ID" ] &&\n{ echo a\necho $SLURM_NODELIST; }',
         '[ -z "$SLURM_JOB_ID" ] || ( echo a; echo $SLURM_NODELIST )',
-        'if [ -n "$SLURM_JOB_ID" ]; then\n for a in 1; do echo fi; done\n case a in a) ;; esac\n echo $SLURM_NODELIST\nfi',
+        'if [ -n "$SLURM_JOB_ID" ]; then\n for a in 1; do echo fi; done\ncase a in a) esac\necho $SLURM_NODELIST\nfi',
         'q=none\n[ -n "$SLURM_JOB_ID" ] && q=slurm\ncase $q in\nslurm) echo $SLURM_NODELIST;;\nesac',
         'id=${SLURM_JOB_ID:-}\nif [ -n "$id" ]; then echo $SLURM_NODELIST; fi',
         'queued() { [ -n "$SLURM_JOB_ID" ]; }\nif queued; then echo $SLURM_NODELIST; fi',
