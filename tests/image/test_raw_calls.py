@@ -21,7 +21,9 @@ async def end_of(rig, *argv, inputs=None, **options):
     return await run.report(Exited | Broken)
 
 
-@pytest.mark.parametrize("use", ["./program", "sh -c ./program", "cp program $TMPDIR/p; $TMPDIR/p", "LIBRARY"])
+@pytest.mark.parametrize(
+    "use", ["./program", "sh -c ./program", "cp program $TMPDIR/p; $TMPDIR/p", "busybox sh -c ./program", "LIBRARY"]
+)
 async def test_a_call_that_gives_an_id_fails_the_job_however_its_code_is_reached(tmp_path, use):
     (inputs := tmp_path / "in").mkdir()
     compiled(inputs, WAYS["inline"], "-DNUMBER=39", *(["-shared", "-fPIC"] if use == "LIBRARY" else []))
@@ -40,7 +42,7 @@ async def test_a_look_at_any_offset_in_its_page_never_misses_an_input(tmp_path):
         async with Rig(tmp_path / f"rig{offset}") as rig:
             report = await end_of(rig, "./call_at_loaders_offset", inputs=inputs, input_path="/submitted/from")
             if offset in loaders:
-                assert "same offset in its page as one of the loader's" in report.reason
+                assert "same offset in its page as one of the loader's" in str(report.cause)
             else:
                 assert "without going through the C library" in report.failure
 

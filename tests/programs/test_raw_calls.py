@@ -25,7 +25,8 @@ LINKS = [
     ["-O0"],
     ["-O2"],
     ["-O2", "-no-pie", "-s", "-Wl,-z,noseparate-code"],
-    ["-O1", "-shared", "-fPIC", "-Wl,-Bsymbolic"],
+    ["-O1", "-shared", "-fPIC", "-Wl,-Bsymbolic", "-fvisibility=hidden"],
+    ["-Oz"],
 ]
 
 
@@ -44,12 +45,52 @@ def offsets_by_objdump(program):
 @pytest.mark.parametrize("flags", LINKS, ids=" ".join)
 @pytest.mark.parametrize("way", WAYS)
 def test_a_call_is_found_however_it_is_written(tmp_path, way, flags):
-    for number, refused in ((39, True), (257, False)):
+    for number, refused in ((39, True), (257, False), (102, False)):
         program = compiled(tmp_path, WAYS[way], f"-DNUMBER={number}", *flags)
         calls = raw_calls(program)
         assert {call.number for call in calls} == {number}
         assert {call.page_offset for call in calls} == offsets_by_objdump(program)
         assert ("getpid without the C library" in (untranslated_call(program, "p") or "")) == refused
+
+
+# Each makes the harmless call 24 in one run or turn, and the call OTHER in another.
+BRANCHES = {
+    "first branch": "int main(int c) { long n; if (c < 5) n = OTHER; else n = 24; INLINE; }",
+    "second branch": "int main(int c) { long n; if (c < 5) n = 24; else n = OTHER; INLINE; }",
+    "rare branch": "int main(int c) { long n = 24; if (__builtin_expect(c, 0)) { getchar(); n = OTHER; } INLINE; }",
+    "next turn": "int main(int c) { for (long next = 24; c--; next = OTHER) { long n = next; getchar(); INLINE; } }",
+    "table": "int main(int c) { long n = 24; switch (c) { case 0: getchar(); break; case 1: rand(); break;"
+    "case 2: puts(0); n = OTHER; break; case 3: sync(); break; case 4: clock(); break; case 5: pause(); } INLINE; }",
+}
+DISGUISES = {
+    "pointer": "__attribute__((noipa)) void set(long *n) { *n = 39; } int main() { long n = 24; set(&n); INLINE; }",
+    "sum": "int main(int c) { long n = 24; n += 15 * c; INLINE; }",
+    "result": "int main(int c) { long n = c ? 24 : rand(); INLINE; }",
+    "stored wrapper": f"{WRAPPER} long (*volatile to)() = raw; int main() {{ raw(0, 24); to(0, 39L); }}",
+    "passed wrapper": f"{WRAPPER} __attribute__((noipa)) void use(long (*to)()) {{ to(0, 39L); }}"
+    "int main() { raw(0, 24); use(raw); }",
+    "sanitizer's client": "void __sanitizer_x() __attribute__((weak));"
+    "int main() { long n = 39; INLINE; __sanitizer_x(); }",
+}
+
+
+@pytest.mark.parametrize("flags", LINKS, ids=" ".join)
+def test_every_path_to_a_call_counts(tmp_path, flags):
+    def refusal(source, *more):
+        return untranslated_call(compiled(tmp_path, source.replace("INLINE", INLINE), *flags, *more), "p")
+
+    assert [name for name, source in (BRANCHES | DISGUISES).items() if not refusal(source, "-DOTHER=39")] == []
+    if flags == ["-O0"]:  # an optimizer may compute the number instead
+        assert [name for name, source in BRANCHES.items() if refusal(source, "-DOTHER=202")] == []
+
+
+def test_a_call_for_the_current_directory_is_refused(tmp_path):
+    assert "getcwd" in untranslated_call(compiled(tmp_path, WAYS["inline"], "-DNUMBER=79"), "p")
+
+
+def test_an_exported_wrapper_may_be_given_any_number(tmp_path):
+    library = compiled(tmp_path, WAYS["wrapper"], "-DNUMBER=24", "-O2", "-shared", "-fPIC", "-Wl,-Bsymbolic")
+    assert "whose number its code does not show" in untranslated_call(library, "p")
 
 
 def test_a_call_whose_number_is_not_in_the_code_is_refused(tmp_path):

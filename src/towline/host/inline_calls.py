@@ -14,44 +14,24 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from iced_x86 import Decoder, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, OpKind, Register, RegisterExt
+from iced_x86 import Decoder, Register
 
+from towline.host.call_numbers import Argument, values_at
 from towline.host.elf import code_of, segments_of
 
 _SYSCALL, _CALL, _CALL_OR_JUMP = b"\x0f\x05", 0xE8, re.compile(rb"(?=[\xe8\xe9](....)|\xeb(.))", re.DOTALL)
+_TAKES_ADDRESS = re.compile(rb"[\x48\x4c]\x8d[\x05\x0d\x15\x1d\x25\x2d\x35\x3d](....)", re.DOTALL)  # lea, from rip
 _LONGEST_INSTRUCTION_BYTES, _RUN_UP_BYTES = 15, 48
 _PT_GNU_EH_FRAME, _TABLE_HEAD = 0x6474E550, struct.Struct("<4s4xI")
 _SORTED_TABLE = b"\x01\x1b\x03\x3b"  # the only encoding of .eh_frame_hdr that linkers write
 _LENGTH_AT = 12  # in the record of a function
-_WRITES = (OpAccess.WRITE, OpAccess.COND_WRITE, OpAccess.READ_WRITE, OpAccess.READ_COND_WRITE)
-_CONSTANTS = (OpKind.IMMEDIATE32, OpKind.IMMEDIATE32TO64, OpKind.IMMEDIATE64)
-_ARGUMENTS = (Register.RDI, Register.RSI, Register.RDX, Register.RCX, Register.R8, Register.R9)
 _MOST_WRAPPERS = 3  # functions that pass a call's number on, one to the next
-
-_Place = int | tuple[int, int]  # a register, or a base register and a displacement
 
 
 @dataclass(frozen=True)
 class InlineCall:
     number: int | None  # None if the code does not show it
     page_offset: int  # of the next instruction, which is what a seccomp filter sees
-
-
-@dataclass(frozen=True)
-class _Argument:
-    """What the function's caller has put in a register."""
-
-    register: int
-
-
-@dataclass(frozen=True)
-class _CopyOf:
-    """The value of a place that was set on another path through the function."""
-
-    place: _Place
-
-
-_Value = int | _Argument | _CopyOf
 
 
 def inline_calls(data: mmap.mmap) -> frozenset[InlineCall]:
@@ -83,13 +63,27 @@ class _Binary:
             by_function[self._function_around(at)].add(at)
         for function, wanted in by_function.items():
             code = self._data[function.start : function.stop]
-            for at, value in _follow(code, function.start, wanted, register):
-                if isinstance(value, _Argument):
-                    callers = self._callers.get(function.start, ()) if depth else ()
+            for at, value in values_at(code, function.start, wanted, register):
+                if isinstance(value, Argument):
+                    is_followed = depth and not self._has_unseen_callers(function.start)
+                    callers = self._callers.get(function.start, ()) if is_followed else ()
                     given = self.values_before(callers, value.register, depth - 1)
                     yield from ((at, number) for number in {number for _, number in given} or {None})
                 else:
                     yield at, value
+
+    def _has_unseen_callers(self, start: int) -> bool:
+        """Whether the function is exported, or the binary holds a pointer to it."""
+        data, segments = self._data, segments_of(self._data)
+        address = next(
+            (each.address + start - each.offset for each in segments if 0 <= start - each.offset < each.size_bytes), 0
+        )
+        pointer = address.to_bytes(8, "little")
+        return any(data.find(pointer, each.offset, each.offset + each.size_bytes) >= 0 for each in segments) or any(
+            found.end() + int.from_bytes(found[1], "little", signed=True) == start
+            for code in self._code
+            for found in _TAKES_ADDRESS.finditer(data, code.start, code.stop)
+        )
 
     def _may_be_reached(self, at: int, code: range) -> bool:
         """Some instruction begins in any 15 bytes in a row. If no decoding from those arrives here, this is no call."""
@@ -149,64 +143,3 @@ class _Binary:
                 if (target := found.end(distance) + int.from_bytes(found[distance], "little", signed=True)) in code:
                     callers[target].append(found.start())
         return dict(callers)
-
-
-def _follow(code: bytes, start: int, wanted: set[int], register: int) -> list[tuple[int, int | _Argument | None]]:
-    """Follows constants through a function's registers and stack slots, in the order in which its instructions stand.
-
-    Bytes that are no instruction end it, since hand-written assembly keeps tables of data behind its functions.
-    """
-    instructions: list[Instruction] = []
-    for instruction in Decoder(64, code, ip=start):
-        if instruction.is_invalid:
-            break
-        instructions.append(instruction)
-    if wanted.isdisjoint(each.ip for each in instructions):
-        return []
-    known: dict[_Place, _Value] = {each: _Argument(each) for each in _ARGUMENTS}
-    ever, facts = defaultdict[_Place, set[int]](set), InstructionInfoFactory()
-    found: dict[int, _Value | None] = {}
-    for instruction in instructions:
-        if instruction.ip in wanted:
-            found[instruction.ip] = known.get(register)
-        given = _values_given(instruction, known)
-        if instruction.mnemonic == Mnemonic.CALL:
-            known = {place: value for place, value in known.items() if place not in (Register.RAX, *_ARGUMENTS)}
-        for used in facts.info(instruction).used_registers():
-            if used.access in _WRITES:
-                known.pop(RegisterExt.full_register(used.register), None)
-        for target, value in given.items():
-            known[target] = value
-            if isinstance(value, int):
-                ever[target].add(value)
-    return [
-        (at, each)
-        for at, value in found.items()
-        for each in ((ever[value.place] or [None]) if isinstance(value, _CopyOf) else [value])
-    ]
-
-
-def _values_given(instruction: Instruction, known: dict[_Place, _Value]) -> dict[_Place, _Value]:
-    def value_at(place: _Place) -> _Value:
-        return known.get(place, _CopyOf(place))
-
-    if instruction.mnemonic == Mnemonic.CDQE and Register.RAX in known:
-        return {Register.RAX: known[Register.RAX]}
-    if instruction.op_count != 2 or not (target := _place(instruction, 0)):
-        return {}
-    source, is_move = _place(instruction, 1), instruction.mnemonic in (Mnemonic.MOV, Mnemonic.MOVSXD)
-    if instruction.mnemonic == Mnemonic.XOR and source == target:
-        return {target: 0}
-    if instruction.mnemonic == Mnemonic.XCHG and source:
-        return {target: value_at(source), source: value_at(target)}
-    if is_move and instruction.op1_kind in _CONSTANTS:
-        return {target: instruction.immediate(1)}
-    return {target: value_at(source)} if is_move and source else {}
-
-
-def _place(instruction: Instruction, operand: int) -> _Place | None:
-    if instruction.op_kind(operand) == OpKind.REGISTER:
-        return RegisterExt.full_register(instruction.op_register(operand))
-    if instruction.op_kind(operand) == OpKind.MEMORY and instruction.memory_base in (Register.RBP, Register.RSP):
-        return instruction.memory_base, instruction.memory_displacement
-    return None

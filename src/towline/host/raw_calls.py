@@ -17,15 +17,16 @@ if TYPE_CHECKING:
     from towline.host.inline_calls import InlineCall
 
 REMEDY = "submit with --raw-calls allow if the result does not depend on it"
-# The C library's functions give and take the job's own ids and signals, which last through a move.
+# The C library's functions give and take the job's own process ids, signals and directory, which last through a move.
+# User ids and the host's name are not here: they are a site's under any launcher, and ordinary Rust tools ask for them.
 _TRANSLATED = (
     {39: "getpid", 110: "getppid", 186: "gettid", 111: "getpgrp", 121: "getpgid", 124: "getsid", 112: "setsid"}
     | {56: "clone", 435: "clone3", 57: "fork", 58: "vfork", 61: "wait4", 247: "waitid"}
-    | {102: "getuid", 107: "geteuid", 104: "getgid", 108: "getegid"}
-    | {62: "kill", 200: "tkill", 234: "tgkill", 13: "rt_sigaction"}
+    | {62: "kill", 200: "tkill", 234: "tgkill", 13: "rt_sigaction", 79: "getcwd"}
 )
 MARK = 0x546F776C696E65  # SHIM_MARK in native/image/syscall.h. Code that passes it means to ask the kernel itself
-_SIGNS_OF_EXEMPTION = (MARK.to_bytes(8, "little"), b"\0__sanitizer_")  # a sanitizer uses its ids only for itself
+# The second is only in a sanitizer's runtime, which uses its ids only for itself.
+_SIGNS_OF_EXEMPTION = (MARK.to_bytes(8, "little"), b"SanitizerTool\0")
 _SIGN_OF_GO = b"\0.gopclntab\0"
 
 
@@ -62,8 +63,8 @@ def untranslated_call(path: Path | str, shown: Path | str) -> str | None:
         return None
     what = f"the system call {names[0]}" if names else "a system call whose number its code does not show"
     return (
-        f"{shown} makes {what} without the C library, so it would see a node's own ids and signals, and not the job's."
-        f" Use the C library's function or syscall(), or {REMEDY}"
+        f"{shown} makes {what} without the C library, so it would see a node's own ids, signals or directory, and not"
+        f" the job's. Use the C library's function or syscall(), or {REMEDY}"
     )
 
 
