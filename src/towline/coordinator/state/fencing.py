@@ -7,12 +7,11 @@ until the last has stopped.
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.lifecycle import Lifecycle
+from towline.coordinator.state.machine.bookkeeping import FENCING_HOLDER
 from towline.protocol.api import MOVING_BEHIND_FENCES
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
 from towline.scheduler.events import FencesNeeded
-
-_HOLDER = "Towline, to fence it from other users"
 
 
 class Fencing:
@@ -63,8 +62,8 @@ class Fencing:
         jobs, controls = self._context.tables.jobs, self._lifecycle.controls
         for name in list(self._meta.unfenced_epochs):
             if self._runs_unfenced(name):
-                controls.hold(jobs[name], _HOLDER)
-            elif name in jobs and jobs[name].held_by == _HOLDER and not jobs[name].outcome:
+                controls.hold(jobs[name], FENCING_HOLDER)
+            elif name in jobs and jobs[name].held_by == FENCING_HOLDER and not jobs[name].outcome:
                 if not jobs[name].wanted_cut:
                     controls.release(jobs[name], "Towline")
             else:

@@ -7,6 +7,7 @@ from towline.coordinator.state.tied_events import tied_events
 from towline.protocol.jobs import CheckpointStatus
 from towline.store.api import MAX_CHUNK_BYTES
 
+FENCING_HOLDER = "Towline, to fence it from other users"  # it releases a job by itself, so a person's hold replaces it
 RERUNS_REMEMBERED = 20
 KEPT_CHECKPOINTS = 2
 MAX_CANDIDATES = 4
@@ -197,11 +198,11 @@ def miss_save(change: Change, _: events.SaveMissed | None = None) -> None:
 
 def hold(change: Change, event: events.Held) -> None:
     job = change.job
-    if job.held_by:
+    if (earlier := job.held_by) and (earlier != FENCING_HOLDER or event.user == earlier):
         return change.ignore()
     job.held_by = event.user
     change.narrate("held", f"held by {event.user}")
-    if not (job.ranks == "starting" and change.spec.checkpoint == "files"):  # no work is lost yet
+    if not earlier and not (job.ranks == "starting" and change.spec.checkpoint == "files"):  # no work is lost yet
         want_save(change)
 
 
