@@ -70,6 +70,32 @@ async def test_the_bucket_alone_holds_a_sites_data(endpoint, tmp_path):
         assert [item.key for item in bucket.objects.all()] == ["towline/unrelated"]
 
 
+@pytest.mark.parametrize("edited", [None, "s3://pool/other"])
+async def test_a_server_does_not_leave_its_bucket_behind(endpoint, tmp_path, edited):
+    boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="pool")
+    stores = Stores(tmp_path, ("a",), servers=1)
+    [config] = stores.home.deployment.sites["a"].stores
+    config.s3_url, config.s3_endpoint = "s3://pool/towline", endpoint
+    async with stores:
+        _, chunks = await write(stores.client("a"), "a", sizes=[10, 100_000])
+        stores.kill("a", 0)
+        config.s3_url = edited
+        with pytest.raises(Refusal, match="has kept its chunks in s3://pool/towline"):
+            open_store(stores.home, config, "store-a-0", suspect=False)
+        config.s3_url = "s3://pool/towline/"
+        stores.home.save(stores.home.deployment)
+        await stores.start("a", 0)
+        await assert_readable(stores.client("a"), chunks)
+
+        stores.kill("a", 0)
+        (folder := stores.path("a", 0) / "chunks").mkdir()  # as after an earlier release has let it switch
+        with pytest.raises(Refusal, match=f"under an earlier release, move {folder} away"):
+            open_store(stores.home, config, "store-a-0", suspect=False)
+        folder.rmdir()
+        await stores.start("a", 0)
+        await assert_readable(stores.client("a"), chunks)
+
+
 @pytest.mark.parametrize("then", ["the server is replaced", "the edit is undone"])
 async def test_a_bucket_is_refused_on_a_used_path_and_both_remedies_keep_the_data(endpoint, tmp_path, then):
     boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="pool")

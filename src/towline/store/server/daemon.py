@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import errno
 import logging
+from pathlib import Path
 
-from towline.host.disk import sync_directory
+from towline.host.disk import replace_file, sync_directory
 from towline.host.home import Home
 from towline.host.sqlite import close_to_others
 from towline.net.network import Network
@@ -23,10 +24,26 @@ from towline.store.server.salvage import salvage
 from towline.store.server.scrub import scrub
 
 _PASSING_ERRORS = (errno.EIO, errno.ESTALE, errno.ETIMEDOUT)
+_BUCKET_FILE = "s3_url"  # in `path`: the one that the server was first started with
 _WATCH_EVERY_S = 1.0
 _FIRST_CHECK_S = 2.0  # a server that needs longer to check its disk serves meanwhile
 
 log = logging.getLogger(__name__)
+
+
+def _refuse_other_place(path: Path, config: StoreConfig, name: str) -> None:
+    """Nothing would ever read or delete the chunks in the place where the server has kept them so far."""
+    if config.s3_url and (folder := path / "chunks").exists():
+        raise Refusal(
+            f"{name} has an `s3_url`, but its `path` {path} has been used without one. If it has already run with this"
+            f" bucket, under an earlier release, move {folder} away. Otherwise take the `s3_url` out again and add a"
+            " new server for the bucket, or give this one an empty `path` if another site holds all of its data"
+        )
+    if (note := path / _BUCKET_FILE).exists() and (used := note.read_text()) != (config.s3_url or "").rstrip("/"):
+        raise Refusal(
+            f"{name} has kept its chunks in {used}, which is no longer its `s3_url`. Put that back, and add a new"
+            f" server for the new place. Or remove {note}, if that bucket holds nothing of this server's any more"
+        )
 
 
 def open_store(home: Home, config: StoreConfig, name: str, suspect: bool) -> ChunkStore:
@@ -37,16 +54,15 @@ def open_store(home: Home, config: StoreConfig, name: str, suspect: bool) -> Chu
         sync_directory(directory.parent)
     for database in (INDEX_FILE, MIRROR_FILE):
         close_to_others(path / database)
+    _refuse_other_place(path, config, name)
     blobs: Blobs
-    if config.s3_url and (path / "chunks").exists():  # nothing would ever read or delete the files there
-        raise Refusal(
-            f"{name} has an `s3_url`, but its `path` {path} has been used without one. Take the `s3_url` out again, and"
-            " add a new server for the bucket. Or give this one an empty `path`, if another site holds all of its data"
-        )
     if config.s3_url:
         from towline.store.server.s3 import S3Blobs  # boto3 is slow to import
 
         blobs = S3Blobs(config.s3_url, config.s3_endpoint, name)
+        if not (path / _BUCKET_FILE).exists():
+            with contextlib.suppress(OSError):  # a server on a full disk must still serve
+                replace_file(path / _BUCKET_FILE, config.s3_url.rstrip("/").encode())
     else:
         blobs = DiskBlobs(path / "chunks")
     return ChunkStore(path, blobs, config.quota_bytes, suspect=suspect)
