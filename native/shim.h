@@ -19,6 +19,7 @@ struct node_page {
 _Static_assert(offsetof(struct node_page, level) == 8, "pilot/page.py has the same layout");
 
 #define JOB_DIR_FD 800 /* every process has the job's directory open as this descriptor */
+enum { DEVICE_MINOR = 0xfffff }; /* `stat` gives the job's files this device, the last of the anonymous ones */
 
 #pragma GCC visibility push(default)
 

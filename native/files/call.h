@@ -18,7 +18,6 @@
 /* The job's directory is open as this descriptor in every process, which gives it one path on every node. */
 #define ROOT_FD JOB_DIR_FD
 #define ROOT_PATH "/dev/fd/800"
-enum { DEVICE_MINOR = 0xfffff }; /* `stat` gives the job's files this device, the last of the anonymous ones */
 enum { OUTSIDE_MINOR = DEVICE_MINOR - 1, OUTSIDE_DEVICES = 1024 }; /* and others this one, less their `present` */
 #define KERNELS_OWN UINT64_MAX /* as an entry's device: its `inode` is the device of /proc, /sys or the like */
 

@@ -48,10 +48,10 @@ void note_if_in_memory(const char *path) {
     if (!strchr(path + strlen("/dev/shm/"), '/')) run(&(struct call){0, {(long)path}}, report_name);
 }
 
-/* Opens the directory that stands in for other nodes' files, if `directory` is /dev/shm. Returns PASS if not. */
+/* Opens the directory that stands in for the names that this node lacks, if `directory` is /dev/shm. Returns PASS if not. */
 long open_elsewhere(struct call *call, const struct stat *directory) {
     struct stat memory;
-    if (file_table->alone || shim_level() < SINCE_SHM_ACROSS_NODES || SYS(stat, "/dev/shm", &memory)) return PASS;
+    if (shim_level() < SINCE_SHM_ACROSS_NODES || SYS(stat, "/dev/shm", &memory)) return PASS;
     if (memory.st_dev != directory->st_dev || memory.st_ino != directory->st_ino) return PASS;
     if (consent_for_path(call, (struct request){NAMED_IN_MEMORY}, AT_FDCWD, "/dev/shm") == ASK) return ASK;
     long fd = SYS(open, "/proc/self/fd/1023/elsewhere", O_RDONLY | O_DIRECTORY | O_CLOEXEC);

@@ -1,7 +1,10 @@
 /* User and group ids that stay the same after a move to another account. The rank's first ids and the present ones
  * change places, both on the way to the kernel and back. account.c does the same for the entries of users. */
 #include "internal.h"
+#include <fcntl.h>
 #include <grp.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 /* The proxy writes it where they differ. Mirrored in pilot/image/owner.py. */
 static struct {
@@ -32,16 +35,27 @@ unsigned shim_other_group(unsigned id) { return swap(id, swapped.groups); }
         shim_leave(); \
         return outcome; \
     }
-#define GIVEN(function, parameters, ...) UNCUT(int, function, parameters, NEXT(function)(__VA_ARGS__))
 
 UNCUT(uid_t, getuid, (void), USER(SYS(getuid)))
 UNCUT(uid_t, geteuid, (void), USER(SYS(geteuid)))
 UNCUT(gid_t, getgid, (void), GROUP(SYS(getgid)))
 UNCUT(gid_t, getegid, (void), GROUP(SYS(getegid)))
-GIVEN(chown, (const char *path, uid_t user, gid_t group), path, USER(user), GROUP(group))
-GIVEN(lchown, (const char *path, uid_t user, gid_t group), path, USER(user), GROUP(group))
-GIVEN(fchown, (int fd, uid_t user, gid_t group), fd, USER(user), GROUP(group))
-GIVEN(fchownat, (int at, const char *path, uid_t user, gid_t group, int how), at, path, USER(user), GROUP(group), how)
+
+/* Behind a fence the kernel knows no ids but the job's. The owners of the job's own files are never kept anyway. */
+static int changed(int result, int at, const char *path, int how) {
+    struct stat status;
+    if (!result || errno != EINVAL || fstatat(at, path, &status, how)) return result;
+    return status.st_dev == makedev(0, DEVICE_MINOR) ? 0 : fail_with(EPERM);
+}
+
+#define GIVEN(function, parameters, result, ...) UNCUT(int, function, parameters, changed(result, __VA_ARGS__))
+GIVEN(fchownat, (int at, const char *path, uid_t user, gid_t group, int how),
+      NEXT(fchownat)(at, path, USER(user), GROUP(group), how), at, path, how)
+GIVEN(fchown, (int fd, uid_t user, gid_t group), NEXT(fchown)(fd, USER(user), GROUP(group)), fd, "", AT_EMPTY_PATH)
+EXPORT int chown(const char *path, uid_t user, gid_t group) { return fchownat(AT_FDCWD, path, user, group, 0); }
+EXPORT int lchown(const char *path, uid_t user, gid_t group) {
+    return fchownat(AT_FDCWD, path, user, group, AT_SYMLINK_NOFOLLOW);
+}
 
 /* These wait for all threads, so they cannot hold a cut up. */
 EXPORT int setuid(uid_t id) { return NEXT(setuid)(USER(id)); }

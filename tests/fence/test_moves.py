@@ -88,3 +88,33 @@ def test_a_fenced_job_that_spans_sites_ends_as_under_mpiexec_after_a_kill_and_a_
     job.suffer(lab.kill, lab.preempt)
     _, stdout, files = job.finish(tmp_path / "out")
     assert (stdout, files) == stock_run(tmp_path / "in", 4, command)
+
+
+@pytest.mark.parametrize("moves", [False, True])
+def test_what_a_step_leaves_in_shared_memory_is_refused_to_the_next_also_after_a_move(shared, moves):
+    shared.site.readable = [str(shared.top / "bob")]
+    shared.up()
+    bob, gate = shared.add_user("bob"), shared.top / "bob/gate"
+    script = f"""
+        srun -n 2 sh -c 'echo 7 > /dev/shm/table.$SLURM_PROCID'; echo left > progress
+        until [ -e {gate} ]; do sleep 0.1; done
+        echo /dev/shm/table.*; srun -n 2 sh -c 'cat /dev/shm/table.$SLURM_PROCID || echo absent'"""
+    (job,) = bob.submit(script, "--batch", ranks=2)
+    bob.await_text(job, "left")
+    if moves:
+        bob("hold", job)
+        wait_until(lambda: bob.status(job)["state"] == "queued")
+        bob("release", job)
+    gate.touch()
+    assert bob.result(job).startswith("FAILED two ranks use /dev/shm/table.")
+    assert bob("logs", job).stdout.startswith("/dev/shm/table.0 /dev/shm/table.1\n")
+
+
+def test_a_fenced_job_may_give_its_own_files_another_owner_but_no_others(shared):
+    """`tar` does so under root, and scripts give their results to a project's group."""
+    shared.site.writable = ["~/scratch"]
+    shared.up()
+    bob, scratch = shared.add_user("bob"), shared.account / "scratch"
+    own = "mkdir d; touch d/f; ln -s f d/l; tar cf a.tar --owner=1234 d; tar xf a.tar --same-owner && chgrp -R 1234 d"
+    script = f"{own} && echo given; touch {scratch}/f; chgrp 1234 {scratch}/f 2>&1 | grep -c 'not permitted'"
+    assert bob.result(*bob.submit(script, f"--env=TOWLINE_WRITABLE={scratch}")) == "given\n1\n"

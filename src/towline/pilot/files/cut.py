@@ -262,7 +262,7 @@ class FrozenFiles:
         part.fingerprint, part.cleared, part.sought = fingerprint.digest(), self._cleared, self._cuts.sought.so_far()
         part.outside = self._outside.fingerprints if self._cuts.leads else {}
         part.outside_ids = self._outside.ids
-        part.raw_calls = self._outside.raw_calls
+        part.raw_calls, part.abandoned_names = self._outside.raw_calls, self._outside.abandoned_names
         part.stand_ins = self._stand_ins if self._cuts.leads else []
         part.counted = self._counted
         part.paths = self._replica.mounts.paths if self._cuts.leads else None

@@ -28,6 +28,7 @@ from towline.protocol.software import MACHINES_PATH
 
 # From a path, whether a link at its end is followed, whether it is read, and whether the program is the job's own
 Finder = Callable[[bytes, bool, bool, bool], Awaitable[bytes]]
+Admitter = Callable[[str, str], Awaitable[None]]  # `RawCalls.admit`
 
 EXECVE = 59
 
@@ -45,8 +46,8 @@ class Detour:
 
 
 class RawPaths:
-    def __init__(self, replica: Replica, outside: Outside, inputs: OutsideInputs) -> None:
-        self._replica, self._outside, self._inputs = replica, outside, inputs
+    def __init__(self, replica: Replica, outside: Outside, inputs: OutsideInputs, admit: Admitter) -> None:
+        self._replica, self._outside, self._inputs, self._admit = replica, outside, inputs, admit
         self.find: Finder | None = None  # knows what the job has brought, and what it has left behind
 
     @property
@@ -72,6 +73,8 @@ class RawPaths:
             return None
         if is_withheld:
             raise PermissionError(errno.EACCES, os.strerror(errno.EACCES))
+        if number == EXECVE and is_jobs:  # the client has seen no program that the job has unpacked or built
+            await self._admit(os.fsdecode(reached), os.fsdecode(mounts.shown_path(reached)))
         try:
             if is_jobs or _KERNELS.match(reached) or (own := _is_own_programs(thread, address)) is None:
                 return None

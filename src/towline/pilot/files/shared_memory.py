@@ -4,8 +4,11 @@ The rank that makes a file there owns its name until the file is gone, and the f
 rank gives the name to a call, on any node, the job fails. A listing shows the files of all nodes, by way of stand-ins
 in the run directory, so that a glob fails in the same way.
 
-Nothing is announced or saved. A node that lacks a name asks all others. It first notes a name that it is about to
-make, so of two nodes that do so at once, at least one finds the other.
+Nothing is announced. A node that lacks a name asks all others. It first notes a name that it is about to make, so of
+two nodes that do so at once, at least one finds the other.
+
+No image holds a file that a step or a spawned process has left behind. So it is removed at once, and its name stays
+taken for the rest of the job, whether that moves or not.
 
 A job of an earlier release may already have a file of one name on each node. It fails only if a rank misses another
 node's file, and does not make its own within a minute.
@@ -15,7 +18,7 @@ import asyncio
 import contextlib
 import itertools
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from towline.pilot.contracts import CannotCut, NodeContext
@@ -30,6 +33,7 @@ _OF_RUNTIMES = (b"sem.mp-", b"mpich", b"__KMP", b"pym-", b"ucx")
 _SEMAPHORE = b"sem."
 PATIENCE_S = 60.0
 _MOST_NAMES = 10_000
+_NO_RANK = 1 << 32  # the owner of an abandoned name
 _ELSEWHERE = "elsewhere"  # in native/files/outside.c
 
 
@@ -52,7 +56,8 @@ def _two_ranks_use(path: bytes) -> str:
         )
     return (
         f"two ranks use {readable(path)}, but a move may put them on different nodes. Keep the file in $TMPDIR, which"
-        " all ranks share. If each is to have its own, put the rank in its name, and in any pattern for it."
+        " all ranks and steps share. If each is to have its own, put the rank in its name and in any pattern for it,"
+        " and remove it before its step ends."
     )
 
 
@@ -64,6 +69,7 @@ class SharedMemory:
         self.is_strict = context.launch.level >= Since.OWNED_SHM_NAMES
         self._elsewhere = bytes(context.run_dir / _ELSEWHERE)
         self._makers: dict[bytes, _Maker] = {}  # of the latest names. The notes of `NodeObjects` have all
+        self.abandoned: set[bytes] = set()  # each cut saves them
         self._questions = itertools.count()
         self._answers: dict[int, dict[bytes, int]] = {}  # for each open question: paths and sizes
         self._listing = asyncio.Lock()
@@ -77,12 +83,27 @@ class SharedMemory:
     def owner_here(self, path: bytes) -> int | None:
         if not self.may_be_owned(path):
             return None
+        if path in self.abandoned:
+            return _NO_RANK
         exists, maker = os.path.lexists(self._on_node(path)), self._makers.get(path)
         if exists and not maker and (rank := self._objects.maker_of(path)) is not None:  # it was restored
             maker = self._note(path, rank)
         if maker and exists:
             maker.is_under_way = False
         return maker.rank if maker and (exists or maker.is_under_way) else None
+
+    def abandon(self, ranks: Collection[int]) -> None:
+        """For processes that have ended, and whose ids may be given to others."""
+        owners = {path: self.owner_here(path) for path in self._taken_here()} if self.is_strict else {}
+        for path, rank in owners.items():
+            if rank is not None and rank in ranks:
+                self.abandoned.add(path)
+                self._objects.forget(rank, path)
+                with contextlib.suppress(FileNotFoundError):
+                    os.unlink(self._on_node(path))
+
+    def _taken_here(self) -> list[bytes]:
+        return [*(path for _, path in self._objects.made()), *self.abandoned]
 
     def _note(self, path: bytes, rank: int) -> _Maker:
         if (earlier := self._makers.pop(path, None)) and earlier.rank != rank:
@@ -129,7 +150,7 @@ class SharedMemory:
     async def on_listed(self) -> None:
         """Brings the stand-ins up to date, before a process reads the names in /dev/shm."""
         async with self._listing:
-            found = await self._ask_others(SHARED_MEMORY_DIR)
+            found = await self._ask_others(SHARED_MEMORY_DIR) | dict.fromkeys(self.abandoned, 0)
             sizes = {os.path.basename(path): found[path] for path in found if not os.path.lexists(self._on_node(path))}
             os.makedirs(self._elsewhere, exist_ok=True)
             for name in set(os.listdir(self._elsewhere)) - sizes.keys():
@@ -142,7 +163,7 @@ class SharedMemory:
     async def on_listed_unseen(self, rank: int | None) -> None:
         """A static program opens /dev/shm, and cannot be shown stand-ins."""
         if self.is_strict:
-            here = [path for _, path in self._objects.made() if self.owner_here(path) not in (None, rank)]
+            here = [path for path in self._taken_here() if self.owner_here(path) not in (None, rank)]
             for path in here or await self._ask_others(SHARED_MEMORY_DIR):
                 self._fail(_two_ranks_use(path))
 
@@ -161,7 +182,7 @@ class SharedMemory:
             if change.asker == self._exchange.node and change.question in self._answers:
                 self._answers[change.question] |= change.sizes_bytes
             return
-        paths = [path for _, path in self._objects.made()] if change.path == SHARED_MEMORY_DIR else [change.path]
+        paths = self._taken_here() if change.path == SHARED_MEMORY_DIR else [change.path]
         if sizes_bytes := {path: self._size_bytes(path) for path in paths if self.owner_here(path) is not None}:
             self._exchange.flush(FoundInMemory(0, origin, change.question, sizes_bytes))
         elif self.is_strict and (former := self._makers.pop(change.path, None)):  # the asker may make it on this host

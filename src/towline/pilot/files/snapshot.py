@@ -74,6 +74,7 @@ class Part(Versioned):
     outside_ids: dict[bytes, int] = {}  # by path: the inode numbers that `identities.py` could not work out again
     reserved: list[int] = []  # ids, as in `Inode.is_reserved`
     raw_calls: list[tuple[int, int, bytes]] = []  # see `RawCalls.admitted`
+    abandoned_names: list[bytes] = []  # see `SharedMemory.abandon`
     stand_ins: list[int] = []  # as in `Model`
     counted: Ranges | None = None  # see `counted_writes.py`
 
@@ -88,6 +89,7 @@ class OutsideFacts:
     fingerprints: dict[bytes, bytes] = field(default_factory=dict)
     ids: dict[bytes, int] = field(default_factory=dict)
     raw_calls: list[tuple[int, int, bytes]] = field(default_factory=list)
+    abandoned_names: list[bytes] = field(default_factory=list)
 
 
 @dataclass
@@ -156,6 +158,7 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     cleared = {path for part in parts for path in part.cleared}
     outside_ids = {path: file_id for part in parts for path, file_id in part.outside_ids.items()}
     outside = OutsideFacts(lead.outside, outside_ids, [each for part in parts for each in part.raw_calls])
+    outside.abandoned_names = [path for part in parts for path in part.abandoned_names]
     saved = SavedFiles(
         listing, lead.paths, lead.rewritten, outside, lead.earlier, chunk_bytes, cleared, lead.emptied, lead.reserved
     )

@@ -106,9 +106,9 @@ class Workspace:
         self._inputs = OutsideInputs(context, exchange)
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
         file_table.set_changeable(self._outside.changeable)
-        self._raw_paths = RawPaths(replica, self._outside, self._inputs)
         self._glibc_calls, self._has_own_system = GlibcCalls(), False
         self._raw_calls = RawCalls(context, self._glibc_calls)
+        self._raw_paths = RawPaths(replica, self._outside, self._inputs, self._raw_calls.admit)
         self._restored_ids: Collection[int] = ()
         self.add_glibcs([SYSTEMS_LOADER])
 
@@ -140,6 +140,7 @@ class Workspace:
         self._inputs.fingerprints |= files.outside.fingerprints
         self._identities.inherit(files.outside.ids)
         self._raw_calls.readmit(files.outside.raw_calls)
+        self._outside.memory.abandoned.update(files.outside.abandoned_names)
         own = (context.run_dir, context.data_dir, context.cache_dir, NATIVE_DIR)
         self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, files, own)
         try:
@@ -213,6 +214,10 @@ class Workspace:
     async def admit_code(self, real: str, shown: str) -> None:
         """For a program or a library that is about to be loaded. See `RawCalls.admit`."""
         await self._raw_calls.admit(real, shown)
+
+    def forget_ranks(self, ranks: Collection[int]) -> None:
+        """For processes that have ended, and that no later cut will hold."""
+        self._outside.memory.abandon(ranks)
 
     def follow_raw_calls(self, find: Finder, own_loaders: Sequence[bytes]) -> None:
         """`own_loaders` are those that the job has brought."""
@@ -310,7 +315,7 @@ class Workspace:
     async def freeze(self) -> Frozen:
         self._outside.memory.check(final=self._cuts.final)
         outside = OutsideFacts(self._inputs.fingerprints, self._identities.exceptions())
-        outside.raw_calls = self._raw_calls.admitted
+        outside.raw_calls, outside.abandoned_names = self._raw_calls.admitted, sorted(self._outside.memory.abandoned)
         return self._cuts.freeze(self._unlinked.unwanted(), outside)
 
     def thaw(self) -> None:

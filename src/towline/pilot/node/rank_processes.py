@@ -246,6 +246,7 @@ class RankProcesses:
                 return
             if not (self._parked or each.fabric.has_unsent(spawned_id)) and self.processes.forget(spawned_id):
                 each.fabric.remove_spawned(spawned_id)
+                self._files.forget_ranks([spawned_id])
                 del self._statuses[spawned_id]
                 return
             await asyncio.sleep(_FORGET_POLL_S)
@@ -265,6 +266,7 @@ class RankProcesses:
     def forget(self, each: NodeStep) -> None:
         """Follows `kill`."""
         self.processes.drop(members := self._members_of(each))
+        self._files.forget_ranks(members)
         for process in members:
             del self._statuses[process]
         self._excused.difference_update(members)
