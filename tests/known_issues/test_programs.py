@@ -137,17 +137,6 @@ def test_a_logical_accumulate_takes_a_real_type(two_sites, tmp_path):
     return prints_right(two_sites(), tmp_path / "in", "logical_accumulate.c")
 
 
-@known_issue("slow-gateway-stalls-file-reads")
-def test_reads_of_another_sites_files_go_round_a_slow_gateway(start_lab, tmp_path):
-    shape = {"slots_per_node": 1, "node_limit": 2, "max_nodes_per_pilot": 1, "uplink_bytes_s": 1e9}
-    lab = start_lab(trace(*(site(name, **shape) for name in ("east", "west"))), stores=1, gateways=2)
-    command = compile_into(tmp_path / "in", "mpicc.mpich", PROGRAMS / "coupled_by_files.c", "-w")
-    [job] = json.loads(lab.towline("submit", "--json", "-n", 4, *command, cwd=tmp_path / "in").stdout)["jobs"]
-    wait_until(lambda: "begun" in lab.towline("ls", job, check=False).stdout)
-    lab.fault("slow_gateway", site="east", factor=0.001)
-    return lab.towline("wait", job, "--timeout", "60s", check=False, timeout_s=150).returncode == 0
-
-
 @known_issue("comm-join-fails-across-sites")
 def test_ranks_at_two_sites_join_through_a_socket(two_sites, tmp_path):
     return prints_right(two_sites(), tmp_path / "in", "join.c")

@@ -29,6 +29,23 @@ async def together(work: Iterable[Awaitable[T]]) -> list[T]:
         await cancel_all(tasks)
 
 
+async def first_of(work: Awaitable[T], rival: Callable[[], Awaitable[T]]) -> T:
+    """Gives the result or the error of whichever ends first, and cancels the other."""
+
+    async def compete() -> T:
+        return await rival()
+
+    tasks = [asyncio.ensure_future(work), asyncio.ensure_future(compete())]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return (tasks[0] if tasks[0].done() else tasks[1]).result()
+    finally:
+        for task in tasks:
+            if not task.cancel() and not task.cancelled():
+                task.exception()  # or asyncio would log the loser's
+        del tasks, task  # an error's traceback would keep the data of `work` until a garbage collection
+
+
 def batches(items: Sequence[T], size: int) -> Iterator[Sequence[T]]:
     return (items[at : at + size] for at in range(0, len(items), size))
 

@@ -18,14 +18,14 @@ from typing import NoReturn, TypeVar
 from blake3 import blake3
 
 from towline.host.clock import now_s
-from towline.host.tasks import Tasks, for_each
+from towline.host.tasks import Tasks, first_of, for_each
 from towline.host.threads import ThreadPool
 from towline.net.network import Network
 from towline.protocol.base import Digest, Endpoint
 from towline.protocol.store import IN_DOUBT, Addresses, Claim
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError
-from towline.store.hangs import SURELY_HUNG_S, first_of, or_elsewhere, until_hung
+from towline.store.hangs import SURELY_HUNG_S, or_elsewhere, until_hung
 from towline.store.pack import is_shared
 from towline.store.remote import Quiet, Server
 from towline.store.server_list import ServerList

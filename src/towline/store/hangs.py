@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn, TypeVar
 
 from towline.host.clock import now_s
+from towline.host.tasks import first_of
 from towline.store.api import StoreError
 from towline.store.remote import DOUBT_S, Quiet, Server
 
@@ -18,23 +19,6 @@ _LONGEST_LOOK_GAP_S = 5.0
 _RETRY_S = 1.0
 
 T = TypeVar("T")
-
-
-async def first_of(work: Awaitable[T], rival: Callable[[], Awaitable[T]]) -> T:
-    """Gives the result or the error of whichever ends first, and cancels the other."""
-
-    async def compete() -> T:
-        return await rival()
-
-    tasks = [asyncio.ensure_future(work), asyncio.ensure_future(compete())]
-    try:
-        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        return (tasks[0] if tasks[0].done() else tasks[1]).result()
-    finally:
-        for task in tasks:
-            if not task.cancel() and not task.cancelled():
-                task.exception()  # or asyncio would log the loser's
-        del tasks, task  # an error's traceback would keep the chunks of `work` until a garbage collection
 
 
 async def until_hung(servers: Sequence[Server], for_s: float = 0.0) -> Server:

@@ -1,7 +1,6 @@
 """Brings content to this node when it is read: from the node that wrote it, or from the store."""
 
 import asyncio
-import contextlib
 import functools
 import itertools
 import os
@@ -14,9 +13,9 @@ from towline.net.link import Link
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files.disk import read_at, write_at
 from towline.pilot.files.model import AtNode, InChunk, Source
+from towline.pilot.files.peer_channel import PeerChannel
 from towline.pilot.files.replica import UNASKED, Preserve, Replica
 from towline.pilot.files.spans import END, Spans
-from towline.pilot.files.wire import dial
 from towline.protocol.base import Digest, Message, Refusal
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 
@@ -46,8 +45,7 @@ class Content:
         self._room_to_serve = asyncio.Semaphore(_LOADS_AT_ONCE)
         self._arrived = Wakeup()
         self._loading: dict[int, asyncio.Task[None]] = {}  # by the number of the fetch
-        self._channels: dict[int, Channel] = {}
-        self._dialling: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._channels: dict[int, PeerChannel] = {}
         self._served: set[Channel] = set()
         self._small_at_node: dict[int, dict[int, None]] = defaultdict(dict)
         self._small_in_chunk: dict[Digest, dict[int, None]] = defaultdict(dict)
@@ -61,7 +59,9 @@ class Content:
         self._context.peers.listen(_PURPOSE, self._accept)
 
     def close(self) -> None:
-        for channel in (*self._channels.values(), *self._served):
+        for peer in self._channels.values():
+            peer.close()
+        for channel in list(self._served):
             channel.close()
 
     def note_written(self, file_id: int, node: int) -> None:
@@ -243,15 +243,11 @@ class Content:
             await asyncio.sleep(0.5)
 
     async def _read_from(self, node: int, pieces: list[Piece]) -> tuple[list[_Answer], int]:
-        while True:
-            async with self._dialling[node]:
-                if node not in self._channels or not self._channels[node].is_open:
-                    self._channels[node] = Channel(await dial(self._context.peers, node, _PURPOSE))
-            with contextlib.suppress(OSError):
-                reply = tuple[list[tuple[memoryview, bool]], int]
-                answers, changes = await self._channels[node].call(Read(pieces=pieces), reply)
-                return list(answers), changes
-            await asyncio.sleep(_RETRY_S)
+        if node not in self._channels:
+            self._channels[node] = PeerChannel(self._context, node, _PURPOSE)
+        reply = tuple[list[tuple[memoryview, bool]], int]
+        answers, changes = await self._channels[node].call(Read(pieces=pieces), reply)
+        return list(answers), changes
 
     async def _accept(self, _: int, link: Link) -> None:
         self._served.add(channel := Channel(link, Read, self._serve))

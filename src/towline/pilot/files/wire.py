@@ -70,11 +70,11 @@ class Wire:
             self._deliver(message.note)
 
 
-async def dial(peers: Peers, node: int, purpose: str) -> Link:
+async def dial(peers: Peers, node: int, purpose: str, via: int | None = None) -> Link:
     """Tries each gateway in turn, for as long as it takes: the coordinator decides when a node is lost."""
     for attempt, wait_s in enumerate(growing_waits()):
         try:
-            return await peers.dial(node, purpose, via=attempt or None)
+            return await peers.dial(node, purpose, via=(attempt or None) if via is None else via + attempt)
         except OSError:
             await asyncio.sleep(wait_s)
     raise AssertionError

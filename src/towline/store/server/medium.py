@@ -8,9 +8,9 @@ from collections.abc import Awaitable, Iterator
 from typing import NoReturn
 
 from towline.host.clock import now_s
-from towline.host.tasks import Tasks
+from towline.host.tasks import Tasks, first_of
 from towline.store.api import MAX_CHUNK_BYTES, StoreError, digest_of
-from towline.store.hangs import HUNG_AFTER_S, SURELY_HUNG_S, first_of
+from towline.store.hangs import HUNG_AFTER_S, SURELY_HUNG_S
 from towline.store.server.blobs import Blobs, as_store_error
 from towline.store.server.chunk_table import ChunkTable
 
