@@ -48,8 +48,8 @@ class Agent:
         self._writing = asyncio.Lock()
         self._acting: ActingAgent | None = None
         self._peers: dict[int, Channel] = {}
-        lease_s = home.deployment.timing.lease_s
-        self._watch_every_s, self._answer_within_s = min(0.5, lease_s / 20), min(2.0, lease_s / 4)
+        timing = home.deployment.timing
+        self._watch_every_s, self._answer_within_s = timing.agent_review_s, timing.standby_answer_s
         self._awake_at_s = now_s()
         # Where all start together, this gives the first in the list the time to come up.
         self._may_act_at_s = now_s() + index * 2 * self._answer_within_s

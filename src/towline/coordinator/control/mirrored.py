@@ -129,7 +129,7 @@ class MirroredStore:
     def __init__(self, local: ControlStore, network: Network, consent: Path | None = None) -> None:
         self._local, self._consent = local, consent
         self._fleet = Fleet(network)
-        self._wait_s = network.deployment.timing.lease_s / 8
+        self._wait_s = network.deployment.timing.mirror_wait_s
         self._copies = network.deployment.copies
         self._site = network.identity.site
         sites = network.deployment.storage_sites[:MAX_SITES]

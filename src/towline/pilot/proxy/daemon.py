@@ -116,7 +116,7 @@ async def serve(args: argparse.Namespace) -> None:
             loop.run_in_executor(None, directory.sweep)
         stack.callback(watched(asyncio.create_task(keep_renewing(held[1].path))).cancel)
         if args.node == 0 and (sightings := Sightings(home, args.site)).are_kept:
-            every_s = home.deployment.timing.lease_s / 2
+            every_s = home.deployment.timing.sighting_gap_s
             threading.Thread(target=sightings.keep_noting, args=(args.pilot, every_s), daemon=True).start()
         endpoint = Endpoint(args.site, listener.address)
         flags = cpu_flags() + [UNMASKED] * (not can_mask_cpuid())
