@@ -28,7 +28,7 @@ four passes of fixes: [a dropped row](bugs/fetch-takes-owners-row-for-the-jobs.m
   adds earlier rows again only if those still hold and both jobs were given the same table.
 - **A killed append** is mended from its intention. We first asked whenever less than a page of rows was found, since the kill may have come just before the write and the rows be someone else's. That refused the
   tests in which a fetch is killed at some call, which is what the intention is for. Now bytes that lie exactly where the append was to begin count as its own, and equal rows further on make it ask.
-  To go wrong, the kill must fall between the ledger's write and the append, and the very next bytes that anyone adds must be the job's. An append that fails with an error
+  To go wrong, the kill must fall within the few system calls before that file's append, and the very next bytes that anyone adds must be the job's. An append that fails with an error, or was not reached,
   [leaves no such doubt](bugs/failed-append-takes-next-row.md).
 
 ## The property

@@ -8,7 +8,7 @@ import stat
 from blake3 import blake3
 
 from towline.client.fetching.contents import common_length
-from towline.client.fetching.ledger import VOID, Lines, Pending, Piece, Table, load_ledger, save_ledger
+from towline.client.fetching.ledger import VOID, Lines, Pending, Piece, Table, Unreached, load_ledger, save_ledger
 from towline.client.fetching.merging import needs_a_choice
 from towline.client.fetching.plan import Adding, FileStep, Way
 from towline.client.fetching.receipts import Receipt
@@ -26,6 +26,7 @@ class Appends:
         self._gaining: set[bytes] = set()  # files that get lines which they lack
         self._only_fetched: set[bytes] = set()  # files that have begun again, and to which only fetches have added
         self._has_news = False
+        self._unreached = Unreached(directory)
 
     def intend(self, step: FileStep) -> None:
         """Moves the step's start past the lines that an interrupted append has written."""
@@ -92,7 +93,7 @@ class Appends:
                 raise needs_a_choice(self._job, f"{os.fsdecode(step.names[0])} {doubt}")
             return _written_bytes(lines, file, pending.at, until)
 
-    def save_intentions(self, *, is_last_copy: bool) -> None:
+    def save_intentions(self, steps: list[FileStep], *, is_last_copy: bool) -> None:
         """Refuses if a repeated fetch could not tell what this one has appended, unless the lines would be lost."""
         if self._gaining and self._receipt.has_been_overtaken() and not is_last_copy:
             raise changed_meanwhile(min(self._gaining))
@@ -102,8 +103,10 @@ class Appends:
         try:
             if self._has_news:
                 save_ledger(self._ledger)
+                self._unreached.write(self._job, [step.adding.name for step in steps if step.adding])
                 self._receipt.note(self._gaining)
         except OSError as error:
+            self._unreached.remove()
             if self._at_risk and not is_last_copy:
                 raise Refusal(
                     f"the job's lines were not added to {os.fsdecode(self._at_risk[0])}, since that cannot be recorded"
@@ -111,6 +114,10 @@ class Appends:
                     "cannot_write",
                 ) from None
             self._receipt.void()
+
+    def note_begun(self, step: FileStep) -> None:
+        if step.adding and self._has_news:
+            self._unreached.reach(step.adding.name)
 
     def note_done(self, step: FileStep, pieces: list[Piece] | None = None) -> None:
         """`pieces` describe the lines, if the file was replaced."""
@@ -122,6 +129,10 @@ class Appends:
             lines = Lines(step.file.size_bytes, step.adding.lines.pieces if pieces is None else pieces)
             lines.sent = step.adding.sent if lines.end > step.adding.sent_bytes else None
             table.jobs[self._job] = lines
+
+    def note_all_done(self) -> None:
+        if self._has_news:
+            self._unreached.remove()
 
     def note_stopped(self, steps: list[FileStep]) -> None:
         """After an error. What the files gain from now on is not the job's, though it may equal the job's lines."""

@@ -116,10 +116,11 @@ class Commit:
         for step in steps:
             with naming(step.names[0]):
                 appends.intend(step)
-        appends.save_intentions(is_last_copy=self._planner.mirrors)
+        appends.save_intentions(steps, is_last_copy=self._planner.mirrors)
         try:
             for step in steps:
                 assert step.adding
+                appends.note_begun(step)
                 with naming(real := step.names[0]):
                     if step.way is Way.APPEND:
                         self._put_lines(step, appends)
@@ -132,6 +133,7 @@ class Commit:
             raise
         finally:
             appends.save()
+        appends.note_all_done()
 
     def _is_as_planned(self, real: bytes, planned_at: bytes) -> bool:
         status, planned = status_of(real), self._plan.found[planned_at]

@@ -9,12 +9,13 @@ import os
 
 import msgspec
 
-from towline.client.fetching.record import read_state, write_state
+from towline.client.fetching.record import read_state, remove_state, state_file, write_state
 from towline.store.api import StoreError
 
 LEDGER_VERSION = 1
 VOID = -1  # as the `end` of Lines: the file is being replaced by another version, so it cannot be appended to
 _SUFFIX = ".appended"
+_UNREACHED_SUFFIX = f".unreached{LEDGER_VERSION}"
 
 
 class Piece(msgspec.Struct, array_like=True):
@@ -57,13 +58,51 @@ class Ledger(msgspec.Struct):
 
 def load_ledger(directory: bytes) -> Ledger:
     with contextlib.suppress(OSError, StoreError):
-        return read_state(directory, _SUFFIX, Ledger, LEDGER_VERSION)
+        ledger = read_state(directory, _SUFFIX, Ledger, LEDGER_VERSION)
+        job, *names = Unreached.read(directory)
+        for table in filter(None, map(ledger.tables.get, names)):
+            if (lines := table.jobs.get(os.fsdecode(job))) and lines.pending:
+                lines.pending.until = lines.pending.at
+        return ledger
     return Ledger(LEDGER_VERSION, directory)
 
 
 def save_ledger(ledger: Ledger) -> None:
     """Raises OSError."""
     write_state(ledger.directory, _SUFFIX, ledger)
+
+
+class Unreached:
+    """The files whose pending appends have not begun, so that after a kill nothing in them passes for the job's.
+
+    Saving the ledger before each append would be too slow. This list has the job and then the names, the last first,
+    each ended by a null byte. One call cuts a name off.
+    """
+
+    def __init__(self, directory: bytes) -> None:
+        self._directory, self._size_bytes = directory, 0
+
+    @staticmethod
+    def read(directory: bytes) -> list[bytes]:
+        with contextlib.suppress(OSError):
+            return state_file(directory, _UNREACHED_SUFFIX).read_bytes().split(b"\0")[:-1] or [b""]
+        return [b""]
+
+    def write(self, job: str, names: list[bytes]) -> None:
+        """Call it once the ledger has the intentions. Raises OSError."""
+        data = b"".join(each + b"\0" for each in (os.fsencode(job), *reversed(names)))
+        self._size_bytes = state_file(self._directory, _UNREACHED_SUFFIX).write_bytes(data)
+
+    def reach(self, name: bytes) -> None:
+        """Call it for each of the names in turn, just before the append."""
+        self._size_bytes -= len(name) + 1
+        try:
+            os.truncate(state_file(self._directory, _UNREACHED_SUFFIX), max(0, self._size_bytes))
+        except OSError:
+            self.remove()
+
+    def remove(self) -> None:
+        remove_state(self._directory, _UNREACHED_SUFFIX)
 
 
 class Ledgers:

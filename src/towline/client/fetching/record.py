@@ -127,7 +127,7 @@ def state_folder() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "towline", "fetched")
 
 
-def _file_of(directory: bytes, suffix: str = "") -> Path:
+def state_file(directory: bytes, suffix: str = "") -> Path:
     return state_folder() / (blake3(directory).hexdigest(16) + suffix)
 
 
@@ -136,20 +136,20 @@ def _read(path: Path, shape: type[T], version: int) -> T:
 
 
 def read_state(directory: bytes, suffix: str, shape: type[T], version: int) -> T:
-    return _read(_file_of(directory, suffix), shape, version)
+    return _read(state_file(directory, suffix), shape, version)
 
 
 def write_state(directory: bytes, suffix: str, state: msgspec.Struct) -> None:
     """The caller holds the lock that guards it."""
     state_folder().mkdir(0o700, parents=True, exist_ok=True)
-    draft = _file_of(directory, suffix + ".draft")
+    draft = state_file(directory, suffix + ".draft")
     draft.write_bytes(msgspec.msgpack.encode(state))
-    draft.replace(_file_of(directory, suffix))
+    draft.replace(state_file(directory, suffix))
 
 
 def remove_state(directory: bytes, suffix: str) -> None:
     with contextlib.suppress(OSError):
-        _file_of(directory, suffix).unlink()
+        state_file(directory, suffix).unlink()
 
 
 @contextlib.asynccontextmanager
@@ -207,7 +207,7 @@ def _lock(fd: int, name: bytes, command: int) -> bool:
 
 
 def has_record(directory: bytes) -> bool:
-    return os.path.exists(_file_of(directory))
+    return os.path.exists(state_file(directory))
 
 
 def load_record(directory: bytes) -> Record:
