@@ -77,6 +77,21 @@ def test_a_signal_whose_cut_is_lost_waits_until_the_ranks_have_caught_up(scene):
     assert epoch == 2 and 28 <= step < 40
 
 
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_neither_a_failover_nor_a_long_run_cuts_that_wait_short(scene, has_checkpoint):
+    job = start(scene, 10, steps=500)
+    if has_checkpoint:
+        scene.ask(api.Steer(action="checkpoint", ids=[job]))
+    scene.until(lambda: scene.gangs[-1].steps >= 400, limit_s=1000, step_s=1)
+    scene.kill_pilots()
+    scene.until(lambda: scene.record(job).epoch == 2 and scene.status(job).state == "running")
+    send(scene, job)
+    scene.faults.strike("coordinator_crash", "a", 1)
+    scene.until(lambda: scene.got, limit_s=1000, step_s=1)
+    [(_, step)] = scene.got
+    assert 380 <= step < 450
+
+
 def test_a_signal_waits_for_a_handler_that_comes_later_after_a_restart(scene, monkeypatch):
     job = start(scene, 10)
     send(scene, job)

@@ -19,10 +19,10 @@ class Nodes:
     """A gang that has only its working directories. It notes how many files each node has at each step."""
 
     def __init__(self, job, patience_s):
-        self.job, self.files_at = job, {}
+        self.job, self.files_at, self.nodes = job, {}, range(len(job.spaces))
         deployment = SimpleNamespace(timing=Timing(patience_s=patience_s))
         context = SimpleNamespace(home=SimpleNamespace(deployment=deployment))
-        self.own = SimpleNamespace(context=context, lingered_s=0.0, steps=SimpleNamespace(current=1))
+        self.own = SimpleNamespace(context=context, lingered_s=0.0, steps_begun=1, steps=SimpleNamespace(current=1))
         self.own.parts = lambda final: {}
         self.launch = job.spaces[0]._context.launch
 

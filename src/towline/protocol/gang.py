@@ -183,6 +183,13 @@ class CheckHandlers(Message):
     number: int
 
 
+class AwaitLines(Message):
+    """-> bool: whether the node's processes have printed so many, as soon as they have, or else after `wait_s`."""
+
+    lines: dict[int, tuple[int, int]]  # as in `Position`
+    wait_s: float
+
+
 class CatchUp(Message):
     """-> None, once every node has applied what this one has so far done to the files. The ranks run meanwhile."""
 
@@ -260,7 +267,7 @@ class EndCut(Message):
 
 EventRequest = SignalRanks | PlaceFiles | CheckHandlers
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
-_AboutUse = Measure | ListLooks
+_AboutUse = Measure | ListLooks | AwaitLines
 _AboutEnding = StopWaiting | Search | ListReads
 AboutStep = Begin | Collect | Feed | SignalStep | Kill | Forget
 Request = Prepare | Resume | AboutStep | Watch | _AboutUse | _AboutEnding | EventRequest | CatchUp | Follow | CutStep

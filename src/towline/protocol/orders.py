@@ -10,7 +10,7 @@ from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.steps import MAIN
 from towline.protocol.transfers import Urgency
-from towline.protocol.user_events import UserEvent
+from towline.protocol.user_events import Position, UserEvent
 
 
 class Assignment(Record):
@@ -41,6 +41,7 @@ class Launch(Message):
     level: int = FIRST_LEVEL  # the job's, fixed at its first launch
     early: str = ""  # the name of the EarlyLaunch whose work it takes over
     events: list[UserEvent] = []  # those that are tied to `resume`, which the ranks get before they go on
+    lost_position: Position | None = None  # that of work which it repeats. `Reached` says when it is there again
     placed_at: float = 0.0  # the time that filled templates get, on every node
     is_fenced: bool = False  # the deployment has other users, whose data its processes must not be able to read
     predates_fence: bool = False  # it was submitted while jobs had no fence, and keeps what it may have counted on
@@ -219,6 +220,15 @@ class EventsTaken(Message):
     former_signals: int = 0  # as in `Snapshot`
 
 
+class Reached(Message):
+    """From the lead: before a step begins, after a launched one has ended, and before new lines are shown to anyone."""
+
+    incarnation: Incarnation
+    position: Position
+    is_idle: bool = False  # a batch script runs, and none of its steps
+    has_caught_up: bool = False  # with the launch's `lost_position`
+
+
 class Broken(Message):
     """From any proxy or agent: the incarnation cannot go on, through no fault of the program."""
 
@@ -232,6 +242,6 @@ class Gone(Message):
     incarnation: Incarnation
 
 
-_AboutRunning = Accepted | Started | Stalled | Lingering | Profile
+_AboutRunning = Accepted | Started | Stalled | Lingering | Profile | Reached
 _AboutCuts = BetweenSteps | CutStored | CutFailed
 Report = _AboutRunning | _AboutCuts | Exited | Terminated | EventsTaken | Broken | Gone

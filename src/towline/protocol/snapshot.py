@@ -18,6 +18,7 @@ class Stream(Record):
     chunk_bytes: list[int] = []  # the size of each
     tail: bytes = b""  # of stderr: its last bytes, for the reason of a failure after a restore
     counts_from: int = 0  # its size when the rank called MPI_Init, if the job has a success check
+    lines: int = 0  # without those that an earlier release has stored
 
 
 class RankOutput(Record):
@@ -34,6 +35,7 @@ class Snapshot(Record):
     output: list[Digest]  # each payload is a list[RankOutput]
     parts: dict[str, list[Digest]] = {}  # what only a restore reads, by the name of the part that wrote it
     step: int = MAIN  # the planned step that had begun last
+    steps_begun: int = 0  # as in `Position`
     lingered_s: float = 0.0  # for how long that step's background processes have been waited for
     killed: list[str] = []  # the names of the background processes that were killed at the ends of launched steps
     # Of the signals that an earlier release has listed in the job's record, how many the processes have had.
@@ -69,3 +71,4 @@ class Printed(Record):
     stderr: bool
     offset: int
     data: bytes
+    lines: int = 0  # in the whole stream so far

@@ -13,6 +13,20 @@ from towline.protocol.base import Digest, Record
 MAX_PUT_ENTRIES = 10_000  # the files, directories and links of one put
 
 
+class Position(Record, omit_defaults=True):
+    """How far a job has come since its start, in terms that do not depend on its speed."""
+
+    steps: int = 0  # that have begun, planned or launched
+    lines: dict[int, tuple[int, int]] = {}  # of stdout and of stderr, by process, as far as anyone was shown them
+
+    def or_further(self, other: "Position") -> "Position":
+        lines = dict(self.lines)
+        for process, (stdout, stderr) in other.lines.items():
+            known = lines.get(process, (0, 0))
+            lines[process] = max(stdout, known[0]), max(stderr, known[1])
+        return Position(steps=max(self.steps, other.steps), lines=lines)
+
+
 class UserEvent(Record, omit_defaults=True):
     key: str  # tells it from the job's other events
     what: str  # for people: the signal's name, or the files'

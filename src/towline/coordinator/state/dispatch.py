@@ -41,6 +41,7 @@ class Dispatch:
         launch.repeats = sum(each.resumed_from == job.incarnations[-1].resumed_from for each in job.incarnations[:-1])
         launch.early, launch.placed_at = incarnation.early, incarnation.placed_at
         launch.events = due_events(job)
+        launch.lost_position = job.lost_work.position if job.lost_work else None
         return launch
 
     def _cut(self, job: Job, incarnation: IncarnationRecord) -> TakeCut:

@@ -164,6 +164,8 @@ class Lifecycle:
                 self.outcomes.exited(job, report)
             case orders.Terminated():
                 context.apply(job, events.Terminated(report.root, report.sites))
+            case orders.Reached():
+                self.user_events.catching_up.note(job, report)
             case orders.EventsTaken():
                 self.user_events.taken(job, report)
             case orders.Broken():

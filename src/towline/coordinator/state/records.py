@@ -10,7 +10,7 @@ from towline.protocol.steps import MAIN
 from towline.protocol.stops import StopCause
 from towline.protocol.store import DiskAge, Halt
 from towline.protocol.transfers import Urgency
-from towline.protocol.user_events import UserEvent
+from towline.protocol.user_events import Position, UserEvent
 
 RECORDS_VERSION = 3
 MAX_HISTORY = 1000  # incarnations, and checkpoints, that a job's status lists
@@ -76,6 +76,10 @@ class IncarnationRecord(Record, omit_defaults=True):
     stored_sites: list[str] = []
     event_cut: int = 0  # the newest cut that was ordered for a user's event
     ready_for: list[int] = []  # as in `EventsTaken`
+    position: Position | None = None  # this and the next are as in its last `Reached`, once its ranks are stopped
+    was_idle: bool = False
+    step_began_s: float = 0.0  # when the last step of `position` began, after `started_at`. 0 if that is not known
+    is_loss_waived: bool = False  # its user has been told that events no longer wait for the work that it has lost
     step: int = MAIN  # the planned one that its lead has last begun
     lacked_bytes: int | None = None  # a cut or its output has found no room: about how much it needs, or 0
     counted_at: list[float] = []
@@ -133,6 +137,14 @@ class Checkpoint(Record):
     root: Digest
 
 
+class LostWork(Record):
+    """See `lost_work.py`."""
+
+    run_s: float
+    in_step_s: float  # for how long the last step of `position` has yet to run
+    position: Position
+
+
 class Job(Record, omit_defaults=True):
     """Only `machine/` changes it, and the records inside it."""
 
@@ -176,6 +188,7 @@ class Job(Record, omit_defaults=True):
     awaited_bytes: int = 0  # the room that it waits for, after too many of those
     events: list[UserEvent] = []  # see `user_events.py`
     has_gone_back: bool = False  # a restart has made it repeat work
+    lost_work: LostWork | None = None  # that its newest incarnation was placed to repeat, until it has
     signals: list[int] = []  # these two are from an earlier release. 0 stands for a signal that was given up
     signals_sent_at: list[float] = []
 

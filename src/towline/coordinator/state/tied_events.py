@@ -14,6 +14,13 @@ def newest_checkpoint(job: Job) -> int:
     return job.kept[-1].number if job.kept else 0
 
 
+def stands_at_checkpoint(job: Job) -> bool:
+    """Whether the newest incarnation was parked for its newest checkpoint, and has not been told to go on."""
+    if (incarnation := job.incarnation) is None or not (incarnation.stay_parked and job.kept):
+        return False
+    return incarnation.counted_cut == incarnation.asked_cut and job.kept[-1].number == job.checkpoints[-1].number
+
+
 def tied_events(job: Job) -> list[UserEvent]:
     return [event for event in job.events if event.state in ("tied", "done")]
 
@@ -52,7 +59,9 @@ def pruned(job: Job) -> list[UserEvent]:
 
 
 def awaited_signal(job: Job) -> int | None:
-    """The next signal, if it waits until the ranks are ready for it."""
+    """The next signal, if it waits until the ranks are ready for it. Their handlers count only after any lost work."""
+    if job.lost_work:
+        return None
     number = next((event.signal for event in job.events if event.signal and event.state == "waiting"), None)
     return number if job.has_gone_back and job.incarnation and number not in job.incarnation.ready_for else None
 

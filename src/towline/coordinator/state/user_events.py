@@ -4,24 +4,30 @@
   no effect yet, and a later cut is tried.
 - Files are also tied to the checkpoint of a job that has no ranks, once no newer cut or exit can turn up.
 - Each signal gets a checkpoint of its own, and the ranks run between two, or the program would take them for one.
-- An event that has no checkpoint yet when work is lost must not overtake what its user has seen. A stop file would come
-  before the `rm -f` that begins a script, and a signal before its handler. So it waits while the ranks catch up, and
-  from then on a signal also waits until they are ready for it. No tied event depends on the length of these waits.
+- An event that has no checkpoint yet when work is lost waits until that work is done again: see `lost_work.py`. From
+  then on a signal also waits until the ranks are ready for it. No tied event depends on the length of these waits.
 """
 
 import signal
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context, Stopwatch
 from towline.coordinator.state.incarnations import Incarnations
+from towline.coordinator.state.lost_work import CatchingUp
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.put_copies import PutCopies
 from towline.coordinator.state.records import IncarnationRecord, Job
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
-from towline.coordinator.state.tied_events import awaited_signal, due_events, newest_checkpoint, pruned
+from towline.coordinator.state.tied_events import (
+    awaited_signal,
+    due_events,
+    newest_checkpoint,
+    pruned,
+    stands_at_checkpoint,
+)
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.intervals import doubled
 from towline.protocol.orders import EventsTaken
@@ -34,15 +40,21 @@ _PENDING = ("copying", "waiting")
 # Between two signals the ranks run for as long as the user waited, up to these times.
 _LONGEST_GAP_S = 30.0  # if the first had yet to be delivered
 _LONGEST_LATER_GAP_S = 1.0
-_SETTLING_S = 300.0  # by then a program is taken to have set itself up, or to have reacted to an event
+_NOT_REPEATED = (
+    "a restart has lost work, and the job has not come as far again, by its steps and the lines that it prints."
+    " Send it again to have it come at the present point"
+)
+_HELD_BEHIND = (
+    "a restart has lost work, and the job is held at an earlier point than it had reached."
+    " Send it again to have it come at this point"
+)
 
 
 @dataclass
 class _Times:
     """What only this leader knows of a job with events."""
 
-    ran: Stopwatch  # for how long the ranks have run since they got a signal, or began to catch up
-    catch_up_s: dict[bool, float] = field(default_factory=dict)  # how long signals (True) and files wait for that
+    ran: Stopwatch  # for how long the ranks have run since they got a signal
     retry_at_s: float = 0.0  # after a cut that could not count
     failures: int = 0
 
@@ -59,6 +71,7 @@ class UserEvents:
         self._context, self._replication = context, replication
         self._incarnations, self._checkpoints = incarnations, checkpoints
         self.copies = PutCopies(context, replication, retention)
+        self.catching_up = CatchingUp(context, incarnations)
         self._times: dict[JobId, _Times] = {}
 
     # What users send.
@@ -135,36 +148,8 @@ class UserEvents:
 
     def before_placement(self, job: Job) -> None:
         """The job's last incarnation can add nothing any more, and the next will start from the newest checkpoint."""
-        if job.incarnation and not _stands_at_checkpoint(job):
-            self._context.apply(job, events.WentBack())
-        for is_signal in (False, True):
-            if lost_s := self._to_catch_up_s(job, is_signal=is_signal):
-                times = self._times_of(job)
-                times.catch_up_s[is_signal] = max(times.catch_up_s.get(is_signal, 0.0), lost_s)
-                times.ran.reset()
         self._tie_ready(job)
-
-    def _to_catch_up_s(self, job: Job, *, is_signal: bool) -> float:
-        """How much of the work that the last incarnation has lost must be done again before a new event."""
-        incarnation = job.incarnation
-        if incarnation is None or job.holds_slots or incarnation.started_at is None or _stands_at_checkpoint(job):
-            return 0.0
-        if any(event.state == "done" for event in due_events(job)):
-            most_s = _SETTLING_S
-        elif job.kept:
-            most_s = _SETTLING_S - job.progress_s if is_signal else 0.0
-        else:
-            most_s = _SETTLING_S if self._context.tables.specs[job.id].checkpoint == "process" else 0.0
-        span = self._context.tables.spans.get(f"{job.id}/{job.epoch}")
-        ended_at = span.end_s if span and span.end_s else self._context.unix_s
-        return max(0.0, min(ended_at - max([incarnation.started_at, *incarnation.counted_at]), most_s))
-
-    def _would_overtake(self, job: Job, event: UserEvent) -> bool:
-        """Whoever holds a job has chosen the point for its files."""
-        if job.held_by and event.files:
-            return False
-        is_signal = bool(event.signal)
-        return is_signal in self._times_of(job).catch_up_s or self._to_catch_up_s(job, is_signal=is_signal) > 0
+        self.catching_up.before_placement(job)
 
     def holds_ranks(self, job: Job) -> bool:
         """Whether a cut for an event is under way. One that let the ranks run on would spoil it."""
@@ -177,6 +162,7 @@ class UserEvents:
         )
 
     def advance(self, job: Job) -> None:
+        self.catching_up.advance(job)
         if not job.events and job.id not in self._times:
             return
         if job.outcome:
@@ -186,17 +172,26 @@ class UserEvents:
         incarnation = job.incarnation
         is_running = incarnation is not None and job.ranks == "running" and not incarnation.stay_parked
         is_unsure = any(event.state == "tied" for event in job.events) or self._incarnations.hindrance(job)
-        times = self._times_of(job)
-        ran_s = times.ran.look(holds=is_running and not is_unsure)
-        times.catch_up_s = {is_signal: wait_s for is_signal, wait_s in times.catch_up_s.items() if ran_s < wait_s}
+        self._times_of(job).ran.look(holds=is_running and not is_unsure)
         if job.is_terminating or job.exit:
             return
-        if _stands_at_checkpoint(job) or _is_at_rest(job):
+        if stands_at_checkpoint(job) or _is_at_rest(job):
+            if job.held_by and any(each.files for each in _waiting(job)) and self.catching_up.lost_work(job):
+                self._refuse_once(job, _HELD_BEHIND)
             self._tie_ready(job)
+        elif any(_waiting(job)) and self.catching_up.is_overdue(job):
+            self._refuse_once(job, _NOT_REPEATED)
         if incarnation and self.holds_ranks(job):
             self._watch_cut(job, incarnation)
         elif incarnation and is_running and any(self._ready(job)):
             self._ask_for_cut(job, incarnation)
+
+    def _refuse_once(self, job: Job, problem: str) -> None:
+        """Only their user can say whether events may come at an earlier point, and does so by sending them again."""
+        for event in job.events:
+            if event.state in _PENDING:
+                self._miss(job, event, problem)
+        self._context.apply(job, events.LostWorkWaived())
 
     def _follow(self, job: Job, event: UserEvent) -> None:
         if event.state == "copying" and (problem := self.copies.follow(job, event)) is not None:
@@ -208,7 +203,8 @@ class UserEvents:
 
     def _ready(self, job: Job) -> Iterator[UserEvent]:
         """The events that the ranks could take now: all files, and the oldest signal."""
-        waiting = [event for event in job.events if event.state == "waiting" and not self._would_overtake(job, event)]
+        if not (waiting := _waiting(job)) or self.catching_up.lost_work(job):
+            return
         yield from (event for event in waiting if event.files)
         event = next((each for each in waiting if each.signal), None)
         if event and not awaited_signal(job) and self._times_of(job).ran.elapsed_s >= event.gap_s:
@@ -216,7 +212,7 @@ class UserEvents:
 
     def _tie_ready(self, job: Job) -> None:
         for event in list(self._ready(job)):
-            if event.signal and (not _stands_at_checkpoint(job) or any(each.signal for each in due_events(job))):
+            if event.signal and (not stands_at_checkpoint(job) or any(each.signal for each in due_events(job))):
                 continue
             if event.signal:
                 self._times_of(job).ran.reset()
@@ -268,9 +264,13 @@ class UserEvents:
             return AwaitsHandler(event.what)
         if self._context.tables.specs[job.id].checkpoint == "files":
             return EventAwaitsCheckpoint(event.what, is_imaged=False)
-        if self._would_overtake(job, event):
+        if job.lost_work:
             return AwaitsCatchUp(event.what)
         return EventAwaitsCheckpoint(event.what)
+
+
+def _waiting(job: Job) -> list[UserEvent]:
+    return [event for event in job.events if event.state == "waiting"]
 
 
 def _require_room(jobs: list[Job]) -> None:
@@ -284,13 +284,6 @@ def _has_had_ranks(job: Job) -> bool:
     if job.outcome or job.is_terminating or job.exit or (incarnation := job.incarnation) is None:
         return False
     return job.has_gone_back or (incarnation.step == MAIN and (incarnation.started_at is not None or bool(job.kept)))
-
-
-def _stands_at_checkpoint(job: Job) -> bool:
-    """Whether the newest incarnation was parked for its newest checkpoint, and has not been told to go on."""
-    if (incarnation := job.incarnation) is None or not (incarnation.stay_parked and job.kept):
-        return False
-    return incarnation.counted_cut == incarnation.asked_cut and job.kept[-1].number == job.checkpoints[-1].number
 
 
 def _is_at_rest(job: Job) -> bool:

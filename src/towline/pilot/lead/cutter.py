@@ -42,6 +42,7 @@ class Capture:
     final: bool
     pause_s: float
     lingered_s: float
+    steps_begun: int
     times: Stopwatch
 
 
@@ -74,9 +75,10 @@ class Cutter:
         """The next capture builds on no earlier cut."""
         self._whole_owed = True
 
-    async def begin(self, step: Step) -> None:
+    async def begin(self, step: Step, count: Callable[[], None]) -> None:
         """For a planned step. No cut may find some nodes in one and some in the next."""
         async with self._turn:
+            count()
             await self._gang.ask_all(gang.Begin(step=step))
 
     @contextlib.asynccontextmanager
@@ -142,9 +144,8 @@ class Cutter:
         if not stay_parked:
             await self._gang.ask_all(gang.Thaw(attempt=attempt))
             self._note_thaw()
-        return Capture(
-            attempt, self._gang.own.steps.current, launched, final, pause_s, self._gang.own.lingered_s, times
-        )
+        own = self._gang.own
+        return Capture(attempt, own.steps.current, launched, final, pause_s, own.lingered_s, own.steps_begun, times)
 
     async def store(
         self,
@@ -200,6 +201,7 @@ class Cutter:
             output=[node.output for node in nodes],
             parts={} if capture.final else parts,
             step=capture.step,
+            steps_begun=capture.steps_begun,
             lingered_s=0.0 if capture.final else capture.lingered_s,
             killed=sorted(self._gang.own.killed),
             former_signals=self._gang.own.former_signals,

@@ -77,6 +77,7 @@ class Surroundings:
     between_cuts: Callable[[], AbstractAsyncContextManager[None]]
     # Before a step starts while no slot is in use. It is told whether a checkpoint holds that moment already.
     hold_start: Callable[[bool], Awaitable[None]]
+    before_start: Callable[[], None]  # while no cut is under way
     on_start: Callable[[], None]
     on_end: Callable[[Sequence[str]], None]  # with the names of the background processes that were killed
 
@@ -226,6 +227,7 @@ class LaunchedSteps:
         await self._gang.own.files.flush()  # so that its ranks see what the script has written
         async with self._around.between_cuts():
             saved.input = StepInput.of(step)
+            self._around.before_start()
             await self._ask_nodes(live, gang.Begin(step=step, read_to=dict(saved.input.read_to)))
             saved.step = step
         live.changes.notify()

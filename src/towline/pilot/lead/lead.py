@@ -18,6 +18,7 @@ from towline.pilot.lead.cutter import Cutter
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.launched_steps import LaunchedSteps, Surroundings
 from towline.pilot.lead.linger import awaited_names, limit_wait, listed
+from towline.pilot.lead.position import PositionReporter
 from towline.pilot.lead.profile import profile_of
 from towline.pilot.lead.success import check_success
 from towline.pilot.lead.user_events import UserEvents
@@ -44,6 +45,7 @@ from towline.protocol.snapshot import Follow, Printed
 from towline.protocol.spawned import root_rank_of
 from towline.protocol.steps import MAIN, Step, planned_steps
 from towline.protocol.store import FINAL_CUT, FINAL_CUT_AGAIN
+from towline.protocol.user_events import Position
 from towline.store.api import StoreError
 from towline.store.client import StoreClient
 
@@ -68,6 +70,8 @@ class Lead:
         self._changes = Wakeup()
         self._tasks = Tasks(own.crash)
         self._events = UserEvents(self._gang, self._tasks, report)
+        self._position = PositionReporter(self._gang, report, self._is_idle)
+        self._lost_position: Position | None = None
         self._checkpoints = Checkpoints(
             self._cutter,
             self._events,
@@ -75,7 +79,7 @@ class Lead:
             self._changes,
             report,
             only_between_steps=self._spec.checkpoint == "files",
-            is_idle=lambda: self._is_in_script and self._launched.is_idle,
+            is_idle=self._is_idle,
         )
         self._states = [NodeState(version=-1) for _ in self._gang.nodes]
         self._failure: Failure | None = None
@@ -85,7 +89,12 @@ class Lead:
         self._while_running = Tasks(own.crash)
         self._planned, self._is_in_script = planned_steps(self._spec), False
         around = Surroundings(
-            self._states, self._cutter.between_cuts, self._hold_start, self._note_start, self._note_end
+            self._states,
+            self._cutter.between_cuts,
+            self._hold_start,
+            self._position.count_step,
+            self._note_start,
+            self._note_end,
         )
         self._launched: LaunchedSteps = LaunchedSteps(self._gang, around, self._while_running)
         for node in self._gang.nodes:
@@ -96,7 +105,10 @@ class Lead:
     def note_launch(self, launch: Launch) -> None:
         """An early launch makes its Lead well before the launch itself."""
         self._events.note(launch.events)
-        self._launched_s = now_s()
+        self._launched_s, self._lost_position = now_s(), launch.lost_position
+
+    def _is_idle(self) -> bool:
+        return self._is_in_script and self._launched.is_idle
 
     def order(self, order: LeadOrder) -> None:
         match order:
@@ -162,6 +174,7 @@ class Lead:
                 return bool(self._failure)
             self._is_in_script = step.number == MAIN and step.is_serial
             self._events.began(step.number)
+            self._position.tell()
             if step.number == MAIN:
                 self._while_running.start(self._report_profiles())
             if not await self._await_end(step):
@@ -180,11 +193,13 @@ class Lead:
             self._launched.resume(own.launched)
             await self._gang.ask_all(gang.Resume())
         if not own.is_restored:
-            await self._cutter.begin(step)
+            await self._cutter.begin(step, self._position.count_step)
         self._connected_by_s = now_s() + _CONNECTING_S
         self._report(Started(incarnation=self._incarnation, launch_s=now_s() - self._launched_s))
         self._while_running.start(self._serve_cuts())
         self._while_running.start(self._events.watch_handlers())
+        if self._lost_position:
+            self._while_running.start(self._position.await_position(self._lost_position))
         if not self._launch.resume:
             self._checkpoints.plan_trials()
 
@@ -198,7 +213,7 @@ class Lead:
         if self._failure or self._must_terminate:
             return False
         self._connected_by_s, self._gang.own.lingered_s = math.inf, 0.0
-        await self._cutter.begin(step)
+        await self._cutter.begin(step, self._position.count_step)
         self._note_start()
         return True
 
@@ -214,6 +229,7 @@ class Lead:
         """Of a launched step."""
         self._gang.own.killed.update(killed)
         self._gang.own.lingered_s = 0.0
+        self._position.tell()
         self._changes.notify()
 
     async def _await_end(self, step: Step) -> bool:
@@ -299,9 +315,11 @@ class Lead:
 
     async def follow(self, request: Follow) -> list[Printed]:
         """All nodes are asked before any is waited for, so that a node which never stops printing hides no other."""
-        return await self._gather_output(request, 0.0, asyncio.ALL_COMPLETED) or await self._gather_output(
+        pieces = await self._gather_output(request, 0.0, asyncio.ALL_COMPLETED) or await self._gather_output(
             request, max(0.0, min(request.wait_s, MAX_FOLLOW_WAIT_S)), asyncio.FIRST_COMPLETED
         )
+        await self._position.before_showing(pieces)
+        return pieces
 
     async def _gather_output(self, request: Follow, wait_s: float, until: str) -> list[Printed]:
         async def read(node: int) -> list[Printed]:

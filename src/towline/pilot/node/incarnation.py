@@ -71,6 +71,7 @@ class NodeIncarnation:
         self.launched = b""  # the lead's records of the steps that had been launched at the checkpoint
         self.former_signals = 0  # as in `Snapshot`
         self.lingered_s = 0.0  # likewise
+        self.steps_begun = 0  # likewise
         self.killed: set[str] = set()  # likewise
         self._lead_channel: Channel | None = None
         self.makers = makers = node_resources.makers
@@ -228,6 +229,8 @@ class NodeIncarnation:
                 if allocate_s:
                     await self._rank_processes.processes.prepare_buffers(allocate_s)
                 return await self.files.flush()
+            case gang.AwaitLines(lines=lines, wait_s=wait_s):
+                return await self._output.await_lines(lines, wait_s)
             case Follow():
                 return await self._output.follow(request)
             case _:
@@ -270,6 +273,7 @@ class NodeIncarnation:
         if snapshot and (images := snapshot.parts.get(IMAGES) or snapshot.parts.get(HELPERS)):
             if IMAGES in snapshot.parts:
                 self.is_restored, self.lingered_s, self.steps.current = True, snapshot.lingered_s, snapshot.step
+                self.steps_begun = snapshot.steps_begun
             with self.files.all_readable():
                 await self._rank_processes.load(self.steps.running(), images)
         self._reader.chunks.clear()

@@ -35,7 +35,7 @@ class Spool:
         self._restored = restored
         self._reader = reader
         self._fd: int | None = None  # most streams stay empty
-        self.size_bytes = restored.size_bytes
+        self.size_bytes, self.lines = restored.size_bytes, restored.lines
         self.counts_from = restored.counts_from
         self.full_chunks: list[Digest] = []  # of the spool, which the last cut stored and synced
 
@@ -45,6 +45,7 @@ class Spool:
         while data:
             written = os.write(self._fd, data)
             self.size_bytes += written
+            self.lines += data.count(b"\n", 0, written)
             data = data[written:]
 
     async def read(self, offset: int, most_bytes: int) -> bytes:
@@ -102,12 +103,14 @@ class Spool:
 class FrozenOutput:
     def __init__(self, spools: Mapping[int, tuple[Spool, Spool]]) -> None:
         self._marks = {rank: [(spool, spool.size_bytes) for spool in pair] for rank, pair in spools.items()}
+        self._lines = {spool: spool.lines for pair in spools.values() for spool in pair}
 
     async def store(self, writer: Writer) -> Digest:
         outputs, streams = [], {}
         for rank, marks in self._marks.items():
             for spool, size_bytes in marks:
                 streams[spool] = await spool.store(size_bytes, writer)
+                streams[spool].lines = self._lines[spool]
             stdout, stderr = (streams[spool] for spool, _ in marks)
             stderr.tail = marks[1][0].bytes_before(stderr.size_bytes)
             outputs.append(RankOutput(rank=rank, stdout=stdout, stderr=stderr))
@@ -217,6 +220,11 @@ class Output:
                 return True
         return False
 
+    async def await_lines(self, lines: Mapping[int, tuple[int, int]], wait_s: float) -> bool:
+        """Whether this node's processes have printed so many by then."""
+        wanted = [each for rank, pair in self._spools.items() for each in zip(pair, lines.get(rank, ()), strict=False)]
+        return await self._grown.until(lambda: all(spool.lines >= count for spool, count in wanted), wait_s)
+
     async def follow(self, request: Follow) -> list[Printed]:
         def unseen() -> list[tuple[int, bool, Spool, int]]:
             return [
@@ -232,10 +240,9 @@ class Output:
             random.shuffle(streams)  # or the first ranks could crowd out the last for good
         for rank, stderr, spool, offset in streams:
             if room_bytes:
-                reply.append(
-                    Printed(rank=rank, stderr=stderr, offset=offset, data=await spool.read(offset, room_bytes))
-                )
-                room_bytes -= len(reply[-1].data)
+                data = await spool.read(offset, room_bytes)
+                reply.append(Printed(rank=rank, stderr=stderr, offset=offset, data=data, lines=spool.lines))
+                room_bytes -= len(data)
         return reply
 
     def close(self) -> None:

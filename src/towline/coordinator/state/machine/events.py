@@ -6,13 +6,13 @@ from typing import ClassVar
 import msgspec
 
 from towline.coordinator.state.job_states import Outcome
-from towline.coordinator.state.records import Checkpoint, Job
+from towline.coordinator.state.records import Checkpoint, Job, LostWork
 from towline.protocol import orders
 from towline.protocol.base import Digest, JobId
 from towline.protocol.causes import Breakage, Failure
 from towline.protocol.stops import StopCause, Unsaved
 from towline.protocol.transfers import Urgency
-from towline.protocol.user_events import UserEvent
+from towline.protocol.user_events import Position, UserEvent
 
 
 class Event(msgspec.Struct):
@@ -279,8 +279,25 @@ class StepReported(Event):
     ready_for: list[int]
 
 
+class PositionReached(Event):
+    position: Position
+    is_idle: bool
+    step_began_s: float
+
+
 class WentBack(Event):
-    """It is about to repeat work."""
+    """It is about to go on from its newest checkpoint, or from its start."""
+
+    lost_work: LostWork | None
+    had_run_on: bool  # its last incarnation was not parked at that checkpoint
+
+
+class CaughtUp(Event):
+    """It has repeated its lost work."""
+
+
+class LostWorkWaived(Event):
+    """Events no longer wait for it."""
 
 
 class FormerSignalsCounted(Event):

@@ -47,8 +47,26 @@ def note_step(change: Change, event: events.StepReported) -> None:
     incarnation.step, incarnation.ready_for = event.step, event.ready_for
 
 
-def go_back(change: Change, _: events.WentBack) -> None:
-    change.job.has_gone_back = True
+def note_position(change: Change, event: events.PositionReached) -> None:
+    incarnation = change.incarnation
+    if (incarnation.position, incarnation.was_idle) == (event.position, event.is_idle):
+        return change.ignore()
+    incarnation.position, incarnation.was_idle = event.position, event.is_idle
+    incarnation.step_began_s = event.step_began_s
+
+
+def go_back(change: Change, event: events.WentBack) -> None:
+    change.job.lost_work = event.lost_work
+    change.job.has_gone_back |= event.had_run_on
+
+
+def catch_up(change: Change, _: events.CaughtUp) -> None:
+    change.job.lost_work = None
+
+
+def waive_lost_work(change: Change, _: events.LostWorkWaived) -> None:
+    change.job.lost_work = None
+    change.incarnation.is_loss_waived = not change.job.holds_slots
 
 
 def drop_former_signals(change: Change, event: events.FormerSignalsCounted) -> None:
