@@ -13,6 +13,7 @@ from pathlib import Path
 import click
 import pytest
 
+from tests.site.test_slurm import directory as directory
 from tests.support.slurm import DEFAULTS, needs_slurm, slurm_clusters
 from towline import lab
 from towline.cli.main import towline
@@ -55,10 +56,10 @@ def test_the_lab_part(tmp_path):
 
 
 @needs_slurm
-def test_the_part_with_two_slurm_clusters(tmp_path):
+def test_the_part_with_two_slurm_clusters(tmp_path, directory):
     """Slurm has its default settings, SMT and a partition of one hour. The only edits are those that doctor names."""
     init, export, start, doctor, again, restart, submit, fetch = CLUSTERS
-    with slurm_clusters(tmp_path, ["kestrel", "marlin"], settings=DEFAULTS) as clusters:
+    with slurm_clusters(directory, ["kestrel", "marlin"], settings=DEFAULTS) as clusters:
         logins = {name: Account(tmp_path / f"at-{name}", each.prefix(), each.env) for name, each in clusters.items()}
         user = Account(tmp_path / "user", clusters["marlin"].prefix(), clusters["marlin"].env)
         for block in INSTALL:
