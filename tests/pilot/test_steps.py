@@ -278,3 +278,32 @@ async def test_many_steps_leave_nothing_behind(two_sites, tmp_path):
         counts.append((files, sum(len(os.listdir(f"/proc/{node.process.pid}/fd")) for node in nodes)))
         (tmp_path / gate).touch()
     assert all(late < early + 20 for early, late in zip(*counts, strict=True)), counts
+
+
+async def test_what_the_script_leaves_running_is_gone_before_the_after_step(two_sites):
+    script = """
+        srun sh -c 'touch up.$PMI_RANK; while :; do echo $PMI_RANK >>log; sleep 0.01; done' &
+        until [ -e up.0 -a -e up.1 ]; do sleep 0.05; done
+    """
+    after = "cp log early; /absent/srun sleep 0.2; cmp log early && echo still"
+    exited, stdout, _ = await outcome(two_sites, 2, script, after=after)
+    assert (exited.failure, stdout, exited.killed) == (None, "still\n", "srun")
+
+
+async def test_the_wait_for_a_steps_background_process_has_its_limit(two_sites):
+    script = "mpiexec -n 2 sh -c 'sh -c \"while :; do sleep 1; done\" &'; echo went on"
+    exited, stdout, _ = await outcome(two_sites, 2, script, linger_s=1)
+    assert "still ran in the background" in exited.failure and stdout == ""
+
+
+async def test_with_restart_files_a_step_that_waited_at_the_checkpoint_is_saved_before_its_own_start(two_sites):
+    rig, script = two_sites, "srun echo one & srun echo one & wait"
+    spec, nodes = await batch(rig, 2, script, checkpoint="files"), await rig.add_nodes("a", "b")
+    run = rig.launch(spec, nodes)
+    await run.report(BetweenSteps)
+    await asyncio.sleep(0.3)  # for the second launcher to ask too. The test holds if it has not
+    checkpoint = await run.cut(stay_parked=True)
+    await run.stop()
+    run = rig.launch(spec, nodes, checkpoint)
+    await run.report(BetweenSteps)
+    assert (await rig.printed(await run.cut())).count("one") in (0, 2)

@@ -224,6 +224,8 @@ class LaunchedSteps:
                     return live.changes.notify()
                 if step := self._find_place(saved):
                     self._place(live, step)
+                    for each in self._live.values():  # the next boundary is not the one that was saved
+                        each.is_restored = False
         await self._gang.own.files.flush()  # so that its ranks see what the script has written
         async with self._around.between_cuts():
             saved.input = StepInput.of(step)

@@ -180,11 +180,30 @@ class Lead:
             if not await self._await_end(step):
                 return False
             self._is_in_script = False
+            if step.background == "killed" and not self._failure and not await self._clear_away(step):
+                return bool(self._failure)
             if step.number == MAIN and self._spec.success and not self._failure:
                 self._fail(await check_success(self._spec.success, self._gang))
             if self._failure:
                 break
         return True
+
+    async def _clear_away(self, step: Step) -> bool:
+        """Kills what a serial step has left running, and waits for the steps that this had launched to end too.
+
+        Returns False if a failure or a Terminate comes first.
+        """
+        own = self._gang.own
+
+        async def clear() -> None:
+            async with self._cutter.between_cuts():
+                own.killed.update(await own.steps.kill_leftovers(step))
+            await self._changes.until(lambda: self._launched.is_idle)
+
+        clearing = self._while_running.start(clear())
+        clearing.add_done_callback(lambda _: self._changes.notify())
+        await self._changes.until(lambda: clearing.done() or self._failure or self._must_terminate)
+        return clearing.done()
 
     async def _begin_first(self, step: Step) -> None:
         own, self._connected_by_s = self._gang.own, math.inf

@@ -153,6 +153,10 @@ class NodeSteps:
         await self._files.flush()
         return killed
 
+    async def kill_leftovers(self, step: Step) -> list[str]:
+        """Of a planned step that has ended. Returns their names."""
+        return await self.processes.processes.kill(self.table.by_number[step.number].processes)
+
     def _forget(self, each: NodeStep) -> None:
         assert each.fabric and each.pipes
         self.processes.forget(each)
