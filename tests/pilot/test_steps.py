@@ -306,4 +306,4 @@ async def test_with_restart_files_a_step_that_waited_at_the_checkpoint_is_saved_
     await run.stop()
     run = rig.launch(spec, nodes, checkpoint)
     await run.report(BetweenSteps)
-    assert (await rig.printed(await run.cut())).count("one") in (0, 2)
+    assert (await rig.printed(await run.cut())).count("one") == 2
