@@ -45,8 +45,8 @@ def files_in(top):
 class Paused:
     """A run whose job has started, and goes on with its script when the block ends."""
 
-    def __init__(self, user, script, *options):
-        self._user = user
+    def __init__(self, user, script, *options, status=0):
+        self._user, self._status = user, status
         self._command = [TOWLINE, "run", "-n", "1", *options, "--", "bash", "-c"]
         self._command.append(f"trap 'go=1' USR1; echo started; until [ $go ]; do sleep 0.1; done; {script}")
 
@@ -59,7 +59,7 @@ class Paused:
     def __exit__(self, *_):
         subprocess.run(["kill", "-USR1", str(self._run.pid)], check=True)
         self.stdout, self.stderr = self._run.communicate()
-        assert self._run.returncode == 0, self.stderr
+        assert self._run.returncode == self._status, self.stderr
 
 
 @pytest.mark.parametrize(
@@ -169,9 +169,10 @@ def test_a_mapped_path_never_reaches_the_real_directory(user):
     looks = (
         "cat $PWD/data; test -e $PWD/gone; echo $?; test -r $PWD/late; echo $?; cd $PWD/dir; echo $?; stat -f $PWD/dir"
     )
-    with Paused(user, f"rm gone; {{ {looks}; }} 2> /dev/null; echo $?") as paused:
+    with Paused(user, f"rm gone; {{ {looks}; }} 2> /dev/null; echo $?", status=1) as paused:
         prepare(user, "echo edited > data; touch late; mkdir dir")
     assert paused.stdout.split() == ["sent", "1", "1", "1", "1"]
+    assert f"looked for {user.cwd}/late and did not find it" in paused.stderr
 
 
 def test_gnu_awk_reads_by_full_paths(user):
