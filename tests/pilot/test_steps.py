@@ -237,11 +237,13 @@ async def test_a_cut_can_wait_for_the_boundary_between_two_steps(two_sites, tmp_
     assert await rig.printed(await run.report(Exited)) == "one\none\ntwo\ntwo\n"
 
 
-@pytest.mark.parametrize("is_moved", [False, True])
-async def test_a_file_that_a_step_leaves_in_shared_memory_is_never_missed_in_silence(two_sites, tmp_path, is_moved):
+@pytest.mark.parametrize(("is_moved", "by_before"), [(False, False), (True, False), (True, True)])
+async def test_a_file_left_in_shared_memory_is_never_missed_in_silence(two_sites, tmp_path, is_moved, by_before):
     rig, gate, name = two_sites, tmp_path / "gate", f"/dev/shm/left-{uuid.uuid4()}"
-    script = f"srun -n 1 touch {name}; echo made; until [ -e {gate} ]; do sleep 0.05; done; srun -n 1 ls {name}"
-    spec, nodes = await batch(rig, 2, script + " || true"), await rig.add_nodes("a", "b")
+    script = f"echo made; until [ -e {gate} ]; do sleep 0.05; done; srun -n 1 ls {name} || true"
+    make = f"touch {name}"
+    spec = await (batch(rig, 2, script, before=make) if by_before else batch(rig, 2, f"srun -n 1 {make}; {script}"))
+    nodes = await rig.add_nodes("a", "b")
     run = rig.launch(spec, nodes)
     await run.report(Started)
     while not await follow(rig, run, {}):

@@ -49,7 +49,7 @@ from towline.protocol.base import Digest
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.levels import Since
 from towline.protocol.settings import ProcessSettings
-from towline.protocol.spawned import FIRST_SPAWNED_ID, is_spawned
+from towline.protocol.spawned import is_spawned
 from towline.protocol.steps import Step, planned_steps
 
 _THREADS = 64  # they mostly wait for a rank
@@ -60,7 +60,6 @@ _STILL_IN_BACKGROUND = (
     " outputs, as in `monitor >log 2>&1 &`"
 )
 _MOST_FILES_NAMED = 3
-_NOBODY = FIRST_SPAWNED_ID - 1  # the id of no process
 _KILL_POLL_S, _MOST_UNSURE_LOOKS = 0.002, 100
 _MAY_BE_GLIBC = re.compile(rb"/(ld-|libc[.-]|mapped/)[^/]*$")  # the last is a copy from an earlier restore
 _FILE_OF_A_RANK = re.compile(r"(?:clocks|owner|start|usage)-(\d+)")  # in the run directory
@@ -252,8 +251,6 @@ class Processes:
         self._is_loading = True
         try:
             await together(load_rank(rank, image) for rank, image in images.items())
-            for path in (await self._read_nodes(saved)).ownerless if self._context.node == 0 else ():
-                self._names.make_again(_NOBODY, [path], may_go_unnamed=True).close()
             self._names.check_names_are_free()
             self._helpers = {
                 pid for rank, entry in self._ranks.items() if self._leaves_helpers(rank) for pid in entry.pids.restored
@@ -448,6 +445,9 @@ class Processes:
             self._parked = await park_all(self._context.run_dir, self._rank_parent.pid, accounted_for)
         except CannotCut as error:
             raise self._judge(error) from None
+        if self._lazy_files and (ended := [rank for rank, entry in self._ranks.items() if entry.ending.done()]):
+            families = self.families()  # an image without processes brings back no file in /dev/shm
+            self._lazy_files.forget_ranks({rank for rank in ended if not families.get(rank)})
 
     async def freeze(self, *, stay_parked: bool) -> Frozen:
         files = NodeFiles(self._roots, self._writable, self._context.data_dir)
@@ -463,7 +463,6 @@ class Processes:
                 await self._capture(ranks, files)
             else:
                 await self._capture_to_buffers(ranks, files, frozen.buffers)
-            node.ownerless = self._ownerless(ranks, files)
             alive = (each for rank in ranks for each in rank.ids(self._ranks[rank.rank].pids))
             node.generations_alive = sorted(generations_of(alive))
         except BaseException as error:
@@ -483,12 +482,6 @@ class Processes:
         self.in_use = set(_paths_in_use((rank.image for rank in ranks), "job"))
         self._frozen = frozen
         return frozen
-
-    def _ownerless(self, ranks: Sequence[CapturedRank], files: NodeFiles) -> list[bytes]:
-        """No rank may use such a file. Only its name is kept, so that one which tries fails after a move too."""
-        moving = {path for rank in ranks if rank.processes for path in rank.image.shared_memory_names}
-        is_strict = self._context.launch.level >= Since.OWNED_SHM_NAMES
-        return sorted(files.made_in_shared_memory - moving) if is_strict else []
 
     def forget_stored(self) -> None:
         self._copies.forget_stored()

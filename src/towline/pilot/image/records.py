@@ -229,7 +229,6 @@ class NodeImages(Record):
     generation: int = 0  # of the ids of the node's new processes
     generations_held: list[int] | None = None  # by any id that its ranks may have
     generations_alive: list[int] | None = None  # by those of its processes, groups and threads; None: by any
-    ownerless: list[bytes] = []  # the files in /dev/shm that ranks have left, which have no process any more
 
 
 _Stored = TypeVar("_Stored", RankImage, NodeImages)

@@ -49,7 +49,6 @@ class SavedNodes:
     last_generation: int
     generations_held: set[int]
     generations_alive: set[int] = field(default_factory=set)
-    ownerless: set[bytes] = field(default_factory=set)
 
 
 async def read_nodes(reader: Reader, saved: Sequence[Digest]) -> SavedNodes:
@@ -57,7 +56,6 @@ async def read_nodes(reader: Reader, saved: Sequence[Digest]) -> SavedNodes:
     for payload in await together(map(reader.get_manifest, saved)):
         node = decode(payload, NodeImages)
         nodes.manifests |= node.ranks
-        nodes.ownerless.update(node.ownerless)
         nodes.last_generation = node.generation
         held = GENERATIONS_OF_VERSION_5 if node.generations_held is None else node.generations_held
         nodes.generations_held.update(held)
