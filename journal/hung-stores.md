@@ -36,6 +36,8 @@ One job of 4 ranks with a checkpoint every 10 s. The disk hangs, and 40 s later 
 `benchmarks/hung_store.py` times the cut that meets the hang first, three times each: 4.4 to 5.5 s with one server, and 2.7, 5.4 and 2.7 s with two, where a node may have picked the other.
 With no fault the command took 1.8 to 2.5 s.
 
+The campaign `disks` was run once (seed 9700, two labs of 30 faults) with its deck changed by hand, so that 26 of the faults were hangs of 4 to 15 s. The checker reported nothing, in 50 jobs and 96 checkpoints read from disk.
+
 A wrong guess: that giving up on a hung server after 20 s would suit every request of the coordinator. It also beat the answer to the probe, and `sites` then said "out of reach".
 
 ## Left
@@ -44,4 +46,4 @@ A wrong guess: that giving up on a hung server after 20 s would suit every reque
 - A fetch that is already reading from a server when that server's reads hang waits too. New ones ask that server last.
 - A file system that blocks `stat` freezes the server, which is then silent, and costs a cut half a lease.
 - `status` says that no checkpoint can count while the job's own site takes no writes, even though they count at two others.
-- The deterministic simulation and the random campaigns do not have this fault.
+- The deterministic simulation and the committed decks of the random campaigns do not have this fault.
