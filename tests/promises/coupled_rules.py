@@ -5,9 +5,11 @@ from collections import Counter
 
 from tests.promises.steering_rules import is_calm
 from tests.promises.workload import LINKED_LOG, own_input
+from towline.protocol.jobs import ENDED
 
 # A signal is owed to a rank that made this many steps later than this time after it was due. No lease is that long.
 _DELIVERY_STEPS, _DELIVERY_S = 5, 6.0
+_SLACK_S = 2.0  # that a restart adds to the work which it has lost
 _RETRY_S = 15.0  # by when a cut is tried again, after a fault has kept one from counting
 
 
@@ -22,10 +24,14 @@ def coupled_breaches(record, submission):
             yield 0, f"{process} got the signals {dict(got)}, but its user sent {dict(asked)}"
         if missed := owed_signals(record, job, process) - got:
             yield 0, f"{process} ran on without the signals {sorted(missed)}"
+        if unseen := delivered_signals(record, job, process) - got.keys():
+            yield 0, f"{process} ran on without the signals {sorted(unseen)}, which the status showed as delivered"
         if moved := moved_signals(record, job, process):
             yield 0, f"{process} did not get the signals {moved} at the step at which they first came"
         if overtaking := overtaking_signals(record, job, process):
             yield 0, f"{process} got the signals {overtaking} ahead of one that was sent before"
+    if forgotten := forgotten_signals(record, job):
+        yield 0, f"it has ended, and its status does not say what became of the signals {forgotten}"
     for listing in record.all("ls", job):
         if listing.files.get("own") != ["file", len(own_input(job))] or listing.files[LINKED_LOG][0] != "link":
             yield 0, f"ls at {listing.at_s:.1f} shows its inputs wrongly"
@@ -57,12 +63,32 @@ def owed_signals(record, job, process):
     return owed
 
 
+def delivered_signals(record, job, process):
+    """Those that a status showed as delivered two steps before the process's end. No fault excuses their absence."""
+    steps_s = [note.at_s for note in process.notes if note.kind == "p"]
+    shown = [seen.status for seen in record.all("status", job) if len(steps_s) > 1 and seen.at_s < steps_s[-2]]
+    return {event["signal"] for status in shown for event in _signals_in(status) if event["state"] == "done"}
+
+
+def forgotten_signals(record, job):
+    """Faults may put a signal off until the job's end, but then its user must be told."""
+    for seen in record.all("status", job)[-1:]:
+        told = {event["signal"] for event in _signals_in(seen.status) if event["state"] == "done" or "problem" in event}
+        if seen.status["state"] in ENDED:
+            return [taken.number for taken in record.all("signal taken", job) if taken.number not in told]
+    return []
+
+
+def _signals_in(status):
+    return [event for event in status.get("events", ()) if "signal" in event]
+
+
 def _lost_s(life, process):
     """At most how long an earlier life has run on from where this process begins."""
     if life.born_s >= process.born_s or not life.notes:
         return 0.0
     kept_s = max([life.born_s, *(note.at_s for note in process.history()[: process.inherited])])
-    return max(0.0, min(life.notes[-1].at_s + _DELIVERY_S, process.born_s) - kept_s)
+    return max(0.0, min(life.notes[-1].at_s + _DELIVERY_S, process.born_s) - kept_s) + _SLACK_S
 
 
 def moved_signals(record, job, process):

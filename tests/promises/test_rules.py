@@ -7,7 +7,13 @@ from types import SimpleNamespace
 import blake3
 import pytest
 
-from tests.promises.coupled_rules import moved_signals, overtaking_signals, owed_signals
+from tests.promises.coupled_rules import (
+    delivered_signals,
+    forgotten_signals,
+    moved_signals,
+    overtaking_signals,
+    owed_signals,
+)
 from tests.promises.disks import look_at
 from tests.promises.notes import Note, Process
 from tests.promises.steering_rules import owed_steps
@@ -26,10 +32,10 @@ def life(born_s, steps, parent=None, first_step=0, pause_s=0, got=()):
     return Process(born_s, born_s, 0, parent, first_step, 0, 0, "", sorted(notes, key=lambda each: each.at_s))
 
 
-def record_of(lives, sent=()):
+def record_of(lives, sent=(), statuses=()):
     events = [SimpleNamespace(number=number, at_s=at_s) for number, at_s in sent]
     return SimpleNamespace(
-        all=lambda event, job=None: events if event.startswith("signal ") else [],
+        all=lambda event, job=None: events if event.startswith("signal ") else [*statuses] * (event == "status"),
         notes=lambda job: SimpleNamespace(processes=dict(enumerate(lives))),
         lab_events=[],
     )
@@ -62,11 +68,30 @@ def test_a_first_signal_is_owed_at_once(steps, owed):
     assert set(owed_signals(record_of([rank], [(NEW, 1000)]), "job", rank)) == owed
 
 
-@pytest.mark.parametrize(("steps", "owed"), [(50, set()), (62, {NEW})])
+@pytest.mark.parametrize(("steps", "owed"), [(50, set()), (64, {NEW})])
 def test_a_signal_that_no_life_has_got_is_owed_once_the_lost_work_is_done_again(steps, owed):
     first = life(0, 50)
     second = life(1000, steps, first, first_step=5)
     assert set(owed_signals(record_of([first, second], [(NEW, 500)]), "job", second)) == owed
+
+
+def status_at(at_s, state, /, **event):
+    return SimpleNamespace(at_s=at_s, status={"state": state, "events": [{"signal": NEW, **event}] * bool(event)})
+
+
+@pytest.mark.parametrize(("steps", "owed"), [(6, set()), (7, {NEW})])
+def test_a_signal_that_was_shown_as_delivered_is_owed_two_steps_later(steps, owed):
+    rank, seen = life(0, steps), status_at(5.5, "running", state="done")
+    assert delivered_signals(record_of([rank], statuses=[seen]), "job", rank) == owed
+
+
+@pytest.mark.parametrize(
+    ("event", "forgotten"),
+    [({}, [NEW]), ({"state": "waiting"}, [NEW]), ({"state": "done"}, []), ({"state": "missed", "problem": "x"}, [])],
+)
+def test_an_ended_job_accounts_for_each_signal(event, forgotten):
+    record = record_of([], [(NEW, 5)], [status_at(9, "completed", **event)])
+    assert forgotten_signals(record, "job") == forgotten
 
 
 @pytest.mark.parametrize(("new_at_s", "overtaking"), [(8.5, [NEW]), (9.4, []), (12.5, [])])

@@ -11,7 +11,7 @@ from tests.simulation.program import EMPTY_LOG, Piece, arguments, undisturbed_lo
 from tests.simulation.ranks import COMPUTE_S
 from towline.coordinator.state.records import Job
 from towline.protocol.api import MOVING_BEHIND_FENCES
-from towline.protocol.base import Digest, JobId, Refusal
+from towline.protocol.base import Digest, Incarnation, JobId, Refusal
 from towline.protocol.causes import Failure
 from towline.protocol.jobs import ENDED, JobSpec, JobStatus
 from towline.protocol.stops import DataDestroyed, StepTooLong
@@ -107,10 +107,17 @@ class Checker:
                 intact = not stores.missing(job.incarnation.resume) or stores.was_destroyed(job.incarnation.resume)
                 require(intact, f"{site} collected what job {job.id} is restoring")
 
+    def _may_be_read_by_another(self, user: "User") -> bool:
+        """Whether another user's job has had an incarnation that was not seen to have a fence."""
+        fenced = {gang.launch.incarnation for gang in self._world.gangs if gang.launch.is_fenced}
+        others = [job for job in self.jobs.values() if job.user != user.identity.name]
+        return any(Incarnation(job.id, epoch + 1) not in fenced for job in others for epoch in range(job.epoch))
+
     def answered(self, user: "User", answer: list[JobId] | Refusal) -> None:
         if isinstance(answer, Refusal):
             may_be_lost = self._world.lost_a_disk or (user.specs and self._stores.was_damaged(user.specs[0].inputs))
-            excused = answer.code in ("storage", MOVING_BEHIND_FENCES) or (answer.code == "lost" and may_be_lost)
+            excused = answer.code == "storage" or (answer.code == "lost" and may_be_lost)
+            excused = excused or (answer.code == MOVING_BEHIND_FENCES and self._may_be_read_by_another(user))
             require(excused, f"a sound submission was refused: {answer}")
         else:
             own = [job.id for job in self.jobs.values() if job.user == user.identity.name]
