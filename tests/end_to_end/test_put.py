@@ -123,6 +123,16 @@ def test_waiting_members_of_an_array_start_with_the_files_and_so_does_a_rerun(la
     assert printed(client, again) == "seen\n"
 
 
+def test_a_job_fails_if_files_from_another_job_leave_no_place_for_a_put(client, submit, tmp_path):
+    first = submit(f"mkdir obs; touch obs/1; {UNTIL_STOP}")
+    job = submit("true", "--input-from", f"{first}:obs", "--retries", 1)
+    (tmp_path / "obs").touch(), (tmp_path / "STOP").touch()
+    client.put(job, tmp_path / "obs")
+    client.put(first, tmp_path / "STOP")
+    [status] = client.wait([job], 120)
+    assert status.state == "failed" and "obs is a directory in the job" in status.reason
+
+
 def test_a_rerun_goes_on_with_the_files_that_a_held_job_had_yet_to_get(client, submit, inputs):
     job = submit(f"{UNTIL_STOP}; echo stopped")
     until_made(client, job)

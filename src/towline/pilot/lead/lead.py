@@ -166,6 +166,11 @@ class Lead:
         await self._changes.until(lambda: not self._must_terminate)  # if so, it has been told that nothing ran
         self._has_begun = True
         await self._events.deliver(self._launch.resume.root if self._launch.resume else None)
+        if self._spec.input_from and not self._launch.resume and (problem := self._events.first_problem()):
+            # `put` has answered before those files were known, so nothing else would tell its user.
+            text = f"files that were put do not fit among those of --input-from: {problem}. Submit it again"
+            self._fail(Failure(text=text, is_final=True))
+            return True
         first, *later = (step for step in self._planned if step.number >= own.first_step)
         has_saved_end = own.is_restored and not own.runs_script  # as far as `--checkpoint files` goes
         await self._begin_first(first)

@@ -45,6 +45,10 @@ class UserEvents:
             if self._delivery.cancelled() or self._delivery.exception() or not self._delivery.result():
                 await asyncio.Event().wait()  # a node has reported that it is broken, and the ranks must not go on
 
+    def first_problem(self) -> str:
+        """Of the last delivery. Empty if all its events have taken effect."""
+        return next(filter(None, self._problems.values()), "")
+
     async def finish(self) -> None:
         """A delivery outlasts its caller, so that the output never finds files placed on only some nodes."""
         if self._delivery:
