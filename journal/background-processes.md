@@ -30,6 +30,6 @@ Scripts leave these behind, and must complete at once, though MPICH's `mpiexec` 
 They are passed over only when nothing else of the rank is left, so `(sleep 20; echo > result) &` is waited for through its shell. Before the kill, `tail` gets time to reach the end of its files, so
 `tail -f log > copy &` has every line, which the old rule did not give. That time is limited to 10 s, since inotify does not tell of another node's writes. Then the copy can be short, and the history names `tail`.
 
-**What is turned away now.** A daemon that a rank starts and never stops, such as `ssh-agent`, and a pipeline such as `tail -f log | grep x &`, fail the job after 15 minutes. Nothing shows that they have no work left.
+**What is turned away now.** A daemon that a rank starts and never stops, such as `ssh-agent`, fails the job after 15 minutes. Nothing shows that it has no work left. A pipeline such as `tail -f log | grep x &` did too, [at first](bugs/filter-behind-tail-fails-the-job.md).
 
 **Tests.** `tests/image/test_background.py`, `tests/cli/test_linger.py`, and the property in `tests/pilot/test_scripts_at_random.py`: random background work, under random moves, gives the files that `mpiexec.mpich` gives.

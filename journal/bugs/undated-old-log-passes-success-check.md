@@ -14,7 +14,6 @@ then forgets which ranges were written (`pilot/node/mpi_start.py`, `pilot/files/
 | Listing the early bytes of all files at each `MPI_Init` | That is files times ranks. Forgetting the late ones costs nothing. |
 | Counting anew at each step of a batch script | A step that post-processes would discard the model's words. |
 
-**What no check can tell.** A rank with no MPI that runs `zcat old.gz > log` reads one file and writes another, as a model does. It has written the text, and `grep` after `mpiexec` finds it too.
-The same now holds for `tar x` in such a rank or in a batch script, which the dates caught if the archive was over ten minutes old. Unpacking in `--before` is safe in all cases.
+**A wrong guess:** that no check could tell `zcat old.gz > log` or `tar x` from a model where no `MPI_Init` follows. [The check now looks inside archives](unpacked-log-passes-without-mpi-init.md).
 
 **Test.** `tests/pilot/test_success_after_mpi_init.py`.

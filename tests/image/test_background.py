@@ -111,3 +111,34 @@ async def test_work_that_no_image_can_hold_is_waited_for_all_the_same(rig, tmp_p
     assert not (await run.report(CutFailed)).lasting
     (tmp_path / "go").touch()
     assert await rig.printed(await run.report(Exited)) == "sent\nup\n"
+
+
+@pytest.mark.parametrize("options", [{}, {"mpi": "openmpi4"}], ids=["MPICH", "Open MPI"])
+@pytest.mark.parametrize(
+    "start",
+    [
+        "tail -n +1 -f log | sort > copy &",
+        "exec > >(cat > copy); tail -n +1 -f log &",
+        "timeout 999 tail -n +1 -f log | while read line; do echo $line; done > copy & sleep 999 &",
+    ],
+    ids=["pipeline", "the script's own filter", "timeout"],
+)
+async def test_what_only_waits_for_a_tail_gets_to_finish_once_all_work_is_done(rig, start, options):
+    script = f"touch log; {start} (sleep 2; seq 3 >> log) &"
+    spec = await rig.spec(1, "bash", "-c", script, after="cat copy", linger_s=20, **options)
+    exited = await rig.launch(spec, await rig.add_nodes("a")).report(Exited)
+    assert (exited.failure, await rig.printed(exited)) == (None, "1\n2\n3\n") and "tail" in exited.killed
+
+
+async def test_a_sleep_that_a_script_waits_for_is_not_cut_short(rig):
+    script = QUIET + "(x=$(exec sleep 999); touch early) & echo"
+    exited = await run(rig, script, linger_s=3)
+    assert "still ran in the background" in exited.failure and not list((await rig.fetch(exited)).iterdir())
+
+
+@pytest.mark.parametrize(
+    "start", ["tail ---disable-inotify -F log > copy 2>&- &", "touch log; tail ---disable-inotify -f < log > copy &"]
+)
+async def test_a_lone_tail_copies_a_file_that_came_late_and_its_own_input(rig, start):
+    exited = await run(rig, f"{start} sleep 0.3; seq 3 >> log")
+    assert (exited.failure, (await rig.fetch(exited) / "copy").read_text()) == (None, "1\n2\n3\n")

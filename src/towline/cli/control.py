@@ -12,6 +12,7 @@ from towline.protocol.jobs import ENDED, JobStatus
 
 _MOST_PATHS_NAMED = 5
 _ids = click.argument("ids", nargs=-1, required=True, callback=job_ids, metavar="ID...")
+_optional_ids = click.argument("ids", nargs=-1, callback=job_ids, metavar="[ID]...")
 
 
 @click.command()
@@ -28,19 +29,28 @@ def checkpoint(ids: list[JobId]) -> None:
 
 
 @click.command()
-@_ids
-def hold(ids: list[JobId]) -> None:
+@_optional_ids
+@click.option("--all", "takes_all", is_flag=True, help="All your jobs that have not ended. For an admin, everyone's.")
+def hold(ids: list[JobId], takes_all: bool) -> None:
     """Save jobs and free their slots, until they are released."""
+    _require_either(ids, takes_all)
     with connect() as client:
-        _exit_if_ended(client.hold(ids, _note_trouble))
+        _exit_if_ended(client.hold(ids or [job.id for job in client.jobs() if job.state not in ENDED], _note_trouble))
 
 
 @click.command()
-@_ids
-def release(ids: list[JobId]) -> None:
+@_optional_ids
+@click.option("--all", "takes_all", is_flag=True, help="All your held jobs. For an admin, everyone's.")
+def release(ids: list[JobId], takes_all: bool) -> None:
     """Let held jobs go on."""
+    _require_either(ids, takes_all)
     with connect() as client:
-        _exit_if_ended(client.release(ids))
+        _exit_if_ended(client.release(ids or [job.id for job in client.jobs() if job.held and job.state not in ENDED]))
+
+
+def _require_either(ids: Sequence[JobId], takes_all: bool) -> None:
+    if bool(ids) == takes_all:
+        raise click.UsageError("give either the jobs' ids or --all")
 
 
 @click.command()

@@ -146,9 +146,23 @@ class Usage(Record):
 
 
 class Search(Message):
-    """-> bool: whether one of the node's ranks has printed the text as whole words, to stdout or stderr."""
+    """-> bool: whether one of the node's ranks has printed the text as whole words, and not before MPI_Init."""
 
     text: str
+
+
+class ListEarlyLines(Message):
+    """-> list[bytes]: the lines with the text that the node's ranks printed before MPI_Init."""
+
+    text: str
+
+
+class AreLeftoversIdle(Message):
+    """-> bool: whether the background processes that are waited for only wait for `tail -f` or `sleep`."""
+
+
+class EndIdleTools(Message):
+    """-> list[str]: the names of those that it has killed."""
 
 
 class StopWaiting(Message):
@@ -268,6 +282,6 @@ class EndCut(Message):
 EventRequest = SignalRanks | PlaceFiles | CheckHandlers
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
 _AboutUse = Measure | ListLooks | AwaitLines
-_AboutEnding = StopWaiting | Search | ListReads
+_AboutEnding = AreLeftoversIdle | EndIdleTools | StopWaiting | Search | ListEarlyLines | ListReads
 AboutStep = Begin | Collect | Feed | SignalStep | Kill | Forget
 Request = Prepare | Resume | AboutStep | Watch | _AboutUse | _AboutEnding | EventRequest | CatchUp | Follow | CutStep

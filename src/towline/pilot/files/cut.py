@@ -252,7 +252,7 @@ class FrozenFiles:
                 part.entries.append(_entry(path, first_path, inode))
                 part.reserved += [inode.id] * inode.is_reserved
                 part.rewritten += [inode.id] * inode.is_rewritten
-                part.emptied += [inode.id] * (inode.was_emptied and is_input(inode.id))
+                part.emptied += [inode.id] * inode.was_emptied
                 part.history.append(History(inode.btime_ns, inode.atime_ns, inode.changed_ns))
             if read_ns := self._read_ns(inode):
                 part.read_ns[inode.id] = read_ns

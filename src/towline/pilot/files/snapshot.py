@@ -9,7 +9,7 @@ from typing import Annotated
 import msgspec
 
 from towline.pilot.files.cleared import covered_by
-from towline.pilot.files.counted_writes import Ranges
+from towline.pilot.files.counted_writes import SavedWrites
 from towline.pilot.files.last_set import Earlier, copies_of
 from towline.pilot.files.model import OUTPUT_TOPS, SCRATCH, SUBMITTER, TOPS, UNLINKED_TOP, WORK, Inode
 from towline.pilot.files.mounts import SHOWN_ROOT
@@ -69,14 +69,14 @@ class Part(Versioned):
     chunk_bytes: dict[Digest, int] = {}  # the sizes of the chunks that `extents` use only in part
     cleared: list[bytes] = []  # see `cleared.py`
     sought: dict[bytes, int] = {}  # see `sought.py`
-    emptied: list[int] = []  # ids of inputs, as in `Inode.was_emptied`
+    emptied: list[int] = []  # ids, as in `Inode.was_emptied`
     unkept: list[int] = []  # as in `Model`
     outside_ids: dict[bytes, int] = {}  # by path: the inode numbers that `identities.py` could not work out again
     reserved: list[int] = []  # ids, as in `Inode.is_reserved`
     raw_calls: list[tuple[int, int, bytes]] = []  # see `RawCalls.admitted`
     abandoned_names: list[bytes] = []  # see `SharedMemory.abandon`
     stand_ins: list[int] = []  # as in `Model`
-    counted: Ranges | None = None  # see `counted_writes.py`
+    counted: SavedWrites | None = None  # see `counted_writes.py`
 
 
 Listing = list[tuple[int, Entry, History]]
@@ -106,7 +106,7 @@ class SavedFiles:
     sought: dict[bytes, int] = field(default_factory=dict)
     unkept: Sequence[int] = ()
     stand_ins: Sequence[int] = ()
-    counted: Ranges | None = None
+    counted: SavedWrites | None = None
 
 
 def is_input(file_id: int) -> bool:

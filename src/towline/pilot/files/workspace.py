@@ -276,15 +276,16 @@ class Workspace:
         return list(self._inputs.fingerprints)
 
     async def count_anew(self) -> None:
-        """Returns once nothing that was written on this node so far can show the job's success."""
+        """Returns once all that was written on this node so far belongs to an earlier period."""
         self._exchange.flush(CountAnew(0))
         if self._context.node == 0:
             self._replica.model.counted.begin_anew()
         await self._exchange.settle()
 
-    def too_early(self, inode: Inode) -> list[tuple[int, int]]:
-        """On the first node: the ranges of a file that were written before the last `count_anew` of any node."""
-        return self._replica.model.counted.too_early(inode.id, inode.size)
+    @property
+    def counted(self) -> CountedWrites:
+        """On the first node. Each `count_anew` of any node has begun a period."""
+        return self._replica.model.counted
 
     async def flush(self) -> None:
         """Returns once every node sees all that was done on this one."""

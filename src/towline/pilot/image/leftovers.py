@@ -8,17 +8,20 @@ import asyncio
 import contextlib
 import os
 import select
+import signal
 import stat
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from towline.pilot.image import procfs
-from towline.pilot.image.standard_tools import is_behind, is_idle_tool
+from towline.pilot.image.standard_tools import follows_names, is_behind, is_idle_tool
 from towline.protocol.jobs import JobSpec
 
 POLL_S = 0.05
 _POLLS_PER_SEARCH = 10
 _CATCH_UP_S = 10.0
+_NEW_FILE_S = 1.5  # `tail -F` looks for one every second
+_READ_CALLS = (b"0", b"19")  # read and readv
 
 
 def waits_for_all(spec: JobSpec) -> bool:
@@ -41,9 +44,10 @@ async def let_catch_up(pids: list[int]) -> None:
     The time is limited, since a `tail` that relies on inotify never hears of what another node has written.
     """
     followers, calm_looks = list(filter(is_idle_tool, pids)), 0
+    needed_looks = round(_NEW_FILE_S / POLL_S) if any(map(follows_names, followers)) else 2
     for _ in range(round(_CATCH_UP_S / POLL_S)):
         calm_looks = 0 if any(map(is_behind, followers)) else calm_looks + 1
-        if not followers or calm_looks == 2:
+        if not followers or calm_looks == needed_looks:
             return
         await asyncio.sleep(POLL_S)
 
@@ -63,6 +67,33 @@ def _input_has_ended(pid: int) -> bool:
                 (hang_ups := select.poll()).register(pipe, select.POLLHUP)
                 return bool(hang_ups.poll(0))
     return False
+
+
+def only_wait_for_idle_tools(pids: list[int]) -> bool:
+    """Whether each is an idle tool, or waits for input as `grep` does behind `tail -f`, or the script's own `tee`.
+
+    Such a process may still hold lines, so it must not be killed. It ends by itself once the tools have gone.
+    """
+    with contextlib.suppress(OSError):
+        tools = set(filter(is_idle_tool, pids))
+        return all(_waits_on_pipe(pid) and tools.isdisjoint(procfs.children(pid)) for pid in set(pids) - tools)
+    return False
+
+
+def _waits_on_pipe(pid: int) -> bool:
+    number, *arguments = procfs.read(pid, "syscall").split()
+    is_reading = number in _READ_CALLS and procfs.table(pid, "status")[b"Threads"].strip() == b"1"
+    return is_reading and procfs.link(pid, f"fd/{int(arguments[0], 16)}").startswith(b"pipe:")
+
+
+async def end_idle_tools(pids: list[int]) -> list[str]:
+    """Returns their names."""
+    await let_catch_up(pids)
+    names = names_of(tools := list(filter(is_idle_tool, pids)))
+    for pid in tools:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    return names
 
 
 @dataclass

@@ -1,12 +1,14 @@
-"""Knows the two standard tools that need not be waited for, since they have nothing left to do.
+"""Knows the standard tools that need not be waited for, since they have nothing left to do.
 
-`sleep` writes nothing. `tail` only copies, and waits only once it has copied all that there is. A process counts as one
-of them by the code that it runs, and never by its name, which any script or program may have.
+`sleep` writes nothing. `tail` only copies, and waits only once it has copied all that there is. `timeout` only
+waits for its child. A process counts as one of them by the code that it runs, and never by its name, which any
+script or program may have.
 """
 
 import contextlib
 import functools
 import os
+import re
 import stat
 from pathlib import Path
 
@@ -15,8 +17,11 @@ from towline.pilot.image import procfs
 # The tool's own help text in GNU's and uutils' coreutils, or BusyBox's. A file of many tools goes by argv[0].
 _HELP_TEXTS = {
     b"sleep": (b"Pause for NUMBER seconds", b"BusyBox is a multi-call binary"),
+    b"timeout": (b"Start COMMAND, and kill it if still running",),
     b"tail": (b"lines of each FILE to standard output.\nWith more than", b"BusyBox is a multi-call binary"),
 }
+_NO_FILE = re.compile(rb"-|\+?[\d.]+$")  # an option of `tail`, or its number
+_BY_NAME = re.compile(rb"-\w*F|--retry|--follow=n")
 
 
 @functools.lru_cache(maxsize=256)
@@ -40,26 +45,41 @@ def _tool_of(pid: int) -> bytes | None:
 
 def _has_read_all(pid: int) -> bool:
     """Whether it is at the end of every file that it reads."""
+    is_at_end = {}
     for fd in procfs.descriptors(pid):
         info, status = procfs.table(pid, f"fdinfo/{fd}"), os.stat(f"/proc/{pid}/fd/{fd}")
-        is_read = stat.S_ISREG(status.st_mode) and int(info[b"flags"], 8) & os.O_ACCMODE == os.O_RDONLY
-        if is_read and fd > 0 and int(info[b"pos"]) < status.st_size:
-            return False
-    return True
+        if stat.S_ISREG(status.st_mode) and int(info[b"flags"], 8) & os.O_ACCMODE == os.O_RDONLY:
+            is_at_end[fd] = int(info[b"pos"]) >= status.st_size
+    names_files = any(word and not _NO_FILE.match(word) for word in _arguments(pid))
+    return all(at_end for fd, at_end in is_at_end.items() if fd or not names_files)
+
+
+def _arguments(pid: int) -> list[bytes]:
+    words = procfs.read(pid, "cmdline").split(b"\0")
+    return words[1 + (os.path.basename(words[0]) == b"busybox") :]
 
 
 def _follows(pid: int) -> bool:
     """Whether this `tail` was told never to end."""
-    options = [word for word in procfs.read(pid, "cmdline").split(b"\0")[1:] if word.startswith(b"-")]
+    options = [word for word in _arguments(pid) if word.startswith(b"-")]
     if any(word.startswith(b"--pid") for word in options):
         return False
     return any(word.startswith(b"--f") if word.startswith(b"--") else b"f" in word.lower() for word in options)
 
 
 def is_idle_tool(pid: int) -> bool:
-    """Whether it is `sleep`, or a `tail` that follows its files for ever."""
+    """Whether it is `sleep`, a `tail` that follows its files for ever, or `timeout` around one of those."""
     with contextlib.suppress(OSError):
-        return (tool := _tool_of(pid)) == b"sleep" or (tool == b"tail" and _follows(pid))
+        if (tool := _tool_of(pid)) == b"timeout":
+            return bool(children := procfs.children(pid)) and all(map(is_idle_tool, children))
+        return tool == b"sleep" or (tool == b"tail" and _follows(pid))
+    return False
+
+
+def follows_names(pid: int) -> bool:
+    """Whether it is a `tail` that may have yet to notice a new file."""
+    with contextlib.suppress(OSError):
+        return _tool_of(pid) == b"tail" and any(map(_BY_NAME.match, _arguments(pid)))
     return False
 
 

@@ -3,6 +3,7 @@
 - Only time in which those processes can run counts, and each checkpoint holds the time so far.
 - One that outlasts the limit fails the job, since killing it may cut a result short. A retry would do the same.
 - `--linger 0` asks for the kill. What holds a rank's output still gets a moment, as `tee` needs for its last lines.
+- If all that is left only waits for input from `tail -f` or `sleep`, those two are ended, so that the rest can finish.
 - A job that began under an earlier release is not failed, and what holds its output is waited for without a limit.
 """
 
@@ -10,13 +11,13 @@ import asyncio
 from collections.abc import Callable, Collection, Sequence
 
 from towline.pilot.lead.gang import Gang
-from towline.protocol.gang import Failure, StepState, StopWaiting
+from towline.protocol.gang import AreLeftoversIdle, EndIdleTools, Failure, StepState, StopWaiting
 from towline.protocol.levels import Since
 from towline.protocol.orders import Lingering, Report
 
 DEFAULT_LINGER_S = 900.0
 _LAST_LINES_S = 5.0
-_TICK_S = 0.25
+_TICK_S, _LOOK_S = 0.25, 1.0
 _MOST_NAMES = 5
 
 
@@ -43,6 +44,8 @@ async def limit_wait(nodes: Gang, awaited: Callable[[], str], report: Callable[[
                 if linger_s and launch.level >= Since.LINGER_LIMIT:
                     return Failure(text=_outlasted(names, linger_s), is_final=True)
                 await nodes.ask_all(StopWaiting(for_output_too=not linger_s))
+            elif own.can_run and not own.lingered_s % _LOOK_S and all(await nodes.ask_all(AreLeftoversIdle(), bool)):
+                own.killed.update(*await nodes.ask_all(EndIdleTools(), list[str]))
             await asyncio.sleep(_TICK_S)
             own.lingered_s += _TICK_S * own.can_run
         return None

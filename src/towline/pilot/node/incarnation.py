@@ -217,6 +217,12 @@ class NodeIncarnation:
                 return self.context.looks[after:]
             case gang.Search(text=text):
                 return await self._output.contains(text)
+            case gang.ListEarlyLines(text=text):
+                return await self._output.early_lines(text)
+            case gang.AreLeftoversIdle():
+                return self._rank_processes.are_leftovers_idle()
+            case gang.EndIdleTools():
+                return await self._rank_processes.end_idle_tools()
             case gang.StopWaiting(for_output_too=for_output_too):
                 self._rank_processes.processes.stop_waiting(for_output_too=for_output_too)
             case gang.ListReads():

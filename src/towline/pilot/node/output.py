@@ -15,7 +15,7 @@ import msgspec
 
 from towline.host.tasks import Wakeup
 from towline.pilot.contracts import STDOUT_MODE
-from towline.pilot.node.words import WordSearch
+from towline.pilot.node.words import LineSearch, WordSearch
 from towline.protocol.base import Digest
 from towline.protocol.snapshot import Follow, Printed, RankOutput, Stream
 from towline.protocol.spawned import root_rank_of
@@ -215,10 +215,24 @@ class Output:
     async def contains(self, text: str) -> bool:
         """Whether a rank has printed it as whole words. The `before` step does not speak for the program."""
         self._drain()
-        for spool in [spool for rank, pair in self._spools.items() if rank != -1 for spool in pair]:
+        for spool in self._spools_of_ranks():
             if await spool.contains(text):
                 return True
         return False
+
+    async def early_lines(self, text: str) -> list[bytes]:
+        """Those with the text, of what `contains` leaves out."""
+        search = LineSearch(text)
+        for spool in self._spools_of_ranks():
+            offset, end = 0, spool.counts_from
+            while offset < end and (data := await spool.read(offset, min(CHUNK_BYTES, end - offset))):
+                search.feed(data)
+                offset += len(data)
+            search.feed(b"")
+        return list(search.lines)
+
+    def _spools_of_ranks(self) -> list[Spool]:
+        return [spool for rank, pair in self._spools.items() if rank != -1 for spool in pair]
 
     async def await_lines(self, lines: Mapping[int, tuple[int, int]], wait_s: float) -> bool:
         """Whether this node's processes have printed so many by then."""

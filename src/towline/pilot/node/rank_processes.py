@@ -19,7 +19,13 @@ from towline.pilot.fabric.environment import serial_setup, setup_for
 from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
 from towline.pilot.files import Workspace
 from towline.pilot.image import Processes, handlers, job_input, layout, procfs
-from towline.pilot.image.leftovers import let_catch_up, let_filters_finish, names_of
+from towline.pilot.image.leftovers import (
+    end_idle_tools,
+    let_catch_up,
+    let_filters_finish,
+    names_of,
+    only_wait_for_idle_tools,
+)
 from towline.pilot.image.limits import lowered
 from towline.pilot.image.pids import rank_of
 from towline.pilot.node import mpi_start
@@ -341,6 +347,16 @@ class RankProcesses:
         if each and each.step.background == "killed":
             await let_filters_finish(lambda: self.processes.leftovers(self._members_of(each)))
         await let_catch_up(self.processes.leftovers(ranks) if self._statuses else [])
+
+    def are_leftovers_idle(self) -> bool:
+        return only_wait_for_idle_tools(self._awaited_pids())
+
+    async def end_idle_tools(self) -> list[str]:
+        return await end_idle_tools(self._awaited_pids())
+
+    def _awaited_pids(self) -> list[int]:
+        ranks = list(filter(self.processes.awaited, self._statuses))
+        return self.processes.leftovers(ranks) if ranks else []
 
     def leftover_names(self) -> list[str]:
         return names_of(self.processes.leftovers() if self._statuses else ())

@@ -192,7 +192,8 @@ class NodeSteps:
             background.cancel()
             await self.processes.let_catch_up(each)
             check = self._context.launch.spec.success
-            if each.step.number == BEFORE and each.processes and check and check.file:
+            ends_before = each.step.number == BEFORE and each.processes
+            if ends_before and check and check.file and not self._files.counted.period:  # a restore ends it again
                 await self._files.count_anew()
             await self._files.flush()
             if self._around.is_sound():
