@@ -51,19 +51,17 @@ In the lab, with two sites on one loaded machine and a 400 MB/s link, one run ea
 
 My first version had no clock, and the property test on real processes broke it twice. Both times the event had no checkpoint yet when work was lost, so it
 came at an earlier point than its user had seen: [a put](bugs/second-put-overtakes-a-repeated-one.md), and [a signal](bugs/mpichs-handler-swallows-a-signal.md).
-That point was in no checkpoint, so nothing can name it. Such an event now waits until the ranks have run for as long as the lost work took, up to 5 minutes, and
-a signal also until the ranks take it. Signals that queue keep their users' spacing, or a program that polls a flag would merge them.
+That point was in no checkpoint. Such an event then waited until the ranks had run for as long as the lost work took, up to 5 minutes, which
+[gave wrong answers too](bugs/event-comes-before-what-its-user-saw.md). It now waits for the steps and the output that its user could have seen, and a signal also
+until the ranks take it. Signals that queue keep their users' spacing, or a program that polls a flag would merge them.
 
 These waits choose the point of an event that has had no effect yet. None decides where one is repeated.
 
 ## Beyond a fix
 
 - If the restart is much faster than the lost run, the job may end before such an event. Nobody has seen its effect, and `put`, `run` and `history` say that it
-  never came. If the restart is much slower, the event may come before the program is ready for it.
+  never came.
 - A file that is merely made: see [late-forcing-file-reads-as-absent](bugs/late-forcing-file-reads-as-absent.md).
-
-One gap could be closed, and is not. A put into a job that waits for `--input-from` is checked against its own inputs. If another job then gives it a directory
-of the same name, the put is refused at the start, and only `history` says so.
 
 ## Tests
 

@@ -82,6 +82,25 @@ def test_a_file_waits_for_the_lines_that_were_shown(job, has_checkpoint):
     assert job.printed() == ["began", "old", "new"]
 
 
+def test_a_file_waits_for_what_cat_has_shown_unless_the_job_has_removed_that(job):
+    (job.inputs / "params").write_text("old\n")
+    first = f"echo 1 >early; touch $OUTSIDE/began; {until('GO')}; rm early; sleep 1.5; touch $OUTSIDE/removed"
+    then = f"{until('$OUTSIDE/go')}; {DAWDLE}; {DAWDLE}; cat params >log; touch $OUTSIDE/read"
+    job.submit(f"{first}; {then}; {until('STOP')}; cat log params")
+    job.until_made("began")
+    wait_until(lambda: job.client.status(job.id).state == "running")
+    assert b"".join(job.client.cat(job.id, "early")) == b"1\n"
+    job.put("GO")
+    job.until_made("removed")
+    job.client.checkpoint(job.id)
+    (job.outside / "go").touch()
+    job.until_made("read")
+    assert b"".join(job.client.cat(job.id, "log")) == b"old\n"
+    job.lose_work()
+    job.put("params", "new\n"), job.put("STOP")
+    assert job.printed() == ["old", "new"]
+
+
 @pytest.mark.parametrize("kind", ["process", "files"])
 def test_a_file_for_the_next_step_does_not_reach_the_one_that_is_repeated(job, kind):
     (job.inputs / "params").write_text("old\n")

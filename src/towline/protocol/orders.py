@@ -221,7 +221,7 @@ class EventsTaken(Message):
 
 
 class Reached(Message):
-    """From the lead: before a step begins, after a launched one has ended, and before new lines are shown to anyone."""
+    """From the lead: before a step begins, after a launched one has ended, and before anyone is shown new output."""
 
     incarnation: Incarnation
     position: Position

@@ -18,13 +18,15 @@ class Position(Record, omit_defaults=True):
 
     steps: int = 0  # that have begun, planned or launched
     lines: dict[int, tuple[int, int]] = {}  # of stdout and of stderr, by process, as far as anyone was shown them
+    sizes_bytes: dict[bytes, int] = {}  # of the files that anyone has read from outside, by their paths as given
 
     def or_further(self, other: "Position") -> "Position":
         lines = dict(self.lines)
         for process, (stdout, stderr) in other.lines.items():
             known = lines.get(process, (0, 0))
             lines[process] = max(stdout, known[0]), max(stderr, known[1])
-        return Position(steps=max(self.steps, other.steps), lines=lines)
+        larger = {path: size for path, size in other.sizes_bytes.items() if size > self.sizes_bytes.get(path, -1)}
+        return Position(steps=max(self.steps, other.steps), lines=lines, sizes_bytes=self.sizes_bytes | larger)
 
 
 class UserEvent(Record, omit_defaults=True):

@@ -45,6 +45,12 @@ class Looking:
         names = heapq.nsmallest(MAX_LISTED, (name for name in inode.children if name > request.after))
         return [_listed(name, self._replica.model.inodes[inode.children[name]]) for name in names]
 
+    async def has_grown_to(self, path: bytes, size_bytes: int) -> bool:
+        try:
+            return (await self._find(path)).size >= size_bytes
+        except Refusal:
+            return False
+
     async def _find(self, path: bytes) -> Inode:
         replica = self._replica
         if WORK not in replica.slots or replica.root_fd < 0:

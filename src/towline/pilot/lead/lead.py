@@ -70,7 +70,7 @@ class Lead:
         self._changes = Wakeup()
         self._tasks = Tasks(own.crash)
         self._events = UserEvents(self._gang, self._tasks, report)
-        self._position = PositionReporter(self._gang, report, self._is_idle)
+        self.position = PositionReporter(self._gang, report, self._is_idle)
         self._lost_position: Position | None = None
         self._checkpoints = Checkpoints(
             self._cutter,
@@ -92,7 +92,7 @@ class Lead:
             self._states,
             self._cutter.between_cuts,
             self._hold_start,
-            self._position.count_step,
+            self.position.count_step,
             self._note_start,
             self._note_end,
         )
@@ -179,7 +179,7 @@ class Lead:
                 return bool(self._failure)
             self._is_in_script = step.number == MAIN and step.is_serial
             self._events.began(step.number)
-            self._position.tell()
+            self.position.tell()
             if step.number == MAIN:
                 self._while_running.start(self._report_profiles())
             if not await self._await_end(step):
@@ -217,13 +217,14 @@ class Lead:
             self._launched.resume(own.launched)
             await self._gang.ask_all(gang.Resume())
         if not own.is_restored:
-            await self._cutter.begin(step, self._position.count_step)
+            await self._cutter.begin(step, self.position.count_step)
         self._connected_by_s = now_s() + _CONNECTING_S
         self._report(Started(incarnation=self._incarnation, launch_s=now_s() - self._launched_s))
         self._while_running.start(self._serve_cuts())
         self._while_running.start(self._events.watch_handlers())
+        self._while_running.start(self.position.forget_replaced_files())
         if self._lost_position:
-            self._while_running.start(self._position.await_position(self._lost_position))
+            self._while_running.start(self.position.await_position(self._lost_position))
         if not self._launch.resume:
             self._checkpoints.plan_trials()
 
@@ -237,7 +238,7 @@ class Lead:
         if self._failure or self._must_terminate:
             return False
         self._connected_by_s, self._gang.own.lingered_s = math.inf, 0.0
-        await self._cutter.begin(step, self._position.count_step)
+        await self._cutter.begin(step, self.position.count_step)
         self._note_start()
         return True
 
@@ -253,7 +254,7 @@ class Lead:
         """Of a launched step."""
         self._gang.own.killed.update(killed)
         self._gang.own.lingered_s = 0.0
-        self._position.tell()
+        self.position.tell()
         self._changes.notify()
 
     async def _await_end(self, step: Step) -> bool:
@@ -342,7 +343,7 @@ class Lead:
         pieces = await self._gather_output(request, 0.0, asyncio.ALL_COMPLETED) or await self._gather_output(
             request, max(0.0, min(request.wait_s, MAX_FOLLOW_WAIT_S)), asyncio.FIRST_COMPLETED
         )
-        await self._position.before_showing(pieces)
+        await self.position.before_showing(pieces)
         return pieces
 
     async def _gather_output(self, request: Follow, wait_s: float, until: str) -> list[Printed]:
