@@ -31,6 +31,9 @@ A program need not print the same twice. After ten times the lost time plus `pat
 **Cost.** `run` and `logs -f` get new lines at most ten times a second, and less often with hundreds of printing ranks. After lost work, `put` returns only once the
 job has run again. A job that was nearly at its end may end first, which `put` says.
 
+**A bug in the fix.** A job that caught up while it was being ended hung the leader. The state machine ignored the event, and the duty made the job due again
+all the same. Random puts, holds and limits under kills in a lab showed it; the simulation's seeds had not.
+
 ## Beyond a fix
 
 Within one step, nothing orders the moment at which a listing had a name, a byte was overwritten in place, or a write went below `TOWLINE_WRITABLE`. Only the

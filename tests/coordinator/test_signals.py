@@ -7,6 +7,7 @@ import pytest
 from tests.simulation import events
 from tests.simulation.rank_processes import RankProcesses
 from tests.support.scene import Scene
+from towline.pilot.lead.lead import Lead
 from towline.protocol import api
 from towline.protocol.base import Refusal
 
@@ -90,6 +91,17 @@ def test_neither_a_failover_nor_a_long_run_cuts_that_wait_short(scene, has_check
     scene.until(lambda: scene.got, limit_s=1000, step_s=1)
     [(_, step)] = scene.got
     assert 380 <= step < 450
+
+
+def test_a_job_may_catch_up_while_it_is_being_cancelled(scene, monkeypatch):
+    job = start(scene, 10)
+    scene.kill_pilots()
+    scene.until(lambda: scene.record(job).epoch == 2 and scene.status(job).state == "running")
+    with monkeypatch.context() as slow:
+        slow.setattr(Lead, "order", lambda *_: None)
+        scene.ask(api.Cancel(ids=[job]))
+        until_step(scene, 30)
+    scene.until(lambda: scene.record(job).outcome == "cancelled")
 
 
 def test_a_signal_waits_for_a_handler_that_comes_later_after_a_restart(scene, monkeypatch):

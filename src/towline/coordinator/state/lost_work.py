@@ -73,8 +73,8 @@ class CatchingUp:
         steps = run.reached.position.steps if run.reached else 0
         run.ran.look(holds=is_running)
         ran_s = run.ran_in_step.look(holds=is_running and steps >= lost.position.steps)
-        if is_running and run.reached and run.reached.has_caught_up and ran_s >= lost.in_step_s:
-            self._context.apply(job, events.CaughtUp())
+        has_caught_up = is_running and run.reached and run.reached.has_caught_up and ran_s >= lost.in_step_s
+        if has_caught_up and self._context.apply(job, events.CaughtUp()):
             self._incarnations.send_soon(job)
 
     def is_overdue(self, job: Job) -> bool:
