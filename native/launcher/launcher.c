@@ -65,7 +65,8 @@ int main(int argc, char **argv) {
     for (;;) {
         ask_lead();
         if (answer.action == EXIT) return answer.number;
-        if (answer.action == OPEN && dup2(creat(answer.data, 0666), answer.number) < 0) give_up(answer.data, 1);
+        int file = answer.action == OPEN ? creat(answer.data, 0666) : answer.number;
+        if (file < 0 || (answer.action == OPEN && dup2(file, answer.number) < 0)) give_up(answer.data, 1);
         for (long done = 0, more; answer.action == WRITE && done < answer.bytes; done += more > 0 ? more : 0) {
             more = write(answer.number, answer.data + done, answer.bytes - done);
             if (more < 0 && errno != EAGAIN) give_up("the step's output", 1);

@@ -499,7 +499,10 @@ def test_a_launch_that_no_node_acknowledges_is_made_again_and_uses_no_retry(monk
     assert (scene.record(job).outcome, scene.record(job).retries_used) == ("completed", 0)
 
 
-def test_one_wipe_that_destroys_a_stuck_cut_and_the_fresh_one_after_it_restarts_no_job(monkeypatch):
+@pytest.mark.parametrize("has_copies_on_the_way", [False, True])
+def test_one_wipe_that_destroys_a_stuck_cut_and_the_fresh_one_after_it_restarts_no_job(
+    monkeypatch, has_copies_on_the_way
+):
     scene = Scene()
     job = scene.submit(steps=400, checkpoint_every_s=3)
     scene.until_checkpoints(job, 1)
@@ -510,11 +513,12 @@ def test_one_wipe_that_destroys_a_stuck_cut_and_the_fresh_one_after_it_restarts_
     with monkeypatch.context() as patch:
         patch.setattr(Roots, "make_durable", stuck)
         scene.until(lambda: any(candidate.whole for candidate in scene.record(job).candidates))
-        scene.until(lambda: all(len(scene.servers_with(each.root)) > 1 for each in scene.record(job).candidates))
-        for candidate in scene.record(job).candidates:  # only now is no copy on its way, which would outlive the wipe
+        if not has_copies_on_the_way:  # such a copy may outlive the wipe
+            scene.until(lambda: all(len(scene.servers_with(each.root)) > 1 for each in scene.record(job).candidates))
+        for candidate in scene.record(job).candidates:
             scene.destroy(candidate.root)
     scene.settle()
-    assert "a cut was destroyed" in scene.story(job) and scene.record(job).epoch == 1
+    assert scene.record(job).epoch == 1 and (has_copies_on_the_way or "a cut was destroyed" in scene.story(job))
 
 
 def test_a_job_restarts_if_the_cuts_that_it_takes_after_a_loss_are_lost_too(monkeypatch):

@@ -6,7 +6,7 @@ import pytest
 
 from tests.other_mpis.installations import MPIS
 from tests.support import legs
-from tests.support.command import towline  # noqa: F401
+from tests.support.command import Command, shared_home, towline  # noqa: F401
 from tests.support.lab import wait_until
 from towline.client import Client, Job
 
@@ -60,6 +60,29 @@ def test_run_takes_a_script_that_is_not_executable(towline):  # noqa: F811
     assert (towline("run", "-n", 8, "--batch", "job.sh").stdout, legs.made_in(towline.cwd)) == legs.expected(8)
 
 
+@pytest.mark.parametrize(
+    ("directives", "options", "name"),
+    [
+        ("#$Id: none $", [], "job.sh"),
+        ("#SBATCH -Jebb\n#SBATCH -p short --job-name 'spring tide'", [], "spring tide"),
+        ("#PBS -N tide -q short", [], "tide"),
+        ("#SBATCH --job-name=tide", ["--name", "ebb"], "ebb"),
+    ],
+)
+def test_a_script_sees_the_name_that_a_queue_would_give_it(tmp_path, shared_home, directives, options, name):  # noqa: F811
+    (work := tmp_path / "work").mkdir()
+    (work / "job.sh").write_text(f"#!/bin/sh\n{directives}\necho $PBS_JOBNAME\nsrun printenv SLURM_JOB_NAME\n")
+    assert Command(shared_home, work)("run", "-n", 1, *options, "--batch", "job.sh").stdout == f"{name}\n" * 2
+
+
+def test_the_remedy_for_a_variable_that_has_no_value_lets_steps_run(towline):  # noqa: F811
+    legs.prepare(towline.cwd)
+    towline.script("job.sh", "srun ./legs tide 1 0 >log.$SLURM_JOB_ID; srun -o absent/log true; cat log.7")
+    assert "--env SLURM_JOB_ID=VALUE" in towline("run", "-n", 2, "--batch", "job.sh", status=1).stderr
+    done = towline("run", "-n", 2, "--env", "SLURM_JOB_ID=7", "--batch", "job.sh")
+    assert done.stdout == legs.leg("tide", 2, rounds=1)[0] and "absent/log: No such file" in done.stderr
+
+
 def test_a_checkpoint_between_steps_is_small(towline):  # noqa: F811
     legs.prepare(towline.cwd)
     (towline.cwd / "job.sh").write_text("#!/bin/bash\nsrun ./legs tide 1 0\nsrun ./legs tide 1 0\n")
@@ -93,6 +116,12 @@ def test_a_python_script_launches_steps_through_the_api(towline):  # noqa: F811
         ("#SBATCH --time=1:00 --array=1-3", "job.sh, line 2, has #SBATCH --array=1-3"),
         ("#PBS -l select=2", "job.sh, line 2, has #PBS -l"),
         ('srun -n "$N" --multi-prog map', "job.sh, line 2: Towline's srun does not take the flag --multi-prog"),
+        ("#$ -v MODE=fast", "job.sh, line 2, has #$ -v"),
+        ("#flux: -n 4", "job.sh, line 2, has #flux: -n"),
+        (
+            "echo \\\n sinfo\nsrun -n 2 \\\n --nodes=1 a",
+            "job.sh, line 4: Towline's srun does not take the flag --nodes",
+        ),
         ("next=$(sbatch job.sh)", "job.sh, line 2, calls `sbatch`"),
     ],
 )

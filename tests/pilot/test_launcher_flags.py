@@ -71,7 +71,32 @@ def test_what_is_not_understood_is_refused_by_name(line, text):
         read(line)
 
 
+@pytest.mark.parametrize(
+    "env",
+    [
+        {"SLURM_JOB_ID": "7", "SLURM_JOB_NODELIST": "n[1-2]", "SLURM_ARRAY_JOB_ID": "6", "SLURM_MEM_PER_NODE": "900"},
+        {"SRUN_ARGS": "-l", "SLURM_LOG_DIR": "logs"},
+        {"SLURM_CPUS_PER_TASK": "2", "SRUN_CPUS_PER_TASK": "2"},
+    ],
+)
+def test_srun_runs_with_variables_that_ask_nothing_of_it(env):
+    assert programs(read("srun a", **env)) == [(8, "a")]
+
+
+@pytest.mark.parametrize(
+    ("line", "name"),
+    [
+        *(("srun a", name) for name in ("SRUN_CPUS_PER_TASK", "SLURM_LABELIO", "SLURM_TASK_PROLOG", "SRUN_OUTPUT")),
+        *(("mpirun a", name) for name in ("MPIEXEC_TIMEOUT", "HYDRA_ENV", "OMPI_MCA_mca_base_env_list")),
+    ],
+)
+def test_a_variable_that_would_change_the_step_is_refused_by_name(line, name):
+    with pytest.raises(CannotHonour, match=name):
+        read(line, SLURM_CPUS_PER_TASK="1", **{name: "2"})
+
+
 def test_a_variable_that_srun_would_obey_is_refused():
+    assert programs(read("srun a", SLURM_NPROCS="2")) == [(2, "a")]
     assert programs(read("srun a", SLURM_CPU_BIND="none", SLURM_ARRAY_TASK_ID="3")) == [(8, "a")]
     assert [programs(read(line, SLURM_NTASKS="2")) for line in ("srun a", "srun -n 3 a")] == [[(2, "a")], [(3, "a")]]
     with pytest.raises(CannotHonour, match="SLURM_EXPORT_ENV"):

@@ -188,7 +188,7 @@ def _member(
         mpi_version=resolver.mpi_version(),
         neighbour_order=resolver.neighbour_order(),
         input_path=str(directory),
-        name=fill(job.name, values) or os.path.basename(programs[0].argv[0]),
+        name=fill(job.name, values) or resolver.job_name or os.path.basename(programs[0].argv[0]),
         member=number,
         project=job.project,
         members_at_once=_members_at_once(job.array),

@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from towline.host.elf import Loaded, is_elf
-from towline.programs.batch_script import command_of
+from towline.programs.batch_script import read_batch_script
 from towline.programs.bundle import Bundle
 from towline.programs.commands import Commands, words_in
 from towline.programs.elf import Binary, follow_needs, is_static, linkage
@@ -42,6 +42,7 @@ class Resolver:
         self, directory: Path, env: Mapping[str, str], machine: Machine, bundle: Bundle, *, is_batch: bool = False
     ) -> None:
         self._is_batch = is_batch
+        self.job_name = ""  # of a batch script
         self._directory, self._env, self._machine, self._bundle = machine.real_path(directory), env, machine, bundle
         self._real = machine.real_path
         self._commands = Commands(self._directory, env, machine, bundle)
@@ -60,7 +61,8 @@ class Resolver:
             self.add_command_line(argv[1:], is_python=sites.name.startswith("python"))
             return Program(ranks=ranks, argv=list(argv), executable=str(sites), source="site")
         try:
-            argv = command_of(argv, self._directory) if self._is_batch else argv
+            if self._is_batch:
+                argv, self.job_name = read_batch_script(argv, self._directory)
             path, inside = self._find(argv[0])
             self._started.add(path)
             is_brought = SITES_COMMAND.fullmatch(path.name) and self._bundle.is_asked_for(path)

@@ -13,11 +13,20 @@ from dataclasses import dataclass
 import msgspec
 
 from towline.protocol.jobs import Mpi
-from towline.protocol.queue_variables import ALWAYS_TRUE
 from towline.protocol.steps import StepProgram, StepRequest
 
-# srun takes its options from variables too. Those left out here change nothing, nor do those that describe the job.
-_SRUNS_VARIABLE = re.compile(r"(SLURM|SRUN)_(?!(CPU_BIND|MEM_BIND|HINT|MPI_TYPE|CONF|ARRAY_TASK_\w+)$)\w+")
+# The launchers take options from variables too. These are the ones in their manuals that can change a step's result.
+# The rest choose a queue or a binding, or describe the job. A script may also have its own, such as SRUN_ARGS.
+_SRUNS_VARIABLE = re.compile(
+    r"(SLURM|SRUN)_(EXPORT_ENV|(TASK_)?(PRO|EPI)LOG|CONTAINER\w*|REMOTE_CWD|WORKING_DIR|UMASK|HOSTFILE|RESV_PORTS"
+    r"|STD(IN|OUT|ERR)MODE|OPEN_MODE|LABELIO|EXIT_(ERROR|IMMEDIATE)|IMMEDIATE|KILL_BAD_EXIT|WAIT|SIGNAL|TIMELIMIT"
+    r"|OVER(LAP|COMMIT)|NTASKS_PER_(CORE|GPU|SOCKET|TRES)|CPUS_PER_(GPU|TASK)|GPUS\w*|(STEP_)?GRES|TRES_PER_TASK)"
+    r"|SRUN_(INPUT|OUTPUT|ERROR)"
+)
+_MPIEXECS_VARIABLE = re.compile(
+    r"MPIEXEC_(TIMEOUT|PREFIX_\w+)|HYDRA_(ENV|CONFIG_FILE)|I_MPI_(JOB|MPIEXEC)_TIMEOUT|OMPI_MCA_mca_base_env_list"
+    r"|(OMPI_MCA_orte|PRTE_MCA_prte)_((tag|timestamp|xml)_output|output_filename|abort_on_non_zero_status|fork_agent)"
+)
 
 
 class CannotHonour(Exception):
@@ -123,6 +132,7 @@ def read_request(
         return StepRequest(launcher=name, programs=[version], overlaps=True, input_for="none")
     if name.startswith("srun"):
         return _read_srun(words, blank)
+    _refuse_variables(_MPIEXECS_VARIABLE, env)
     request = StepRequest(launcher=name, programs=[], overlaps=True)
     if is_open_mpi:
         request.ends_at_failure, request.killed_by = True, [signal.SIGHUP, signal.SIGINT, signal.SIGTERM]
@@ -137,14 +147,20 @@ def read_request(
     return request
 
 
+def _refuse_variables(options: re.Pattern[str], env: Mapping[bytes, bytes]) -> None:
+    for name in filter(options.fullmatch, sorted(os.fsdecode(name) for name, value in env.items() if value)):
+        raise CannotHonour(f"cannot take the variable {name} yet. Unset it")
+
+
 def _read_srun(words: list[str], program: StepProgram) -> StepRequest:
-    for name in filter(_SRUNS_VARIABLE.fullmatch, sorted(set(map(os.fsdecode, program.env)) - ALWAYS_TRUE)):
-        raise CannotHonour(f"cannot take the variable {name} yet. Unset it, and give a flag in its place")
+    cores = program.env.get(b"SLURM_CPUS_PER_TASK")  # the ranks get it as it is, so srun may be told the same again
+    asked = {name: value for name, value in program.env.items() if value != cores or b"CPUS_PER_TASK" not in name}
+    _refuse_variables(_SRUNS_VARIABLE, asked)
     if ":" in words:
         raise CannotHonour("cannot start a heterogeneous step (`:`) yet. Write `mpiexec -n 2 a : -n 4 b`")
     request = StepRequest(launcher="srun", programs=[program], input_for="all")
     request.killed_by = [signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM]
-    if count := program.env.get(b"SLURM_NTASKS"):
+    if count := program.env.get(b"SLURM_NTASKS") or program.env.get(b"SLURM_NPROCS"):
         _set_ranks(request, os.fsdecode(count))
     _read_program(request, words, _SRUN.get, joins_values=True)
     request.error = request.error or request.output
