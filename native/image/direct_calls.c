@@ -74,6 +74,8 @@ EXPORT long wrapped_syscall(long number, long a, long b, long c, long d, long e,
     case SYS_sigaltstack: return sigaltstack((void *)a, (void *)b);
     case SYS_rt_sigprocmask: return d == KERNEL_SIGSET_BYTES ? change_mask(a, (void *)b, (void *)c) : fail_with(EINVAL);
     case SYS_prctl: return prctl(a, b, c, d, e);
+    case SYS_close: return shim_is_hidden_fd(a) ? fail_with(EBADF) : pass_on(number, a, b, c, d, e, f);
+    case SYS_close_range: return close_range(a, b, c);
     case SYS_getuid: return getuid();
     case SYS_geteuid: return geteuid();
     case SYS_getgid: return getgid();

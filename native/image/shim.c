@@ -113,10 +113,10 @@ EXPORT int close(int fd) { return shim_is_hidden_fd(fd) ? (errno = EBADF, -1) : 
 EXPORT int close_range(unsigned first, unsigned last, int flags) {
     for (unsigned fd = first; fd <= last && fd < MAX_HIDDEN_FD; fd++) {
         if (!shim_is_hidden_fd(fd)) continue;
-        if (fd > first && NEXT(close_range)(first, fd - 1, flags)) return -1;
+        if (fd > first && NEXT(syscall)(SYS_close_range, first, fd - 1, flags)) return -1;
         first = fd + 1;
     }
-    return first > last ? 0 : NEXT(close_range)(first, last, flags);
+    return first > last ? 0 : NEXT(syscall)(SYS_close_range, first, last, flags);
 }
 
 EXPORT void closefrom(int first) {

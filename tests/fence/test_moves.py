@@ -118,3 +118,20 @@ def test_a_fenced_job_may_give_its_own_files_another_owner_but_no_others(shared)
     own = "mkdir d; touch d/f; ln -s f d/l; tar cf a.tar --owner=1234 d; tar xf a.tar --same-owner && chgrp -R 1234 d"
     script = f"{own} && echo given; touch {scratch}/f; chgrp 1234 {scratch}/f 2>&1 | grep -c 'not permitted'"
     assert bob.result(*bob.submit(script, f"--env=TOWLINE_WRITABLE={scratch}")) == "given\n1\n"
+
+
+def test_a_name_in_shared_memory_is_still_its_makers_after_a_move(shared):
+    shared.site.readable = [str(shared.top / "bob")]
+    shared.up()
+    bob, gate = shared.add_user("bob"), shared.top / "bob/gate"
+    script = f"""
+        [ $PMI_RANK = 1 ] || {{ echo 7 > /dev/shm/table; echo made > progress; }}
+        until [ -e {gate} ]; do sleep 0.1; done
+        [ $PMI_RANK = 0 ] || {{ echo /dev/shm/t*e; rm -f /dev/shm/table; }}"""
+    (job,) = bob.submit(script, ranks=2)
+    bob.await_text(job, "made")
+    bob("hold", job)
+    wait_until(lambda: bob.status(job)["state"] == "queued")
+    bob("release", job), gate.touch()
+    assert bob.result(job).startswith("FAILED two ranks use /dev/shm/table,")
+    assert bob("logs", job).stdout == "/dev/shm/table\n"

@@ -18,6 +18,8 @@ SEARCHES = {
     "link": 'ln -s $1 way && grep -Rhao "$PATTERN" way',
     "parent's root": 'grep -rhao "$PATTERN" /proc/$PPID/root$1',
 }
+# As lsof does. 436 is close_range.
+CLOSES_ALL = "perl -e 'syscall 436, 3, 99999, 0; syscall 3, $_ for 3 .. 1023; print <>' $1"
 PATTERN = "token-[0-9a-f]\\{16\\}"
 
 
@@ -83,6 +85,7 @@ def test_no_search_of_another_users_finds_the_token(shared, busybox):
     assert [case for case, text in learned.items() if token in text.replace(f"shm/{token}", "")] == []
     assert [case for case, text in learned.items() if "No such file" in text and case[1] != "parent's root"] == []
     assert bob.result(*bob.submit("ls /dev/shm; ps -e -o args | grep -c token-[0-9a-f] || true")).split()[1:] == ["0"]
+    assert token not in bob.result(*bob.submit(f"set -- {places['her command line']}; {CLOSES_ALL}"))
 
     about_her_job = ("status", "logs", "history", "why", "ls", "rerun", "cancel", "checkpoint")
     told = [bob.try_to(command, job) for command in about_her_job]

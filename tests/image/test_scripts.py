@@ -312,7 +312,7 @@ async def test_a_program_finds_itself_after_a_move(tmp_path, how):
 
 
 @pytest.mark.parametrize("how", ["run", "read"])
-@pytest.mark.parametrize("command", ["mv new old", "rm old", "rm old; cp new old"])
+@pytest.mark.parametrize("command", ["mv new old", "rm old", "rm old; cp new old", "cp old copy; mv copy old"])
 async def test_a_program_that_runs_or_reads_itself_never_gets_another(tmp_path, command, how):
     printed = await uses_itself_after(tmp_path, command, how)
     assert "after its file was replaced or removed. Leave" in printed and "version" not in printed
