@@ -27,7 +27,9 @@ library needs to be exempt by name, apart from glibc.
 Two of the 3,380 are refused: valgrind's launcher and gprofng's collector. None is among 105 more, from Intel's Fortran and OpenMP runtimes, TBB, pandas, PyArrow, Numba and Polars.
 
 **A wrong guess.** `uname` was at first among the refused calls, since a rank's host name is Towline's too. That turned Polars away, whose Rust code has it inline. Under `mpiexec` a
-host name also depends on placement, so it was taken out. Inline clocks are left alone for the same reason.
+host name also depends on placement, so it was taken out. Inline clocks are left alone for the same reason, and so are [user ids](bugs/rust-tool-is-refused-for-its-user-id.md).
+
+Numbers were at first followed in the order of a function's bytes, which [missed calls](bugs/inline-call-on-another-path-is-missed.md). They now follow its branches.
 
 ## What it costs
 

@@ -21,3 +21,5 @@ Named semaphores follow the same rule. Before, two ranks could share one on a no
 **A job of an earlier release** may already have one name on each node, so it keeps the old rule for a missed file. Its `rm` of another node's file now acts as on a cluster.
 
 **Test.** `tests/end_to_end/test_shared_memory.py` runs random scripts on one, two and three nodes, and requires one outcome.
+
+Only the names that [an ended step has left](bugs/steps-shm-file-is-absent-after-a-move.md) are saved, since no image holds their files.
