@@ -56,7 +56,11 @@ waiting for it in MPI, the step is killed: the rank aborted, left MPI unfinished
 
 ## Measured
 
-With `benchmarks/steps.py`. `docs/performance/steps.md` has the figures.
+With `benchmarks/steps.py`. `docs/performance/steps.md` has the figures. One early run of the 1,000 steps ended before its last step, and its cause was not kept. The source tree that it ran from was updated meanwhile, and
+each step starts routers from there, which may be why. The next two runs completed.
+
+`tests/pilot/test_random_scripts.py` compares random scripts with a real Slurm, through a restart on other nodes about every half second. Slurm runs the MPICH build also where Towline runs Open MPI's, since the results are whole numbers.
+`TOWLINE_TEST_SCRIPTS` sets how many scripts it makes.
 
 ## Wrong guesses
 
@@ -64,6 +68,7 @@ With `benchmarks/steps.py`. `docs/performance/steps.md` has the figures.
 - A refused launcher was left without an answer, so that it could not go on. But the proxy closed its socket before it killed the processes, and the script printed its next line. The socket now closes last.
 - At first a job that had been restored to a boundary served an order at that same boundary. That checkpoint saves nothing, and would hide a step that outlasts every pilot.
 - The first cut of a script held 23 MB on one machine. The kernel had started its `bash` with MPICH preloaded, which a command that the proxy starts is spared. It now holds 5.1 MB there, mostly copies of `bash` and the C library.
+- What a script left running was first killed only at the job's end, so a background step kept its slots during `after`.
 - Two more are in `bugs/`: `ended-ranks-shm-file-vanishes-at-a-move` and `cut-names-an-ended-steps-topology`.
 
 ## Left open
