@@ -189,7 +189,7 @@ class RankProcesses:
             site = self._context.launch.nodes[self._context.node].endpoint.site
             raise CannotStart(f"{name} could not be started at {site}: {error.strerror or error}") from None
 
-    def _identify(self, pid: int) -> Launcher:
+    async def _identify(self, pid: int) -> Launcher:
         process = rank_of(pid)
         step = self._steps.step_of(process) if process is not None else None
         if process is None or not step or not step.is_serial:
@@ -199,6 +199,7 @@ class RankProcesses:
                 f"{who} ran {name}, but a rank cannot launch a step. Call the program directly there, or submit the"
                 " script with --batch, so that it runs once"
             )
+        await self._changes.until(lambda: process in self._statuses)  # the news of its start may come after its call
         return Launcher(owner=process, pid=self.processes.known_pid(process, pid))
 
     async def _on_mpi_start(self, process: int) -> None:
@@ -319,6 +320,7 @@ class RankProcesses:
             if (slot := self._slot_of(rank)) is not None and self._steps.of(rank).step.has_own_cores:
                 for pid in families.get(rank, ()):
                     self._claim.bind(pid, self._cores[slot])
+        self._changes.notify()
 
     async def park(self) -> None:
         if not self._parked:

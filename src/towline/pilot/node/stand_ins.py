@@ -11,7 +11,7 @@ import enum
 import os
 import socket
 import struct
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
@@ -100,7 +100,7 @@ class StandIns:
     def __init__(
         self,
         context: NodeContext,
-        identify: Callable[[int], Launcher],
+        identify: Callable[[int], Awaitable[Launcher]],
         launchers: Callable[[], Launchers | None],
     ) -> None:
         self._context, self._identify, self._launchers = context, identify, launchers
@@ -135,7 +135,7 @@ class StandIns:
         data, call = question[_QUESTION.size :] if size_bytes >= 0 else None, None
         if not step:
             pid = struct.unpack("3i", caller.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
-            call, data = _describe(self._context, pid, self._identify(pid), data or b""), None
+            call, data = _describe(self._context, pid, await self._identify(pid), data or b""), None
         launchers = self._launchers()
         assert launchers
         step = launchers.launch(call) if call else step
