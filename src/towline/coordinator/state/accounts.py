@@ -9,6 +9,7 @@ from blake3 import blake3
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Account, IncarnationRecord, Job
 from towline.protocol.api import GetAccounts, SlotHours
+from towline.protocol.base import PilotId
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobSpec
 
@@ -24,9 +25,13 @@ def slots_by_site(incarnation: IncarnationRecord, spec: JobSpec) -> dict[str, in
 
 def held_until_at(context: Context, incarnation: IncarnationRecord) -> float:
     """Until when it is known to have had a pilot. The coordinator may have heard of their ends much later."""
-    past, unseen = context.tables.past_pilots, context.unseen_pilots
-    ends_at = (past[pilot].ended_at if pilot in past else unseen.get(pilot) for pilot in incarnation.pilots)
-    return max(incarnation.placed_at, min(context.unix_s, max(at or context.unix_s for at in ends_at)))
+    ends_at = (_ended_at(context, pilot) or context.unix_s for pilot in incarnation.pilots)
+    return max(incarnation.placed_at, min(context.unix_s, max(ends_at)))
+
+
+def _ended_at(context: Context, name: PilotId) -> float | None:
+    pilot = context.tables.past_pilots.get(name) or context.tables.pilots.get(name)
+    return (pilot and (pilot.given_up_at or pilot.ended_at)) or context.unseen_pilots.get(name)
 
 
 def _shares(context: Context, job: Job, incarnation: IncarnationRecord) -> Iterator[tuple[str, int, float]]:

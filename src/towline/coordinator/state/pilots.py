@@ -89,7 +89,8 @@ class Pilots:
         pilot = self._pilots.get(news.id)
         if pilot is None and news.state != "ended":  # the site had it before we asked, or it has come back
             pilot = Pilot(site=site, news=news, requested_at=context.unix_s - news.age_s)
-            if news.id in context.tables.past_pilots:
+            if earlier := context.tables.past_pilots.get(news.id):
+                pilot.given_up_at = earlier.given_up_at or earlier.ended_at
                 context.tables.past_pilots.drop(news.id)
                 pilot.released = "it came back after it had been given up"
                 self._send_order(pilot)

@@ -321,6 +321,7 @@ class Pilot(Record, omit_defaults=True):
     deadline_at: float | None = None
     warned_at: float | None = None
     ended_at: float | None = None
+    given_up_at: float | None = None  # if it has come back after its end: when it ended for the jobs that it held
     slots: int = 0
     launched_at: float | None = None  # since when the site charges for it, if that is before `started_at`
     unchecked_s: float = 0.0  # the gaps between terms since its proxies last gave their age: outages, or clock steps
