@@ -168,11 +168,15 @@ async def test_an_append_that_breaks_off_repeats_and_loses_no_line(tmp_path, mon
         patch.setattr(commit, "append", break_off)
         await fetch()
     append(table, after)
+    if done_lines or (after and isinstance(error, Killed)):  # no record says whose the new bytes are
+        with pytest.raises(Refusal, match=r"a killed fetch.*take out any that it has.*--append.*--replace"):
+            await fetch()
+        assert table.read_bytes() == b"head\nmine\n" + lines[: 7 * done_lines] + after
+        table.write_bytes(b"head\nmine\n" + after)
+        await fetch(on_conflict="append")
     await fetch()
     await fetch()
-    assert contents(table.parent) == {
-        "table": b"head\nmine\n" + lines[: 7 * done_lines] + after + lines[7 * done_lines :]
-    }
+    assert contents(table.parent) == {"table": b"head\nmine\n" + after + lines}
 
 
 async def test_fetching_after_run_or_after_another_job_repeats_no_line(tmp_path):

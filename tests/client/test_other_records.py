@@ -8,9 +8,8 @@ import subprocess
 import pytest
 
 from tests.cli.test_needs import submit, user  # noqa: F401
-from tests.client.played import files_in, played, shell
+from tests.client.played import files_in, shell
 from tests.client.test_appending import appending, asks
-from tests.client.test_fetching import Killed
 from tests.support.command import shared_home  # noqa: F401
 from towline.client.fetching import commit
 from towline.protocol.base import Refusal
@@ -114,22 +113,3 @@ def test_several_accounts_fetch_one_job_at_once(user, tmp_path):  # noqa: F811
     fetches = [subprocess.Popen([user.program, "fetch", job, "."], cwd=user.cwd, env=env) for env in accounts]
     assert [each.wait() for each in fetches] == [0] * 3
     assert files_in(user.cwd) == dict.fromkeys(logs, "head row")
-
-
-@pytest.mark.parametrize("between", [False, True])
-async def test_nor_is_one_in_a_file_that_a_killed_fetch_had_not_reached(top, monkeypatch, between):
-    def append_and_die(step):
-        append(step)
-        raise Killed
-
-    append, setup = commit.append, "[ -e a ] || echo head | tee a b c"
-    job = await played(top, setup, "echo ok | tee -a a b c", appended="a b c")
-    other = await played(top, setup, "echo other >> a", appended="a", name="2")
-    with monkeypatch.context() as patch, pytest.raises(Killed):
-        patch.setattr(commit, "append", append_and_die)
-        patch.setattr(commit.Appends, "save", lambda _: None)
-        await job.fetch()
-    shell(top / "run", "echo ok | tee -a a b c")
-    for each in [other] * between + [job, job]:
-        await each.fetch()
-    assert files_in(top / "run") == {"a": "head ok ok" + " other" * between, "b": "head ok ok", "c": "head ok ok"}

@@ -7,9 +7,7 @@ import stat
 
 from blake3 import blake3
 
-from towline.client.fetching.contents import common_length
-from towline.client.fetching.ledger import VOID, Lines, Pending, Piece, Table, Unreached, load_ledger, save_ledger
-from towline.client.fetching.merging import needs_a_choice
+from towline.client.fetching.ledger import VOID, Lines, Pending, Piece, Progress, Table, load_ledger, save_ledger
 from towline.client.fetching.plan import Adding, FileStep, Way
 from towline.client.fetching.receipts import Receipt
 from towline.client.fetching.record import state_folder
@@ -26,10 +24,10 @@ class Appends:
         self._gaining: set[bytes] = set()  # files that get lines which they lack
         self._only_fetched: set[bytes] = set()  # files that have begun again, and to which only fetches have added
         self._has_news = False
-        self._unreached = Unreached(directory)
+        self._progress = Progress(directory)
+        self._starts: dict[bytes, int] = {}  # by file: where in the job's file its append begins
 
     def intend(self, step: FileStep) -> None:
-        """Moves the step's start past the lines that an interrupted append has written."""
         adding, real, end = step.adding, step.names[0], step.file.size_bytes
         assert adding
         status = status_of(real)
@@ -58,8 +56,9 @@ class Appends:
         lines = table.jobs[self._job] = adding.lines
         if adding.is_all_there:
             lines.end = end
-        elif size and lines.pending and lines.end < end:
-            lines.end += self._interrupted_bytes(step, adding, lines.pending)
+        elif lines.pending and lines.end < end and lines.pending.may_be_in(size or 0) and not adding.is_forced:
+            raise changed_meanwhile(real)
+        self._starts[adding.name] = lines.end
         for other in table.jobs.values():
             if other.pending and other.pending.until is None:
                 other.pending.until = size or 0
@@ -83,16 +82,6 @@ class Appends:
         for job in table.jobs.keys() - {self._job, *adding.earlier_tries}:
             table.jobs[job].only_below = adding.sent_bytes
 
-    def _interrupted_bytes(self, step: FileStep, adding: Adding, pending: Pending) -> int:
-        """Lines that lie where the append was to begin are its own. Further on, they may be others' equal lines."""
-        with _mapped(step.draft) as draft, _mapped(step.names[0]) as file:
-            lines = draft[adding.lines.end : pending.end]
-            until = len(file) if pending.until is None else min(pending.until, len(file))
-            if file.find(lines, pending.at, until) > pending.at and not adding.is_forced:
-                doubt = "has gained lines that equal those which a killed fetch was about to add"
-                raise needs_a_choice(self._job, f"{os.fsdecode(step.names[0])} {doubt}")
-            return _written_bytes(lines, file, pending.at, until)
-
     def save_intentions(self, steps: list[FileStep], *, is_last_copy: bool) -> None:
         """Refuses if a repeated fetch could not tell what this one has appended, unless the lines would be lost."""
         if self._gaining and self._receipt.has_been_overtaken() and not is_last_copy:
@@ -102,11 +91,10 @@ class Appends:
                 self._receipt.tell_its_holder()
         try:
             if self._has_news:
-                save_ledger(self._ledger)
-                self._unreached.write(self._job, [step.adding.name for step in steps if step.adding])
+                self._progress.start(self._ledger, self._job, [step.adding.name for step in steps if step.adding])
                 self._receipt.note(self._gaining)
         except OSError as error:
-            self._unreached.remove()
+            self._progress.remove()
             if self._at_risk and not is_last_copy:
                 raise Refusal(
                     f"the job's lines were not added to {os.fsdecode(self._at_risk[0])}, since that cannot be recorded"
@@ -116,12 +104,13 @@ class Appends:
             self._receipt.void()
 
     def note_begun(self, step: FileStep) -> None:
-        if step.adding and self._has_news:
-            self._unreached.reach(step.adding.name)
+        assert step.adding
+        self._progress.note(step.adding.name, is_done=False)
 
     def note_done(self, step: FileStep, pieces: list[Piece] | None = None) -> None:
         """`pieces` describe the lines, if the file was replaced."""
         assert step.adding
+        self._progress.note(step.adding.name, is_done=True)
         name, status = step.adding.name, os.lstat(step.names[0])
         if name in self._only_fetched:
             self._ledger.left[name] = status.st_size, status.st_mtime_ns
@@ -130,21 +119,22 @@ class Appends:
             lines.sent = step.adding.sent if lines.end > step.adding.sent_bytes else None
             table.jobs[self._job] = lines
 
-    def note_all_done(self) -> None:
-        if self._has_news:
-            self._unreached.remove()
-
     def note_stopped(self, steps: list[FileStep]) -> None:
-        """After an error. What the files gain from now on is not the job's, though it may equal the job's lines."""
+        """After an error, the counts that the writes returned say what is there, if the file's size bears them out."""
         for step in steps:
-            if step.adding and (pending := step.adding.lines.pending):
+            if (adding := step.adding) and (pending := adding.lines.pending) and adding.name in self._starts:
+                written, adding.lines.end = adding.lines.end - self._starts[adding.name], self._starts[adding.name]
                 with contextlib.suppress(OSError):
                     pending.until = status.st_size if (status := status_of(step.names[0])) else 0
+                    if pending.until == pending.at + written:
+                        adding.lines.end, pending.until = adding.lines.end + written, pending.at
 
     def save(self) -> None:
-        with contextlib.suppress(OSError):  # the intentions and the files say the same
+        with contextlib.suppress(OSError):  # the intentions and the progress say the same
             if self._has_news:
+                self._progress.apply_to(self._ledger)
                 save_ledger(self._ledger)
+                self._progress.remove()
 
 
 def _is_outdated(adding: Adding, size: int | None, end: int) -> bool:
@@ -162,26 +152,17 @@ def pieces_in(real: bytes, start: int, end: int) -> list[Piece]:
 def append(step: FileStep) -> None:
     """Appends in a single write where the system allows, so that no other program's lines come in between."""
     assert step.adding
-    if (offset := step.adding.lines.end) >= step.file.size_bytes:
+    if (lines := step.adding.lines).end >= step.file.size_bytes:
         return
     with _mapped(step.draft) as data, opened_to_write(step.names[0], os.O_WRONLY | os.O_APPEND) as fd:
-        while offset < step.file.size_bytes:
-            with memoryview(data)[offset : step.file.size_bytes] as rest:
-                offset += os.write(fd, rest)
+        while lines.end < step.file.size_bytes:
+            with memoryview(data)[lines.end : step.file.size_bytes] as rest:
+                lines.end += os.write(fd, rest)
 
 
 def _piece(real: bytes, start: int, end: int) -> Piece:
     with _mapped(real) as data, memoryview(data)[start:end] as lines:
         return Piece(start, end, blake3(lines).hexdigest(16))
-
-
-def _written_bytes(lines: bytes, file: mmap.mmap, at: int, until: int) -> int:
-    """How many bytes the file has of an interrupted append that began `at`. Others may have appended after it."""
-    common = lines[: common_length(file[at : min(at + len(lines), until)], lines)]
-    if common == lines or at + len(common) == len(file):
-        return len(common)
-    whole_pages = len(common) - (at + len(common)) % mmap.PAGESIZE  # a killed write ends at a page boundary
-    return max(common.rfind(b"\n") + 1, whole_pages)
 
 
 def _mapped(real: bytes) -> mmap.mmap:

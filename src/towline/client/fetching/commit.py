@@ -133,7 +133,6 @@ class Commit:
             raise
         finally:
             appends.save()
-        appends.note_all_done()
 
     def _is_as_planned(self, real: bytes, planned_at: bytes) -> bool:
         status, planned = status_of(real), self._plan.found[planned_at]

@@ -15,7 +15,7 @@ from towline.store.api import StoreError
 LEDGER_VERSION = 1
 VOID = -1  # as the `end` of Lines: the file is being replaced by another version, so it cannot be appended to
 _SUFFIX = ".appended"
-_UNREACHED_SUFFIX = f".unreached{LEDGER_VERSION}"
+_PROGRESS_SUFFIX = f".progress{LEDGER_VERSION}"
 
 
 class Piece(msgspec.Struct, array_like=True):
@@ -27,11 +27,15 @@ class Piece(msgspec.Struct, array_like=True):
 
 
 class Pending(msgspec.Struct, array_like=True):
-    """An append that was about to begin. Only the file can tell how far it got."""
+    """An append that was about to begin. No call both appends and records that it has."""
 
     end: int  # in the job's file
     at: int  # the size of the file here, before it
     until: int | None = None  # the size when it failed, or when the next job's append began
+
+    def may_be_in(self, size: int) -> bool:
+        """Whether a file of this size may hold some of the append. Its bytes cannot tell: others may add equal ones."""
+        return min(size, size if self.until is None else self.until) > self.at
 
 
 class Lines(msgspec.Struct, array_like=True):
@@ -59,10 +63,7 @@ class Ledger(msgspec.Struct):
 def load_ledger(directory: bytes) -> Ledger:
     with contextlib.suppress(OSError, StoreError):
         ledger = read_state(directory, _SUFFIX, Ledger, LEDGER_VERSION)
-        job, *names = Unreached.read(directory)
-        for table in filter(None, map(ledger.tables.get, names)):
-            if (lines := table.jobs.get(os.fsdecode(job))) and lines.pending:
-                lines.pending.until = lines.pending.at
+        Progress(directory).apply_to(ledger)
         return ledger
     return Ledger(LEDGER_VERSION, directory)
 
@@ -72,37 +73,48 @@ def save_ledger(ledger: Ledger) -> None:
     write_state(ledger.directory, _SUFFIX, ledger)
 
 
-class Unreached:
-    """The files whose pending appends have not begun, so that after a kill nothing in them passes for the job's.
+class Progress:
+    """How far a fetch has got with a directory's pending appends, so that a kill leaves at most one of them in doubt.
 
-    Saving the ledger before each append would be too slow. This list has the job and then the names, the last first,
-    each ended by a null byte. One call cuts a name off.
+    Saving the ledger at each append would be too slow. This file has the job and the names, with a null byte between
+    them. It grows by one more null byte when an append begins, and by another when that is done.
     """
 
     def __init__(self, directory: bytes) -> None:
-        self._directory, self._size_bytes = directory, 0
+        self._directory, self._path = directory, state_file(directory, _PROGRESS_SUFFIX)
+        self._size_before: dict[bytes, int] = {}  # of this file, by the name whose append is next
 
-    @staticmethod
-    def read(directory: bytes) -> list[bytes]:
+    def apply_to(self, ledger: Ledger) -> None:
         with contextlib.suppress(OSError):
-            return state_file(directory, _UNREACHED_SUFFIX).read_bytes().split(b"\0")[:-1] or [b""]
-        return [b""]
+            data = self._path.read_bytes()
+            job, *names = (text := data.rstrip(b"\0")).split(b"\0")
+            done, begun = divmod(len(data) - len(text), 2)
+            for at, table in enumerate(map(ledger.tables.get, names)):
+                if table and (lines := table.jobs.get(os.fsdecode(job))) and lines.pending:
+                    if at < done:
+                        lines.end, lines.pending = lines.pending.end, None
+                    elif at >= done + begun:
+                        lines.pending.until = lines.pending.at
 
-    def write(self, job: str, names: list[bytes]) -> None:
-        """Call it once the ledger has the intentions. Raises OSError."""
-        data = b"".join(each + b"\0" for each in (os.fsencode(job), *reversed(names)))
-        self._size_bytes = state_file(self._directory, _UNREACHED_SUFFIX).write_bytes(data)
+    def start(self, ledger: Ledger, job: str, names: list[bytes]) -> None:
+        """Saves the ledger with its intentions, to which an earlier list must never be applied. Raises OSError."""
+        self._path.unlink(missing_ok=True)
+        save_ledger(ledger)
+        draft = state_file(self._directory, _PROGRESS_SUFFIX + ".draft")
+        size = draft.write_bytes(b"\0".join((os.fsencode(job), *names)))
+        draft.replace(self._path)
+        self._size_before = {name: size + 2 * at for at, name in enumerate(names)}
 
-    def reach(self, name: bytes) -> None:
-        """Call it for each of the names in turn, just before the append."""
-        self._size_bytes -= len(name) + 1
+    def note(self, name: bytes, *, is_done: bool) -> None:
+        """Call it for each of the names in turn, just before the append and just after it."""
         try:
-            os.truncate(state_file(self._directory, _UNREACHED_SUFFIX), max(0, self._size_bytes))
+            if name in self._size_before:
+                os.truncate(self._path, self._size_before[name] + 1 + is_done)
         except OSError:
             self.remove()
 
     def remove(self) -> None:
-        remove_state(self._directory, _UNREACHED_SUFFIX)
+        remove_state(self._directory, _PROGRESS_SUFFIX)
 
 
 class Ledgers:

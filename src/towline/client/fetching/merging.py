@@ -2,7 +2,8 @@
 
 `fetch` merges only on proof: it has the job's receipt, the file has only grown since the submission, and no other try
 of the job has added to it. Otherwise it changes nothing, and the user decides. It never searches a file for the lines,
-since others may have written equal ones. `run` always appends, as a program under `mpiexec` does.
+since others may have written equal ones. `run` appends without proof, as a program under `mpiexec` does, unless a
+killed fetch may have added the same lines.
 """
 
 import os
@@ -16,6 +17,7 @@ from towline.store.tree import File
 
 OnConflict = Literal["ask", "append", "replace"]
 _MOST_NAMED = 5
+_KILLED = "has grown since a killed fetch began to add them (take out any that it has before you give --append)"
 
 
 async def settle_conflicts(planner: Planner, plan: Plan, contents: Contents, choice: OnConflict) -> list[bytes]:
@@ -25,7 +27,7 @@ async def settle_conflicts(planner: Planner, plan: Plan, contents: Contents, cho
         if not (adding := step.adding) or step.way is not Way.APPEND:
             continue
         doubt = await _doubt_in_conflict(planner, plan, step, contents)
-        adding.is_forced = planner.mirrors or choice == "append"
+        adding.is_forced = (planner.mirrors and doubt != _KILLED) or choice == "append"
         if doubt is None or adding.is_forced:
             continue
         if choice == "replace" and not step.is_nameless:
@@ -34,11 +36,11 @@ async def settle_conflicts(planner: Planner, plan: Plan, contents: Contents, cho
             doubts.append(f"{os.fsdecode(step.names[0])} {doubt}")
     if doubts:
         more = [f"{len(doubts) - _MOST_NAMED:,} more files are in doubt too"] * (len(doubts) > _MOST_NAMED)
-        raise needs_a_choice(planner.job, "; ".join(doubts[:_MOST_NAMED] + more))
+        raise _needs_a_choice(planner.job, "; ".join(doubts[:_MOST_NAMED] + more))
     return replaced
 
 
-def needs_a_choice(job: str, doubt: str) -> Refusal:
+def _needs_a_choice(job: str, doubt: str) -> Refusal:
     return Refusal(
         f"nothing of job {job.partition(' ')[0]} was written, since its lines might come twice or be out of place:"
         f" {doubt}. Fetch it with --append to add its lines after what is there, or with --replace to take its"
@@ -54,10 +56,14 @@ async def _doubt_in_conflict(planner: Planner, plan: Plan, step: FileStep, conte
     if adding.has_whole or adding.lines.end >= file.size_bytes or not (status := plan.found[real]):
         return None
     # Where the records fail: only a fetch gives the file both the job's content and, to the nanosecond, its time.
-    looks_fetched = is_as(file, file.mtime_ns, status, real) and not planner.mirrors
-    if adding.doubt and looks_fetched and await contents.begins_with(real, file):
+    looks_fetched = is_as(file, file.mtime_ns, status, real)
+    was_killed = adding.lines.pending and adding.lines.pending.may_be_in(status.st_size)
+    is_unproven = was_killed or (adding.doubt and not planner.mirrors)
+    if is_unproven and looks_fetched and await contents.begins_with(real, file):
         adding.is_all_there = True
         return None
+    if was_killed:
+        return _KILLED
     if step.old and status.st_size == adding.lines.end:
         return None
     if planner.mirrors:
