@@ -31,7 +31,40 @@ def test_a_flag_that_the_first_leg_removed_stays_removed(user, setup, flag):  # 
     assert user("logs", job).stdout == "4\n"
 
 
-def test_so_does_one_that_the_first_leg_changed_and_the_second_removed(user):  # noqa: F811
+def test_so_does_a_template_and_one_that_is_no_longer_filled_fails_the_job(user):  # noqa: F811
+    shell(user.cwd, "echo 'member {member}' > cold")
+    script, filled = LEG.format("cold"), ("--array", 3, "--template", "cold")
+    legs = submit(user, script, *filled)
+    for _ in range(2):
+        legs += submit(user, script, *filled, "--input-from", f"{legs[-1]}:*")
+    user("wait", legs[-1])
+    assert user("logs", legs[-1]).stdout == "3\n"
+    for leg in legs[:2]:
+        [unfilled] = submit(user, script, "--input-from", f"{leg}:*")
+        user("wait", unfilled, status=1)
+        assert "Name it with --template again" in user("history", unfilled).stdout
+
+
+def test_a_template_stays_if_it_is_filled_otherwise_or_another_job_gives_its_path(user):  # noqa: F811
+    shell(user.cwd, "echo 'member {member}' > nml")
+    filled = "--template", "nml", "--array"
+    [first], [other] = submit(user, "mv nml used", *filled, 3), submit(user, "echo theirs > nml")
+    assert output_of(user, "cat nml", *filled, 4, "--input-from", f"{first}:*") == "member 4\n"
+    for one, two in ((first, other), (other, first)):
+        sources = "--input-from", f"{one}:*", "--input-from", f"{two}:*"
+        assert output_of(user, "cat nml", *filled, 3, *sources) == "member 3\n"
+
+
+def test_a_flag_that_is_put_back_after_a_leg_without_it_is_a_new_input(user):  # noqa: F811
+    shell(user.cwd, "touch cold")
+    [first] = submit(user, LEG.format("cold"))
+    shell(user.cwd, "rm cold")
+    [second] = submit(user, LEG.format("cold"), "--input-from", f"{first}:*")
+    shell(user.cwd, "touch cold")
+    assert output_of(user, LEG.format("cold"), "--input-from", f"{second}:*") == "1\n"
+
+
+def test_a_flag_stays_removed_that_the_first_leg_changed_and_the_second_removed(user):  # noqa: F811
     shell(user.cwd, "echo 1 > flag")
     [first] = submit(user, "echo 2 > flag")
     [second] = submit(user, "mv flag used", "--input-from", f"{first}:*")

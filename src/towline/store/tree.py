@@ -114,6 +114,7 @@ class Tree(msgspec.Struct):
     # In a job's output only: when it last looked in vain for a file of each name, in Unix nanoseconds, or WAS_PUT.
     # A longer name is cut to SOUGHT_NAME_BYTES.
     sought: dict[bytes, int] = {}
+    displaced_filled: list[int] = []  # in inputs only: the indexes in `displaced` of filled templates
 
     @property
     def inside(self) -> list[Entry]:

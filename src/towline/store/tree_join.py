@@ -1,7 +1,7 @@
 """Adds files of other jobs' outputs to a job's inputs. The new tree names the same chunks, so no content is copied.
 
 What such a job removed stays removed: an input that matches the pattern is dropped if that job started with a file of
-the same path and content, and ended without it.
+the same path and content, and ended without it. A filled template counts with the content that it was filled with.
 """
 
 import functools
@@ -44,6 +44,13 @@ class Output:
         supplied, given = set(self.inputs.supplied), set(self.inputs.given)
         return {each.path: (each, at in supplied) for at, each in enumerate(self.inputs.entries) if at not in given}
 
+    @functools.cached_property
+    def filled(self) -> set[bytes]:
+        """The paths at which the job was submitted with a filled template."""
+        marked = set(self.inputs.displaced_filled)
+        dropped = {each.path for at, each in enumerate(self.inputs.displaced) if at in marked}
+        return dropped | {path for path, (_, is_filled) in self._own.items() if is_filled}
+
     def is_as_submitted(self, entry: Named) -> bool:
         sent = self._sent(entry)
         return sent is not None and sent.mtime_ns == entry.mtime_ns and not self.is_rewritten(entry)
@@ -77,6 +84,8 @@ class Join:
         self._copies: dict[tuple[str, bytes, bytes, bytes], Named] = {}  # see `_copy_of`
         self._removed: list[tuple[bytes, list[Named]]] = []  # as in `Output.removed`, by the job's own absolute path
         self._displaced: dict[bytes, Named] = {}  # as in `Tree`
+        self._overruled: set[bytes] = set()  # where another job gives a file, but a filled template stays
+        self._removed_templates: dict[bytes, Refusal] = {}  # by path: for a file there that may be one, unfilled
 
     def add(self, giver: str, output: Output, pattern: str, directory: str) -> None:
         """Raises Refusal, with a reason for the job to fail.
@@ -98,8 +107,14 @@ class Join:
             raise Refusal(f"no file in the output of {giver} matches {pattern}")
         if not output.knows_inputs:
             self._refuse_if_perhaps_removed(giver, patterns, top)
-        removed = ((path, versions) for path, versions in output.removed.items() if patterns.choose(path))
-        self._removed += [(self._joined.place_of(top + path), versions) for path, versions in removed]
+        for path, versions in output.removed.items():
+            if patterns.choose(path):
+                self._removed.append((real := self._joined.place_of(top + path), versions))
+                if real not in self._filled and any(each.path in output.filled for each in versions):
+                    self._removed_templates[real] = Refusal(
+                        f"{giver} filled the template {_shown(top + path)} and removed it, and the file of that name"
+                        " may be the same template. Name it with --template again, or leave it out of the inputs"
+                    )
 
     def _refuse_if_perhaps_removed(self, giver: str, patterns: Patterns, top: bytes) -> None:
         for path in self._joined.all_paths():
@@ -112,14 +127,16 @@ class Join:
     def _is_own(self, real: bytes) -> bool:
         """Whether a file or link lies there as it was submitted."""
         is_file = isinstance(self._joined.entries.get(real), File | Symlink)
-        return is_file and real not in self._givers and real not in self._filled
+        return is_file and real not in self._givers and real not in self._overruled
 
     async def compare(self, content: StoredContent) -> None:
-        """Drops what the other jobs have removed. Raises Refusal if two have given different files the same path."""
+        """Drops what the other jobs have removed. Raises Refusal in doubt, or if two give one path different files."""
         while self._removed:  # children first
             real, versions = self._removed.pop()
             if await self._is_among(real, versions, content):
                 self._displaced[real] = self._joined.remove(real)
+            elif real in self._removed_templates and self._is_own(real):
+                raise self._removed_templates[real]
         while self._rivals:
             one, other, refusal = self._rivals.pop()
             if not await content.are_equal(one, other):
@@ -146,6 +163,7 @@ class Join:
         tree.given = [at for at, path in enumerate(paths) if path in given]
         tree.supplied = [at for at, path in enumerate(paths) if path in given or path in filled]
         tree.passed_on = [at for at, path in enumerate(paths) if path in self._filled_by_giver]
+        tree.displaced_filled = [at for at, path in enumerate(self._displaced) if path in self._filled]
         for path, entry in self._displaced.items():
             tree.displaced.append(msgspec.structs.replace(entry, path=path.removeprefix(directory + b"/")))
         return tree
@@ -181,6 +199,9 @@ class Join:
         if isinstance(there, Directory):
             raise Refusal(f"{_shown(path)} is a file in the output of {giver}, and a directory among its inputs")
         if real in self._filled:
+            self._overruled.add(real)
+            if real in self._displaced:  # a third job had removed it
+                joined.put(real, self._displaced.pop(real))
             return
         if self._givers.get(real, giver) != giver and there:
             refusal = Refusal(
