@@ -175,7 +175,7 @@ def _member(
     texts = [before or "", after or "", *(word for program in programs for word in program.argv)]
     _refuse_empty_cells(parameters, texts, resolver.code, directory, job.parameters or "")
     machine.shell.refuse_secrets(resolver.code, lambda: resolver.imported(texts), directory, texts, env)
-    machine.shell.refuse_queue_variables(resolver.code, directory, texts, env)
+    machine.shell.refuse_queue_variables(resolver.code, directory, texts, env, is_batch=job.batch)
     env = machine.shell.tuning | resolver.variables() | env
     success = optional(job.success_text)
     spec = JobSpec(

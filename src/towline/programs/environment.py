@@ -278,10 +278,10 @@ class Shell:
         return {*filter(QUEUE_VARIABLE.fullmatch, self.env), *ALWAYS_TRUE, *(OF_AN_ARRAY if self.array else ())}
 
     def refuse_queue_variables(
-        self, code: Collection[Path], inputs: Path, texts: Sequence[str], given: Mapping[str, str]
+        self, code: Collection[Path], inputs: Path, texts: Sequence[str], given: Mapping[str, str], *, is_batch: bool
     ) -> None:
         """Refuses a job that would read one of a queue's variables as empty, or one that could have two values."""
-        self._queue_names.refuse_empty(code, inputs, texts, self._queues_with_values, given)
+        self._queue_names.refuse_empty(code, inputs, texts, self._queues_with_values, given, is_batch=is_batch)
         # A program is caught when it asks, but for these. A library's question cannot be told from its own.
         unwatched = frozenset(filter(_PROBED_BY_LIBRARIES.fullmatch, self._of_the_queue)).difference(given)
         for path in sorted(path for path in code if not is_shell_script(path)) if unwatched else ():

@@ -2,6 +2,8 @@
 
 A shell looks its variables up in its own memory, and so do `make` and Perl, so nothing can be caught while they run.
 A read passes if it has a default, or if it depends on a test for that queue: such code is written to run without one.
+Where `mpiexec` or `sbatch` would have given the variable a value, the test must be shown to keep the read from running,
+and no name may come from data.
 """
 
 import functools
@@ -11,6 +13,8 @@ from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from towline.programs.data_names import lookup_by_data, variables_from_data
+from towline.programs.queue_branches import reachable
 from towline.programs.shell_commands import Command, outermost_commands
 from towline.programs.shell_text import COMMAND_START, SHELL, code_lines, read_script
 from towline.programs.text_inputs import text_inputs
@@ -49,6 +53,13 @@ _USUAL_NAMES = frozenset(f"{queue}_{end}" for queue in ("SLURM", "PBS", "LSB") f
 _CHOOSES = re.compile(r"\b(if|case|while|until)\b|&&|\|\|")
 _LEAVES = re.compile(r"\b(exit|return|exec(?![ \t]*\d*[<>]))\b")
 _DIRECTIVE = re.compile(r"^#(SBATCH|PBS|BSUB|\$ -)", re.MULTILINE)
+_CONDITION = re.compile(r"(?P<bracket>\[\[?|test)[ \t]+(?P<terms>.*?)(?:[ \t]+\]\]?)?[ \t]*", re.DOTALL)
+_TERM = re.compile(
+    rf"""(?P<negated>![ \t]+)?(?:(?P<flag>-[nzefrsv])[ \t]+)?(?P<quote>["']?)(?P<prefix>[xX_]?)(?:\$\{{?)?{_NAME}"""
+    rf"""(?::?-|:?\+\w+)?\}}?["']?(?:[ \t]+(?P<relation>[!=]?=)[ \t]+(?P<other>{_NOTHING}))?"""
+)
+_ID_OR_NODES = re.compile(r"\w+_(JOB_?ID|NODELIST|NODEFILE|HOSTS|HOSTFILE)")
+_OF_A_BATCH_JOB = frozenset({"SLURM_JOB_ID", "SLURM_JOB_NODELIST"})
 _THE_COMMAND = "the job's command"
 
 
@@ -77,23 +88,29 @@ class QueueNames:
         texts: Sequence[str],
         present: Collection[str],
         given: Mapping[str, str],
+        *,
+        is_batch: bool,
     ) -> None:
         """`texts` are the job's commands, `present` the variables that it will have, and `given` those of `--env`."""
         own = tuple(sorted(path for path in code if not SYSTEM_PATH.match(str(path))))
         with_value = frozenset({*present, *given} - {name for name, value in given.items() if not value})
-        for user, names in self._reads(own, inputs, "\n".join(texts), with_value):
+        values = " ".join(given.values())
+        for user, verb, names in self._reads(own, inputs, "\n".join(texts), values, with_value, is_batch):
             if empty := sorted(names - with_value - given.keys()):
                 others = f". The same goes for {', '.join(empty[1:])}" * (len(empty) > 1)
-                raise Refusal(f"{user} reads the variable {empty[0]}, {queue_remedy(empty[0])}{others}")
+                raise Refusal(f"{user} {verb} the variable {empty[0]}, {queue_remedy(empty[0])}{others}")
 
     def _find_reads(
-        self, code: Sequence[Path], inputs: Path, command: str, with_value: frozenset[str]
-    ) -> list[tuple[str, set[str]]]:
+        self, code: Sequence[Path], inputs: Path, command: str, values: str, with_value: frozenset[str], is_batch: bool
+    ) -> list[tuple[str, str, set[str]]]:
         texts = {path: self._text_of(path) for path in code}
         scripts = [_Script(_THE_COMMAND, "\n".join(code_lines(command)))]
         scripts += [_Script(str(path), text) for path, text in texts.items() if is_shell_script(path)]
         looks_up = any(_LOOKS_NAMES_UP.search(script.code) for script in scripts)
         reads = list(self._unguarded_reads(scripts, with_value, looks_up=looks_up))
+        running = _running(scripts, with_value) if is_batch or self._left_behind else []
+        for user, names in self._unguarded_reads(running, with_value, looks_up=looks_up, heeds_tests=False):
+            reads.append((user, names if is_batch else names & self._left_behind))
         # To any other text an unset variable is what it would be under `mpiexec`, unless the submitter has it.
         others = {path: _taken_in(text) for path, text in texts.items() if not is_shell_script(path)}
         if self._left_behind or looks_up:
@@ -101,10 +118,20 @@ class QueueNames:
         for path, names in others.items():
             is_expanded = looks_up and path not in texts and any(path.name in script.code for script in scripts)
             reads.append((str(path), names if is_expanded else names & self._left_behind))
-        return reads
+        found = [(user, "reads", names) for user, names in reads]
+        expected = self._left_behind | (_OF_A_BATCH_JOB if is_batch else frozenset())
+        functions = (each.within for script in scripts for each in script.commands) if running else ()
+        from_data = variables_from_data("\n".join(script.code for script in running), functions)
+        for script in running:
+            if lookup := lookup_by_data(script.code, from_data):
+                verb = f"takes a name from data in {lookup}, and so may read"
+                found.append((script.user, verb, set(filter(_ID_OR_NODES.fullmatch, expected))))
+            if _LOOKS_NAMES_UP.search(script.code):
+                found.append((script.user, "looks names up, and --env gives it that of", _words(values) & expected))
+        return found
 
     def _unguarded_reads(
-        self, scripts: list[_Script], with_value: frozenset[str], *, looks_up: bool
+        self, scripts: list[_Script], with_value: frozenset[str], *, looks_up: bool, heeds_tests: bool = True
     ) -> Iterator[tuple[str, set[str]]]:
         def read_in(code: str) -> set[str]:
             """Where names are looked up, any word may be a name or part of one, also a script's argument."""
@@ -120,7 +147,7 @@ class QueueNames:
             return
         empty -= {name for script in scripts for name in _found(_GIVEN_A_VALUE, script.code)}
         for queue in sorted(set(map(queue_of, empty))):
-            guarded = _guarded(scripts, queue, with_value)
+            guarded = _guarded(scripts, queue, with_value) if heeds_tests else set()
             for script in scripts:
                 rest = "\n".join(each.text for at, each in enumerate(script.commands) if (script, at) not in guarded)
                 yield script.user, {name for name in read_in(rest) & empty if queue_of(name) == queue}
@@ -140,12 +167,56 @@ def _guarded(scripts: list[_Script], queue: str, with_value: frozenset[str]) -> 
                 is_test |= bool(_CHOOSES.search(text) and answers & _words(text))
                 if is_test or within in called or left & {within, script.user}:
                     guarded.add((script, at))
-                    called |= set(re.findall(r"[\w:.+-]+", text))
+                    called |= set(_callees(text))
                 if is_test:
                     answers |= {within, *re.findall(r"(\w+)[ \t]*=", text)}
                     left |= {within if way == "return" else script.user for way in _LEAVES.findall(text)}
         if len(guarded) == count:
             return guarded
+
+
+def _running(scripts: list[_Script], with_value: frozenset[str]) -> list[_Script]:
+    """What may run of each script while the queue's variables are unset, without the tests for them."""
+    is_set = with_value.union(*(_found(_GIVEN_A_VALUE, script.code) for script in scripts))
+    outcome = functools.partial(_outcome, is_set=is_set)
+    kept = [_Script(script.user, reachable(script.code, outcome)).commands for script in scripts]
+    named = {name for script in scripts for each in script.commands for name in _callees(each.text)}
+    while True:  # drops the functions and files that only dropped code names
+        uncalled = named - {name for commands in kept for each in commands for name in _callees(each.text)}
+        if not any(each.within in uncalled for commands in kept for each in commands):
+            break
+        kept = [[each for each in commands if each.within not in uncalled] for commands in kept]
+    codes = ["\n".join(each.text for each in commands) for commands in kept]
+    for test in _TESTS:
+        codes = [test.sub(lambda found: found[0].replace(found["name"], "tested"), code) for code in codes]
+    return [_Script(script.user, code) for script, code in zip(scripts, codes, strict=True)]
+
+
+def _outcome(command: str, is_set: frozenset[str]) -> bool | None:
+    """Whether a test for a queue succeeds. None for any other command."""
+    if not (condition := _CONDITION.fullmatch(command)):
+        return None
+    results = set()
+    for either in re.split(r"\s(?:-o|\|\|)\s", condition["terms"]):
+        terms = (_TERM.fullmatch(each.strip()) for each in re.split(r"\s(?:-a|&&)\s", either))
+        both = {_holds(each, condition["bracket"]) if each and each["name"] not in is_set else None for each in terms}
+        results.add(False if False in both else None if None in both else True)
+    return True if True in results else None if None in results else False
+
+
+def _holds(term: re.Match[str], bracket: str) -> bool:
+    if term["relation"]:
+        holds = (term["prefix"] == term["other"].strip("\"'")) != (term["relation"] == "!=")
+    elif term["flag"] in (None, "-v") or term["quote"] or term["prefix"] or bracket == "[[":
+        holds = (term["flag"] == "-z") != bool(term["prefix"])
+    else:
+        holds = True  # without quotes the word vanishes, and `[ -n ]` is true
+    return holds != bool(term["negated"])
+
+
+def _callees(code: str) -> list[str]:
+    """The words that may name a function or a file."""
+    return re.findall(r"[\w:.+-]+", code)
 
 
 def is_shell_script(path: Path) -> bool:

@@ -7,7 +7,7 @@ import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
-_TOKEN = re.compile(
+TOKEN = re.compile(
     r"(?P<function>function[ \t]+[\w:.-]+(?:[ \t]*\(\))?|[\w:.-]+[ \t]*\(\))\s*\{"
     r"|(?P<comment>#.*)|(?P<joint>[&|]+\s*)|[;\n()]"
     r"""|(?:'[^']*'|"(?:\\[\s\S]|[^"\\])*"|\\.|[^\s;&|()])+"""
@@ -25,7 +25,7 @@ class Command(NamedTuple):
 def outermost_commands(code: str, name: str) -> Iterator[Command]:
     """The commands of a function count as outermost too."""
     within, start, depth, parentheses, is_first_word = [name], 0, 0, 0, True
-    for token in _TOKEN.finditer(code):
+    for token in TOKEN.finditer(code):
         word, is_outermost = token[0], not (depth or parentheses)
         if token["function"] and is_outermost:
             within.append(re.findall(r"[\w:.-]+", token["function"])[-1])
