@@ -34,9 +34,6 @@ job has run again. A job that was nearly at its end may end first, which `put` s
 **A bug in the fix.** A job that caught up while it was being ended hung the leader. The state machine ignored the event, and the duty made the job due again
 all the same. Random puts, holds and limits under kills in a lab showed it; the simulation's seeds had not.
 
-## Beyond a fix
-
-Within one step, nothing orders the moment at which a listing had a name, a byte was overwritten in place, or a write went below `TOWLINE_WRITABLE`. Only the
-time stands for those. The same holds if the leader fails over between an agent's last report of a lost incarnation and the commit that stores its position.
+What is left is in [listing-marks-no-position](listing-marks-no-position.md).
 
 **Tests.** `tests/end_to_end/test_events_after_lost_work.py`, and `test_neither_a_failover_nor_a_long_run_cuts_that_wait_short` in `tests/coordinator/test_signals.py`.
