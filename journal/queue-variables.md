@@ -21,7 +21,7 @@ So there are three kinds, in `protocol/queue_variables.py`:
    looked for in the job's own binaries instead. Telling the two callers apart at run time would take C.
 
 Shell code that takes the value of kind 2 or 3 is refused at submission. That reads the script's text, but only to refuse. It finds expansions, arithmetic, any word once the script has `eval`, `${!` or `printenv`, and a
-usual name in two parts. Its first form [missed much](bugs/queue-check-is-talked-round.md). A name of kind 2 or 3 that is put together from data is still beyond it. The variable is then unset, as under `mpiexec` outside a queue.
+usual name in two parts. Its first form [missed much](bugs/queue-check-is-talked-round.md). Outside a queue, a name that comes from data finds the variable unset, as under `mpiexec`. Inside one, and in a batch script, such a look-up is refused.
 Reading every text input would refuse each directory that still holds its old batch script, so inputs count only if a script expands them or the submitter has the variable.
 
 `--env NAME=` leaves a queue's variable unset and not empty, since programs pass whatever `getenv` gives to `atoi`.

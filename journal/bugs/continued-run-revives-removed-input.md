@@ -19,4 +19,9 @@ their text, and a folder goes once it is empty. What another job gives stays, in
 **The third leg.** With only that rule, the flag came back in leg three: leg two never had it, so it had not removed it. The joined tree therefore lists the submitted files that it dropped
 or replaced (`Tree.displaced`), and those count as versions that the job had. Carrying every removal down the chain would have kept each removed restart file's chunks for ever.
 
+A flag that is put back after a leg that was submitted without it is a new input. The user has asked for it, as in a third `mpiexec` run after `touch cold`.
+
+**Templates.** A filled template always stayed, so a flag came back if it was one. It now counts like any input, by its filled content. If the next leg omits `--template`, its file is the unfilled text, which the
+earlier job never stored, so nothing tells it from a new file. That job fails, and names the remedy. `Tree.displaced_filled` carries this down the chain.
+
 **Test.** `tests/cli/test_next_leg.py`.

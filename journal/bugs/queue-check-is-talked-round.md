@@ -21,7 +21,13 @@
 **Considered.** In `bash`, a name reference to `x[$(fail)]` would fire at any read, however the name is made. It fires at a test or a default too, and `dash` has none. Passing the submitter's values on would
 equal `mpiexec`, but they describe another allocation, and MPI libraries act on them.
 
-**What is left.** A name that is made of data, such as the lines of a file, is not seen, and nor is which branch of a test holds a read. The variable is then unset, as outside a queue. Those that say which work to do
-are true however they are read.
+**Names from data, and the wrong branch.** Both still read as empty. Outside a queue `mpiexec` gives the same, so that is right. Where the submitter had the variable, or the script is a `--batch` one, two stricter rules hold:
 
-**Tests.** `tests/programs/test_queue_names.py` and `tests/cli/test_queue_variables.py`.
+- `programs/queue_branches.py` works out each test with the variables unset, and drops the code that then cannot run. Any read in the rest is refused, also one behind a flag, which it does not follow.
+  The test compares it with `bash` on 91 scripts. Refusing every read, guarded or not, would have turned away each portable batch script.
+- `programs/data_names.py` follows what `read` and a command's output give, through assignments and arguments, to `${!name}`, `printenv`, `eval` or a name reference. Such a script is refused until `--env` decides
+  on the job's id and nodes. That meets 1 of 119 shell scripts, most of them a Linux system's commands. Refusing every `eval` would have met each one that loads a module.
+
+Both rules read the text of shell code. They do not see a name that another language computes, or code that a command prints for `eval`.
+
+**Tests.** `tests/programs/test_queue_names.py`, `tests/programs/test_queue_under_a_queue.py` and `tests/cli/test_queue_variables.py`.
