@@ -36,6 +36,7 @@ async def test_another_ranks_use_fails_the_job_on_any_node(job, name, node, use)
 async def test_of_two_ranks_that_make_a_name_at_once_one_finds_the_other(job, name):
     ranks = await job.start(2, delay_s=0.05)
     await asyncio.gather(*(rank.attempt("open(path, 'a').close()", path=name) for rank in ranks))
+    await job.stop()  # or the second node's report of the same failure may come later
     assert f"two ranks use {name}," in first_failure(job)
 
 
