@@ -39,9 +39,10 @@ def with_own_build(top, command):
     return seen_as(top / "mine", command)
 
 
-def test_a_standard_command_is_the_submitters_however_it_is_called(run, top):
-    write(top, {"in/name": "tac"})
-    assert run(*UNNAMED, prefix=with_own_build(top, "/usr/bin/tac")) == "mine\n"
+@pytest.mark.parametrize("command", ["tac", "make"])  # cmake and `gcc -flto` run make unasked
+def test_a_standard_command_is_the_submitters_however_it_is_called(run, top, command):
+    write(top, {"in/name": command})
+    assert run(*UNNAMED, prefix=with_own_build(top, f"/usr/bin/{command}")) == "mine\n"
 
 
 def test_a_command_that_a_program_gives_to_a_shell_is_the_submitters(run, top):

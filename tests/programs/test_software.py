@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from tests.end_to_end.test_submitters_files import seen_as
 from tests.programs.test_resolve import brought, compile_c, member, script
 from towline.programs import glibc
 
@@ -48,18 +49,19 @@ def test_a_locale_that_is_taken_from_the_archive_sorts_as_before(tmp_path):
 
 
 def test_a_fixed_rpath_does_not_lead_to_another_version_of_a_library(tmp_path, towline):
-    """The `before` step stands for a site that has other libraries at the same path."""
-    (tmp_path / "lib").mkdir()
+    """The submitter sees `mine` at the path where the site has other libraries."""
+    (tmp_path / "lib").mkdir(), (tmp_path / "mine").mkdir()
     link = ["-Llib", f"-Wl,--disable-new-dtags,-rpath,{tmp_path / 'lib'}"]
-    for directory, digit in (("lib", 1), ("work", 2)):
+    for directory, digit in (("lib", 2), ("mine", 1)):
         compile_c(tmp_path, f"{directory}/libinner.so", f"int inner(void) {{ return {digit}; }}", "-shared")
         outer = f"int inner(void); int outer(void) {{ return {digit}0 + inner(); }}"
         compile_c(tmp_path, f"{directory}/libouter.so", outer, "-shared", *link, "-linner")
     main = '#include <stdio.h>\nint outer(void); int main(void) { return !printf("%d\\n", outer()); }'
     compile_c(tmp_path, "work/model", main, *link, "-louter")
-    options = ["--software", "mine", "--env", f"TOWLINE_WRITABLE={tmp_path / 'lib'}", "--before", "cp *.so $TO"]
-    done = towline("run", "-n", "1", *options, "--env", f"TO={tmp_path / 'lib'}", "--", "./model")
-    assert done.stdout == "11\n"
+    options = ["--software", "mine", "--env", f"TOWLINE_WRITABLE={tmp_path / 'lib'}"]
+    towline("submit", "-n", 1, "true")  # so that the daemons see the site's libraries
+    command = [*seen_as(tmp_path / "mine", tmp_path / "lib"), towline.program, "run", "-n", "1", *options, "./model"]
+    assert subprocess.check_output(command, cwd=towline.cwd, env=towline.env, stdin=subprocess.DEVNULL) == b"11\n"
     assert subprocess.check_output([tmp_path / "work" / "model"]) == b"22\n"
 
 

@@ -70,6 +70,7 @@ class NodeContext:
     software_reader: Reader | None = None  # unlike `reader`, it never waits for a checkpoint's copy to bring a chunk
     fence: NoFence = field(default_factory=NoFence)  # whatever a path of the job's leads to is reached through it
     avoid_site: Callable[[str], None] | None = None  # this site cannot run the job, so it goes on at another
+    note: Callable[[str], None] = lambda text: None  # for the job's history: its result may differ from a plain run's
     looks: list[Look] = field(default_factory=list)  # what this node has seen of the submitter's machine. It only grows
 
 

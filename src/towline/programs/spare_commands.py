@@ -22,7 +22,7 @@ STANDARD_COMMANDS = """
     od paste printenv printf pwd readlink realpath rm rmdir seq sha1sum sha256sum sha512sum shuf sleep sort split stat
     stty sum sync tac tail tee test timeout touch tr true truncate tsort tty uname unexpand uniq unlink wc whoami yes
     awk sed grep egrep fgrep find xargs cmp diff tar gzip gunzip zcat bzip2 bunzip2 bzcat xz unxz xzcat unzip
-    bc flock getopt hostname kill rev setsid which
+    bc flock getopt hostname kill make rev setsid which
 """.split()  # noqa: SIM905
 _STARTS_COMMANDS = re.compile(
     rb"(system|popen|exec[lv]p?e?|posix_spawnp?|_gfortran_(system|execute_command_line)\w*|for_execute\w+)\0"

@@ -42,6 +42,7 @@ class Launch(Message):
     early: str = ""  # the name of the EarlyLaunch whose work it takes over
     events: list[UserEvent] = []  # those that are tied to `resume`, which the ranks get before they go on
     lost_position: Position | None = None  # that of work which it repeats. `Reached` says when it is there again
+    submitted_at: float = 0.0
     placed_at: float = 0.0  # the time that filled templates get, on every node
     is_fenced: bool = False  # the deployment has other users, whose data its processes must not be able to read
     predates_fence: bool = False  # it was submitted while jobs had no fence, and keeps what it may have counted on
@@ -132,6 +133,13 @@ class Lingering(Message):
 
     incarnation: Incarnation
     names: str
+
+
+class Noted(Message):
+    """From any proxy: all that its node has to tell the job's owner. Each text goes into the job's history once."""
+
+    incarnation: Incarnation
+    texts: list[str]
 
 
 class Profile(Message):
@@ -242,6 +250,6 @@ class Gone(Message):
     incarnation: Incarnation
 
 
-_AboutRunning = Accepted | Started | Stalled | Lingering | Profile | Reached
+_AboutRunning = Accepted | Started | Stalled | Lingering | Noted | Profile | Reached
 _AboutCuts = BetweenSteps | CutStored | CutFailed
 Report = _AboutRunning | _AboutCuts | Exited | Terminated | EventsTaken | Broken | Gone

@@ -40,6 +40,7 @@ def launch_of(
         input_sites=replication.stored(spec.inputs).sites,
         cpu_flags=job.cpu_flags,
         level=job.level,
+        submitted_at=job.submitted_at,
         is_fenced=tables.meta.fenced_from_job > 0,
         predates_fence=int(job.id) < tables.meta.fenced_from_job,
     )

@@ -19,6 +19,7 @@ from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.store_maintenance import StoreMaintenance
+from towline.coordinator.state.story import MAX_LINE_CHARS, read_story
 from towline.coordinator.state.terminations import Terminations
 from towline.coordinator.state.user_events import UserEvents
 from towline.protocol import orders, stops
@@ -148,6 +149,11 @@ class Lifecycle:
             case orders.Lingering() if active := self.incarnations.active.get(job.id):
                 active.lingering = report.names
                 context.touch(job.id)
+            case orders.Noted():
+                told = {line.text for line in read_story(context.tables, job)}
+                for text in report.texts:
+                    if text[:MAX_LINE_CHARS] not in told:
+                        context.narrate(job, "warning", text)
             case orders.Profile():
                 self.incarnations.profiled(job, report)
             case orders.CutStored() | orders.Exited() | orders.Terminated() if job.outcome:

@@ -29,7 +29,7 @@ def program_names(thread: int) -> set[bytes]:
 
 class Outside:
     def __init__(self, context: NodeContext, root: Path, exchange: Exchange) -> None:
-        self._fail, self._root = context.fail, bytes(root) + b"/"
+        self._fail, self._note, self._root = context.fail, context.note, bytes(root) + b"/"
         writable = [str(context.run_dir), *context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")]
         self._writable = tuple(os.fsencode(os.path.realpath(path)).rstrip(b"/") + b"/" for path in writable if path)
         as_given = (os.fsencode(os.path.normpath(path)).rstrip(b"/") + b"/" for path in writable if path)
@@ -69,7 +69,10 @@ class Outside:
         makes_real_folder = not (is_brought or is_file or real_path.startswith(b"../"))
         if makes_real_folder and CACHES_FOLDER.fullmatch(os.fsdecode(real_path)):
             return 0  # only the next call shows whether a known cache is being made, or a place for a result
-        if not certain or self._may_do_without(real_path):
+        if not certain or KNOWN_CACHE.fullmatch(os.fsdecode(real_path)):  # its owner does without
+            return errno.EROFS
+        if self._is_only_noted(real_path):
+            self.note_refused(real_path)
             return errno.EROFS
         if is_brought and not self._fence.obstacle(os.fsdecode(real_path)):  # else it may be a hidden place's stand-in
             self._fail(
@@ -100,20 +103,25 @@ class Outside:
             )
         return errno.EROFS
 
-    def _may_do_without(self, path: bytes) -> bool:
-        """The owner of a known cache does. Anything else may be a result, whose loss a script may not notice."""
-        if self._is_strict:
-            return bool(KNOWN_CACHE.fullmatch(os.fsdecode(path)))
-        return bool(_ANY_CACHE.search(path)) or (path + b"/").startswith(self._named_as_given)
+    def _is_only_noted(self, path: bytes) -> bool:
+        """Whether an earlier release started the job, and let it go on after such a change had failed."""
+        return not self._is_strict and (bool(_ANY_CACHE.search(path)) or (path + b"/").startswith(self._named_as_given))
+
+    def note_refused(self, path: bytes) -> None:
+        self._note(
+            f"the program could not write {readable(path)}, since caches outside its working directory are read-only,"
+            " as is what went with the job. If that matters, use a relative path, or for a cache at the site"
+            f" --env {WRITABLE_VARIABLE}=DIR."
+        )
 
     def on_link_changed(self, path: bytes) -> None:
         """The job has written to a file that it made as a hard link to one outside, and that is only a copy."""
-        if self._is_strict:
-            self._fail(
-                f"the program changed {readable(path)}, which it had made as a hard link to a file outside its working"
-                " directory. Such a file cannot change. Use cp if it is not meant to, and otherwise link to it from the"
-                " input directory."
-            )
+        tell = self._fail if self._is_strict else self._note
+        tell(
+            f"the program changed {readable(path)}, which it had made as a hard link to a file outside its working"
+            " directory. Such a file cannot change. Use cp if it is not meant to, and otherwise link to it from the"
+            " input directory."
+        )
 
     def judge_nameless(self, directory: bytes) -> int:
         """The error for making a file with no name there, or 0. It is made among the job's own files in any case."""

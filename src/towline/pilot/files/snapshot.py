@@ -76,6 +76,8 @@ class Part(Versioned):
     raw_calls: list[tuple[int, int, bytes]] = []  # see `RawCalls.admitted`
     abandoned_names: list[bytes] = []  # see `SharedMemory.abandon`
     stand_ins: list[int] = []  # as in `Model`
+    refused: list[bytes] = []  # only from an earlier release: paths below caches that the job could not change
+    remarks: list[str] = []  # likewise: what it had yet to tell the job's owner
     counted: SavedWrites | None = None  # see `counted_writes.py`
 
 
@@ -106,6 +108,8 @@ class SavedFiles:
     sought: dict[bytes, int] = field(default_factory=dict)
     unkept: Sequence[int] = ()
     stand_ins: Sequence[int] = ()
+    refused: Sequence[bytes] = ()
+    remarks: Sequence[str] = ()
     counted: SavedWrites | None = None
 
 
@@ -163,7 +167,7 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
         listing, lead.paths, lead.rewritten, outside, lead.earlier, chunk_bytes, cleared, lead.emptied, lead.reserved
     )
     saved.stand_ins, saved.counted = lead.stand_ins, lead.counted
-    saved.unkept = lead.unkept
+    saved.unkept, saved.refused, saved.remarks = lead.unkept, lead.refused, lead.remarks
     saved.sought = newest_looks(part.sought for part in parts)
     return saved
 

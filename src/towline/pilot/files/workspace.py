@@ -139,6 +139,10 @@ class Workspace:
         files = await (get_saved(saved, context.reader) if saved else get_inputs(context.launch, context.reader))
         self._inputs.fingerprints |= files.outside.fingerprints
         self._identities.inherit(files.outside.ids)
+        for path in files.refused:
+            self._outside.note_refused(path)
+        for remark in files.remarks:
+            context.note(remark)
         self._raw_calls.readmit(files.outside.raw_calls)
         self._outside.memory.abandoned.update(files.outside.abandoned_names)
         own = (context.run_dir, context.data_dir, context.cache_dir, NATIVE_DIR)

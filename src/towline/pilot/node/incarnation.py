@@ -41,7 +41,7 @@ from towline.protocol.causes import (
 )
 from towline.protocol.gang import NodeState
 from towline.protocol.looks import decode_looks
-from towline.protocol.orders import Broken, Launch, Report
+from towline.protocol.orders import Broken, Launch, Noted, Report
 from towline.protocol.snapshot import Follow, Snapshot, decode_snapshot
 from towline.protocol.steps import MAIN, Step, planned_steps
 from towline.protocol.transfers import Urgency
@@ -51,6 +51,7 @@ log = logging.getLogger(__name__)
 
 FILES = "files"
 SIGNAL_SPREAD_S = 1.0  # a queue signals a pilot's processes one by one
+_MOST_NOTES = 10
 
 
 class NodeIncarnation:
@@ -65,6 +66,7 @@ class NodeIncarnation:
         self._name = launch.nodes[node].name
         self._state = NodeState()
         self._broken = False
+        self._notes: list[str] = []
         self._lease_until_s = 0.0
         self.first_step = planned_steps(launch.spec)[0].number  # the one to begin with, or to go on with
         self.is_restored = self._has_resumed = False
@@ -106,6 +108,7 @@ class NodeIncarnation:
             break_off=self._break_here,
             software_reader=self._source,
             avoid_site=lambda reason: self.break_off(reason, FileLacking),
+            note=self._note,
             fence=makers.fence(node_resources.home, launch, node),
         )
         self._cleanup.callback(self.context.fence.close)
@@ -176,6 +179,11 @@ class NodeIncarnation:
         elif not self._broken:
             log.error("the incarnation cannot go on", exc_info=error, extra=self.facts)
             self._break_here(str(error) or repr(error))
+
+    def _note(self, text: str) -> None:
+        if text not in self._notes and len(self._notes) < _MOST_NOTES:
+            self._notes.append(text)
+            self._report(Noted(incarnation=self._launch.incarnation, texts=list(self._notes)))
 
     def _fail(self, failure: Failure) -> None:
         if self._state.failure is None:

@@ -107,6 +107,15 @@ class OtherBuild(CannotShow):
         )
 
 
+class Replaced(CannotShow):
+    def __init__(self, path: str, site: str) -> None:
+        super().__init__(
+            f"{_shown(path)} has changed at {site} since the job was submitted, but the job would run the copy that "
+            "went with it. If the job makes that file, make it in the working directory or $TMPDIR, or remove it "
+            "before you submit. If not, name a directory in TOWLINE_WRITABLE that does not hold it."
+        )
+
+
 def _shown(path: str) -> str:
     return os.fsencode(path).decode(errors="backslashreplace")
 

@@ -121,7 +121,7 @@ class JobSoftware:
             stable=stable,
             fence=context.fence,
         )
-        self._sites_files = SitesFiles(self._view, job, context.launch.level)
+        self._sites_files = SitesFiles(self._view, job, context.launch)
         self._starter = Starter(software, self._view, self._sites_files, bundle, context.run_dir, context.launch)
         self.library_dirs = [context.run_dir / SHARED_LINKS]
         (context.run_dir / _ANSWERS).mkdir()

@@ -5,14 +5,19 @@ differs between sites by design is exempt: whatever describes the machine, a sit
 programs, and all that the job has left to the sites.
 """
 
+import asyncio
+import contextlib
 import os
 import re
 from collections.abc import Iterable
+from pathlib import Path
 
-from towline.host.elf import ELF_MAGIC
-from towline.pilot.software.left_behind import Was, is_of_the_machine
+from towline.host.elf import ELF_MAGIC, is_elf
+from towline.host.fingerprint import fingerprint_now
+from towline.pilot.software.left_behind import Replaced, Was, is_of_the_machine
 from towline.pilot.software.view import Found, JobFiles, View
 from towline.protocol.levels import Since
+from towline.protocol.orders import Launch
 from towline.protocol.software import LIBC_DATA, MACHINES_COMMAND, SITES_COMMAND, SITES_TOOL, SYSTEM_PATH, TOOLS_HELPER
 
 _SOFTWARE = re.compile(r"/(usr|etc|s?bin|lib\w*)/")
@@ -27,9 +32,10 @@ def _matches(names: Iterable[str], *patterns: re.Pattern[str]) -> bool:
 class SitesFiles:
     """Its methods raise CannotShow, or fail the job themselves. `own` is False for a site's program."""
 
-    def __init__(self, view: View, job: JobFiles, level: int) -> None:
+    def __init__(self, view: View, job: JobFiles, launch: Launch) -> None:
         self._view, self._left_behind, self._job = view, view.left_behind, job
-        self._is_strict = level >= Since.CHECKED_SITE_FILES
+        self._is_strict = launch.level >= Since.CHECKED_SITE_FILES
+        self._checks_replaced, self._submitted_at = launch.level >= Since.NO_DROPPED_WRITES, launch.submitted_at
 
     async def check_read(self, found: Found, *, own: bool) -> None:
         if not self._is_checked(found):
@@ -60,6 +66,7 @@ class SitesFiles:
 
     async def check_program(self, found: Found, called: str) -> None:
         """`called` is the last part of the path that the process gave, which may be the name of a link."""
+        await self._require_not_replaced(found)
         if not self._is_checked(found):
             return
         path, name, left_behind = found.shown, os.path.basename(found.shown), self._left_behind
@@ -82,8 +89,19 @@ class SitesFiles:
             await self._job.compare_between_nodes(os.fsencode(found.real))
 
     async def check_library(self, found: Found, *, own: bool) -> None:
+        await self._require_not_replaced(found)
         if own and self._view.has_own_system and self._is_checked(found) and not SYSTEM_PATH.match(found.shown):
             await self._require_submitters(found)
+
+    async def _require_not_replaced(self, found: Found) -> None:
+        """Below TOWLINE_WRITABLE a write goes to the site's file, but the loader is given the brought binary."""
+        if not (self._checks_replaced and self._view.covers_writable(found)):
+            return
+        with contextlib.suppress(OSError):  # the site has no such file
+            if os.stat(found.shown).st_ctime > self._submitted_at and is_elf(Path(found.real)):
+                sites, brought = os.fsencode(found.shown), os.fsencode(found.real)
+                if await asyncio.to_thread(lambda: fingerprint_now(sites) != fingerprint_now(brought)):
+                    raise Replaced(found.shown, self._left_behind.site)
 
     def _is_users(self, path: str) -> bool:
         return not SYSTEM_PATH.match(path) and self._left_behind.is_watched(path)

@@ -131,7 +131,8 @@ class Starter:
             found, argv0 = await view.find(chosen), chosen
             file = view.stable(found.real)
         is_own = view.is_own(found)
-        start = Start(file, [argv0], is_lasting=found.where == "bundle" or not (is_own or view.may_write(found)))
+        is_fixed = not view.covers_writable(found) if found.where == "bundle" else not (is_own or view.may_write(found))
+        start = Start(file, [argv0], is_lasting=is_fixed)
         await view.bring_for_loader(found, [])
         if not os.path.isfile(here := view.on_node(found)) or not os.access(here, os.R_OK | os.X_OK):
             return Start(file, [argv0])  # the kernel's exec fails with its usual error

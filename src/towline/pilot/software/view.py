@@ -142,7 +142,12 @@ class View:
 
     def may_change(self, found: Found, links: list[str]) -> bool:
         """Whether the job can make the path lead elsewhere."""
-        return found.where == "job" or any(self._job.own_link(os.fsencode(link)) for link in links)
+        is_jobs = found.where == "job" or any(self._job.own_link(os.fsencode(link)) for link in links)
+        return is_jobs or self.covers_writable(found)
+
+    def covers_writable(self, found: Found) -> bool:
+        """Whether it is a brought file at whose path the job may write to the site's disk."""
+        return found.where == "bundle" and _is_below(found.shown, self._writable)
 
     def is_own(self, found: Found) -> bool:
         """Whether the program is the job's. That follows from its place, and never from who may have put it there."""

@@ -1,0 +1,7 @@
+# A key counts a program that its own job has made
+
+**Found** by a model. A job installs a program below `TOWLINE_WRITABLE` on a disk that it shares with the submitter, and its script names that path. At the repeat the program exists, so it travels, and the software differs.
+
+**Open.** The refusal is loud. Leaving such programs out of the key would accept a repeat after the owner has rebuilt one, which is worse. A fix needs a record of what the job wrote there.
+
+**Test.** `tests/known_issues/test_outside.py`.
