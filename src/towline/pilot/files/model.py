@@ -7,6 +7,7 @@ import msgspec
 
 from towline.pilot.files.changes import Created, Linked, NameChange, Removed, Resized, Touched, Wrote
 from towline.pilot.files.counted_writes import CountedWrites
+from towline.pilot.files.errors import Unseen
 from towline.pilot.files.spans import END, Spans
 from towline.protocol.base import Digest
 
@@ -259,7 +260,9 @@ class Model:
         self._note_changed(file_id, time_ns).links += ((parent, name),)
 
     def _unlink(self, parent: int, name: bytes, time_ns: int) -> Inode:
-        inode = self._note_changed(self.note_modified(parent, time_ns).children.pop(name), time_ns)
+        if (file_id := self.note_modified(parent, time_ns).children.pop(name, None)) is None:
+            raise Unseen(self.path(parent) + b"/" + name, "created")
+        inode = self._note_changed(file_id, time_ns)
         inode.links = tuple(link for link in inode.links if link != (parent, name)) if len(inode.links) > 1 else ()
         return inode
 
