@@ -1,0 +1,126 @@
+"""Roundabout ways to a system call, a file or the words of success, which the checks miss."""
+
+import asyncio
+import os
+import secrets
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.files.nodes import running_job
+from tests.image.node import Job
+from tests.known_issues.runner import known_issue
+from tests.programs.test_raw_calls import INLINE, compiled
+from tests.support.rig import Rig
+from towline.pilot.files.glibc_calls import SYSTEMS_LOADER
+from towline.pilot.image import owner
+from towline.protocol.jobs import SuccessCheck
+from towline.protocol.orders import Exited
+
+MODEL = """#include <mpi.h>
+int main(int argc, char **argv) { return MPI_Init(&argc, &argv) || MPI_Finalize(); }"""
+
+
+@pytest.fixture
+def inputs(tmp_path):
+    (inputs := tmp_path / "in").mkdir()
+    return inputs
+
+
+def failure_of(inputs, script, **options):
+    async def run():
+        async with Rig(inputs.parent / "rig") as rig:
+            spec = await rig.spec(1, "sh", "-ec", script, inputs=inputs, **options)
+            return (await rig.launch(spec, await rig.add_nodes("a")).report(Exited)).failure
+
+    return asyncio.run(run())
+
+
+@known_issue("old-words-pass-success-check")
+def test_an_old_log_that_a_script_edits_shows_no_success(inputs):
+    (inputs / "last").write_text("step 1\nNORMAL END\n")
+    return failure_of(inputs, "sed 's/^/last leg: /' last > log", success=SuccessCheck(text="NORMAL END", file="log"))
+
+
+@known_issue("old-words-pass-success-check")
+def test_nor_does_one_that_a_batch_script_edits(towline):
+    (towline.cwd / "last").write_text("step 1\nNORMAL END\n")
+    towline.script("job.sh", "sed 's/^/last leg: /' last > log; srun echo FATAL >> log")
+    check = "--success-text", "NORMAL END", "--success-file", "log"
+    command = [towline.program, "run", "-n", "1", *check, "--batch", "job.sh"]
+    done = subprocess.run(command, cwd=towline.cwd, env=towline.env, input="", capture_output=True, text=True)
+    assert done.returncode == 0 or "NORMAL END" in done.stderr, done.stderr
+    return done.returncode != 0
+
+
+@known_issue("old-words-pass-success-check")
+def test_nor_do_words_that_a_script_prints_before_mpi_init(inputs):
+    subprocess.run(["mpicc.mpich", "-xc", "-", "-o", inputs / "model"], input=MODEL, text=True, check=True)
+    return failure_of(inputs, "echo waiting for NORMAL END; ./model", success=SuccessCheck(text="NORMAL END"))
+
+
+@known_issue("undecoded-code-gets-the-nodes-id")
+def test_a_program_that_is_given_to_the_loader_is_decoded(inputs):
+    compiled(inputs, f"int main(void) {{ long n = 39; {INLINE}; return n < 0; }}")
+    return failure_of(inputs, f"{os.fsdecode(SYSTEMS_LOADER)} ./program")
+
+
+@known_issue("undecoded-code-gets-the-nodes-id")
+def test_so_is_a_library_of_a_sites_command(inputs, tmp_path):
+    (site := tmp_path / "site").mkdir()
+    library = compiled(site, f"int ask(void) {{ long n = 39; {INLINE}; return n < 0; }}", "-shared", "-fPIC")
+    source = "int ask(void); int main(void) { return ask(); }"
+    subprocess.run(["cc", "-xc", "-", "-xnone", library, "-o", site / "tool"], input=source, text=True, check=True)
+    return failure_of(inputs, str(site / "tool"))
+
+
+@known_issue("inline-getuid-differs-after-a-move")
+def test_an_inline_getuid_gives_the_ranks_first_account(tmp_path, monkeypatch):
+    """The first account is only said to be another."""
+    publish = owner.publish
+    monkeypatch.setattr(owner, "publish", lambda run_dir, rank, _: publish(run_dir, rank, (4242, 4343)))
+    wait = 'write(1, "up ", 3); while (access("go", 0)) usleep(10000)'
+    source = f'int main(void) {{ {wait}; long n = 102; {INLINE}; printf("%d %ld", getuid(), n); return 0; }}'
+
+    async def run():
+        job = Job(tmp_path)
+        try:
+            await job.start(compiled(job.inputs, source).name)
+            await job.until_printed("up")
+            await job.move()
+            job.go_on()
+            return await job.output()
+        finally:
+            await job.close()
+
+    _, by_library, inline = asyncio.run(run()).split()
+    assert by_library == "4242"
+    return inline == by_library
+
+
+@known_issue("shm-owner-check-is-evaded")
+@pytest.mark.parametrize("use", ["cat /proc/self/root$f", "LD_PRELOAD=$LD_PRELOAD:$f /bin/true"])
+def test_another_ranks_file_in_memory_fails_the_job_however_it_is_reached(tmp_path, use):
+    library = compiled(tmp_path, "int table;", "-shared", "-fPIC")
+    name = Path(f"/dev/shm/table-{secrets.token_hex(8)}")
+
+    async def run():
+        async with running_job(tmp_path) as job:
+            maker, other = await job.start(2)
+            await maker.shell(f"cat {library} > {name}")
+            await other.shell(f"f={name}; {use} > /dev/null || true")
+            return bool(job.failures)
+
+    try:
+        return asyncio.run(run())
+    finally:
+        name.unlink(missing_ok=True)
+
+
+@known_issue("relative-exe-is-another-file")
+@pytest.mark.parametrize("link", ["exe", "/proc/$$/exe"])
+def test_a_child_reads_its_shells_program_by_the_link(towline, link):
+    script = f"cd /proc/$$; wc -c < /bin/sh; cat {link} | wc -c"
+    program, linked = towline("run", "-n", 1, "--software", "mine", "--", "sh", "-c", script).stdout.split()
+    return linked == program
