@@ -239,6 +239,8 @@ class SiteStatus(Record):
     bottleneck: str | None = None  # how its storage, uplink or quota holds jobs back, and what would help
     limits: LimitsCheck | None = None  # as its agent found them when it joined
     stores: list[str] = []  # the addresses of its store servers
+    network: str = ""  # what its nodes use between them, and why
+    sick_nodes: dict[str, str] = {}  # why each gets no work, by host name
 
 
 class PilotStatus(Record):
@@ -255,6 +257,7 @@ class PilotStatus(Record):
     jobs: list[JobId] = []
     end: PilotEnd | None = None
     reason: str = ""  # why it is held, or why it ended
+    sick_nodes: dict[str, str] = {}  # as in SiteStatus
 
 
 class SlotHours(Record):

@@ -90,7 +90,9 @@ class SiteConfig(Config):
     readable: list[str] = []
     writable: list[str] = []
     hidden: list[str] = []
+    deliver_roots: list[str] = []  # the directories below which jobs may have files delivered
     kind: Literal["batch", "on_demand"] = "batch"
+    network: str = "auto"  # between its nodes: "auto", "tcp" or a libfabric provider
     slots_per_node: Count = 1
     memory_per_node_bytes: int | None = None
     cpu_flags: list[str] = []  # of its compute nodes; learned from the first pilot if left out

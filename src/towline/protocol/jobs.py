@@ -63,6 +63,14 @@ class InputFrom(Record):
     directory: str = "."
 
 
+class Delivery(Record):
+    """The job's files that match the pattern are written below the directory at the site, with their paths."""
+
+    pattern: str
+    site: str
+    directory: str
+
+
 class JobSpec(Record):
     programs: list[Program]
     inputs: Digest  # a tree: the working directory at the start
@@ -77,6 +85,7 @@ class JobSpec(Record):
     env: dict[str, str] = {}
     time_s: float | None = None
     max_time_s: float | None = None  # it fails once it has run this long, over all its incarnations
+    fail_if_stuck_s: float | None = None  # it fails once it has made no progress for this long
     checkpoint: Literal["process", "files"] = "process"  # "files": it is cut only between its steps
     checkpoint_every_s: float | None = None
     restart_marker: str | None = None  # set only in stored jobs of releases that had restart markers
@@ -100,6 +109,7 @@ class JobSpec(Record):
     project: str = ""
     needs: list[JobId] = []  # the jobs that it waits for, including those in `input_from`
     input_from: list[InputFrom] = []
+    deliveries: list[Delivery] = []
     submitted_inputs: Digest | None = None  # set once `needs` are met, when `inputs` gains the files that it takes
     # These tell a repeat from other work, and are set only under a key that the user chose.
     content_id: str = ""  # a hash of all the bundle's bytes, in the place of `software_id`
@@ -171,6 +181,8 @@ class IncarnationStatus(Record):
     epoch: int
     sites: dict[str, int]  # ranks at each
     resumed_from: int | None
+    nodes: list[str] = []  # their host names
+    network: str = "tcp"  # or the libfabric provider that carries most traffic between its nodes
 
 
 class CheckpointStatus(Record):

@@ -21,6 +21,7 @@ class Assignment(Record):
     endpoint: Endpoint  # its proxy
     ranks: list[int]
     fast_address: str | None = None  # as in NodeInfo
+    network: str = "tcp"  # what its ranks try for their messages to other nodes, as in NodeInfo
 
     @property
     def name(self) -> Node:
@@ -152,6 +153,7 @@ class Profile(Message):
     cross_site_bytes_s: float = 0.0
     state_bytes: int = 0
     pairs: list[tuple[int, int, int]] = []  # the heaviest (rank, rank, bytes)
+    node_computing_shares: list[float] = []  # `computing_share` for each node of the launch
 
 
 class BetweenSteps(Message):
@@ -160,6 +162,7 @@ class BetweenSteps(Message):
     incarnation: Incarnation
     waits_for_cut: bool = True  # with `--checkpoint files`: the step waits briefly for a TakeCut
     memory_bytes: int = 0  # of the script and its helpers. Besides that, a cut would write only the changed files
+    changed_bytes: int = 0  # of those files
 
 
 class CutStored(Message):

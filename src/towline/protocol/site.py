@@ -28,6 +28,10 @@ class NodeInfo(Record):
     works_in_memory: bool = False  # its `node_path` is RAM
     why_no_fence: str = ""  # what keeps it from taking a launch that `is_fenced`, if anything does
     follows_raw_calls: bool = True  # its kernel lets the proxy see system calls that bypass the C library
+    host_name: str = ""  # as the site's queue knows the node
+    network: str = "tcp"  # or the libfabric provider that has passed the proxy's check
+    why_network: str = ""  # how that was chosen, for `sites` and `doctor`
+    network_spans_pilots: bool = True  # that provider reaches the nodes of the site's other pilots
 
 
 def cannot_fence(nodes: Iterable[NodeInfo]) -> str:
