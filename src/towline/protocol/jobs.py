@@ -35,6 +35,7 @@ class Program(Record):
     source: Literal["input", "bundle", "site"] = "input"
     cores_per_rank: int | None = None  # this and `memory_per_rank_bytes` override the job's values
     memory_per_rank_bytes: int | None = None
+    slots_by_node: list[int] = []  # of a batch script: the nodes that it asks for. Empty: one. See queue_nodes.py
 
 
 class ProgramSize(msgspec.Struct, frozen=True):
@@ -74,7 +75,9 @@ class Delivery(Record):
 class JobSpec(Record):
     programs: list[Program]
     inputs: Digest  # a tree: the working directory at the start
-    batch: bool = False  # its one program runs once and launches steps. That program's `ranks` are the job's slots
+    # Its first program runs once and launches steps. Each program stands for one component of a heterogeneous job,
+    # and its `ranks` are that component's slots.
+    batch: bool = False
     bundle: Digest | None = None  # a tree: the programs and libraries that travel with the job (software.py)
     software_id: str = ""  # a hash of the bundle that stays the same when a submission is repeated
     mpi: Mpi = "mpich"
