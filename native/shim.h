@@ -54,6 +54,11 @@ long shim_execute(const char *path, const char *given, char *const *argv, char *
 const char *shim_program(void);
 /* What /proc/self/exe is to show, for a site's program too. */
 const char *shim_executable(void);
+/* Whether a path, as the program knows it, names some process's `exe` in /proc. */
+int shim_is_program_link(int at, const char *path);
+/* If it does and the kernel would follow it to another file, this puts the program's path into `out`, as readlink
+ * does. Otherwise it returns 0, or -errno where the program cannot be told. `out` may be `path`. */
+long shim_linked_program(int at, const char *path, char *out, long room);
 
 /* What a call does at the end of its path. Mirrored in pilot/software/view.py. */
 enum { SHIM_KEEPS_LINK = 1, SHIM_READS = 2 };

@@ -289,12 +289,12 @@ __attribute__((noinline)) static long make_link(struct call *call) {
 static struct stat own_program;
 
 /* A link to the process's executable is followed by the program's name, which may have come to mean another file. */
-__attribute__((noinline)) static int leads_to_replaced_program(const char *link) {
+__attribute__((noinline)) static int leads_to_replaced_program(int at, const char *link) {
     static const char reason[] = "towline: a program used its own /proc/PID/exe after its file was replaced or "
                                  "removed. Leave the file in place while it runs\n";
     char program[PATH_MAX / 4] = "";
     struct stat now;
-    if (!own_program.st_ino || readlink(link, program, sizeof program - 1) < 0 || strcmp(program, shim_program()))
+    if (!own_program.st_ino || readlinkat(at, link, program, sizeof program - 1) < 0 || strcmp(program, shim_program()))
         return 0;
     if (!stat(program, &now) && now.st_ino == own_program.st_ino && now.st_size == own_program.st_size &&
         !memcmp(&now.st_mtim, &own_program.st_mtim, sizeof now.st_mtim))
@@ -305,7 +305,7 @@ __attribute__((noinline)) static int leads_to_replaced_program(const char *link)
 
 /* The kernel takes the loader or the restorer for a process's executable. The link is read through this library. */
 __attribute__((noinline)) static long execute_link(struct call *call) {
-    if (leads_to_replaced_program((char *)call->arg[0])) return -ENOENT;
+    if (leads_to_replaced_program(AT_FDCWD, (char *)call->arg[0])) return -ENOENT;
     char program[PATH_MAX / 4] = "", kernels[sizeof program] = "";
     long length = readlink((char *)call->arg[0], program, sizeof program);
     SYS(readlink, call->arg[0], kernels, sizeof kernels - 1);
@@ -314,8 +314,8 @@ __attribute__((noinline)) static long execute_link(struct call *call) {
     return needs_no_mapping(call) ? make_path_call(call) : with_mapped_paths(call, make_path_call);
 }
 
-static int is_link_to_executable(const char *path) {
-    return path && !strncmp(path, "/proc/", 6) && !strcmp(strrchr(path, '/'), "/exe");
+static int is_link_to_executable(int at, const char *path) {
+    return path && !strcmp(basename(path), "exe") && shim_is_program_link(at, path);
 }
 
 static int is_look(long number) {
@@ -330,9 +330,9 @@ __attribute__((always_inline)) static inline long make_call(struct call *call, i
     if (call->number == SYS_read || call->number == SYS_write)
         return make_mapped_call(call); /* in this frame, for speed */
     if (call->number == SYS_linkat) return make_link(call);
-    if (call->number == SYS_execve && is_link_to_executable((char *)call->arg[0])) return execute_link(call);
-    if (call->number == SYS_openat && is_link_to_executable((char *)call->arg[1]) &&
-        leads_to_replaced_program((char *)call->arg[1]))
+    if (call->number == SYS_execve && is_link_to_executable(AT_FDCWD, (char *)call->arg[0])) return execute_link(call);
+    if (call->number == SYS_openat && is_link_to_executable(call->arg[0], (char *)call->arg[1]) &&
+        leads_to_replaced_program(call->arg[0], (char *)call->arg[1]))
         return -ENOENT;
     if (host_name_call && host_name_call(call->number, call->arg, &call->result)) return call->result;
     long number = call->number;

@@ -17,6 +17,8 @@ struct walk {
     char *out;
     long room; /* of each of the three buffers */
     const struct stat *start; /* of the directory where a relative path starts, if that could be had */
+    int at;
+    const char *given; /* the path, while the walk stays in the folder of /proc where that has started */
     const struct mount *mount; /* that holds `shown` */
     const struct mount *own_row; /* of `shown` itself */
     int differs; /* the kernel, given the path as it is, would have gone another way */
@@ -32,6 +34,10 @@ static int is_on_the_way(struct walk *walk) { return !walk->mount && is_at(walk,
 static void move_to(struct walk *walk, long length) {
     const struct mount *before = walk->mount;
     walk->length = length;
+    if (walk->given && length <= (long)strlen("/proc")) {
+        walk->given = 0;
+        walk->differs = 1;
+    }
     walk->mount = find_mount(walk->shown, length, &walk->own_row);
     walk->differs |= walk->mount != before;
     walk->may_change |= walk->mount || is_changeable(walk->shown, length);
@@ -112,6 +118,22 @@ static int is_kernels(struct walk *walk) {
                             (walk->length > 8 && !memcmp(walk->shown, "/dev/fd/", 8)));
 }
 
+/* But for a process's `exe`, which the kernel would follow to the loader or the restorer. Returns 1 if the walk is to
+ * go on to the program, 0 if the kernel is right, or an error. */
+static long follow_to_program(struct walk *walk) {
+    if (put_real(walk, 0, walk->rest)) return -ENAMETOOLONG;
+    if (strcmp(basename(walk->out), "exe")) return 0;
+    walk->may_change = 1;
+    long length = shim_linked_program(walk->at, walk->given ?: walk->out, walk->out, walk->room);
+    if (length <= 0) return length;
+    if (length == walk->room) return -ENAMETOOLONG;
+    long prefix = shim_copies_prefix(walk->out, length);
+    memmove(walk->out, walk->out + prefix, length - prefix);
+    walk->rest += strlen(walk->rest);
+    walk->differs = walk->may_ask = 1;
+    return follow_link(walk, length - prefix) ?: 1;
+}
+
 /* A program that opens one name of $TMPDIR after another comes to the job's root by way of its thread's number. */
 static int is_root_by_thread(struct walk *walk) {
     static const char root[] = "/fd/800";
@@ -172,7 +194,11 @@ static long take_steps(struct walk *walk, enum use use) {
         if (is_last && (use == NAMES || (use == LOOKS && !*end))) return 0;
         if (is_on_the_way(walk)) continue;
         int is_submitters = is_at(walk, LINK_ON_THE_WAY);
-        if (!is_submitters && is_kernels(walk)) return 0;
+        if (!is_submitters && is_kernels(walk)) {
+            answer = use == FOLLOWS && ++links <= MAX_LINKS ? follow_to_program(walk) : 0;
+            if (answer <= 0) return answer;
+            continue;
+        }
         if (put_real(walk, is_submitters ? walk->own_row : walk->mount, "")) return -ENAMETOOLONG;
         long length = is_submitters ? read_link(walk) : read_link_unless_known(walk, name, end - name);
         if (length == -EINVAL || (length < 0 && is_at(walk, ON_THE_WAY))) continue;
@@ -193,9 +219,11 @@ static long end_on_the_way(struct walk *walk, enum use use) {
     return has_own && use != ENTERS ? 0 : put_real(walk, walk->own_row, suffix);
 }
 
-static int map(struct walk *walk, int at, int is_relative, enum use use) {
-    long error = is_relative ? find_start(walk, at) : 0;
+static int map(struct walk *walk, int at, const char *path, enum use use) {
+    long error = *path != '/' ? find_start(walk, at) : 0;
     if (error) return error == -ENAMETOOLONG ? error : 0;
+    walk->at = at;
+    if (is_kernels(walk)) walk->given = path; /* `shown` has this node's ids, and a path the program's */
     if ((error = take_steps(walk, use))) return error;
     int has_arrived = !walk->rest[strspn(walk->rest, "/.")] && !strstr(walk->rest, "..");
     int may_be_brought = walk->may_ask && walk->length && !walk->mount && (walk->reads || !walk->own_row);
@@ -229,7 +257,6 @@ static int walk_path(int at, const char *path, enum use use, int reads, int is_u
     if (!has_mounts() || !path || !*path) return 0;
     start_at_descriptor(&at, &path);
     const char *given = path;
-    if (use != LOOKS && use != NAMES && *shim_program() && !strcmp(path, "/proc/self/exe")) path = shim_program();
     path += shim_copies_prefix(path, strnlen(path, room));
     long length = strnlen(path, room);
     if (length + 4 > room) return -ENAMETOOLONG;
@@ -244,7 +271,7 @@ static int walk_path(int at, const char *path, enum use use, int reads, int is_u
     uint64_t key = is_using ? key_of_unmapped(at, given, use, reads) : 0;
     struct stat start;
     if (*path != '/' && !SYS(newfstatat, at, "", &start, AT_EMPTY_PATH)) walk.start = &start;
-    int result = needs_no_walk(walk.start, path, use) ? IN_MOUNT : map(&walk, at, *path != '/', use);
+    int result = needs_no_walk(walk.start, path, use) ? IN_MOUNT : map(&walk, at, path, use);
     if (result == RESOLVED && !walk.may_change && key == key_of_unmapped(at, given, use, reads)) remember(key);
     shim_leave();
     return result;

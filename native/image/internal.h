@@ -185,6 +185,9 @@ int host_task(int id); /* also of a thread */
 int await_child(idtype_t type, id_t id, siginfo_t *info, int options, struct rusage *usage);
 int has_other_pids(void); /* the program's pids differ from this kernel's */
 
+/* proc.c */
+void publish_restored_program(void); /* for other processes, to which the kernel shows the restorer */
+
 /* environment.c */
 enum { MAX_PINS = 96, LIMITS_VARIABLE_BYTES = 160 };
 extern char limits_variable[LIMITS_VARIABLE_BYTES]; /* empty until the program or an ancestor has set a limit */

@@ -235,25 +235,89 @@ static long put_link(const char *text, char *out, long room) {
     return length;
 }
 
-/* `path` is /proc/ID/exe. Another process's program is named in its environment. Returns 0 if it is not. */
-__attribute__((noinline)) static long read_executable(char path[LONGEST_PATH], char *out, long room) {
+/* The process whose `exe` a path of this node's names, by whatever way, or 0. */
+static int owner_of_program_link(const char *path) {
+    char real[LONGEST_PATH];
+    long fd = SYS(open, path, O_PATH | O_NOFOLLOW | O_CLOEXEC);
+    if (fd < 0) return 0;
+    int is_link = locate_in_proc(fd, real) && ends_with(real, real + strlen(real), "/exe/");
+    SYS(close, fd);
+    return is_link ? atoi(real + 6) : 0;
+}
+
+/* A program of the job's own is named in its process's environment. */
+static long read_named_program(int pid, char *out, long room) {
     static const char key[] = "\0TOWLINE_PROGRAM=";
-    if (!is_digit(path[6]) || atoi(path + 6) == SYS(getpid)) return put_link(shim_executable(), out, room);
-    char environment[LONGEST_PATH + 8];
-    strcpy(mempcpy(environment, path, strlen(path) - strlen("exe")), "environ");
+    char path[32];
+    strcpy(put_decimal(stpcpy(path, "/proc/"), pid), "/environ");
     long text = SYS(mmap, 0, TEXT_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (text < 0) return 0;
-    long length = read_file(environment, (char *)text + 1, TEXT_BYTES - 2);
+    long length = read_file(path, (char *)text + 1, TEXT_BYTES - 2);
     const char *found = length > 0 ? memmem((char *)text, length + 1, key, sizeof key - 1) : 0;
     length = found ? put_link(found + sizeof key - 1, out, room) : 0;
     SYS(munmap, text, TEXT_BYTES);
     return length;
 }
 
+static char *path_of_restored_program(int pid, char path[64]) {
+    put_decimal(stpcpy(path, RUN_DIR "/exe-"), pid);
+    return path;
+}
+
+void publish_restored_program(void) {
+    char path[64];
+    SYS(symlink, shim_executable(), path_of_restored_program(SYS(getpid), path));
+}
+
+/* The process has been restored, or forked from one that has. */
+static long read_restored_program(int pid, char *out, long room) {
+    char path[64], status[256];
+    while (pid > 1) {
+        long length = SYS(readlink, path_of_restored_program(pid, path), out, room);
+        if (length > 0) return length;
+        strcpy(put_decimal(stpcpy(path, "/proc/"), pid), "/status");
+        pid = atoi(find_in_file(path, "\nPPid:", status, sizeof status));
+    }
+    return -ENOENT;
+}
+
+/* Returns 0 if the kernel's link is right, and -ENOENT if it is not and nothing names the program. */
+__attribute__((noinline)) static long read_executable(int pid, char *out, long room) {
+    char path[32], kernels[PATH_MAX / 8] = "";
+    strcpy(put_decimal(stpcpy(path, "/proc/"), pid), "/exe");
+    if (!pid || SYS(readlink, path, kernels, sizeof kernels - 1) < 0) return 0;
+    if (pid == SYS(getpid)) return strcmp(kernels, shim_executable()) ? put_link(shim_executable(), out, room) : 0;
+    long length = read_named_program(pid, out, room);
+    if (length) return length;
+    if (strstr(basename(kernels), "towline-restorer")) return read_restored_program(pid, out, room);
+    return strncmp(basename(kernels), "ld-linux", 8) ? 0 : -ENOENT;
+}
+
+static int owner_of_given_link(int at, const char *path) {
+    char host[LONGEST_PATH];
+    if (to_host_path(at, path, host)) return owner_of_program_link(host);
+    return strncmp(path, "/dev/fd/", 8) ? 0 : owner_of_program_link(path);
+}
+
+int shim_is_program_link(int at, const char *path) {
+    shim_enter();
+    int result = owner_of_given_link(at, path) != 0;
+    shim_leave();
+    return result;
+}
+
+long shim_linked_program(int at, const char *path, char *out, long room) {
+    static const char reason[] = "towline: cannot tell which program another process's /proc/PID/exe leads to. Use "
+                                 "the program's own path\n";
+    long length = read_executable(owner_of_given_link(at, path), out, room);
+    if (length < 0) SYS(write, STDERR_FILENO, reason, strlen(reason));
+    return length;
+}
+
 /* Returns 0 for a link that needs no translation. */
 static long read_link(char path[LONGEST_PATH], char *out, long room) {
     char host[LONGEST_PATH] = "/proc/", known[LONGEST_PATH] = "";
-    if (ends_with(path, path + strlen(path), "/exe")) return read_executable(path, out, room);
+    if (ends_with(path, path + strlen(path), "/exe")) return read_executable(owner_of_program_link(path), out, room);
     if (strcmp(path, "/proc/self") && strcmp(path, "/proc/thread-self")) return 0;
     if (SYS(readlink, path, host + 6, LONGEST_PATH / 2) <= 0) return 0;
     return append_translated(known, host, program_pid) ? put_link(known + 6, out, room) : 0;

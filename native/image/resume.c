@@ -116,6 +116,7 @@ __attribute__((optimize("no-stack-protector"))) static void resume(struct handov
     map_page();
     load_pids();
     load_owner();
+    publish_restored_program();
     note_cached_tids();
     resume_process_clocks();
     resume_process_settings();

@@ -5,10 +5,25 @@ import pytest
 from tests.programs.test_resolve import script
 
 CHECKS = r"""
-import ctypes, os, resource, subprocess, sys, threading, time
+import ctypes, os, resource, shutil, subprocess, sys, threading, time
 
 def output(*command):
     return subprocess.check_output(command, text=True).split()
+
+def check_program_links(pid, program):
+    here, content = os.getcwd(), open(program, "rb").read()
+    os.symlink(f"/proc/{pid}/exe", "link")
+    os.chdir(f"/proc/{pid}")
+    for link in ("exe", "./exe", f"../{pid}/exe", f"task/{pid}/exe", f"/proc/{pid}/exe", f"{here}/link"):
+        assert open(link, "rb").read() == content and os.stat(link).st_size == len(content), (pid, link)
+    assert subprocess.check_output(["cat", "exe"]) == content
+    folder = os.open(".", os.O_RDONLY)
+    os.chdir(here)
+    assert open(os.open("exe", os.O_RDONLY, dir_fd=folder), "rb").read() == content
+    os.close(folder)
+    os.rename("link", "exe")  # of that name, but not the kernel's
+    assert os.readlink("/proc/self/cwd/exe") == f"/proc/{pid}/exe"
+    os.remove("exe")
 
 def check(child):
     pid, ids = os.getpid(), [os.getppid(), os.getpgrp(), os.getsid(0)]
@@ -23,8 +38,10 @@ def check(child):
     assert str(child.pid) in open(f"/proc/{pid}/task/{pid}/children").read().split()
     assert {str(pid), str(child.pid)} <= set(os.listdir("/proc")) and os.access(f"/proc/{child.pid}", os.R_OK)
     assert open(f"/proc/{child.pid}/cmdline").read() == "napper\0" "1000\0"
-    assert os.path.basename(os.readlink(f"/proc/{child.pid}/exe")) == "sleep" or os.environ["SOFTWARE"] == "site"
-    for name in ("self", "thread-self", *[pid] * (os.environ["SOFTWARE"] == "mine")):
+    assert os.path.basename(os.readlink(f"/proc/{child.pid}/exe")) == "sleep"
+    check_program_links(pid, sys.executable)
+    check_program_links(child.pid, shutil.which("sleep"))
+    for name in ("self", "thread-self", pid):
         assert output(f"/proc/{name}/exe", "-c", "print(1)") == ["1"]
     assert os.path.realpath("/proc/self/exe") == os.path.realpath(sys.executable)
     assert output("ps", "-o", "pid=,ppid=,comm=,args=", "-p", str(child.pid)) == [
@@ -63,6 +80,10 @@ assert late.pid > 1 << 22 and not os.path.exists(f"/proc/{ended.pid}")
 assert open(os.open("stat", os.O_RDONLY, dir_fd=held)).read().split()[0] == str(early.pid)
 for child in (early, late):
     check(child)
+if not (forked := os.fork()):
+    time.sleep(1000)
+check_program_links(forked, sys.executable)
+os.kill(forked, 9)
 subprocess.run(["pkill", "-P", str(os.getpid()), "-x", "sleep"], check=True)
 print(early.wait(), late.wait())
 """
@@ -71,7 +92,7 @@ set -e
 (until [ -e "$HURRY" ]; do sleep 0.1; done; sleep 1; echo written >record) &
 writer=$!
 (while ps -p $writer >/dev/null; do sleep 0.05; done; cat record >archive) &
-/usr/bin/python3 checks.py  # sleep ps pgrep pkill
+/usr/bin/python3 checks.py  # cat sleep ps pgrep pkill
 wait
 cat archive
 """
@@ -82,6 +103,6 @@ def test_ids_and_command_lines_agree_through_a_move(lab, submit, tmp_path, softw
     (tmp_path / "in").mkdir()
     (tmp_path / "in/checks.py").write_text(CHECKS)
     script(tmp_path / "in/go.sh", WAITS.encode())
-    job = submit(1, ["./go.sh", "an argument"], "--software", software, "--env", f"SOFTWARE={software}")
+    job = submit(1, ["./go.sh", "an argument"], "--software", software)
     job.suffer(lab.kill, lab.preempt)
     assert job.finish(tmp_path / "out")[1] == "-15 -15\nwritten\n"

@@ -198,6 +198,8 @@ def _capture_process(
         )
     if os.stat(f"/proc/{pid}/cwd").st_nlink == 0:
         raise Unsupported("has removed its current directory. Change to another first")
+    if re.match(rb"/proc/\d", procfs.link(pid, "cwd")):  # on another node, that number is another process's or nobody's
+        raise Unsupported("has a process's folder in /proc as its current directory. Change to another first")
     for region, mapping in space.shared:
         file = (region.device, region.inode)
         mapping.unnamed = files.number_unnamed(file, region.path, writable=mapping.opened_for_writing)
