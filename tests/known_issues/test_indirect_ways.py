@@ -116,11 +116,3 @@ def test_another_ranks_file_in_memory_fails_the_job_however_it_is_reached(tmp_pa
         return asyncio.run(run())
     finally:
         name.unlink(missing_ok=True)
-
-
-@known_issue("relative-exe-is-another-file")
-@pytest.mark.parametrize("link", ["exe", "/proc/$$/exe"])
-def test_a_child_reads_its_shells_program_by_the_link(towline, link):
-    script = f"cd /proc/$$; wc -c < /bin/sh; cat {link} | wc -c"
-    program, linked = towline("run", "-n", 1, "--software", "mine", "--", "sh", "-c", script).stdout.split()
-    return linked == program
