@@ -34,6 +34,6 @@ job has run again. A job that was nearly at its end may end first, which `put` s
 **A bug in the fix.** A job that caught up while it was being ended hung the leader. The state machine ignored the event, and the duty made the job due again
 all the same. Random puts, holds and limits under kills in a lab showed it; the simulation's seeds had not.
 
-What is left is in [listing-marks-no-position](listing-marks-no-position.md).
+Listings were added later: [listing-marks-no-position](listing-marks-no-position.md).
 
 **Tests.** `tests/end_to_end/test_events_after_lost_work.py`, and `test_neither_a_failover_nor_a_long_run_cuts_that_wait_short` in `tests/coordinator/test_signals.py`.

@@ -101,6 +101,48 @@ def test_a_file_waits_for_what_cat_has_shown_unless_the_job_has_removed_that(job
     assert job.printed() == ["old", "new"]
 
 
+def names(job):
+    return [each.name for each in job.client.ls(job.id)]
+
+
+LOOKS = {  # what the script does at first, what it does after reading `params`, and how its user sees that
+    "a new name": ("true", "touch flag", lambda job: "flag" in names(job)),
+    "a removed name": ("touch flag", "rm flag", lambda job: "flag" not in names(job)),
+    "rewritten bytes": ("echo 1 >flag", "echo 2 >flag", lambda job: b"".join(job.client.cat(job.id, "flag")) == b"2\n"),
+}
+
+
+@pytest.mark.parametrize("shown", LOOKS)
+def test_a_file_waits_for_what_a_look_has_shown(job, shown):
+    first, then, is_seen = LOOKS[shown]
+    (job.inputs / "params").write_text("old\n")
+    read = f"{until('$OUTSIDE/go')}; {DAWDLE}; {DAWDLE}; read=$(cat params); {then}"
+    job.submit(f"{first}; touch $OUTSIDE/began; {read}; {until('STOP')}; echo $read; cat params")
+    job.until_made("began")
+    wait_until(lambda: job.client.status(job.id).state == "running")
+    assert not is_seen(job)
+    (job.outside / "go").touch()
+    wait_until(lambda: is_seen(job))
+    job.lose_work()
+    job.put("params", "new\n"), job.put("STOP")
+    assert job.printed() == ["old", "new"]
+
+
+def test_a_listed_name_holds_nothing_back_if_it_is_brief_or_older_than_the_checkpoint(job):
+    random = f"name=$(mktemp -p . draft.XXXXXX); {until('$OUTSIDE/listed')}; rm $name; touch $OUTSIDE/removed"
+    brief = f"{until('$OUTSIDE/saved')}; echo 1 >part; {until('$OUTSIDE/slow')}; mv part whole"
+    job.submit(f"{random}; {brief}; {until('STOP')}; echo stopped")
+    wait_until(lambda: any(name.startswith("draft.") for name in names(job)))
+    (job.outside / "listed").touch()
+    job.until_made("removed")
+    job.client.checkpoint(job.id)
+    (job.outside / "saved").touch()
+    wait_until(lambda: "part" in names(job))
+    job.lose_work()
+    job.put("STOP")
+    assert job.printed() == ["stopped"]
+
+
 @pytest.mark.parametrize("kind", ["process", "files"])
 def test_a_file_for_the_next_step_does_not_reach_the_one_that_is_repeated(job, kind):
     (job.inputs / "params").write_text("old\n")

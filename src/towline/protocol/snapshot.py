@@ -5,6 +5,7 @@ from msgspec import field
 
 from towline.protocol.base import Digest, Incarnation, Message, Record, Versioned
 from towline.protocol.steps import AFTER, BEFORE, MAIN
+from towline.protocol.user_events import Sight
 from towline.protocol.versions import decode_versioned
 
 SNAPSHOT_VERSION = 2
@@ -36,6 +37,7 @@ class Snapshot(Record):
     parts: dict[str, list[Digest]] = {}  # what only a restore reads, by the name of the part that wrote it
     step: int = MAIN  # the planned step that had begun last
     steps_begun: int = 0  # as in `Position`
+    sights: list[Sight] = []  # likewise: those that the job had come past
     lingered_s: float = 0.0  # for how long that step's background processes have been waited for
     killed: list[str] = []  # the names of the background processes that were killed at the ends of launched steps
     # Of the signals that an earlier release has listed in the job's record, how many the processes have had.

@@ -3,9 +3,9 @@
 A stop file would come before the `rm -f` that begins a script, and the settings for the next step would reach this one.
 No checkpoint holds the point that was lost, so the job counts as behind until both of these are true:
 
-- It has begun as many steps, printed as many lines as were shown, and made each file as long as `cat` showed it. That
-  does not depend on the restart's speed.
-- The last of those steps has run for as long as it had. That is for users who go by the clock, or by a listing.
+- It has begun as many steps, printed as many lines as were shown, and made its files as `ls` and `cat` showed them.
+  That does not depend on the restart's speed.
+- The last of those steps has run for as long as it had. That is for users who go by the clock.
 
 A job need not print the same again. So the wait for its position has a limit, past which events are refused.
 """

@@ -41,7 +41,7 @@ _PENDING = ("copying", "waiting")
 _LONGEST_GAP_S = 30.0  # if the first had yet to be delivered
 _LONGEST_LATER_GAP_S = 1.0
 _NOT_REPEATED = (
-    "a restart has lost work, and the job has not come as far again, by its steps and its output."
+    "a restart has lost work, and the job has not come as far again, by its steps, its output and its files."
     " Send it again to have it come at the present point"
 )
 _HELD_BEHIND = (

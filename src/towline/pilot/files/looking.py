@@ -5,9 +5,10 @@ import contextlib
 import heapq
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
+from towline.pilot.files import sights
 from towline.pilot.files.content import Content
 from towline.pilot.files.disk import read_at
 from towline.pilot.files.errors import readable
@@ -16,6 +17,7 @@ from towline.pilot.files.replica import Replica
 from towline.pilot.files.spans import Spans
 from towline.protocol.base import Refusal
 from towline.protocol.looking import MAX_LISTED, MAX_READ_BYTES, FilePiece, Listed, ListFiles, ReadFile
+from towline.protocol.user_events import Sight
 
 _TRIES = 5  # to read a first piece that the job keeps overwriting
 
@@ -33,23 +35,64 @@ class Looking:
     def __init__(self, replica: Replica, content: Content) -> None:
         self._replica, self._content = replica, content
         self._held: dict[Caller, _Held] = {}
+        self._step_began_ns = 0
+        self.on_sights: Callable[[list[Sight]], None] = lambda shown: None  # before they are shown
 
     async def answer(self, request: ListFiles | ReadFile, caller: Caller) -> list[Listed] | FilePiece:
         if isinstance(request, ReadFile) and request.holding == "go on":
             return await self._go_on(request, caller)
-        inode = await self._find(request.path)
-        if isinstance(request, ReadFile):
-            return await self._open(inode, request, caller)
-        if not stat.S_ISDIR(inode.mode):
-            return [_listed(os.path.basename(request.path), inode)]
-        names = heapq.nsmallest(MAX_LISTED, (name for name in inode.children if name > request.after))
-        return [_listed(name, self._replica.model.inodes[inode.children[name]]) for name in names]
-
-    async def has_grown_to(self, path: bytes, size_bytes: int) -> bool:
+        model = self._replica.model
         try:
-            return (await self._find(path)).size >= size_bytes
+            inode = await self._find(request.path)
         except Refusal:
+            with contextlib.suppress(Refusal):
+                directory, name = os.path.split(request.path)
+                self.on_sights(sights.sights_of_removed(model, (await self._find(directory)).id, name.__eq__))
+            raise
+        if isinstance(request, ReadFile):
+            path, piece = model.path(inode.id), await self._open(inode, request, caller)
+            self._note_read(path, inode, piece)
+            return piece
+        if not stat.S_ISDIR(inode.mode):
+            self.on_sights(sights.sight_of(model.path(inode.id), inode))
+            return [_listed(os.path.basename(request.path), inode)]
+        return self._list(inode, request.after)
+
+    def _list(self, directory: Inode, after: bytes) -> list[Listed]:
+        model = self._replica.model
+        names = heapq.nsmallest(MAX_LISTED, (name for name in directory.children if name > after))
+        shown = {name: model.inodes[directory.children[name]] for name in names}
+        path = model.path(directory.id)
+        present = (each for name, inode in shown.items() for each in sights.sight_of(path + b"/" + name, inode))
+        removed = sights.sights_of_removed(model, directory.id, after.__lt__)
+        self.on_sights([*sights.sight_of(path, directory), *present, *removed])
+        return [_listed(name, inode) for name, inode in shown.items()]
+
+    def _note_read(self, path: bytes, inode: Inode, piece: FilePiece) -> None:
+        if inode.changed_ns:
+            is_whole = len(piece.data) == piece.size_bytes <= sights.MOST_COMPARED_BYTES
+            checksum = sights.checksum(piece.data) if is_whole and inode.undone_ns > self._step_began_ns else b""
+            self.on_sights([Sight(path, inode.changed_ns, piece.size_bytes, checksum)])
+
+    def note_step(self) -> None:
+        """A log that each step begins afresh grows within the step, so its size says how far that step has come."""
+        self._replica.drain()
+        self._step_began_ns = self._replica.model.latest_ns
+
+    async def has_come_to(self, sight: Sight) -> bool:
+        if self._replica.root_fd < 0:
             return False
+        model = self._replica.model
+        async with self._replica.file_table.names:
+            self._replica.drain()
+        inode = sights.inode_at(model, sight.path)
+        if sight.size_bytes is None:
+            return inode is None
+        if not sight.checksum:
+            return sights.is_as_far(inode, sight) or sights.is_as_far(model.removed.get(sight.path), sight)
+        if inode is None or not stat.S_ISREG(inode.mode) or not sights.is_as_far(inode, sight):
+            return False
+        return sights.checksum((await self._read(inode, 0)).data[: sight.size_bytes]) == sight.checksum
 
     async def _find(self, path: bytes) -> Inode:
         replica = self._replica

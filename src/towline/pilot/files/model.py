@@ -1,6 +1,7 @@
 """The job's files as every node knows them: names, sizes, and who holds each byte. Nothing here touches a disk."""
 
 import stat
+from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
@@ -20,6 +21,7 @@ UNLINKED_TOP = TOPS[UNLINKED] + b"/"
 MOST_NAMELESS_INPUT_BYTES = 32 << 20  # in all, of the inputs that are kept after the job has changed and removed them
 SCRATCH_TOP = TOPS[SCRATCH] + b"/"
 _PAGE_BYTES = 4096
+_MOST_REMOVED = 4096
 
 _LINK_DRAFT = b".link-"  # in native/files/links_inward.c
 
@@ -70,6 +72,7 @@ class Inode(msgspec.Struct, gc=False):
     mtime_set_ns: int = 0
     was_emptied: bool = False
     shrinks: int = 0  # how often it has been cut short in this incarnation
+    undone_ns: int = 0  # the time of the newest content under its name that this incarnation has overwritten or dropped
     may_have_holes: bool = False
     is_reserved: bool = False  # room was set aside for it, as by `fallocate`, so its holes count as allocated
 
@@ -93,6 +96,14 @@ class Inode(msgspec.Struct, gc=False):
 
     def copy(self) -> "Inode":
         return msgspec.structs.replace(self, children=dict(self.children), sources=self.sources.copy())
+
+
+class Former(msgspec.Struct, frozen=True, gc=False):
+    """A file as it was when it lost one of its names."""
+
+    changed_ns: int
+    size: int
+    removed_ns: int
 
 
 class View:
@@ -132,6 +143,7 @@ class Model:
         self.stand_ins: set[int] = set()  # copies in the place of hard links to files outside, until they are changed
         self.on_stand_in_changed: Callable[[bytes], None] = lambda path: None
         self.latest_ns = 0  # of all changes
+        self.removed: OrderedDict[bytes, Former] = OrderedDict()  # the files that last lost a name, by that path
         self.views: list[View] = []
         self.watched: dict[int, list[Spans[None]]] = {}  # by file: each gets the ranges that are written or cut off
 
@@ -171,6 +183,10 @@ class Model:
             self._unlink(change.parent, change.name, time_ns)
             self._link(change.id, change.new_parent, change.new_name, time_ns)
             self.inodes[change.id].is_rewritten = True
+        if self.removed and not isinstance(change, Removed):
+            inode = self.inodes[change.id]
+            if former := self.removed.get(self.path(*inode.links[-1])):
+                inode.undone_ns = former.changed_ns
 
     def _create(self, change: Created) -> None:
         file_id, time_ns = change.id, change.time_ns
@@ -196,13 +212,19 @@ class Model:
         self, change: Wrote | Resized, source: Source, parts: Iterable[tuple[int, int]] | None = None
     ) -> None:
         """`parts`: those of the change's range that it sets, if not all."""
+        earlier_ns, first = (
+            self.inodes[change.id].changed_ns,
+            change.start if isinstance(change, Wrote) else change.size,
+        )
         inode = self.note_modified(change.id, change.time_ns)
         if change.id in self.stand_ins:
             self.stand_ins.remove(change.id)
             self.on_stand_in_changed(self.path(change.id))
         for changed in self.watched.get(change.id, ()) if self.watched else ():
             changed.set(*((change.start, change.end) if isinstance(change, Wrote) else (change.size, END)), None)
-        if (change.start if isinstance(change, Wrote) else change.size) > inode.size:
+        if first < inode.size:
+            inode.undone_ns = earlier_ns
+        elif first > inode.size:
             inode.may_have_holes = True
             inode.is_reserved |= isinstance(change, Wrote) and change.start == change.end
         if isinstance(change, Wrote):
@@ -262,8 +284,13 @@ class Model:
     def _unlink(self, parent: int, name: bytes, time_ns: int) -> Inode:
         if (file_id := self.note_modified(parent, time_ns).children.pop(name, None)) is None:
             raise Unseen(self.path(parent) + b"/" + name, "created")
-        inode = self._note_changed(file_id, time_ns)
+        earlier_ns, inode = self.inodes[file_id].changed_ns, self._note_changed(file_id, time_ns)
         inode.links = tuple(link for link in inode.links if link != (parent, name)) if len(inode.links) > 1 else ()
+        if parent != UNLINKED:
+            self.removed[path := self.path(parent, name)] = Former(earlier_ns, inode.size, time_ns)
+            self.removed.move_to_end(path)
+            if len(self.removed) > _MOST_REMOVED:
+                self.removed.popitem(last=False)
         return inode
 
     def _displace(self, parent: int, name: bytes, time_ns: int) -> None:

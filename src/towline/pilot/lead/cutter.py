@@ -26,6 +26,7 @@ from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
 from towline.protocol.steps import Step
 from towline.protocol.store import Hold
 from towline.protocol.transfers import Urgency
+from towline.protocol.user_events import Position
 from towline.store.api import StoreError
 from towline.store.client import StoreClient
 
@@ -42,7 +43,7 @@ class Capture:
     final: bool
     pause_s: float
     lingered_s: float
-    steps_begun: int
+    position: Position
     times: Stopwatch
 
 
@@ -140,12 +141,12 @@ class Cutter:
         times.note("settle")
         await self._gang.ask_all(gang.Freeze(attempt=attempt, stay_parked=stay_parked))
         times.note("freeze")
-        pause_s = now_s() - started_s
+        own, pause_s = self._gang.own, now_s() - started_s
+        position = Position(steps=own.steps_begun, sights=own.sights)
         if not stay_parked:
             await self._gang.ask_all(gang.Thaw(attempt=attempt))
             self._note_thaw()
-        own = self._gang.own
-        return Capture(attempt, own.steps.current, launched, final, pause_s, own.lingered_s, own.steps_begun, times)
+        return Capture(attempt, own.steps.current, launched, final, pause_s, own.lingered_s, position, times)
 
     async def store(
         self,
@@ -201,7 +202,8 @@ class Cutter:
             output=[node.output for node in nodes],
             parts={} if capture.final else parts,
             step=capture.step,
-            steps_begun=capture.steps_begun,
+            steps_begun=capture.position.steps,
+            sights=capture.position.sights,
             lingered_s=0.0 if capture.final else capture.lingered_s,
             killed=sorted(self._gang.own.killed),
             former_signals=self._gang.own.former_signals,

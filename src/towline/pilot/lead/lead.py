@@ -165,6 +165,7 @@ class Lead:
         await self._gang.ask_all(gang.Prepare())
         await self._changes.until(lambda: not self._must_terminate)  # if so, it has been told that nothing ran
         self._has_begun = True
+        self.position.watch_looks()
         await self._events.deliver(self._launch.resume.root if self._launch.resume else None)
         if self._spec.input_from and not self._launch.resume and (problem := self._events.first_problem()):
             # `put` has answered before those files were known, so nothing else would tell its user.
@@ -222,7 +223,6 @@ class Lead:
         self._report(Started(incarnation=self._incarnation, launch_s=now_s() - self._launched_s))
         self._while_running.start(self._serve_cuts())
         self._while_running.start(self._events.watch_handlers())
-        self._while_running.start(self.position.forget_replaced_files())
         if self._lost_position:
             self._while_running.start(self.position.await_position(self._lost_position))
         if not self._launch.resume:

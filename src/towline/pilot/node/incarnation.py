@@ -45,6 +45,7 @@ from towline.protocol.orders import Broken, Launch, Noted, Report
 from towline.protocol.snapshot import Follow, Snapshot, decode_snapshot
 from towline.protocol.steps import MAIN, Step, planned_steps
 from towline.protocol.transfers import Urgency
+from towline.protocol.user_events import Sight
 from towline.store.api import StoreError
 
 log = logging.getLogger(__name__)
@@ -74,6 +75,7 @@ class NodeIncarnation:
         self.former_signals = 0  # as in `Snapshot`
         self.lingered_s = 0.0  # likewise
         self.steps_begun = 0  # likewise
+        self.sights: list[Sight] = []  # likewise
         self.killed: set[str] = set()  # likewise
         self._lead_channel: Channel | None = None
         self.makers = makers = node_resources.makers
@@ -287,7 +289,7 @@ class NodeIncarnation:
         if snapshot and (images := snapshot.parts.get(IMAGES) or snapshot.parts.get(HELPERS)):
             if IMAGES in snapshot.parts:
                 self.is_restored, self.lingered_s, self.steps.current = True, snapshot.lingered_s, snapshot.step
-                self.steps_begun = snapshot.steps_begun
+                self.steps_begun, self.sights = snapshot.steps_begun, snapshot.sights
             with self.files.all_readable():
                 await self._rank_processes.load(self.steps.running(), images)
         self._reader.chunks.clear()

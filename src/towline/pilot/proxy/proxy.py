@@ -17,7 +17,7 @@ from towline.pilot.proxy.hosted_launch import HostedLaunch
 from towline.pilot.proxy.uplink import Uplink
 from towline.protocol.base import Incarnation, PilotId, Refusal
 from towline.protocol.causes import Node, NodeFault, NodeUnavailable
-from towline.protocol.looking import FilePiece, ListFiles, ReadFile
+from towline.protocol.looking import ListFiles, ReadFile
 from towline.protocol.looks import GetLooks
 from towline.protocol.orders import Broken, EarlyLaunch, Gone, Launch, Report, Stop
 from towline.protocol.pilot import Join, NodeOrders, NodeReports, Release, Warned
@@ -206,7 +206,7 @@ class Proxy:
             return await hosted.lead.looks()
         if not (files := getattr(hosted.on_node, "files", None)):
             raise Refusal(f"job {request.incarnation.job} is still starting", "not_here")
-        answer = await files.looking.answer(request, channel.closed)
-        if isinstance(answer, FilePiece):
-            await hosted.lead.position.before_showing_file(request.path, answer.size_bytes)
-        return answer
+        try:
+            return await files.looking.answer(request, channel.closed)
+        finally:  # that a file is missing is news too
+            await hosted.lead.position.before_showing_files()
