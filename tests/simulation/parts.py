@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, cast
 
 import msgspec
@@ -151,6 +152,7 @@ class Workspace(_Part):
         super().__init__(context)
         self._stored: dict[bytes, Digest] = {}
         self.puts = Puts(self._hosted, context.reader)
+        self.looking = SimpleNamespace(note_step=lambda: None)  # no simulated user looks at files
 
     async def start(self, saved: Sequence[Digest] | None) -> None:
         reader, hosted = self._context.reader, self._hosted
