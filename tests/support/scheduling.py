@@ -52,7 +52,7 @@ def check_books(state):
         assert len(site.queued) + len(site.running) <= site.config.max_pilots
         assert site.free_slots == sum(pilot.free_slots for pilot in site.running.values())
         for pilot in site.running.values():
-            assert sum(node.free_slots + taken[node] for node in pilot.nodes) == pilot.slots
+            assert sum(node.free_slots + taken[node] for node in pilot.nodes) == pilot.slots - pilot.sick_slots
             assert pilot.free_slots == sum(max(node.free_slots, 0) for node in pilot.nodes)
         cuts = [cut for job in state.jobs.values() for cut in [*job.cuts.copying, job.cuts.writing] if cut]
         assert site.storage.writes.keys() | site.storage.incoming.keys() <= set(cuts)

@@ -16,6 +16,7 @@ from towline.scheduler import (
     moves,
     queue,
     sharing,
+    sick,
 )
 from towline.scheduler.event_handlers import EventHandlers
 from towline.scheduler.events import Event, JobSubmitted
@@ -94,6 +95,7 @@ class Scheduler:
         moves.leave_closed_sites(state)
         moves.leave_silent_pilots(state)
         excess.shed(state)
+        sick.review(state)
         state.changed = state.has_slots_to_refill = False
         self._is_placing = not self.placement.place()
         if self._is_placing:

@@ -36,6 +36,11 @@ def expected_wait_s(state: State, site: Site) -> float:
     return 0.0 if is_at_hand else max(site.waits.typical_s, site.dry_s)
 
 
+def _sick_slots(site: Site) -> int:
+    """They count as needed, so that the site is asked for as many sound ones as its jobs need."""
+    return sum(pilot.sick_slots for pilot in site.running.values() if not pilot.retiring) if site.sick_hosts else 0
+
+
 class Demand:
     """Chooses the site at which each job's slots are requested, its home.
 
@@ -44,7 +49,7 @@ class Demand:
 
     def __init__(self, state: State) -> None:
         self._state = state
-        self.needs = {site: Need() for site in state.sites.values()}
+        self.needs = {site: Need(_sick_slots(site)) for site in state.sites.values()}
         self._waits_s = {site: expected_wait_s(state, site) for site in self.needs}
         self._sites = sorted((site for site in self.needs if site.open), key=self._waits_s.__getitem__)
         self._homeless: set[tuple[object, ...]] = set()

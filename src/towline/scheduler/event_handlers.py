@@ -7,7 +7,7 @@ import msgspec
 
 from towline.protocol.intervals import doubled
 from towline.protocol.site import UNMASKED, PilotNews, cannot_fence
-from towline.scheduler import baselines, costs, events, moves
+from towline.scheduler import baselines, costs, events, moves, sick
 from towline.scheduler.admission import ranks_per_node, refusal
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import RefuseJob
@@ -28,7 +28,7 @@ class EventHandlers:
 
     def enter(self, event: events.Event) -> None:
         state = self._state
-        if isinstance(event, events.PilotChanged | events.SiteChanged | events.StorageChanged):
+        if isinstance(event, events.PilotChanged | events.SiteChanged | events.StorageChanged | events.NodesSick):
             if site := state.sites.get(event.site):
                 self._enter_for_site(site, event)
                 state.changed |= not isinstance(event, events.StorageChanged)
@@ -67,6 +67,8 @@ class EventHandlers:
                         self._transfers.site_failed(site)
             case events.StorageChanged():
                 self._storage_changed(site, event)
+            case events.NodesSick():
+                sick.note_sick(self._state, site, event)
 
     def _storage_changed(self, site: Site, event: events.StorageChanged) -> None:
         state, storage = self._state, site.storage
@@ -120,6 +122,8 @@ class EventHandlers:
                 self._vacated(job, job.gang)
                 if event.lacking_site:
                     self._keep_off(job, event.lacking_site)
+            case events.JobAvoids():
+                sick.note_avoided(state, job, event)
             case events.JobBlocked():  # it comes only when the obstacle has changed
                 job.blocked, job.wait.obstacle_changed_s = event.reason, state.now_s
                 state.drop_claim(job)
@@ -268,7 +272,10 @@ class EventHandlers:
             if not pilot.nodes:
                 self._pilot_started(pilot, news, predates_edit)
                 pilot.cannot_fence = cannot_fence(news.nodes)
-                if not self._retire_if_unfenced(pilot):
+                sick.mark_nodes(state, pilot)
+                if why := sick.why_useless(pilot):  # so a site that has no other nodes is asked less and less often
+                    self._refused(site, why)
+                if not (self._retire_if_unfenced(pilot) or why):
                     site.refusals, site.retry_at_s = 0, -math.inf
                 if was_queued and site.node_limit:
                     self._check_node_limit(pilot)
@@ -300,7 +307,8 @@ class EventHandlers:
         for index, node in enumerate(news.nodes):
             flags = frozenset(node.cpu_flags) - ({UNMASKED} if site.config.cpu_flags else set())
             flags = self._flag_sets.setdefault(flags, flags)
-            pilot.nodes.append(Node(pilot, index, node.slots, node.memory_bytes or math.inf, flags))
+            free_bytes = node.memory_bytes or math.inf
+            pilot.nodes.append(Node(pilot, index, node.slots, free_bytes, flags, node.slots, node.host_name))
             self._learn_processors(site, flags)
         if memory_bytes := max(node.memory_bytes or 0 for node in news.nodes):
             site.seen_memory_bytes = max(site.seen_memory_bytes, memory_bytes)

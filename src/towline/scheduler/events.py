@@ -108,6 +108,14 @@ class JobVacated(Record):
     lacking_site: str = ""  # it lacks an open file or an instruction, so the job keeps to any others that hold it
 
 
+class JobAvoids(Record):
+    """The job, which has just been vacated, has failed on these nodes. It takes them only if no others are free."""
+
+    job: JobId
+    hosts: dict[str, list[str]]  # by site
+    wait_s: float = 0.0  # for so long it rather waits for others
+
+
 class JobBlocked(Record):
     """The job must not be placed, for `reason`: its data is out of reach, say, or it has exited. None: it may be."""
 
@@ -193,6 +201,13 @@ class SiteChanged(Record):
     used_slot_hours: float | None = None  # after a failover: what the pilots that have ended were charged
 
 
+class NodesSick(Record):
+    """All of the site's nodes that are to get no work, whether or not a pilot has them. Their jobs run on."""
+
+    site: str
+    hosts: dict[str, str]  # why, by host name
+
+
 class StorageChanged(Record):
     """Storage is taken to be writable and without a quota until told otherwise."""
 
@@ -217,6 +232,7 @@ Event = (
     | JobProfiled
     | JobStopping
     | JobVacated
+    | JobAvoids
     | JobBlocked
     | PriorityChanged
     | JobEnded
@@ -227,6 +243,7 @@ Event = (
     | CutFailed
     | PilotChanged
     | SiteChanged
+    | NodesSick
     | StorageChanged
     | FencesNeeded
 )

@@ -7,6 +7,7 @@ from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Job
 from towline.scheduler.placement import spans_from_s
 from towline.scheduler.processors import Processors, may_suit
+from towline.scheduler.sick import why_useless
 from towline.scheduler.sites import Pilot, Site
 from towline.scheduler.spanning import holders, least_slowdown, limits, must_span
 from towline.scheduler.state import State
@@ -47,6 +48,9 @@ def reason(state: State, job: Job) -> str | None:
     if troubled:
         return "; ".join(f"no pilots from {' or '.join(names)}: {text}" for text, names in troubled.items())
     if not any(site.jobs for site in usable):
+        for site in usable:
+            if why := next(filter(None, map(why_useless, site.running.values())), ""):
+                return f"waiting for other pilots at {site.name}, since {why}"
         return "waiting for pilots"
     return f"waiting for {job.slots} free slots" + (", reserved for it" if job.wait.reserved_s is not None else "")
 
@@ -227,6 +231,8 @@ def pilot_reason(state: State, pilot: Pilot) -> str:
         return f"runs job{'s' * (len(jobs) > 1)} {listed}"
     if not site.reachable:
         return "idle: its site is out of reach"
+    if pilot.sick_slots == pilot.slots:
+        return "idle: it is released unless it recovers soon"
     if site.running_slots - pilot.slots < site.wanted_slots:
         return "idle: kept for jobs that need more slots than have started, or that are about to move"
     return f"idle: released in {duration(pilot.idle_since_s + state.timing.idle_pilot_s - state.now_s)}"

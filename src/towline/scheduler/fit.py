@@ -7,6 +7,7 @@ from towline.scheduler import costs, packing
 from towline.scheduler.admission import ranks_in
 from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.processors import suits
+from towline.scheduler.sick import is_avoided
 from towline.scheduler.sites import Node, Pilot, Site
 from towline.scheduler.spanning import is_worth_spanning, must_span, splits
 from towline.scheduler.state import State
@@ -153,6 +154,7 @@ class Room:
                 if (node.free_slots > 0 or node in self._tenants)
                 and (ranks := self._ranks_on(node, self._tenants.get(node, ()))) > 0
                 and (not job.cpu_flags or suits(job.cpu_flags, node.cpu_flags))
+                and not (job.wait.avoided and is_avoided(job, node))
             ]
             if parts:
                 offers.append((pilot, sum(ranks for _, ranks in parts), parts))

@@ -128,6 +128,7 @@ class Wait:
     is_borrowing: bool = False  # the last free slots that it was offered were reserved for another job
     displaced_why: str | None = None
     refused_by: set[Node] = field(default_factory=set)  # their nodes, which are taken only if no others will do
+    avoided: frozenset[tuple[str, str]] = frozenset()  # the nodes that it does not take for now: site and host name
 
 
 @dataclass(eq=False, slots=True)
@@ -253,7 +254,7 @@ class Job:
         # Where a job with a limit may span depends on its own profile.
         limit = spec.max_slowdown, self.id if spec.max_slowdown and self.measured.profile else None
         sizes = spec.ranks, spec.cores_per_rank, spec.memory_per_rank_bytes
-        return (*sizes, self.cpu_flags, *limit, *spec.sites, *spec.sizes)
+        return (*sizes, self.cpu_flags, self.wait.avoided, *limit, *spec.sites, *spec.sizes)
 
     @property
     def bulk(self) -> float:

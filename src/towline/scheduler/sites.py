@@ -37,6 +37,9 @@ class Node:
     free_slots: int
     free_bytes: float
     cpu_flags: frozenset[str]
+    slots: int
+    host: str
+    is_sick: bool = False  # all its `slots` are then subtracted from `free_slots`
 
 
 @dataclass(eq=False, slots=True)
@@ -50,6 +53,7 @@ class Pilot:
     nodes: list[Node] = field(default_factory=list)  # empty while it is queued
     slots: int = 0
     free_slots: int = 0
+    sick_slots: int = 0
     started_s: float = 0.0
     launched_s: float = math.inf  # since when the site charges for it, which may be long before its proxies join
     is_probe: bool = False  # it asks a site that seems full for one node more
@@ -128,6 +132,7 @@ class Site:
         self.running_slots = 0
         self.free_slots = 0
         self.jobs: dict[Job, None] = {}  # the jobs with ranks here
+        self.sick_hosts: dict[str, str] = {}  # as in `NodesSick`
 
         self.wanted_slots = 0.0
         self.requests_made = 0

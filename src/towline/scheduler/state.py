@@ -9,7 +9,7 @@ from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
 from towline.scheduler import costs
 from towline.scheduler.instructions import Instruction, PrepareJob, ReleasePilot, StopJob
 from towline.scheduler.jobs import Claim, Departure, Gang, Job, User
-from towline.scheduler.sites import GUESSED_RTT_S, Link, Pilot, Site
+from towline.scheduler.sites import GUESSED_RTT_S, Link, Node, Pilot, Site
 
 RELEASED_IDS_KEPT = 20_000
 TRIES_WITHOUT_ROOM = 2  # the first may write much at once. If it counts, the second shows how fast the state changes
@@ -45,6 +45,7 @@ class State:
         self.departing: dict[Job, None] = {}
         self.cutting: dict[Job, None] = {}
         self.uncopied: dict[Job, None] = {}  # stopped, with a cut that must count before they restart
+        self.avoiding: dict[Job, float] = {}  # until when each keeps to its `wait.avoided`
         self.instructions: list[Instruction] = []
         self.next_departure_s = math.inf
         self.silent: dict[Pilot, None] = {}
@@ -163,18 +164,21 @@ class State:
 
     def _adjust(self, job: Job, gang: Gang, sign: int) -> None:
         for node, ranks in gang.parts:
-            before = max(node.free_slots, 0)
-            node.free_slots += sign * ranks * job.spec.cores_per_rank
             node.free_bytes += sign * gang.memory_bytes(job, node, ranks)
-            pilot = node.pilot
-            if pilot.id in pilot.site.running:
-                change = max(node.free_slots, 0) - before
-                pilot.free_slots += change
-                pilot.site.free_slots += change
-                if pilot.free_slots:
-                    pilot.site.with_room[pilot.id] = pilot
-                else:
-                    pilot.site.with_room.pop(pilot.id, None)
+            self.add_free_slots(node, sign * ranks * job.spec.cores_per_rank)
+
+    def add_free_slots(self, node: Node, slots: int) -> None:
+        before = max(node.free_slots, 0)
+        node.free_slots += slots
+        pilot = node.pilot
+        if pilot.id in pilot.site.running:
+            change = max(node.free_slots, 0) - before
+            pilot.free_slots += change
+            pilot.site.free_slots += change
+            if pilot.free_slots:
+                pilot.site.with_room[pilot.id] = pilot
+            else:
+                pilot.site.with_room.pop(pilot.id, None)
 
     def occupy(self, job: Job, gang: Gang) -> None:
         """An incarnation begins on a gang that is already held."""
