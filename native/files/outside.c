@@ -48,6 +48,26 @@ void note_if_in_memory(const char *path) {
     if (!strchr(path + strlen("/dev/shm/"), '/')) run(&(struct call){0, {(long)path}}, report_name);
 }
 
+/* Looks at each library in a list, as the program itself would. Towline's own need no look. */
+static void look_at_libraries(const char *list) {
+    for (size_t length; *(list += strspn(list, ": ")); list += length) {
+        char path[(length = strcspn(list, ": ")) + 1];
+        *(char *)mempcpy(path, list, length) = 0;
+        if (strchr(path, '/') && strncmp(path, "/proc/self/fd/1023/", 19)) access(path, F_OK);
+    }
+}
+
+/* The loader has tried these files before this library was in place. The proxy knows what else it has searched for. */
+__attribute__((constructor)) static void note_loaders_files(int count, char **arguments, char **env) {
+    if (!file_table || shim_level() < SINCE_OWNED_SHM_NAMES) return;
+    int error = errno;
+    if (count) note_if_in_memory(*arguments); /* a program that was given to the loader */
+    for (; *env; env++)
+        if (!strncmp(*env, "LD_PRELOAD=", 11) || !strncmp(*env, "LD_AUDIT=", 9))
+            look_at_libraries(strchr(*env, '=') + 1);
+    errno = error;
+}
+
 /* Opens the directory that stands in for the names that this node lacks, if `directory` is /dev/shm. Returns PASS if not. */
 long open_elsewhere(struct call *call, const struct stat *directory) {
     struct stat memory;

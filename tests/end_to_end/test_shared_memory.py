@@ -4,6 +4,7 @@ import json
 import random
 import re
 import shutil
+import subprocess
 
 import pytest
 
@@ -29,13 +30,14 @@ def lab(tmp_path_factory):
         yield lab
 
 
-def outcomes(lab, inputs, scripts):
+def outcomes(lab, inputs, scripts, *files):
     """For each script, a list of (rank, command), the set of its outcomes under all placements.
 
     The ranks take their turns in order. An outcome is what they logged, or the name that the job was refused for.
     """
     inputs.mkdir()
-    shutil.copy(shutil.which("busybox"), inputs)
+    for file in (shutil.which("busybox"), *files):
+        shutil.copy(file, inputs)
     for number, turns in enumerate(scripts):
         with (inputs / f"go{number}").open("w") as script:
             for at, (rank, command) in enumerate(turns):
@@ -86,6 +88,24 @@ def test_another_ranks_use_is_refused_and_a_free_name_is_anyones(lab, tmp_path):
         ([make, (0, f"rm {f}"), (1, f"echo 1 > {f}"), (0, f"cat {f}")], "refused"),
     ]
     assert outcomes(lab, tmp_path / "in", [script for script, _ in expected]) == [{each} for _, each in expected]
+
+
+def test_what_the_loader_or_the_kernel_tries_counts_as_a_use(lab, tmp_path):
+    """The owner goes first, so that an answer which is kept for the node would be there for the other rank."""
+    (tmp_path / "main.c").write_text("int main(void) { return 0; }")
+    for words in ("-shared -o t.so -Wl,-soname,t.so", "-o needs -Wl,--no-as-needed ./t.so"):
+        subprocess.run(["cc", "main.c", *words.split()], cwd=tmp_path, check=True)
+    make = (0, "cp t.so /dev/shm; cp /bin/sh /dev/shm/t.sh; echo '#!/dev/shm/t.sh' > script; chmod +x script")
+    uses = (
+        *("LD_PRELOAD=/dev/shm/t.so /bin/true", "LD_LIBRARY_PATH=/dev/shm ./needs", "./script"),
+        *("LD_LIBRARY_PATH=/dev/shm LD_PRELOAD=t.so /bin/true", "cmp t.so /proc/self/root/dev/shm/t.so"),
+        """/usr/bin/python3 -c 'import ctypes; ctypes.CDLL("/dev/shm/t.so")'""",
+    )
+    expected = [([make, (0, use), (2, use)], "refused") for use in uses]
+    harmless = [make, *((0, use) for use in uses), (2, "LD_LIBRARY_PATH=/dev/shm /bin/ls > /dev/null")]
+    expected.append((harmless, " ".join("0" * len(harmless))))
+    found = outcomes(lab, tmp_path / "in", [script for script, _ in expected], tmp_path / "t.so", tmp_path / "needs")
+    assert found == [{each} for _, each in expected]
 
 
 def test_each_rank_may_have_a_pool_of_workers_and_shared_memory(lab, tmp_path):

@@ -24,7 +24,14 @@ def first_failure(job):
 
 
 @pytest.mark.parametrize("node", [0, 1])
-@pytest.mark.parametrize("use", ["cat $f", "[ -r $f ]", "cd /dev/shm; ls -l ${f##*/}", "rm -f $f", "mv $f $f.2"])
+@pytest.mark.parametrize(
+    "use",
+    [
+        *("cat $f", "[ -r $f ]", "cd /dev/shm; ls -l ${f##*/}", "rm -f $f", "mv $f $f.2"),
+        *("cat /proc/self/root$f", "cd /proc/$$; [ -e root$f ]", "cd /dev/shm; cat /proc/thread-self/cwd/${f##*/}"),
+        *("exec 7< /dev; cat /proc/$$/fd/7/${f#/dev/}", "LD_PRELOAD=$LD_PRELOAD:$f /bin/true", "LD_AUDIT=$f /bin/true"),
+    ],
+)
 async def test_another_ranks_use_fails_the_job_on_any_node(job, name, node, use):
     maker, _ = await job.start(2)
     await maker.shell(f"echo 7 > {name}; cat {name}")

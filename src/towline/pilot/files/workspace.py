@@ -201,6 +201,11 @@ class Workspace:
         """Whether it is a file in /dev/shm that one of the job's ranks has made."""
         return self._outside.has_made(path)
 
+    async def check_owner(self, path: bytes, rank: int) -> None:
+        """For a name in /dev/shm that the kernel or the loader is about to try for the rank."""
+        if self._outside.memory.is_strict:
+            await self._outside.memory.on_named(path, rank)
+
     async def materialize(self, path: Path) -> None:
         """Brings a file's present content to this node, for a reader that does not ask, such as the loader.
 

@@ -187,7 +187,7 @@ class Processes:
             pinned |= {name: value for name, value in env.items() if name in NEEDED_VARIABLES and ";" not in value}
         env = self._stable.of_environment(env, pinned)
         file = self._stable.of_executable(executable, cwd)
-        start = await self._software.start(executable, file, argv[0], cwd, env)
+        start = await self._software.start(rank, executable, file, argv[0], cwd, env)
         file, argv = start.file, [*start.words, *argv[1:]]
         if start.env.get("LD_LIBRARY_PATH") == "":  # a script that adds to it must find it as empty as it was
             env.pop("LD_LIBRARY_PATH", None)

@@ -44,12 +44,13 @@ class Search:
     cwd: str
     own: bool
     tuned_levels: Sequence[str]
+    rank: int | None
     libraries: dict[str, Library] = field(default_factory=dict)
     by_path: dict[str, Library] = field(default_factory=dict)  # needed by a path, which the loader would open unseen
     unfound: list[str] = field(default_factory=list)  # names that are left to the loader
     # Libraries that Towline supplies or imposes, whatever a run path says.
     replaced: set[str] = field(default_factory=set)
-    looked_in_job: bool = False  # the search looked in the job's directory, so its result may change
+    looked_in_job: bool = False  # the search looked in the job's directory or in /dev/shm, so its result may change
     _has_tuned_builds: dict[str, bool] = field(default_factory=dict)
 
     def must_ignore_rpath(self, user: Loaded) -> bool:
@@ -110,7 +111,7 @@ class Search:
         system = list(self._with_tuned_builds(self.view.left_behind.system_places(name, elsewhere)))
         at_site, missed = [], []
         for path in itertools.chain(self._with_tuned_builds(searched), system):
-            await self.view.note_read(path, own=self.own)
+            await self._note_tried(path)
             found, links = self.view.peek(path, own=self.own)
             self.looked_in_job |= self.view.may_change(found, links)
             if found.where != "site":
@@ -146,9 +147,14 @@ class Search:
             return os.path.exists(path)
         return self.view.was(self.view.peek(path)[0].shown, own=True) is Was.FILE
 
+    async def _note_tried(self, path: str) -> None:
+        await self.view.note_read(path, own=self.own)
+        if await self.view.check_owner(path, self.rank):
+            self.looked_in_job = True
+
     async def _try(self, name: str, path: str, user: Loaded) -> Library | None:
         view = self.view
-        await view.note_read(path, own=self.own)
+        await self._note_tried(path)
         found, links = view.peek(path, own=self.own)
         self.looked_in_job |= view.may_change(found, links)
         if not view.exists(found):

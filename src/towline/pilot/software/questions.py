@@ -21,12 +21,14 @@ import errno
 import os
 import re
 import socket
+import struct
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 
 from towline.host.tasks import Tasks, for_each
 from towline.net.sockets import short_path
 from towline.pilot.contracts import NodeContext
+from towline.pilot.image.pids import rank_of
 from towline.pilot.software.bundles import BundleFiles, read_settings, read_software, read_submitter
 from towline.pilot.software.first_release import FirstStarter
 from towline.pilot.software.in_python import WITHHELD, prepare_pythons
@@ -63,6 +65,7 @@ _USE_THE_SITES_KEYS = ("ssh", "scp", "sftp")
 _IN_A_BUNDLE = re.compile(rf".*?/cache/bundle-[0-9a-f]{{16}}(?=/{COPIES}(/|$))")
 _IN_A_JOB = re.compile(r".*?/towline-.*?/files(?=/(submitter|work|scratch)(/|$))")
 _MAX_QUESTION_BYTES = 1 << 18
+_CREDENTIALS = struct.Struct("iII")  # of the process that asks: its id, user and group
 _MOST_KEPT = {"path": 200_000, "exec": 4_000}
 _AS_IT_IS, _IN_COPIES, _ERROR = "=", "+", "!"
 _RESTORED_AT_ONCE = 16
@@ -97,6 +100,7 @@ class JobSoftware:
         if self._starter or self._first:
             with short_path(run_dir / _SOCKET_NAME) as address:
                 self._socket.bind(address)
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
             asyncio.get_running_loop().add_reader(self._socket.fileno(), self._receive)
 
     def _open_view(
@@ -155,9 +159,11 @@ class JobSoftware:
         await self._tasks.close()
         await self._files.close()
 
-    async def start(self, executable: Path, name: str, argv0: str, cwd: Path, env: Mapping[str, str]) -> Start:
+    async def start(
+        self, rank: int, executable: Path, name: str, argv0: str, cwd: Path, env: Mapping[str, str]
+    ) -> Start:
         """For a rank's first process. Raises OSError."""
-        caller = Caller(os.path.realpath(cwd), env.get("LD_LIBRARY_PATH", ""), env.get("LD_PRELOAD", ""))
+        caller = Caller(os.path.realpath(cwd), env.get("LD_LIBRARY_PATH", ""), env.get("LD_PRELOAD", ""), rank)
         try:
             given = name
             if self._view and not self._first:
@@ -187,12 +193,15 @@ class JobSoftware:
 
     def _receive(self) -> None:
         with contextlib.suppress(BlockingIOError):
-            question, sender = self._socket.recvfrom(_MAX_QUESTION_BYTES)
-            self._tasks.start(self._answer(os.fsdecode(question).split("\0")[:-1], sender))
+            question, [(_, _, credentials)], _, sender = self._socket.recvmsg(
+                _MAX_QUESTION_BYTES, socket.CMSG_SPACE(_CREDENTIALS.size)
+            )
+            pid, _, _ = _CREDENTIALS.unpack(credentials)
+            self._tasks.start(self._answer(os.fsdecode(question).split("\0")[:-1], sender, pid))
 
-    async def _answer(self, question: list[str], sender: bytes) -> None:
+    async def _answer(self, question: list[str], sender: bytes, pid: int) -> None:
         try:
-            answer = await self._decide(question)
+            answer = await self._decide(question, pid)
         except CannotShow as error:
             self._context.fail(str(error))
             return  # no answer: the process waits until it is killed, and never sees the file as absent
@@ -203,7 +212,7 @@ class JobSoftware:
         with contextlib.suppress(OSError):  # the process may have been killed meanwhile
             self._socket.sendto(os.fsencode(answer + "\0"), sender)
 
-    async def _decide(self, question: list[str]) -> str:
+    async def _decide(self, question: list[str], pid: int | None) -> str:
         match question:
             case ["path", key, use, own, path, *lister] if self._view:
                 names_lister = self._context.launch.level >= Since.MODULES_FOR_IMPORTS_ONLY
@@ -214,7 +223,7 @@ class JobSoftware:
                 raise self._view.refusal_to_list(path)
             case ["dlopened", *words]:  # most were answered long ago, so this is no reason to fail the job
                 with contextlib.suppress(CannotShow):
-                    return await self._decide(["dlopen", *words])
+                    return await self._decide(["dlopen", *words], None)
             case ["account", _, program]:
                 submitter = read_submitter(self._files.path)
                 if submitter.home and os.path.basename(program) not in _USE_THE_SITES_KEYS:
@@ -222,7 +231,7 @@ class JobSoftware:
             case ["dlopen", _, name, user, program, via_loader, cwd, library_path] if self._starter:
                 if self._first and "/" not in name and (self._files.path / "lib" / name).exists():
                     return name
-                caller = Caller(_on_any_node(cwd), library_path)
+                caller = Caller(_on_any_node(cwd), library_path, rank=_rank_of(pid))
                 names = await self._starter.open_library(name, user, program, caller, via_loader=bool(via_loader))
                 return "\0".join(names)
             case ["variable", _, name]:
@@ -234,7 +243,7 @@ class JobSoftware:
             case ["exec", _, real, _, name, _, _, _, preload] if stand_in := self._stand_in_for(name, real, preload):
                 return _words_of(stand_in)
             case ["exec", key, real, path, name, argv0, cwd, library_path, preload]:
-                start = await self._start(real, path, name, argv0, Caller(cwd, library_path, preload))
+                start = await self._start(real, path, name, argv0, Caller(cwd, library_path, preload, _rank_of(pid)))
                 if start.is_lasting and self._may_keep("exec"):
                     draft = self._context.run_dir / _ANSWERS / "draft"
                     draft.write_bytes(os.fsencode(_words_of(start) + "\0"))
@@ -285,6 +294,12 @@ class JobSoftware:
     def _may_keep(self, kind: str) -> bool:
         self._kept[kind] += 1
         return self._kept[kind] <= _MOST_KEPT[kind]
+
+
+def _rank_of(pid: int | None) -> int | None:
+    with contextlib.suppress(OSError):  # the process may have been killed
+        return rank_of(pid) if pid else None
+    return None
 
 
 def _on_any_node(directory: str) -> str:

@@ -11,12 +11,13 @@ import functools
 import os
 import re
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from towline.host.cpu import cpu_flags
 from towline.host.elf import ELF_MAGIC, SYSTEM_LIBRARY_DIRS, Loaded, is_elf, read_linkage, tuned_levels
 from towline.host.mpich import LIBMPI, MPICH_NAMES, own_libraries
+from towline.pilot.files.unobserved import interpreter_of
 from towline.pilot.software.left_behind import Misled
 from towline.pilot.software.libraries import NO_FILE, Library, Search, sites_library
 from towline.pilot.software.links import SHARED_LINKS, Links, folder_for
@@ -53,6 +54,7 @@ class Caller:
     cwd: str
     library_path: str
     preload: str = ""
+    rank: int | None = None
 
     @property
     def own_library_path(self) -> list[str]:
@@ -107,7 +109,8 @@ class Starter:
     def _search(self, caller: Caller, *, own: bool) -> Search:
         view, cwd = self._view, self._view.shown(caller.cwd)
         entries = [view.shown(entry or ".") for entry in caller.own_library_path]
-        return Search(view, self._sites_files, self._software, self._uses_mpich, entries, cwd, own, self._tuned_levels)
+        levels = self._tuned_levels
+        return Search(view, self._sites_files, self._software, self._uses_mpich, entries, cwd, own, levels, caller.rank)
 
     def _links_of(self, program: str, caller: Caller) -> str:
         return folder_for(program, *filter(None, caller.own_library_path))
@@ -133,6 +136,7 @@ class Starter:
         is_own = view.is_own(found)
         is_fixed = not view.covers_writable(found) if found.where == "bundle" else not (is_own or view.may_write(found))
         start = Start(file, [argv0], is_lasting=is_fixed)
+        start.is_lasting &= not await view.check_owner(found.shown, caller.rank)
         await view.bring_for_loader(found, [])
         if not os.path.isfile(here := view.on_node(found)) or not os.access(here, os.R_OK | os.X_OK):
             return Start(file, [argv0])  # the kernel's exec fails with its usual error
@@ -140,6 +144,9 @@ class Starter:
         await self._sites_files.check_program(found, os.path.basename(name))
         with open(here, "rb") as opened:
             head = opened.read(FIRST_LINE_BYTES)
+        if interpreter_path := interpreter_of(os.fsencode(here)):
+            interpreter_shown = os.path.join(view.shown(caller.cwd), os.fsdecode(interpreter_path))
+            start.is_lasting &= not await view.check_owner(interpreter_shown, caller.rank)
         if view.on_look and not is_own and not view.left_behind.is_surveyed:
             await self._note_needs(found, head, caller)
         if head.startswith(ELF_MAGIC):
@@ -181,15 +188,14 @@ class Starter:
         preloads = _entries(caller.preload, "[: ]")
         added = [each for each in preloads if not each.startswith(_TOWLINES)]
         if not added and is_plain_command(program):
-            caller = Caller(caller.cwd, ":".join(caller.own_library_path), ":".join(without_mpi(preloads)))
+            library_path, preload = ":".join(caller.own_library_path), ":".join(without_mpi(preloads))
+            caller = replace(caller, library_path=library_path, preload=preload)
             start.env |= {"LD_LIBRARY_PATH": caller.library_path, "LD_PRELOAD": caller.preload}
         search = self._search(caller, own=is_own or bool(added))
         is_mpi = any(MPICH_NAMES.fullmatch(name) for name in program.linkage.needed)
+        folders = (os.path.join(search.cwd, each) for each in search.library_path)
         if not (
-            is_own
-            or added
-            or is_mpi
-            or any(view.is_jobs(os.path.join(search.cwd, each)) for each in search.library_path)
+            is_own or added or is_mpi or any(view.is_jobs(each) or view.in_shared_memory(each) for each in folders)
         ):
             return start
         first = {each: library for each in added if (library := await search.find(each, program))}

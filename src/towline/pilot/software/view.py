@@ -35,6 +35,7 @@ from towline.store.tree import MAX_LINKS, Directory, Entry, File, Symlink, is_wi
 _FOR_ALL_PROGRAMS = re.compile(r"/(usr/(local/)?)?s?bin(/|$)|/etc/|/usr/share/zoneinfo/")
 _MAMBAS_PROCESSES = "/.cache/mamba/proc"  # `mamba run` must list this folder, and cannot make it
 _KERNELS = ("/proc/", "/sys/", "/dev/")
+_SHARED_MEMORY = "/dev/shm"
 
 
 class JobFiles(Protocol):
@@ -47,6 +48,8 @@ class JobFiles(Protocol):
     def own_link(self, shown: bytes, /) -> bytes | None: ...
 
     def has_made(self, path: bytes, /) -> bool: ...
+
+    async def check_owner(self, path: bytes, rank: int, /) -> None: ...
 
     async def materialize(self, path: Path, /) -> None: ...
 
@@ -210,7 +213,7 @@ class View:
         return self._links.get(path) or self.left_behind.shared_link(path)
 
     def _is_visible(self, path: str, own: bool) -> bool:
-        if path.startswith(_KERNELS) and not path.startswith("/dev/shm/"):
+        if path.startswith(_KERNELS) and not path.startswith(f"{_SHARED_MEMORY}/"):
             return False
         return own or not SYSTEM_PATH.match(path) or bool(_FOR_ALL_PROGRAMS.match(path))
 
@@ -319,6 +322,24 @@ class View:
         """For a file that the kernel or the loader reads or looks for, unseen."""
         if self.on_look:
             await self._note_look(*self.peek(path, own=own), Use.READ)
+
+    def in_shared_memory(self, path: str) -> str | None:
+        """The real path, if it leads to /dev/shm or a name there."""
+        try:
+            found, _ = self.peek(path)
+        except OSError:  # a loop of links
+            return None
+        real = os.path.realpath(found.real) if found.where == "site" else ""
+        return real if _SHARED_MEMORY in (real, os.path.dirname(real)) else None
+
+    async def check_owner(self, path: str, rank: int | None) -> bool:
+        """For a path that the kernel or the loader will try for the rank, unseen. Returns whether it is in /dev/shm.
+
+        The job fails if another rank owns the name.
+        """
+        if (real := self.in_shared_memory(path)) and rank is not None:
+            await self._job.check_owner(os.fsencode(real), rank)
+        return bool(real)
 
     async def _note_look(self, found: Found, links: list[str], use: Use) -> None:
         """A look holds a hash of the content, so none is taken at what is hidden."""
