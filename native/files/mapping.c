@@ -134,6 +134,26 @@ static long follow_to_program(struct walk *walk) {
     return follow_link(walk, length - prefix) ?: 1;
 }
 
+/* A process's `root`, `cwd` and descriptors lead out of /proc again, so the kernel is asked to which directory. Returns
+ * 1 if the walk can go on, 0 if the rest is left to the kernel, or an error. */
+static long pass_kernels_directory(struct walk *walk) {
+    if (put_real(walk, 0, "")) return -ENAMETOOLONG;
+    if (strstr(walk->out, "/fd/1023") || strstr(walk->out, "/fd/800/")) return 0;
+    const char *name = strrchr(walk->out, '/');
+    if (strcmp(name, "/root") && strcmp(name, "/cwd") && memcmp(name - 3, "/fd", 3))
+        return strncmp(walk->rest, "/..", 3) != 0;
+    walk->may_change = 1;
+    long fd = SYS(open, walk->out, O_PATH | O_DIRECTORY | O_CLOEXEC);
+    if (fd < 0) return 0;
+    int differed = walk->differs;
+    walk->start = 0;
+    walk->given = 0;
+    long error = find_start(walk, fd);
+    SYS(close, fd);
+    walk->differs |= differed;
+    return error == -ENAMETOOLONG ? error : !error;
+}
+
 /* A program that opens one name of $TMPDIR after another comes to the job's root by way of its thread's number. */
 static int is_root_by_thread(struct walk *walk) {
     static const char root[] = "/fd/800";
@@ -196,6 +216,7 @@ static long take_steps(struct walk *walk, enum use use) {
         int is_submitters = is_at(walk, LINK_ON_THE_WAY);
         if (!is_submitters && is_kernels(walk)) {
             answer = use == FOLLOWS && ++links <= MAX_LINKS ? follow_to_program(walk) : 0;
+            if (!answer && !is_last) answer = pass_kernels_directory(walk);
             if (answer <= 0) return answer;
             continue;
         }

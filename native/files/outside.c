@@ -58,11 +58,11 @@ static void look_at_libraries(const char *list) {
 }
 
 /* The loader has tried these files before this library was in place. The proxy knows what else it has searched for. */
-__attribute__((constructor)) static void note_loaders_files(int count, char **arguments, char **env) {
+__attribute__((constructor)) static void note_loaders_files(void) {
     if (!file_table || shim_level() < SINCE_OWNED_SHM_NAMES) return;
     int error = errno;
-    if (count) note_if_in_memory(*arguments); /* a program that was given to the loader */
-    for (; *env; env++)
+    note_if_in_memory(program_invocation_name); /* a program that was given to the loader */
+    for (char **env = environ; env && *env; env++)
         if (!strncmp(*env, "LD_PRELOAD=", 11) || !strncmp(*env, "LD_AUDIT=", 9))
             look_at_libraries(strchr(*env, '=') + 1);
     errno = error;

@@ -95,7 +95,9 @@ def test_what_the_loader_or_the_kernel_tries_counts_as_a_use(lab, tmp_path):
     (tmp_path / "main.c").write_text("int main(void) { return 0; }")
     for words in ("-shared -o t.so -Wl,-soname,t.so", "-o needs -Wl,--no-as-needed ./t.so"):
         subprocess.run(["cc", "main.c", *words.split()], cwd=tmp_path, check=True)
-    make = (0, "cp t.so /dev/shm; cp /bin/sh /dev/shm/t.sh; echo '#!/dev/shm/t.sh' > script; chmod +x script")
+    subprocess.run(["gzip", "needs"], cwd=tmp_path, check=True)  # or the client would miss its library
+    script = "echo '#!/dev/shm/t.sh' > script; chmod +x script"
+    make = (0, f"gunzip needs.gz; cp t.so /dev/shm; cp /bin/sh /dev/shm/t.sh; {script}")
     uses = (
         *("LD_PRELOAD=/dev/shm/t.so /bin/true", "LD_LIBRARY_PATH=/dev/shm ./needs", "./script"),
         *("LD_LIBRARY_PATH=/dev/shm LD_PRELOAD=t.so /bin/true", "cmp t.so /proc/self/root/dev/shm/t.so"),
@@ -104,7 +106,8 @@ def test_what_the_loader_or_the_kernel_tries_counts_as_a_use(lab, tmp_path):
     expected = [([make, (0, use), (2, use)], "refused") for use in uses]
     harmless = [make, *((0, use) for use in uses), (2, "LD_LIBRARY_PATH=/dev/shm /bin/ls > /dev/null")]
     expected.append((harmless, " ".join("0" * len(harmless))))
-    found = outcomes(lab, tmp_path / "in", [script for script, _ in expected], tmp_path / "t.so", tmp_path / "needs")
+    files = tmp_path / "t.so", tmp_path / "needs.gz"
+    found = outcomes(lab, tmp_path / "in", [script for script, _ in expected], *files)
     assert found == [{each} for _, each in expected]
 
 
