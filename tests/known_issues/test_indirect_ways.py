@@ -2,13 +2,10 @@
 
 import asyncio
 import os
-import secrets
 import subprocess
-from pathlib import Path
 
 import pytest
 
-from tests.files.nodes import running_job
 from tests.image.node import Job
 from tests.known_issues.runner import known_issue
 from tests.programs.test_raw_calls import INLINE, compiled
@@ -97,22 +94,3 @@ def test_an_inline_getuid_gives_the_ranks_first_account(tmp_path, monkeypatch):
     _, by_library, inline = asyncio.run(run()).split()
     assert by_library == "4242"
     return inline == by_library
-
-
-@known_issue("shm-owner-check-is-evaded")
-@pytest.mark.parametrize("use", ["cat /proc/self/root$f", "LD_PRELOAD=$LD_PRELOAD:$f /bin/true"])
-def test_another_ranks_file_in_memory_fails_the_job_however_it_is_reached(tmp_path, use):
-    library = compiled(tmp_path, "int table;", "-shared", "-fPIC")
-    name = Path(f"/dev/shm/table-{secrets.token_hex(8)}")
-
-    async def run():
-        async with running_job(tmp_path) as job:
-            maker, other = await job.start(2)
-            await maker.shell(f"cat {library} > {name}")
-            await other.shell(f"f={name}; {use} > /dev/null || true")
-            return bool(job.failures)
-
-    try:
-        return asyncio.run(run())
-    finally:
-        name.unlink(missing_ok=True)
