@@ -14,6 +14,7 @@ from towline.cli.common import as_ranges, harmless, placement
 from towline.protocol.api import PilotStatus, SiteStatus
 from towline.protocol.ensembles import by_submission, summarise
 from towline.protocol.jobs import ENDED, STDERR_ENDS, JobState, JobStatus, ProgramSize, StoryLine
+from towline.protocol.networks import TCP
 
 _LOOKS: dict[JobState, tuple[str, str]] = {
     "completed": ("#", "green"),
@@ -162,7 +163,8 @@ def job_details(job: JobStatus) -> RenderableType:
         rows.append(("Stored at", " and ".join(sorted(job.snapshot.sites)) or "no site"))
     for each in job.incarnations[-10:]:
         origin = "the start" if each.resumed_from is None else f"checkpoint {each.resumed_from}"
-        rows.append((f"Epoch {each.epoch}", f"{placement(each.sites)}, from {origin}"))
+        network = "" if each.network == TCP else f", over {each.network}"
+        rows.append((f"Epoch {each.epoch}", f"{placement(each.sites)}, from {origin}{network}"))
     return table(("", ""), rows)
 
 
@@ -199,7 +201,7 @@ def site_list(sites: Sequence[SiteStatus]) -> Table:
             size(site.stored_bytes),
             size(site.sent_bytes),
             f"{site.cost:,.2f}" if site.cost else "",
-            "; ".join(filter(None, (site.problem, site.bottleneck))),
+            "; ".join(filter(None, (site.problem, site.bottleneck, site.network and f"network {site.network}"))),
         )
         for site in sites
     ]

@@ -15,7 +15,9 @@ from pathlib import Path
 from towline.client import Client, Job, JobStatus
 from towline.doctor.finding import Finding
 from towline.host.home import Home
+from towline.protocol.api import SiteStatus
 from towline.protocol.jobs import ENDED
+from towline.protocol.networks import NO_FAST_NETWORK, TCP
 from towline.protocol.providers import ScriptSettings
 from towline.protocol.site import FENCE_REMEDY, NodeInfo
 
@@ -104,6 +106,7 @@ def _judge_success(client: Client, site: str, status: JobStatus, kernel: str) ->
     pilots = [pilot for pilot in client.pilots(include_ended=True) if pilot.site == site]
     if infos := [pilot.first_node for pilot in pilots if pilot.first_node and pilot.first_node.cores]:
         yield from _judge_node(site, infos[-1])
+        yield _judge_network(client.home, site, infos[-1], client.sites())
         yield _judge_fence(client.home, site, infos[-1])
     if status.checkpoints:
         text = f"its ranks were imaged, and the checkpoint counted at {' and '.join(status.checkpoints[-1].sites)}"
@@ -129,6 +132,15 @@ def _judge_node(site: str, node: NodeInfo) -> Iterator[Finding]:
     if node.works_in_memory:
         remedy = "set node_path to a node's own disk, or to scratch space"
         yield Finding(site, "node_path", "warn", "it is RAM there, so a job's files take its ranks' memory", remedy)
+
+
+def _judge_network(home: Home, site: str, node: NodeInfo, statuses: list[SiteStatus]) -> Finding:
+    text = next(each.network for each in statuses if each.name == site)
+    is_wanted = home.deployment.sites[site].network != TCP and node.why_network != NO_FAST_NETWORK
+    if is_wanted and text.startswith(f"{TCP}:"):
+        remedy = f"load the centre's libfabric in the provider's `setup` lines, or set network = \"{TCP}\""
+        return Finding(site, "network", "warn", text, remedy if node.network == TCP else "have the centre check it")
+    return Finding(site, "network", "ok", text)
 
 
 def _judge_fence(home: Home, site: str, node: NodeInfo) -> Finding:

@@ -109,6 +109,8 @@ class FileLacking(NodeTrouble, frozen=True):
 class NetworkFault(NodeTrouble, frozen=True):
     """Messages to or from its ranks were lost."""
 
+    provider: str = ""  # the libfabric provider that is to blame, if one is
+
 
 class DataUnreadable(NodeTrouble, frozen=True):
     """No store gave it the checkpoint or the inputs."""

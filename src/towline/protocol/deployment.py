@@ -12,6 +12,7 @@ import msgspec
 
 from towline.protocol.base import Endpoint
 from towline.protocol.intervals import Intervals
+from towline.protocol.networks import check_setting
 from towline.protocol.providers import ProviderConfig
 
 DEPLOYMENT_VERSION = 1
@@ -117,6 +118,7 @@ class SiteConfig(Config):
     def __post_init__(self) -> None:
         if self.wall_limit_s == math.inf:
             self.wall_limit_s = None
+        check_setting(self.network)
 
     def wind_up_s(self, timing: Timing) -> float:
         """How long before its budget ends the site is closed, beside the time that it takes to write its jobs."""

@@ -156,6 +156,13 @@ class Profile(Message):
     node_computing_shares: list[float] = []  # `computing_share` for each node of the launch
 
 
+class Carried(Message):
+    """From the lead: the network that has carried most bytes between the nodes so far."""
+
+    incarnation: Incarnation
+    network: str
+
+
 class BetweenSteps(Message):
     """From the lead: a step is about to start while no slot is in use, so a cut would be small."""
 
@@ -253,6 +260,6 @@ class Gone(Message):
     incarnation: Incarnation
 
 
-_AboutRunning = Accepted | Started | Stalled | Lingering | Noted | Profile | Reached
+_AboutRunning = Accepted | Started | Stalled | Lingering | Noted | Profile | Carried | Reached
 _AboutCuts = BetweenSteps | CutStored | CutFailed
 Report = _AboutRunning | _AboutCuts | Exited | Terminated | EventsTaken | Broken | Gone

@@ -12,6 +12,7 @@ from typing import Annotated, Literal, TypeVar
 import msgspec
 
 from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
+from towline.protocol.networks import AUTO, check_setting
 from towline.protocol.versions import check_version
 
 TRACE_VERSION = 1
@@ -108,6 +109,10 @@ class Site(Part, kw_only=True):
     gateway_hosts: Count | None = None
     price_per_slot_hour: Amount = 0.0
     price_per_gb_out: Amount = 0.0
+    network: str = AUTO  # for the lab
+
+    def __post_init__(self) -> None:
+        check_setting(self.network)
 
     @property
     def granted_nodes(self) -> int:
@@ -142,6 +147,7 @@ class Site(Part, kw_only=True):
         """What the product may know of the site. The caller adds its provider and daemons."""
         return SiteConfig(
             kind=self.kind,
+            network=self.network,
             slots_per_node=self.slots_per_node,
             node_limit=self.node_limit,
             max_nodes_per_pilot=self.max_nodes_per_pilot,

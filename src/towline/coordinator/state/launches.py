@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from towline.coordinator.state.networks import network_for
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.tables import Tables
@@ -24,6 +25,7 @@ def assignments(tables: Tables, shares: Sequence[Share]) -> list[Assignment]:
         info = pilot.news.nodes[share.node]
         nodes.append(Assignment(pilot=share.pilot, node=share.node, endpoint=info.endpoint, ranks=share.ranks))
         nodes[-1].fast_address = info.fast_address
+        nodes[-1].network = network_for(tables.sites.get(pilot.site), pilot, info)
     return nodes
 
 

@@ -15,7 +15,7 @@ from towline.coordinator.state.machine import events
 from towline.coordinator.state.machine.actions import Duty, actions
 from towline.coordinator.state.obstacles import Obstacles
 from towline.coordinator.state.outcomes import Outcomes
-from towline.coordinator.state.records import Job
+from towline.coordinator.state.records import Job, ProviderFailure
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.store_maintenance import StoreMaintenance
@@ -24,7 +24,7 @@ from towline.coordinator.state.terminations import Terminations
 from towline.coordinator.state.user_events import UserEvents
 from towline.protocol import orders, stops
 from towline.protocol.base import JobId
-from towline.protocol.causes import DataUnreadable
+from towline.protocol.causes import DataUnreadable, NetworkFault
 from towline.protocol.jobs import JobSpec
 from towline.scheduler import events as news
 from towline.scheduler import instructions as plans
@@ -174,7 +174,12 @@ class Lifecycle:
                 self.user_events.catching_up.note(job, report)
             case orders.EventsTaken():
                 self.user_events.taken(job, report)
+            case orders.Carried():
+                context.apply(job, events.NetworkMeasured(report.network))
             case orders.Broken():
+                if isinstance(report.cause, NetworkFault) and report.cause.provider:
+                    failure = ProviderFailure(failed_at=context.unix_s, text=report.cause.text[:MAX_LINE_CHARS])
+                    context.edit_site(site).failed_providers[report.cause.provider] = failure
                 if context.apply(job, events.Broke(report.cause)) and isinstance(report.cause, DataUnreadable):
                     self._data.recheck(job, set())
             case orders.Gone():

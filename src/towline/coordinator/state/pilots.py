@@ -5,6 +5,7 @@ from collections.abc import Callable
 import msgspec
 from blake3 import blake3
 
+from towline.coordinator.state import networks
 from towline.coordinator.state.clock_steps import StepsForward
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Pilot
@@ -174,6 +175,7 @@ class Pilots:
             pilot.slots = sum(node.slots for node in news.nodes)
             if pilot.started_at is None:
                 self._context.edit_site(pilot.site).cannot_fence = cannot_fence(news.nodes)
+                networks.note_choice(self._context.edit_site(pilot.site), pilot)
                 pilot.started_at = unix_s - news.age_s
         is_at_limit = pilot.deadline_at is not None and unix_s >= pilot.deadline_at - DEADLINE_SLACK_S
         if news.warned and not was_warned and not is_at_limit:  # the wall limit brings a signal too

@@ -333,8 +333,17 @@ class Pilot(Record, omit_defaults=True):
         return self.slots * max(0.0, until_at - since_at)
 
 
+class ProviderFailure(Record):
+    failed_at: float
+    text: str
+
+
 class Site(Record):
     cannot_fence: str = ""  # why its newest pilot could fence no job, with the remedy
+    network: str = ""  # this and the next are as in `NodeInfo`, for its newest pilot
+    why_network: str = ""
+    network_pilot_at: float = 0.0  # when that pilot was requested
+    failed_providers: dict[str, ProviderFailure] = {}  # see `networks.py`
     drained: bool = False
     granted_slot_s: float = 0.0  # by pilots that have ended
     useful_slot_s: float = 0.0

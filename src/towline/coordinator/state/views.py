@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from towline.coordinator.state import networks
 from towline.coordinator.state.accounts import slots_by_site
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.context import Context
@@ -58,6 +59,7 @@ class Views:
                     statuses[site].slots_busy += slots
         for name, status in statuses.items():
             config = self._context.deployment.sites[name]
+            status.network = networks.describe(self._tables.sites.get(name) or Site(), config.network)
             status.stores = [store.address for store in config.stores]
             status.cost = config.price_per_slot_hour * status.granted_slot_s / 3600
             status.cost += config.price_per_gb_out * status.sent_bytes / 1e9

@@ -1,5 +1,7 @@
 """The rules that leave a job in its state: its cuts and checkpoints, its user's wishes, and what is measured of it."""
 
+import msgspec
+
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.machine.change import Change
 from towline.coordinator.state.records import MAX_HISTORY, Candidate, Checkpoint, IncarnationRecord
@@ -236,6 +238,13 @@ def credit_work(change: Change, event: events.WorkCredited) -> None:
 
 def note_slowdown(change: Change, event: events.SlowdownMeasured) -> None:
     change.incarnation.slowdown = event.slowdown
+
+
+def note_network(change: Change, event: events.NetworkMeasured) -> None:
+    *earlier, newest = change.job.incarnations
+    if newest.network == event.network:
+        return change.ignore()
+    change.job.incarnations = [*earlier, msgspec.structs.replace(newest, network=event.network)]
 
 
 def note_lack_of_room(change: Change, event: events.OutputLackedRoom) -> None:

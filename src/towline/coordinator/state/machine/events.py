@@ -322,6 +322,10 @@ class SlowdownMeasured(Event):
     slowdown: float
 
 
+class NetworkMeasured(Event):
+    network: str
+
+
 class OutputLackedRoom(Event):
     size_bytes: int
 

@@ -34,6 +34,7 @@ from towline.coordinator.state.job_states import (
 )
 from towline.coordinator.state.machine import bookkeeping, events
 from towline.coordinator.state.machine.change import Change
+from towline.coordinator.state.networks import expected_network
 from towline.coordinator.state.records import MAX_HISTORY, IncarnationRecord, Job
 from towline.protocol import stops
 from towline.protocol.base import Digest, Incarnation
@@ -82,6 +83,7 @@ def place(change: Change, event: events.Placed) -> None:
     )
     sites = incarnation.sites
     status = IncarnationStatus(epoch=event.epoch, sites=sites, resumed_from=resume.number if resume else None)
+    status.network = expected_network(event.nodes)
     job.incarnations = [*job.incarnations[1 - MAX_HISTORY :], status]
     where = ", ".join(f"{ranks} at {site}" for site, ranks in sites.items())
     origin = f"checkpoint {resume.number}" if resume else "the start"
