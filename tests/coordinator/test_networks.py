@@ -8,6 +8,7 @@ from tests.simulation import nodes
 from tests.support.scene import Scene
 from towline.coordinator.state import networks
 from towline.coordinator.state.records import Pilot, ProviderFailure, Site
+from towline.pilot.node.incarnation import NodeIncarnation
 from towline.protocol import api
 from towline.protocol.base import Endpoint
 from towline.protocol.causes import NetworkFault
@@ -23,12 +24,14 @@ def described(scene):
 
 def test_a_provider_that_has_failed_costs_one_restart_and_new_pilots_avoid_it_too(monkeypatch):
     monkeypatch.setattr(nodes, "NodeInfo", ON_CXI)
+    on_nodes, resume = [], NodeIncarnation._resume
+    monkeypatch.setattr(NodeIncarnation, "_resume", lambda self: on_nodes.append(self) or resume(self))
     scene = Scene(compute="b")
     job = scene.submit(ranks=4, steps=5000)
     scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 2)
     assert described(scene) == {"a": "", "b": "cxi: it has passed", "c": ""}
-    hosted = scene.gangs[-1].hosted_launches[1]
-    hosted.node.host.after(0, lambda: hosted.on_node.break_off("no answer", functools.partial(NetworkFault, provider="cxi")))
+    fault = functools.partial(NetworkFault, provider="cxi")
+    scene.gangs[-1].hosted_launches[on_nodes[0].context.node].node.host.soon(on_nodes[0].break_off, "no answer", fault)
     scene.until(lambda: scene.record(job).epoch == 2 and scene.record(job).ranks == "running")
     scene.kill_pilots()
     scene.until(lambda: scene.record(job).epoch == 3 and scene.record(job).ranks == "running")

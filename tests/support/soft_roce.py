@@ -69,7 +69,9 @@ def _first_file_system(top):
     (top / "init").write_text(_INIT)
     (top / "init").chmod(0o755)
     names = b"\n".join(bytes(path.relative_to(top)) for path in sorted(top.rglob("*")))
-    return subprocess.run(["busybox", "cpio", "-oH", "newc"], cwd=top, input=names, capture_output=True, check=True).stdout
+    return subprocess.run(
+        ["busybox", "cpio", "-oH", "newc"], cwd=top, input=names, capture_output=True, check=True
+    ).stdout
 
 
 def run_in_guest(command, limit_s=900):
@@ -82,7 +84,12 @@ def run_in_guest(command, limit_s=900):
         qemu = [
             *("qemu-system-x86_64", "-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot"),
             *("-accel", "tcg", "-cpu", "max", "-smp", "4", "-m", "2G", "-initrd", work / "initrd"),
-            *("-kernel", next(KERNEL.glob("boot/vmlinuz-*")), "-append", "console=ttyS0 quiet panic=-1 mitigations=off"),
+            *(
+                "-kernel",
+                next(KERNEL.glob("boot/vmlinuz-*")),
+                "-append",
+                "console=ttyS0 quiet panic=-1 mitigations=off",
+            ),
             *("-virtfs", f"{sharing},mount_tag=root,path=/,readonly=on"),
             *("-virtfs", f"{sharing},mount_tag=exchange,path={work}"),
         ]
