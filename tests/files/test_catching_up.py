@@ -23,6 +23,7 @@ class Nodes:
         deployment = SimpleNamespace(timing=Timing(patience_s=patience_s))
         context = SimpleNamespace(home=SimpleNamespace(deployment=deployment))
         self.own = SimpleNamespace(context=context, lingered_s=0.0, steps_begun=1, steps=SimpleNamespace(current=1))
+        self.own.sights = []
         self.own.parts = lambda final: {}
         self.launch = job.spaces[0]._context.launch
 
