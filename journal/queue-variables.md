@@ -16,12 +16,12 @@ Three members that read `SLURM_ARRAY_TASK_ID` [did the same work](bugs/queue-var
 So there are three kinds, in `protocol/queue_variables.py`:
 
 1. **Those that say which work to do are true,** however they are read. MPI already shows each rank as alone on its node, so the node's number and the local rank have true values that no move changes.
-2. **The signs of a queue,** such as the job's id, are unset, which is the true answer to a probe.
-3. **All others** are unset too. If the submitter had one, as inside an allocation, `mpiexec` would have passed it, so a process that asks for it fails. The ones that MPI libraries ask for are
-   looked for in the job's own binaries instead. Telling the two callers apart at run time would take C.
+2. **The signs of a queue,** such as the job's id and its nodes, are set where `sbatch` or `mpiexec` would have given them, and [hidden from MPI libraries](bugs/computed-job-id-reads-as-unset.md). Elsewhere they are unset,
+   which is the true answer to a probe.
+3. **All others** are unset. If the submitter had one, as inside an allocation, `mpiexec` would have passed it, so a program that asks for it fails.
 
 Shell code that takes the value of kind 2 or 3 is refused at submission. That reads the script's text, but only to refuse. It finds expansions, arithmetic, any word once the script has `eval`, `${!` or `printenv`, and a
-usual name in two parts. Its first form [missed much](bugs/queue-check-is-talked-round.md). Outside a queue, a name that comes from data finds the variable unset, as under `mpiexec`. Inside one, and in a batch script, such a look-up is refused.
+usual name in two parts. Its first form [missed much](bugs/queue-check-is-talked-round.md). Outside a queue, a name that comes from data finds the variable unset, as under `mpiexec`. Inside one, under a key, such a look-up is refused.
 Reading every text input would refuse each directory that still holds its old batch script, so inputs count only if a script expands them or the submitter has the variable.
 
 `--env NAME=` leaves a queue's variable unset and not empty, since programs pass whatever `getenv` gives to `atoi`.

@@ -28,6 +28,6 @@ equal `mpiexec`, but they describe another allocation, and MPI libraries act on 
 - `programs/data_names.py` follows what `read` and a command's output give, through assignments and arguments, to `${!name}`, `printenv`, `eval` or a name reference. Such a script is refused until `--env` decides
   on the job's id and nodes. That meets 1 of 119 shell scripts, most of them a Linux system's commands. Refusing every `eval` would have met each one that loads a module.
 
-Both rules read the text of shell code. They do not see a name that another language computes, or code that a command prints for `eval`.
+Both rules read the text of shell code. They do not see a name that another language computes, or code that a command prints for `eval`. So the id and the nodes [were made true](computed-job-id-reads-as-unset.md), and a batch script needs neither rule any more.
 
 **Tests.** `tests/programs/test_queue_names.py`, `tests/programs/test_queue_under_a_queue.py` and `tests/cli/test_queue_variables.py`.

@@ -3,7 +3,7 @@
 #include <limits.h>
 #include <pwd.h>
 
-/* The variables that stayed behind as secrets, each between two equals signs. */
+/* The variables that the proxy is asked about, each between two equals signs: see pilot/software/variables.py. */
 static char withheld[PATH_MAX];
 
 void set_up_account(void) { SYS(readlinkat, RUN_DIR_FD, "withheld", withheld, sizeof withheld - 1); }
@@ -16,14 +16,22 @@ static int is_withheld(const char *name, size_t length) {
     return 0;
 }
 
+static int is_hidden_from(void *caller, const char *name, const char *value) {
+    Dl_info library;
+    char answer[2] = "";
+    const char *path = NEXT(dladdr)(caller, &library) ? library.dli_fname : "";
+    ask_about_software((const char *[]){"variable", name, path, value ? "1" : "", 0}, NEVER_KEPT, answer, sizeof answer);
+    return *answer == '-';
+}
+
 /* libc's is not called, since allocators ask for variables before dlsym can run. */
 EXPORT char *getenv(const char *name) {
     size_t length = strlen(name);
-    for (char **entry = environ; length && entry && *entry; entry++)
-        if (**entry == *name && !strncmp(*entry, name, length) && (*entry)[length] == '=') return *entry + length + 1;
-    if (*withheld && length && is_withheld(name, length))
-        ask_about_software((const char *[]){"variable", name, 0}, NEVER_KEPT, (char[1]){0}, 1);
-    return 0;
+    char *value = 0;
+    for (char **entry = environ; length && !value && entry && *entry; entry++)
+        if (**entry == *name && !strncmp(*entry, name, length) && (*entry)[length] == '=') value = *entry + length + 1;
+    int is_watched = *withheld && length && is_withheld(name, length);
+    return is_watched && is_hidden_from(__builtin_return_address(0), name, value) ? 0 : value;
 }
 
 EXPORT char *secure_getenv(const char *name) __attribute__((alias("getenv"), nonnull, nothrow, leaf));

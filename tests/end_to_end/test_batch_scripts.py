@@ -75,10 +75,9 @@ def test_a_script_sees_the_name_that_a_queue_would_give_it(tmp_path, shared_home
     assert Command(shared_home, work)("run", "-n", 1, *options, "--batch", "job.sh").stdout == f"{name}\n" * 2
 
 
-def test_the_remedy_for_a_variable_that_has_no_value_lets_steps_run(towline):  # noqa: F811
+def test_a_job_id_that_the_user_gives_lets_steps_run(towline):  # noqa: F811
     legs.prepare(towline.cwd)
     towline.script("job.sh", "srun ./legs tide 1 0 >log.$SLURM_JOB_ID; srun -o absent/log true; cat log.7")
-    assert "--env SLURM_JOB_ID=VALUE" in towline("run", "-n", 2, "--batch", "job.sh", status=1).stderr
     done = towline("run", "-n", 2, "--env", "SLURM_JOB_ID=7", "--batch", "job.sh")
     assert done.stdout == legs.leg("tide", 2, rounds=1)[0] and "absent/log: No such file" in done.stderr
 

@@ -116,7 +116,6 @@ def test_a_name_may_come_from_an_argument(tmp_path, code, word):
         ("what=MEM_PER_NODE; v=SLURM_$what; echo ${!v}", "empty", ""),
         ("./a.pl", "a.pl", "#!/usr/bin/perl\nprint $ENV{SLURM_MEM_PER_NODE};"),
         ("python3 a.py", "a.py", "import os; os.system('echo $SLURM_MEM_PER_NODE')"),
-        ("python3 a.py", "a.py", "import os; print(os.environ.get('SLURM_JOB_NODELIST'))"),
         ("make", "Makefile", "all:\n\techo $(SLURM_MEM_PER_NODE)"),
         (". ./$(echo a).env", "a.env", "echo $SLURM_MEM_PER_NODE"),
     ],

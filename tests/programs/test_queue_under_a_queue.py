@@ -1,4 +1,4 @@
-"""Where `mpiexec` or `sbatch` would have given a queue's variable a value, no branch and no data hides a read of it."""
+"""Where `mpiexec` would have given a queue's variable a value, no branch and no data hides a read of it."""
 
 import subprocess
 
@@ -35,13 +35,15 @@ SHAPES = [
 ]
 
 
-@pytest.fixture(params=["allocation", "batch"])
-def queued(request, tmp_path, monkeypatch):
+@pytest.fixture
+def queued(tmp_path, monkeypatch):
+    """Under a key, the job gets nothing of the allocation."""
+
     def submit(code, **fields):
         with monkeypatch.context() as patch:
-            for name in NAMES * (request.param == "allocation"):
+            for name in NAMES:
                 patch.setenv(name, "4")
-            return check(tmp_path, code, batch=request.param == "batch", **fields)
+            return check(tmp_path, code, key="tide", **fields)
 
     return submit
 

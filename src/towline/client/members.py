@@ -62,6 +62,7 @@ def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str =
     planned, total_bytes, templates = list[tuple[Member, Contents]](), 0, Templates(job.templates)
     rows = _rows(job)
     numbers = [number for number in rows if number is not None]
+    machine.shell.set_queue(is_batch=job.batch, has_key=bool(job.key))
     machine.shell.set_array(numbers)
     machine.shell.withheld_stdin = withheld_stdin
     for number, parameters in rows.items():
@@ -175,7 +176,7 @@ def _member(
     texts = [before or "", after or "", *(word for program in programs for word in program.argv)]
     _refuse_empty_cells(parameters, texts, resolver.code, directory, job.parameters or "")
     machine.shell.refuse_secrets(resolver.code, lambda: resolver.imported(texts), directory, texts, env)
-    machine.shell.refuse_queue_variables(resolver.code, directory, texts, env, is_batch=job.batch)
+    machine.shell.refuse_queue_variables(resolver.code, directory, texts, env)
     env = machine.shell.tuning | resolver.variables() | env
     success = optional(job.success_text)
     spec = JobSpec(

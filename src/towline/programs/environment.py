@@ -17,13 +17,15 @@ from pathlib import Path
 import msgspec
 
 from towline.host.elf import ELF_MAGIC
-from towline.programs.queue_names import QueueNames, is_shell_script
+from towline.programs.queue_names import QueueNames
 from towline.programs.text_inputs import text_inputs
 from towline.programs.tools import preloaded
 from towline.protocol.base import Refusal
 from towline.protocol.queue_variables import (
     ALWAYS_TRUE,
+    JOB_IDS,
     OF_AN_ARRAY,
+    OF_THE_NODES,
     QUEUE_VARIABLE,
     SIGN_OF_A_QUEUE,
     Facts,
@@ -69,11 +71,6 @@ _OF_THIS_MACHINE = re.compile(
 )
 # As under `mpiexec`, a job that is submitted within a queue's job keeps these.
 _OF_THE_QUEUES_DIRECTORY = frozenset(true_variables(Facts(directory="")))
-# MPI libraries ask for these to find their launcher, whatever the job does.
-_PROBED_BY_LIBRARIES = re.compile(
-    r"SLURM_(\w*NODELIST|STEP\w*|SRUN_\w+|PMI\w*|MPI_TYPE|CPU_BIND\w*|DIST\w+|JOB_CPUS_PER_NODE|TASKS_PER_NODE|GTIDS"
-    r"|WORKING_CLUSTER|JOB_UID)|SLURMD_\w+|PBS_(NODEFILE|TASKNUM)|LSB_\w*HOST\w*|PE_HOSTFILE|(FLUX|PALS|ALPS)_\w+"
-)
 # Logins set these too, and so do models. Each stays behind only with the kind of value that a login gives it.
 _SET_BY_LOGINS: dict[str, Callable[[str], object]] = {
     **dict.fromkeys(("TMP", "TEMP", "TEMPDIR"), lambda value: value.startswith("/") and os.path.isdir(value)),
@@ -200,12 +197,23 @@ class Shell:
         self.umask = _umask()
         self.array: list[int] = []  # this and the next are as in `Submitter`
         self.withheld_stdin = ""
-        # The job has true values of some of the queue's variables. Under `mpiexec` it would have had the others too.
-        left = set(filter(QUEUE_VARIABLE.fullmatch, os.environ.keys() - self.env.keys())) - ALWAYS_TRUE
-        self._of_the_queue = frozenset(name for name in left if not SIGN_OF_A_QUEUE.fullmatch(name)) - self.secrets
-        self._queue_names, self._of_two_arrays = QueueNames(frozenset(left - self.secrets)), frozenset[str]()
+        self._kept = self._of_the_queue = self._of_two_arrays = frozenset[str]()
+        self._queue_names = QueueNames(frozenset())
         self._modules_in = functools.cache(_modules_in)
         self._secrets_in_inputs = functools.cache(self._find_secrets_in_inputs)
+
+    def set_queue(self, *, is_batch: bool, has_key: bool) -> None:
+        """Decides which of a queue's variables the job has. Under `mpiexec` it would have all of the submitter's.
+
+        A repeat under a key may come from another allocation, so nothing of this one may reach that job's output.
+        """
+        left = frozenset(filter(QUEUE_VARIABLE.fullmatch, os.environ.keys() - self.env.keys())) - ALWAYS_TRUE
+        if is_batch:
+            self._kept = OF_THE_NODES.union(JOB_IDS)
+        elif not has_key:
+            self._kept = frozenset(name for name in left if name in OF_THE_NODES or SIGN_OF_A_QUEUE.fullmatch(name))
+        self._of_the_queue = left - self._kept - self.secrets
+        self._queue_names = QueueNames(self._of_the_queue)
 
     def set_array(self, members: Collection[int]) -> None:
         """As under `sbatch`, the job's own array takes the place of one from within which it is submitted."""
@@ -237,9 +245,11 @@ class Shell:
 
     def notes(self, command_dirs: Iterable[str], *, with_home: bool) -> Submitter:
         """The content of a bundle's SUBMITTER_FILE."""
-        watched = (name for name in sorted(self._of_the_queue) if not _PROBED_BY_LIBRARIES.fullmatch(name))
+        signs = map(os.fsencode, sorted(self._kept.intersection(os.environ) - OF_THE_NODES))
         submitter = Submitter(
-            withheld=list(map(os.fsencode, (*sorted(self.secrets), *watched))),
+            withheld=list(map(os.fsencode, (*sorted(self.secrets), *sorted(self._of_the_queue)))),
+            queue_signs={name: os.environb[name] for name in signs},
+            node_variables=sorted(self._kept & OF_THE_NODES),
             array=self.array,
             withheld_stdin=self.withheld_stdin,
             watches_python=True,
@@ -275,18 +285,14 @@ class Shell:
 
     @functools.cached_property
     def _queues_with_values(self) -> set[str]:
-        return {*filter(QUEUE_VARIABLE.fullmatch, self.env), *ALWAYS_TRUE, *(OF_AN_ARRAY if self.array else ())}
+        true = ALWAYS_TRUE | self._kept | (OF_AN_ARRAY if self.array else frozenset())
+        return {*filter(QUEUE_VARIABLE.fullmatch, self.env), *true}
 
     def refuse_queue_variables(
-        self, code: Collection[Path], inputs: Path, texts: Sequence[str], given: Mapping[str, str], *, is_batch: bool
+        self, code: Collection[Path], inputs: Path, texts: Sequence[str], given: Mapping[str, str]
     ) -> None:
         """Refuses a job that would read one of a queue's variables as empty, or one that could have two values."""
-        self._queue_names.refuse_empty(code, inputs, texts, self._queues_with_values, given, is_batch=is_batch)
-        # A program is caught when it asks, but for these. A library's question cannot be told from its own.
-        unwatched = frozenset(filter(_PROBED_BY_LIBRARIES.fullmatch, self._of_the_queue)).difference(given)
-        for path in sorted(path for path in code if not is_shell_script(path)) if unwatched else ():
-            for name in sorted(_named_in(path, path.stat().st_mtime_ns, unwatched)):
-                raise Refusal(f"{path} names the variable {name}, {withheld_remedy(name)}")
+        self._queue_names.refuse_empty(code, inputs, texts, self._queues_with_values, given)
         if twofold := self._of_two_arrays.difference(given):
             named = [_named_in(path, path.stat().st_mtime_ns, twofold) for path in code]
             for name in sorted(_words_among(twofold, os.fsencode("\n".join(texts))).union(*named)):

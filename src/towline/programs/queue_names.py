@@ -2,8 +2,8 @@
 
 A shell looks its variables up in its own memory, and so do `make` and Perl, so nothing can be caught while they run.
 A read passes if it has a default, or if it depends on a test for that queue: such code is written to run without one.
-Where `mpiexec` or `sbatch` would have given the variable a value, the test must be shown to keep the read from running,
-and no name may come from data.
+Where `mpiexec` would have given the variable a value, the test must be shown to keep the read from running, and no
+name may come from data.
 """
 
 import functools
@@ -59,7 +59,6 @@ _TERM = re.compile(
     rf"""(?::?-|:?\+\w+)?\}}?["']?(?:[ \t]+(?P<relation>[!=]?=)[ \t]+(?P<other>{_NOTHING}))?"""
 )
 _ID_OR_NODES = re.compile(r"\w+_(JOB_?ID|NODELIST|NODEFILE|HOSTS|HOSTFILE)")
-_OF_A_BATCH_JOB = frozenset({"SLURM_JOB_ID", "SLURM_JOB_NODELIST"})
 _THE_COMMAND = "the job's command"
 
 
@@ -88,29 +87,27 @@ class QueueNames:
         texts: Sequence[str],
         present: Collection[str],
         given: Mapping[str, str],
-        *,
-        is_batch: bool,
     ) -> None:
         """`texts` are the job's commands, `present` the variables that it will have, and `given` those of `--env`."""
         own = tuple(sorted(path for path in code if not SYSTEM_PATH.match(str(path))))
         with_value = frozenset({*present, *given} - {name for name, value in given.items() if not value})
         values = " ".join(given.values())
-        for user, verb, names in self._reads(own, inputs, "\n".join(texts), values, with_value, is_batch):
+        for user, verb, names in self._reads(own, inputs, "\n".join(texts), values, with_value):
             if empty := sorted(names - with_value - given.keys()):
                 others = f". The same goes for {', '.join(empty[1:])}" * (len(empty) > 1)
                 raise Refusal(f"{user} {verb} the variable {empty[0]}, {queue_remedy(empty[0])}{others}")
 
     def _find_reads(
-        self, code: Sequence[Path], inputs: Path, command: str, values: str, with_value: frozenset[str], is_batch: bool
+        self, code: Sequence[Path], inputs: Path, command: str, values: str, with_value: frozenset[str]
     ) -> list[tuple[str, str, set[str]]]:
         texts = {path: self._text_of(path) for path in code}
         scripts = [_Script(_THE_COMMAND, "\n".join(code_lines(command)))]
         scripts += [_Script(str(path), text) for path, text in texts.items() if is_shell_script(path)]
         looks_up = any(_LOOKS_NAMES_UP.search(script.code) for script in scripts)
         reads = list(self._unguarded_reads(scripts, with_value, looks_up=looks_up))
-        running = _running(scripts, with_value) if is_batch or self._left_behind else []
+        running = _running(scripts, with_value) if self._left_behind else []
         for user, names in self._unguarded_reads(running, with_value, looks_up=looks_up, heeds_tests=False):
-            reads.append((user, names if is_batch else names & self._left_behind))
+            reads.append((user, names & self._left_behind))
         # To any other text an unset variable is what it would be under `mpiexec`, unless the submitter has it.
         others = {path: _taken_in(text) for path, text in texts.items() if not is_shell_script(path)}
         if self._left_behind or looks_up:
@@ -119,7 +116,7 @@ class QueueNames:
             is_expanded = looks_up and path not in texts and any(path.name in script.code for script in scripts)
             reads.append((str(path), names if is_expanded else names & self._left_behind))
         found = [(user, "reads", names) for user, names in reads]
-        expected = self._left_behind | (_OF_A_BATCH_JOB if is_batch else frozenset())
+        expected = self._left_behind
         functions = (each.within for script in scripts for each in script.commands) if running else ()
         from_data = variables_from_data("\n".join(script.code for script in running), functions)
         for script in running:

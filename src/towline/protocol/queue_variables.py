@@ -1,13 +1,21 @@
 """The variables by which Slurm, PBS, LSF and Grid Engine tell a program about its job.
 
-Those that say which work to do are true in every job: see `true_variables`. They describe each rank as alone on its
-node, as MPI does, so they never change at a move. All others are unset, as outside a queue, and a job that would take
-one for a value is refused by name: see programs/queue_names.py.
+- Those that say which work to do are true in every job. They describe each rank as alone on its node, as MPI does, so
+  they never change at a move.
+- A batch script also has its job's id and nodes, as under `sbatch`.
+- A job that is submitted within a queue's job keeps that job's id, as under `mpiexec`, and has its own nodes.
+- All others are unset, and a job that would take one for a value is refused by name: see programs/queue_names.py and
+  pilot/software/variables.py.
 """
 
 import re
+from collections.abc import Sequence
 from dataclasses import asdict, dataclass
 
+from towline.protocol.queue_nodes import QueueNode, count_list, host_list
+from towline.protocol.software import RUN_PATH
+
+NODE_FILE = "nodefile"  # in the run directory
 QUEUE_VARIABLE = re.compile(
     r"SLURMD?_[A-Z0-9_]+"
     r"|PBS_(O_\w+|JOB(ID|NAME|DIR|COOKIE)|NODE(FILE|NUM)|ENVIRONMENT|QUEUE|SERVER|TASKNUM|VNODENUM|NP|NUM_(NODES|PPN)"
@@ -16,9 +24,15 @@ QUEUE_VARIABLE = re.compile(
     r"|SGE_(O_\w+|TASK_\w+)|PE_HOSTFILE|NSLOTS"
     r"|FLUX_(JOB_(ID|SIZE|NNODES)|TASK_(RANK|LOCAL_ID))|PALS_((LOCAL_)?RANKID|LOCAL_SIZE|NODEID|NRANKS)|ALPS_APP_PE"
 )
-# Programs ask for these to learn whether they run under a queue. That they are unset is the true answer.
+# Programs ask for these to learn whether they run under a queue.
 SIGN_OF_A_QUEUE = re.compile(
     r"SLURM_(JOB_?ID|STEP_?ID|CLUSTER_NAME|CONF)|PBS_(JOBID|ENVIRONMENT)|(LSB_JOB|FLUX_JOB_)ID"
+)
+# By these an MPI library would take the queue's launcher for its own.
+HIDDEN_FROM_MPI = (
+    *("SLURM_JOBID", "SLURM_JOB_ID", "SLURM_STEPID", "SLURM_STEP_ID", "SLURM_CONF", "SLURM_MPI_TYPE"),
+    *("SLURM_NODELIST", "SLURM_JOB_NODELIST", "SLURM_STEP_NODELIST", "SLURMD_NODENAME", "SLURM_CPU_BIND_TYPE"),
+    *("PBS_JOBID", "PBS_ENVIRONMENT", "PBS_NODEFILE", "LSB_JOBID"),
 )
 
 
@@ -70,6 +84,20 @@ def one_rank_a_node(
     return Facts(rank, ranks, cores_per_rank, rank, ranks, 0, 1, name, directory, member, *array)
 
 
+def node_variables(nodes: Sequence[QueueNode], own: int = 0) -> dict[str, str]:
+    """For a process on the node of that index."""
+    return {
+        **dict.fromkeys(("SLURM_JOB_NODELIST", "SLURM_NODELIST"), host_list(nodes)),
+        "SLURM_TASKS_PER_NODE": count_list(len(node.slots) for node in nodes),
+        "SLURM_JOB_CPUS_PER_NODE": count_list(node.cores for node in nodes),
+        "SLURM_CPUS_ON_NODE": str(nodes[own].cores),
+        "SLURMD_NODENAME": nodes[own].name,
+        "PBS_NODEFILE": f"{RUN_PATH}/{NODE_FILE}",
+    }
+
+
+OF_THE_NODES = frozenset(node_variables([QueueNode(range(1))]))
+JOB_IDS = ("SLURM_JOB_ID", "SLURM_JOBID", "PBS_JOBID")
 ALWAYS_TRUE = frozenset(true_variables(one_rank_a_node(0, 1, 1, "", "", None, [])))
 OF_AN_ARRAY = frozenset(true_variables(Facts(member=0, members=0, first_member=0, last_member=0)))
 

@@ -33,6 +33,10 @@ class Submitter(Record):
     """What the processes do not inherit, but may ask for. It is no part of the id by which a repeat is recognised."""
 
     withheld: list[bytes] = []  # the names of the variables that stayed behind: secrets, and a queue's
+    # Within a queue's job: its id and the like, which the job keeps, and the variables that describe its nodes, which
+    # are made true. See queue_variables.py.
+    queue_signs: dict[bytes, bytes] = {}
+    node_variables: list[str] = []
     user: bytes = b""  # the submitter's account and its home, if the job has their paths
     home: bytes = b""
     command_dirs: list[bytes] = []  # where the job's own commands lie, if its PATH is the site's

@@ -8,10 +8,12 @@ from pathlib import Path
 from towline.pilot.contracts import RankSetup
 from towline.pilot.fabric.other_mpis import adapted, open_mpis_ranks
 from towline.pilot.software.bundles import read_settings, read_software, read_submitter
+from towline.protocol.base import JobId
 from towline.protocol.deployment import EMBEDDED, Deployment
 from towline.protocol.jobs import JobSpec, Program
-from towline.protocol.queue_variables import QUEUE_VARIABLE, one_rank_a_node, true_variables
-from towline.protocol.settings import NO_MODULES
+from towline.protocol.queue_nodes import nodes_of
+from towline.protocol.queue_variables import JOB_IDS, QUEUE_VARIABLE, node_variables, one_rank_a_node, true_variables
+from towline.protocol.settings import NO_MODULES, Submitter
 from towline.protocol.software import RUN_PATH, FirstSoftware
 
 # What a site's set-up lines, such as `module load`, prepare. The rest of a pilot's environment may hold secrets,
@@ -37,6 +39,7 @@ def build_environment(
     setups: Sequence[RankSetup],
     inherited: Mapping[str, str],
     rank: int | None = None,
+    job: JobId = "",
 ) -> dict[str, str]:
     """`rank` is the one whose cores it shares. A `before` or `after` step has none."""
     software, settings = read_software(bundle), read_settings(bundle)
@@ -82,15 +85,25 @@ def build_environment(
     if bundle and read_submitter(bundle).lacks_mpi and rank is not None:
         env = open_mpis_ranks(env) | env
     env |= {name: value for name, value in (("LD_PRELOAD", preloads), ("LD_LIBRARY_PATH", libraries)) if value}
-    return _with_queue_variables(env, spec, read_submitter(bundle).array if bundle else [], rank)
+    return _with_queue_variables(env, spec, read_submitter(bundle) if bundle else Submitter(), rank, job)
 
 
-def _with_queue_variables(env: dict[str, str], spec: JobSpec, array: list[int], rank: int | None) -> dict[str, str]:
+def _with_queue_variables(
+    env: dict[str, str], spec: JobSpec, submitter: Submitter, rank: int | None, job: JobId
+) -> dict[str, str]:
     """What came from the submitter stays. `--env NAME=` leaves one unset, since a program may parse an empty one."""
-    cores = spec.cores_per_rank if rank is None else spec.size_at(rank).cores
+    cores, array = spec.cores_per_rank if rank is None else spec.size_at(rank).cores, submitter.array
     ranks = int(env.get("PMI_SIZE") or sum(program.ranks for program in spec.programs))
     facts = one_rank_a_node(int(env.get("PMI_RANK") or 0), ranks, cores, spec.name, spec.input_path, spec.member, array)
-    env = true_variables(facts) | env
+    ours = {os.fsdecode(name): os.fsdecode(value) for name, value in submitter.queue_signs.items()}
+    if spec.batch:
+        nodes = nodes_of(spec)
+        facts.nodes, facts.ranks_per_node = len(nodes), len(nodes[0].slots)
+        ours = dict.fromkeys(JOB_IDS, job) | node_variables(nodes)
+    elif submitter.node_variables:
+        described = node_variables(nodes_of(spec), rank or 0)
+        ours |= {name: described[name] for name in submitter.node_variables}
+    env = true_variables(facts) | env | {name: value for name, value in ours.items() if name not in spec.env}
     return {name: value for name, value in env.items() if value or not QUEUE_VARIABLE.fullmatch(name)}
 
 

@@ -437,7 +437,8 @@ class RankProcesses:
             program = step.request.programs[step.program_index(step.rank_of(root))]
             return launched_environment(self._spec, self._bundle, step.request, program.env, setups)
         inherited = of_the_site(self._context.home.deployment, self._bundle)
-        return build_environment(self._spec, self._files.cwd, self._bundle, setups, inherited, self._slot_of(root))
+        slot, job = self._slot_of(root), self._context.launch.incarnation.job
+        return build_environment(self._spec, self._files.cwd, self._bundle, setups, inherited, slot, job)
 
     def resident_bytes(self) -> int:
         return sum(map(memory.resident_bytes, self.processes.pids().values()))

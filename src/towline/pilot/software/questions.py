@@ -8,7 +8,7 @@ A question is words that each end in a zero byte: a kind, a key, and then
     dlopened  the same again, from a process that has been restored since
     account   the program, which wants the name and home of its account
     unloaded  a stub that the answer to a dlopen named, and that an earlier release's process could not open
-    variable  the name of one that stayed behind as a secret, and that the process has asked for
+    variable  the name of one that is watched; the calling library; "1" if it is set
     exec      the real path; the mapped path; the path as given; argv[0]; a `Caller`
 
 An answer that cannot change is also left under its key in the run directory, where the next process finds it without
@@ -31,18 +31,19 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.image.pids import rank_of
 from towline.pilot.software.bundles import BundleFiles, read_settings, read_software, read_submitter
 from towline.pilot.software.first_release import FirstStarter
-from towline.pilot.software.in_python import WITHHELD, prepare_pythons
+from towline.pilot.software.in_python import prepare_pythons
 from towline.pilot.software.left_behind import CannotShow, LeftBehind, Misled, NotBrought
 from towline.pilot.software.links import SHARED_LINKS
 from towline.pilot.software.looks import LookRecorder
 from towline.pilot.software.queue_commands import offer_on_path, stand_in_for
 from towline.pilot.software.sites_files import SitesFiles
 from towline.pilot.software.starting import Caller, Start, Starter
+from towline.pilot.software.variables import WatchedVariables
 from towline.pilot.software.view import Found, JobFiles, LeftToSite, View
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.levels import Since
 from towline.protocol.looks import Use, records_looks
-from towline.protocol.settings import MODULES_REMEDY, NO_MODULES, withheld_remedy
+from towline.protocol.settings import MODULES_REMEDY, NO_MODULES
 from towline.protocol.software import (
     BUNDLE_PATH,
     COPIES,
@@ -55,8 +56,6 @@ from towline.protocol.software import (
 )
 
 _SOCKET_NAME, _ANSWERS, _ALL_PATHS = "software.sock", "answers", "all-paths"
-_WITHHELD_BYTES = 4000  # of the link whose text native/image/account.c reads
-_PROBED_BY_LIBRARIES = b"AWS_"  # NetCDF and HDF5 ask for these as they start, whatever the job does
 # The modules of Python that list a directory only to find modules and distributions.
 _IMPORTS = re.compile(
     r"_frozen_importlib_external|importlib\.(_bootstrap_external|metadata)|(.*\.)?(importlib_metadata|pkg_resources)|pkgutil"
@@ -67,7 +66,7 @@ _IN_A_JOB = re.compile(r".*?/towline-.*?/files(?=/(submitter|work|scratch)(/|$))
 _MAX_QUESTION_BYTES = 1 << 18
 _CREDENTIALS = struct.Struct("iII")  # of the process that asks: its id, user and group
 _MOST_KEPT = {"path": 200_000, "exec": 4_000}
-_AS_IT_IS, _IN_COPIES, _ERROR = "=", "+", "!"
+_AS_IT_IS, _IN_COPIES, _HIDDEN, _ERROR = "=", "+", "-", "!"
 _RESTORED_AT_ONCE = 16
 _PROGRAMS_ERRORS = (errno.EACCES, errno.ELOOP, errno.ENAMETOOLONG, errno.ENOTDIR)  # any other is this node's fault
 
@@ -139,18 +138,14 @@ class JobSoftware:
             self._view.on_look = LookRecorder(self._view, job, context.looks).note
         if left_behind.is_surveyed or context.fence.is_up or self._view.on_look:
             (context.run_dir / _ALL_PATHS).touch()
-        self._note_withheld((submitter := read_submitter(bundle)).withheld)
+        submitter = read_submitter(bundle)
+        self._variables = WatchedVariables(context.launch.spec, submitter, context.run_dir)
         if submitter.watches_python:
             prepare_pythons(context.run_dir, software.listable if left_behind.is_surveyed else ())
         if submitter.watches_modules:
             (context.run_dir / NO_MODULES).mkdir()
             for name in ("module", "ml"):
                 (context.run_dir / NO_MODULES / name).touch(0o700)
-
-    def _note_withheld(self, names: Iterable[bytes]) -> None:
-        given = set(map(os.fsencode, self._context.launch.spec.env))
-        if watched := [name for name in names if name not in given and not name.startswith(_PROBED_BY_LIBRARIES)]:
-            os.symlink(b"=".join([b"", *watched, b""])[:_WITHHELD_BYTES], self._context.run_dir / WITHHELD)
 
     async def close(self) -> None:
         if self._socket.fileno() >= 0:
@@ -234,8 +229,8 @@ class JobSoftware:
                 caller = Caller(_on_any_node(cwd), library_path, rank=_rank_of(pid))
                 names = await self._starter.open_library(name, user, program, caller, via_loader=bool(via_loader))
                 return "\0".join(names)
-            case ["variable", _, name]:
-                raise CannotShow(f"the program asked for the variable {name}, {withheld_remedy(name)}.")
+            case ["variable", _, *words] if self._view and self._variables.is_hidden(*words):
+                return _HIDDEN
             case ["unloaded", _, name]:
                 raise Misled(name)
             case ["exec", _, _, _, name, *_] if os.path.dirname(name) == f"{RUN_PATH}/{NO_MODULES}":
