@@ -41,6 +41,7 @@ class Options(Record):
     shared_storage: list[str] | None = None  # sites whose nodes see their stores' disks; see `shares_storage`
     stores_beside_gateways: bool = False  # each pair shares a host and its network card, and so also its faults
     shared: list[str] = []  # paths that all sites see, as if installed at each
+    deliver_roots: list[str] = msgspec.field(default_factory=lambda: ["/"])  # on the host, for all sites
     start: list[str] = msgspec.field(default_factory=lambda: ["coordinator", "agent", "gateway", "store"])
 
 
@@ -156,7 +157,7 @@ def _site(trace: Trace, site: Site, options: Options, timing: Timing) -> SiteCon
         address=f"unix:lab/queues/{name}/socket", poll_s=timing.lease_s / 4, timeout_s=timing.lease_s
     )
     config.node_path = f"/tmp/{name}"
-    config.writable = options.shared
+    config.writable, config.deliver_roots = options.shared, options.deliver_roots
     config.agents = [
         AgentConfig(address=f"{addresses.agent(index)}:7100", path=f"sites/{name}/agent-{name}-{index}")
         for index in range(options.agents)

@@ -22,6 +22,7 @@ from towline.lab.network import Port, Wan
 from towline.lab.view import View, software_paths
 from towline.pilot.directories import MEMORY_PATH
 from towline.protocol.identity import Identity
+from towline.protocol.lab import SITE_FILES_VARIABLE
 
 OnExit = Callable[[int], object]
 _NOT_INHERITED = ("TMPDIR", "TOWLINE_HOME", "XDG_RUNTIME_DIR")
@@ -86,6 +87,7 @@ class Machines:
         self.by_name: dict[str, Machine] = {}
         self.on_daemon_started: Callable[[Machine, int], None] = lambda machine, pid: None
         self._serials = itertools.count()
+        self._host_files = os.open("/", os.O_PATH)  # store servers deliver there
         self.files.hosts.write_text("127.0.0.1 localhost\n")
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
         # Building many machines at once ends more tools than the loop can note, and one SIGCHLD reaps them all.
@@ -114,6 +116,8 @@ class Machines:
         """Of the home directory it sees the deployment, its own credential, and `shown`."""
         own = {path: path for path in (self.home.file, self.home.authority, self.home.credential(identity))}
         command = [sys.executable, "-P", *arguments]
+        if identity.role == "store":
+            environment = {**environment, SITE_FILES_VARIABLE: str(self._host_files)}
         return self.run(machine, command, own | shown, log_fd, on_exit, prepare, environment)
 
     def run(
@@ -152,6 +156,7 @@ class Machines:
                 stdout=log_fd,
                 stderr=log_fd,
                 env={name: value for name, value in os.environ.items() if name not in _NOT_INHERITED} | {**environment},
+                pass_fds=[self._host_files] if SITE_FILES_VARIABLE in environment else [],
                 start_new_session=True,
                 preexec_fn=move_in,
             )

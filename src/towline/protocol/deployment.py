@@ -160,6 +160,9 @@ class Deployment(Config):
                 yield f"{name!r} cannot name a site: use up to 32 letters, digits and _ . -"
             if any(USER_FIELD in path.removesuffix(f"/{USER_FIELD}") for path in site.writable):
                 yield f"the site {name}: in `writable`, {USER_FIELD} can only be the last name of a path"
+            for root in site.deliver_roots:
+                if not root.startswith("/") or USER_FIELD in root.removesuffix(f"/{USER_FIELD}"):
+                    yield f"the site {name}: `deliver_roots` takes absolute paths, whose last name may be {USER_FIELD}"
             if site.provider and not site.agents:
                 yield f"the site {name} has a provider, so it needs an agent"
             if len(self.sites) > 1 and site.provider and len(self.storage_sites) < 2:

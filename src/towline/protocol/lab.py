@@ -4,6 +4,7 @@ from towline.protocol.base import Message, PilotId, Record
 from towline.protocol.providers import Listed, PilotRequest
 
 MAX_LINE_BYTES = 16 << 20
+SITE_FILES_VARIABLE = "TOWLINE_LAB_SITE_FILES"  # for a store server: a descriptor of the directory that stands for "/"
 
 
 class SubmitToQueue(Message):

@@ -19,7 +19,9 @@ from towline.protocol.base import Digest
 MAX_CHUNK_BYTES = 4 << 20
 
 Data = bytes | bytearray | memoryview
-ErrorCode = Literal["unreachable", "full", "lost", "invalid", "denied", "fenced", "behind", "newer", "too_large"]
+ErrorCode = Literal[
+    "unreachable", "full", "lost", "invalid", "denied", "fenced", "behind", "newer", "too_large", "moved"
+]
 
 
 class StoreError(Exception):
@@ -28,6 +30,7 @@ class StoreError(Exception):
     `fenced`: a newer epoch or term has been seen. `behind`: the coordinator's state is older than one seen before.
     `newer`: a later release wrote it. That never means that it is lost.
     `too_large`: a copy was not begun, since it needs more room than its caller allows.
+    `moved`: content that no store holds is no longer in its plain file. The text names the file.
     """
 
     def __init__(self, text: str, code: ErrorCode = "unreachable") -> None:
@@ -41,6 +44,11 @@ def invalid(text: str) -> StoreError:
 
 def digest_of(data: Data) -> Digest:
     return blake3(data).hexdigest()
+
+
+def is_in_place(chunk: str) -> bool:
+    """Whether it is no digest, but the address of a piece of a plain file. See `in_place.py`."""
+    return ":" in chunk
 
 
 class Writer(Protocol):

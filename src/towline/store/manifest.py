@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import msgspec
 
 from towline.protocol.base import Digest, Versioned
-from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
+from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of, is_in_place
 
 MANIFEST_VERSION = 1
 MAX_PIECES = 256  # so a manifest holds up to 1 GiB
@@ -56,7 +56,8 @@ def _decode(data: Data) -> _Stored:
 
 
 def _encode(payload: bytes, chunks: Iterable[Digest], manifests: Iterable[Digest]) -> bytes:
-    return msgspec.msgpack.encode(_Stored(MANIFEST_VERSION, payload, _pack(chunks), _pack(manifests)))
+    stored = (chunk for chunk in chunks if not is_in_place(chunk))
+    return msgspec.msgpack.encode(_Stored(MANIFEST_VERSION, payload, _pack(stored), _pack(manifests)))
 
 
 def digest_of_list(manifests: Iterable[Digest]) -> Digest:

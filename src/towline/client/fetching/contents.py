@@ -16,6 +16,7 @@ from towline.client.fetching.plan import changed_ranges
 from towline.client.fetching.record import Changing, Record, Written, is_as
 from towline.client.fetching.transfer import opened
 from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError, digest_of
+from towline.store.in_place import digest_in
 from towline.store.times import mtime_of
 from towline.store.tree import File
 from towline.store.tree_content import StoredContent, extents_within, ranges_of
@@ -32,7 +33,9 @@ def fingerprint(real: bytes, file: File, *, is_fresh: bool = False) -> str:
         for start, end in ranges_of(file.size_bytes, file):
             if extents := extents_within(file, start, end):
                 is_named = is_fresh and end - start == MAX_CHUNK_BYTES
-                hashed.update((extents[0].chunk if is_named else digest_of(os.pread(fd, end - start, start))).encode())
+                hashed.update(
+                    (digest_in(extents[0].chunk) if is_named else digest_of(os.pread(fd, end - start, start))).encode()
+                )
             elif not (is_fresh or _is_zeros(fd, start, end)):
                 hashed.update(b"a hole has been filled")
         return hashed.hexdigest(16)
@@ -87,7 +90,10 @@ class Contents:
                         return start
                     continue
                 data = await asyncio.to_thread(os.pread, fd, end - start, start)
-                if await asyncio.to_thread(digest_of, data) == extents[0].chunk and not extents[0].chunk_offset:
+                if (
+                    await asyncio.to_thread(digest_of, data) == digest_in(extents[0].chunk)
+                    and not extents[0].chunk_offset
+                ):
                     continue
                 if data != (stored := await self._stored.read(file, start, end)):
                     return start + common_length(data, stored)

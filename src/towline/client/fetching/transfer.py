@@ -13,6 +13,7 @@ from towline.client.fetching.plan import FileStep, Plan, Way
 from towline.host.tasks import for_each
 from towline.protocol.base import Digest, Refusal
 from towline.store.api import Reader, digest_of
+from towline.store.in_place import digest_in
 from towline.store.times import mtime_of
 from towline.store.tree import Extent, File, cut_extent
 from towline.store.tree_out import CHUNKS_AT_ONCE, write_all
@@ -210,4 +211,4 @@ def _holds_chunk(fd: int, extent: Extent, size: int) -> bool:
     """Whether the draft already holds the extent. Only whole chunks, as in large files, can be checked by hash."""
     if extent.chunk_offset or extent.offset + extent.length > size:
         return False
-    return digest_of(os.pread(fd, extent.length, extent.offset)) == extent.chunk
+    return digest_of(os.pread(fd, extent.length, extent.offset)) == digest_in(extent.chunk)

@@ -209,6 +209,8 @@ def plan_for(home: Home, site: str, user: str, own: Mapping[Path, Access], kept_
             plan.hide([path.parent])
         with contextlib.suppress(OSError):  # a job that needs it is told that it may not write there
             path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    plan.hide(root.removesuffix(USER_FIELD) for each in home.deployment.sites.values() for root in each.deliver_roots)
+    plan.show(root.replace(USER_FIELD, user) for root in config.deliver_roots if root.endswith(USER_FIELD))
     for named in map(Path, kept_writable or ()):  # the job may have yet to make it
         writable += [each for each in (named, *named.parents[:-1]) if os.path.exists(each)][:1]
     plan.show([*_NAME_SERVICES, *_KERNELS_SETTINGS, *_software(), *map(home.resolve, config.readable)])

@@ -12,7 +12,8 @@ from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files.disk import read_at, write_at
-from towline.pilot.files.model import AtNode, InChunk, Source
+from towline.pilot.files.errors import NoLongerInPlace
+from towline.pilot.files.model import AtNode, InChunk, Source, is_library
 from towline.pilot.files.peer_channel import PeerChannel
 from towline.pilot.files.replica import UNASKED, Preserve, Replica
 from towline.pilot.files.spans import END, Spans
@@ -45,6 +46,7 @@ class Content:
         self._room_to_serve = asyncio.Semaphore(_LOADS_AT_ONCE)
         self._arrived = Wakeup()
         self._loading: dict[int, asyncio.Task[None]] = {}  # by the number of the fetch
+        self._gone: dict[Digest, str] = {}  # by address: why the last read of that piece has failed
         self._channels: dict[int, PeerChannel] = {}
         self._served: set[Channel] = set()
         self._small_at_node: dict[int, dict[int, None]] = defaultdict(dict)
@@ -78,6 +80,9 @@ class Content:
         self._request_with_read_ahead(file_id, start, end)
         while (missing := self._replica.missing.get(file_id)) and (first := missing.first_within(start, end)):
             if first[2] == UNASKED:
+                for _, _, source in self._replica.model.inodes[file_id].sources.within(first[0], first[0] + 1):
+                    if isinstance(source, InChunk) and source.chunk in self._gone:
+                        raise NoLongerInPlace(self._replica.model.path(file_id), self._gone[source.chunk])
                 self._request_with_read_ahead(file_id, start, end)
             await self._arrived.wait()
 
@@ -104,7 +109,11 @@ class Content:
             await asyncio.wait(loading)
 
     async def bring_all(self, file_ids: Iterable[int]) -> None:
-        file_ids = list(file_ids)
+        """Leaves out what lies in plain files, unless it may be read with no call: it may be huge, or gone."""
+        model, takes_all = self._replica.model, self._replica.keeps_all_current
+        file_ids = [
+            each for each in file_ids if takes_all or not model.inodes[each].in_place() or is_library(model.path(each))
+        ]
         self._request((file_id, 0, END) for file_id in file_ids)
         for file_id in file_ids:
             await self.bring(file_id)
@@ -181,8 +190,10 @@ class Content:
             elif isinstance(holder, int):
                 answers, changes = await self._read_from(holder, list(load))
                 self._replica.early_bytes.expect(holder, changes)
+            elif (data := await self._get(holder)) is None:
+                return self._give_back(number, load)
             else:
-                chunk = memoryview(await self._get(holder))
+                chunk = memoryview(data)
                 if any(end - origin > len(chunk) for (_, _, end), origin in load.items()):
                     raise StoreError(f"invalid tree: an extent runs past the end of chunk {holder}", "invalid")
                 answers = [(chunk[start - origin : end - origin], True) for (_, start, end), origin in load.items()]
@@ -195,9 +206,14 @@ class Content:
                     await asyncio.sleep(0)
         if not all(is_current for _, is_current in answers):  # a later change to these bytes will arrive
             await asyncio.sleep(_RETRY_S)
-            for piece in load:
-                for start, end in self._still_awaited(number, piece):
-                    self._replica.missing[piece[0]].set(start, end, UNASKED)
+            self._give_back(number, load)
+        self._arrived.notify()
+
+    def _give_back(self, number: int, load: Iterable[Piece]) -> None:
+        """What the fetch has not brought is asked for again by whoever needs it."""
+        for piece in load:
+            for start, end in self._still_awaited(number, piece):
+                self._replica.missing[piece[0]].set(start, end, UNASKED)
         self._arrived.notify()
 
     def _still_awaited(self, number: int, piece: Piece) -> list[tuple[int, int]]:
@@ -233,11 +249,16 @@ class Content:
                 if fd >= 0:
                     os.close(fd)
 
-    async def _get(self, chunk: Digest) -> Data:
+    async def _get(self, chunk: Digest) -> Data | None:
+        """None for a piece that has gone from its plain file. That fails only those who wait for it."""
+        self._gone.pop(chunk, None)
         while True:
             try:
                 return await self._context.reader.get(chunk)
             except StoreError as error:
+                if error.code == "moved":
+                    self._gone[chunk] = str(error)
+                    return None
                 if error.code != "unreachable":
                     raise
             await asyncio.sleep(0.5)

@@ -29,6 +29,11 @@ class Unseen(CannotFollow):
         )
 
 
+class NoLongerInPlace(CannotFollow):
+    def __init__(self, path: bytes, why: str) -> None:
+        super().__init__(f"{readable(path)} cannot be read: {why}")
+
+
 class MadeWritable(CannotFollow):
     def __init__(self, path: bytes) -> None:
         super().__init__(

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 from towline.pilot.files import sights
 from towline.pilot.files.content import Content
 from towline.pilot.files.disk import read_at
-from towline.pilot.files.errors import readable
+from towline.pilot.files.errors import NoLongerInPlace, readable
 from towline.pilot.files.model import WORK, Inode
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.spans import Spans
@@ -164,7 +164,10 @@ class Looking:
                 replica.drain()
                 size_bytes, mtime_ns, version = inode.size, inode.mtime_ns, (inode.id, inode.shrinks)
                 data = bytearray(max(0, min(MAX_READ_BYTES, size_bytes - start)))
-                await self._content.bring(inode.id, start, start + len(data))
+                try:
+                    await self._content.bring(inode.id, start, start + len(data))
+                except NoLongerInPlace as error:
+                    raise Refusal(str(error), "moved") from None
                 fd = await replica.open(inode.id, os.O_RDONLY)
                 try:
                     await read_at(fd, memoryview(data), start)

@@ -1,7 +1,7 @@
 """The job's files as every node knows them: names, sizes, and who holds each byte. Nothing here touches a disk."""
 
 import stat
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
@@ -11,6 +11,7 @@ from towline.pilot.files.counted_writes import CountedWrites
 from towline.pilot.files.errors import Unseen
 from towline.pilot.files.spans import END, Spans
 from towline.protocol.base import Digest
+from towline.store.api import is_in_place
 
 ROOT = 15  # holds the TOPS; ROOT_ID in native/files/file_table.h
 WORK, SCRATCH, UNLINKED = 1, 2, 3  # a job may remove SCRATCH, and give its name to another file
@@ -94,6 +95,11 @@ class Inode(msgspec.Struct, gc=False):
             pages.set(start // _PAGE_BYTES, -(-end // _PAGE_BYTES), None)
         return _PAGE_BYTES * sum(end - start for start, end, _ in pages.within())
 
+    def in_place(self) -> list[tuple[int, int, InChunk]]:
+        """The ranges whose content lies in a plain file at some site."""
+        spans = self.sources.within()
+        return [(start, end, at) for start, end, at in spans if isinstance(at, InChunk) and is_in_place(at.chunk)]
+
     def copy(self) -> "Inode":
         return msgspec.structs.replace(self, children=dict(self.children), sources=self.sources.copy())
 
@@ -144,6 +150,10 @@ class Model:
         self.on_stand_in_changed: Callable[[bytes], None] = lambda path: None
         self.latest_ns = 0  # of all changes
         self.removed: OrderedDict[bytes, Former] = OrderedDict()  # the files that last lost a name, by that path
+        self.moved_ns: dict[int, int] = {}  # by directory: when it was last renamed, in this incarnation
+        self.written_here: Counter[int] | None = (
+            None  # by file, if they are counted: the bytes that this node has written
+        )
         self.views: list[View] = []
         self.watched: dict[int, list[Spans[None]]] = {}  # by file: each gets the ranges that are written or cut off
 
@@ -183,6 +193,8 @@ class Model:
             self._unlink(change.parent, change.name, time_ns)
             self._link(change.id, change.new_parent, change.new_name, time_ns)
             self.inodes[change.id].is_rewritten = True
+            if stat.S_ISDIR(self.inodes[change.id].mode):
+                self.moved_ns[change.id] = time_ns
         if self.removed and not isinstance(change, Removed):
             inode = self.inodes[change.id]
             if former := self.removed.get(self.path(*inode.links[-1])):
@@ -230,6 +242,8 @@ class Model:
         if isinstance(change, Wrote):
             for start, end in [(change.start, change.end)] if parts is None else parts:
                 inode.sources.set(start, end, source)
+            if self.written_here is not None and isinstance(source, Fresh):
+                self.written_here[change.id] += change.end - change.start
             if change.end > inode.size:
                 inode.size = change.end
             inode.is_rewritten |= not change.appended
@@ -304,6 +318,7 @@ class Model:
 
     def _forget(self, inode: Inode) -> None:
         del self.inodes[inode.id]
+        self.moved_ns.pop(inode.id, None)
         self.restricted.discard(inode.id)
         self.stand_ins.discard(inode.id)
         self.counted.forget(inode.id)

@@ -373,6 +373,14 @@ class Replica:
             self.missing[file_id] = Spans()
         self.missing[file_id].set(start, end, UNASKED)
 
+    def mark_all_missing(self, file_id: int, fd: int) -> None:
+        """Under the file's lock. Content that may be read with no call stays."""
+        if not self.may_be_mapped(file_id):
+            status = self.verify(inode := self.model.inodes[file_id], fd)
+            for start, end, _ in inode.sources.within():
+                self._mark_missing(file_id, start, end)
+            self._conform(inode, fd, status)
+
     def _warn_readers(self, file_id: int) -> None:
         """Readers take no lock, but they read again if the file's version has changed meanwhile."""
         entry = self.entry(file_id)

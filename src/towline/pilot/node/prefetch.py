@@ -14,7 +14,7 @@ from towline.net.link import Link
 from towline.pilot.node.arrivals import Arrivals
 from towline.protocol.base import Digest, JobId
 from towline.protocol.gang import Coming
-from towline.store.api import Data, Reader, StoreError
+from towline.store.api import Data, Reader, StoreError, is_in_place
 from towline.store.client import StoreClient
 from towline.store.pool import held_bytes
 
@@ -123,7 +123,8 @@ class PrimedReader:
     async def get(self, chunk: Digest) -> Data:
         if chunk in self.chunks:
             return self.chunks.pop(chunk)
-        await self._arrivals.wait_for(chunk)
+        if not is_in_place(chunk):
+            await self._arrivals.wait_for(chunk)
         return await self._reader.get(chunk)
 
     async def get_manifest(self, manifest: Digest) -> bytes:

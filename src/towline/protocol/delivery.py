@@ -1,0 +1,130 @@
+"""What the coordinator, the stores and a job's nodes tell each other about `--deliver`. docs/delivery.md has the rules.
+
+1. Once a checkpoint or an output counts, the coordinator has a server of each destination's site deliver it.
+2. It commits that, and names the checkpoint in the job's next `TakeCut`.
+3. The lead asks those servers what they have delivered. That cut names such files by their places, and not by chunks.
+4. The chunks are collected like any others, once no kept checkpoint names them.
+"""
+
+import os
+from collections.abc import Iterable
+
+from blake3 import blake3
+
+from towline.protocol.base import Digest, JobId, Message, Record
+from towline.protocol.deployment import USER_FIELD, Deployment
+from towline.protocol.jobs import Delivery, Stored
+
+MAX_DELIVERIES = 64  # of one job
+STATE_NAME = b".towline-delivery"  # in a destination: the folder with what deliveries must remember
+
+
+class Target(Record):
+    """One destination of one job."""
+
+    owner: str  # stands for the job and its reruns, which may replace each other's files
+    job: JobId
+    user: str
+    site: str
+    directory: str
+    patterns: list[str]
+
+
+def owner_of(submission: str, member: int | None) -> str:
+    return blake3(f"{submission}\0{member}".encode()).hexdigest(12)
+
+
+def targets_of(deliveries: Iterable[Delivery], owner: str, job: JobId, user: str) -> list[Target]:
+    patterns: dict[tuple[str, str], list[str]] = {}
+    for each in deliveries:
+        patterns.setdefault((each.site, each.directory), []).append(each.pattern)
+    return [
+        Target(owner=owner, job=job, user=user, site=site, directory=directory, patterns=some)
+        for (site, directory), some in patterns.items()
+    ]
+
+
+def roots_for(deployment: Deployment, site: str, user: str) -> list[str]:
+    """The directories at the site below which this user's files may go. With an empty `user`, anyone's."""
+    listed = deployment.sites[site].deliver_roots or ["/"] * deployment.is_one_machine
+    return [os.path.normpath(root.replace(USER_FIELD, user)) for root in listed]
+
+
+class DeliveryTerms(Record):
+    """From the coordinator to the lead, with a launch and with each cut."""
+
+    owner: str
+    delivered: Digest | None = None  # the checkpoint whose delivered files may be dropped
+    taken: list[str] = []  # the patterns of waiting jobs' `input_from`. What matches stays in the stores
+    batch_bytes: int = 0  # so much new output calls for a cut, and with twice as much the ranks wait for it. 0: never
+
+
+class DeliveredFile(Record, array_like=True):
+    path: bytes  # of its entry in the job's tree
+    site: str = ""  # empty: it has to stay in the stores, whatever other destinations have
+    place: bytes = b""  # the copy's real path
+    size_bytes: int = 0
+    pieces: bytes = b""  # see `store/in_place.py`
+
+
+class Delivered(Record):
+    written_files: int = 0
+    written_bytes: int = 0
+    problem: str | None = None  # why some files could not be delivered
+
+
+class ListDelivered(Message):
+    """To the server that delivers. -> list[DeliveredFile]: a page of those that `root` does not yet name by place.
+
+    It is `unreachable` if the server no longer knows.
+    """
+
+    target: Target
+    root: Digest
+    taken: list[str]
+    first: int = 0
+
+
+class ReadInPlace(Message):
+    """To any server of the piece's site. -> None, followed by the piece."""
+
+    address: str
+
+
+class Round(Record):
+    """What the coordinator wants at one destination."""
+
+    target: Target
+    ticket: int  # of two rounds in one term, the one with the higher number is the later
+    roots: list[Stored]  # the job's output and checkpoints. The first is to be delivered, and all stay readable
+    closes: bool = False  # all has been delivered for good, so the server only clears up
+
+
+class MeasureOutput(Message):
+    """From the lead to a node. -> int: about how many bytes to be delivered it has written since the last cut."""
+
+
+class Droppable(Record):
+    indexes: list[int]
+    new_bytes: int  # as for `MeasureOutput`, whose count then begins again
+
+
+class FindDroppable(Message):
+    """From the lead, in each cut's pause. -> Droppable: the files that are unchanged, closed and unread on the node."""
+
+    files: list[DeliveredFile]
+    unchanged_since_ns: int  # the time of the last change before the cut that they were delivered from
+
+
+class DropFiles(Message):
+    """From the lead, in a cut's pause. -> None"""
+
+    attempt: int
+    files: list[DeliveredFile]
+
+
+class ListReadBack(Message):
+    """From the lead. -> list[bytes]: as in `Snapshot.read_back`."""
+
+
+NodeRequest = MeasureOutput | FindDroppable | DropFiles | ListReadBack
