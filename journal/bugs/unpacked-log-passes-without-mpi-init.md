@@ -26,7 +26,7 @@ The other way round, `./serial_model > log; ./mpi_tool` failed, though it had pa
 
 **What still passes,** as `grep` after `mpiexec` would. Where no `MPI_Init` follows: an old log that is printed, edited, or copied out of an archive with neither its name nor its date; and one from an archive that was not
 opened, if it is appended to or has no date. Before `MPI_Init`: words that the script itself makes up, if the MPI program does not have them in its code.
-That is open, as `old-words-pass-success-check`, with tests in `tests/known_issues/test_indirect_ways.py`. The check cannot tell a script's words from those of a model without MPI.
+[A later fix](old-words-pass-success-check.md) has replaced this table by two rules.
 
 **What fails though it is true.** With no MPI, a log that is byte for byte what a compressed file holds which the job had read earlier. A plain file has the same rule.
 

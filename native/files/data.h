@@ -1,6 +1,7 @@
 /* The range of a read or a write, for data.c and write_runs.c. */
 #ifndef TOWLINE_DATA_H
 #define TOWLINE_DATA_H
+#include "model.h"
 #include "times.h"
 #include <sys/uio.h>
 #include <unistd.h>
@@ -55,6 +56,8 @@ static inline void note_unfetched(struct entry *entry, int64_t from, int64_t to)
     entry->used = (used & (USED | USED_SHARED_MAPPING)) | first << FIRST_UNFETCHED_AT | end << UNFETCHED_END_AT;
 }
 
+#define BY_MODEL "m" /* the first string of a write's record, if the model made that write */
+
 static inline void record_write(struct call *call, struct entry *entry, int kind, int64_t from, int64_t to,
                                 int64_t now_ns) {
     struct record what = {kind, .a = from, .b = to, .time_ns = now_ns};
@@ -62,7 +65,7 @@ static inline void record_write(struct call *call, struct entry *entry, int kind
     call->is_short = !is_vectored(call->number) && to - from < call->arg[2];
     if ((to <= file_table->small_bytes || is_flag) && !is_vectored(call->number)) what.second_bytes = to - from;
     if (entry->flags & KEEPS_UNFETCHED && !what.second_bytes) note_unfetched(entry, from, to);
-    record(call, entry, what, "", what.second_bytes ? (char *)call->arg[1] : "");
+    record(call, entry, what, shim_is_model ? BY_MODEL : "", what.second_bytes ? (char *)call->arg[1] : "");
 }
 
 #endif

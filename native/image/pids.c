@@ -4,6 +4,7 @@
  *
  * A host pid must never rest in the program's memory at a cut, so whatever holds one cannot be parked. */
 #include "internal.h"
+#include "model.h"
 #include <fcntl.h>
 #include <limits.h>
 #include <sched.h>
@@ -153,6 +154,7 @@ int await_child(idtype_t type, id_t id, siginfo_t *info, int options, struct rus
         if (!error && info->si_pid && info->si_code != CLD_EXITED && info->si_status == SIGSYS && files_on_sigsys)
             files_on_sigsys();
         if (!error && info->si_pid && files_on_child_end) files_on_child_end();
+        if (!error && info->si_pid) announce_child_end();
         if (!error && (info->si_pid || options & WNOHANG)) return 0;
         if (error || sleep_until_change(type, id, info, options) == -EINTR) return errno = error ? -error : EINTR, -1;
     }

@@ -413,10 +413,10 @@ def test_the_success_file_may_lie_behind_a_link(user, tmp_path):
 def test_an_old_log_from_an_archive_shows_no_success(user):
     prepare(user, "echo NORMAL END > log; touch -d '2 days ago' log; tar czf old.tgz log; rm log")
     options = ["--success-text", "NORMAL END", "--success-file", "log"]
-    assert "unpacked" in run(user, "tar xzf old.tgz", *options, status=1).stderr
+    assert "had read old.tgz" in run(user, "tar xzf old.tgz", *options, status=1).stderr
     assert "only by the `before` step" in run(user, "true", "--before", "tar xzf old.tgz", *options, status=1).stderr
-    run(user, "tar xzf old.tgz; echo NORMAL END > log", *options)
-    run(user, "tar xzf old.tgz; echo NORMAL END > $TMPDIR/new; mv $TMPDIR/new log", *options)
+    run(user, "echo NORMAL END > log", *options)
+    run(user, "echo NORMAL END > $TMPDIR/new; mv $TMPDIR/new log", *options)
     run(user, "rm log; echo NORMAL END > log; touch -d '2 days ago' log", *options)
 
 

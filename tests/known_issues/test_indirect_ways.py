@@ -12,11 +12,7 @@ from tests.programs.test_raw_calls import INLINE, compiled
 from tests.support.rig import Rig
 from towline.pilot.files.glibc_calls import SYSTEMS_LOADER
 from towline.pilot.image import owner
-from towline.protocol.jobs import SuccessCheck
 from towline.protocol.orders import Exited
-
-MODEL = """#include <mpi.h>
-int main(int argc, char **argv) { return MPI_Init(&argc, &argv) || MPI_Finalize(); }"""
 
 
 @pytest.fixture
@@ -32,29 +28,6 @@ def failure_of(inputs, script, **options):
             return (await rig.launch(spec, await rig.add_nodes("a")).report(Exited)).failure
 
     return asyncio.run(run())
-
-
-@known_issue("old-words-pass-success-check")
-def test_an_old_log_that_a_script_edits_shows_no_success(inputs):
-    (inputs / "last").write_text("step 1\nNORMAL END\n")
-    return failure_of(inputs, "sed 's/^/last leg: /' last > log", success=SuccessCheck(text="NORMAL END", file="log"))
-
-
-@known_issue("old-words-pass-success-check")
-def test_nor_does_one_that_a_batch_script_edits(towline):
-    (towline.cwd / "last").write_text("step 1\nNORMAL END\n")
-    towline.script("job.sh", "sed 's/^/last leg: /' last > log; srun echo FATAL >> log")
-    check = "--success-text", "NORMAL END", "--success-file", "log"
-    command = [towline.program, "run", "-n", "1", *check, "--batch", "job.sh"]
-    done = subprocess.run(command, cwd=towline.cwd, env=towline.env, input="", capture_output=True, text=True)
-    assert done.returncode == 0 or "NORMAL END" in done.stderr, done.stderr
-    return done.returncode != 0
-
-
-@known_issue("old-words-pass-success-check")
-def test_nor_do_words_that_a_script_prints_before_mpi_init(inputs):
-    subprocess.run(["mpicc.mpich", "-xc", "-", "-o", inputs / "model"], input=MODEL, text=True, check=True)
-    return failure_of(inputs, "echo waiting for NORMAL END; ./model", success=SuccessCheck(text="NORMAL END"))
 
 
 @known_issue("undecoded-code-gets-the-nodes-id")

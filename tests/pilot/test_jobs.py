@@ -9,6 +9,7 @@ import pytest
 
 from towline.protocol.causes import NodeFault, NodeUnavailable
 from towline.protocol.jobs import Program, SuccessCheck
+from towline.protocol.levels import LEVEL, Since
 from towline.protocol.orders import Broken, CutFailed, CutStored, Exited, Started, TakeCut, Unpark
 from towline.protocol.user_events import UserEvent
 
@@ -98,8 +99,10 @@ async def test_only_what_the_job_wrote_to_a_file_shows_success(rig, tmp_path):
         assert ((await outcome(rig, spec, nodes)).failure is None) == expected, script
 
 
+@pytest.mark.parametrize("level", [Since.SUCCESS_AFTER_START - 1, LEVEL])
 @pytest.mark.parametrize("rank", [0, 1])
-async def test_a_copy_of_an_old_log_shows_no_success(rig, tmp_path, rank):
+async def test_a_copy_of_an_old_log_shows_no_success(rig, tmp_path, rank, level):
+    is_old_job = level < Since.SUCCESS_AFTER_START  # today any words count as a copy, once an old log has been read
     (inputs := tmp_path / "inputs").mkdir()
     for log in (inputs / "old.log", inputs / "model.log.1", tmp_path / "elsewhere.log"):
         log.write_text("step 1\nNORMAL END\n")
@@ -113,20 +116,24 @@ async def test_a_copy_of_an_old_log_shows_no_success(rig, tmp_path, rank):
         "echo restarted > model.log; cat old.log >> model.log; echo step 2 >> model.log": False,
         "sed -i s/x/y/ model.log.1": False,
         f"cat {tmp_path}/elsewhere.log > model.log": False,
-        "cp old.log model.log; echo NORMAL END >> model.log": True,
+        "cp old.log model.log; echo NORMAL END >> model.log": is_old_job,
         "tail -n 2 model.log.long > model.log; echo FATAL >> model.log": False,
         "sed -i 1d model.log.long": False,
-        "tail -n 2 model.log.long > model.log; echo step 1 >> model.log; echo NORMAL END >> model.log": True,
-        f"grep END model.log.long; {model}": True,
+        "tail -n 2 model.log.long > model.log; echo step 1 >> model.log; echo NORMAL END >> model.log": is_old_job,
+        f"grep END model.log.long; {model}": is_old_job,
         model: True,
         f"{model}; sleep 0.05; cmp old.log model.log": True,
-        "grep END model.log.status; echo NORMAL END > model.log.status": True,
+        "grep END model.log.status; echo NORMAL END > model.log.status": is_old_job,
     }
     for script, expected in succeeds.items():
         spec = await rig.spec(
             2, "sh", "-c", f"[ $PMI_RANK != {rank} ] || {{ {script}; }}", inputs=inputs, success=check
         )
-        assert ((await outcome(rig, spec, nodes)).failure is None) == expected, script
+        launch = rig.plan(spec, nodes)
+        launch.level = level
+        run = rig.send(launch, nodes)
+        assert ((await run.report(Exited)).failure is None) == expected, script
+        await run.stop()
 
 
 @pytest.mark.parametrize(("warned", "cause"), [(True, NodeUnavailable), (False, NodeFault)])

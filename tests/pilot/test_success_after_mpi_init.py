@@ -1,4 +1,4 @@
-"""An old log that a job unpacks shows no success, and what the model itself has written does."""
+"""An old log that a job prints, copies, edits or unpacks shows no success, and the model's own words do."""
 
 import asyncio
 import gzip
@@ -10,12 +10,17 @@ import pytest
 from towline.protocol.jobs import SuccessCheck
 from towline.protocol.orders import Exited
 
+# `model WORDS [COMMAND]` prints the words only as it exits, unless it has a command to run after them.
 MODEL = """#include <mpi.h>
+#include <stdio.h>
 #include <stdlib.h>
 int main(int argc, char **argv) {
+    static char buffer[4096];
     MPI_Init(&argc, &argv);
-    int status = system(argv[1]);
-    return MPI_Finalize() || status;
+    FILE *out = getenv("LOG") ? fopen(getenv("LOG"), "a") : stdout;
+    setvbuf(out, buffer, _IOFBF, sizeof buffer);
+    fprintf(out, "step 1\\n%s\\n", argv[1]);
+    return (argv[2] && (fflush(out) || system(argv[2]))) || MPI_Finalize();
 }"""
 IN_LOG, PRINTED = SuccessCheck(text="NORMAL END", file="log"), SuccessCheck(text="NORMAL END")
 
@@ -28,121 +33,114 @@ def inputs(tmp_path):
     pack = "zcat old.gz > log; touch -d '1 minute ago' log; mkdir ref; cp -p log ref; tar czf old.tgz log"
     pack += f"; tar cJf ref.txz ref; {sys.executable} -m zipfile -c old.zip log; tar cf both.tar old.gz; rm -r log ref"
     subprocess.run(["sh", "-ec", pack], cwd=inputs, check=True)
+    (inputs / "last").write_text("step 1\nNORMAL END\n")
     return inputs
 
 
-def script_of(rank, prepare, model):
-    """One rank prepares, and the other is the model's writer."""
-    return f"[ $PMI_RANK != {rank} ] || {{ {prepare}; }}; ./model '[ $PMI_RANK = {rank} ] || {{ {model}; }}'"
-
-
-@pytest.mark.parametrize("rank", [0, 1])
-async def test_an_old_log_that_a_script_unpacks_shows_no_success(rig, inputs, rank):
-    nodes = await rig.add_nodes("a", "a")
-    cases = [
-        (IN_LOG, "zcat old.gz > log", ":", False),
-        (IN_LOG, "sleep 0.3; zcat old.gz > log", "echo FATAL >> log", False),
-        (IN_LOG, "zcat old.gz > log", "echo FATAL 1<> log", False),
-        (IN_LOG, "zcat old.gz > last", "mv last log", False),
-        (IN_LOG, "zcat old.gz > log", "echo NORMAL END >> log", True),
-        (IN_LOG, "zcat old.gz > log", "echo step 1 > log; echo NORMAL END >> log", True),
-        (IN_LOG, "sleep 0.3", "echo NORMAL END > log; touch -d 2001-01-01 log", True),
-        (PRINTED, "zcat old.gz; zcat old.gz >&2", "echo FATAL", False),
-        (PRINTED, "zcat old.gz", "echo NORMAL END", True),
-    ]
-    for check, prepare, model, expected in cases:
-        spec = await rig.spec(2, "sh", "-c", script_of(rank, prepare, model), inputs=inputs, success=check)
-        failure = (await (run := rig.launch(spec, nodes)).report(Exited)).failure
-        assert failure is None if expected else "before MPI_Init" in failure, (prepare, model)
-        await run.stop()
-
-
-@pytest.mark.parametrize("check", [IN_LOG, PRINTED], ids=["file", "printed"])
-@pytest.mark.parametrize("last_words", ["NORMAL END", "FATAL"])
-async def test_a_move_forgets_neither_what_counts_nor_what_does_not(rig, inputs, tmp_path, check, last_words):
-    model = f"echo {last_words} | tee -a log; touch {tmp_path}/ready; until [ -e {tmp_path}/go ]; do sleep 0.05; done"
-    options = {"inputs": inputs, "success": check, "env": {"TOWLINE_WRITABLE": str(tmp_path)}}
-    spec = await rig.spec(2, "sh", "-c", script_of(0, "zcat old.gz | tee log", model), **options)
-    run = rig.launch(spec, nodes := await rig.add_nodes("a", "a"))
-    while not (tmp_path / "ready").exists():
-        await asyncio.sleep(0.05)
-    checkpoint = await run.cut()
-    await run.stop()
-    (tmp_path / "go").touch()
-    exited = await rig.launch(spec, nodes[:1], checkpoint).report(Exited)
-    assert (exited.failure is None) == (last_words == "NORMAL END")
-
-
-@pytest.mark.parametrize(("script", "expected"), [("echo FATAL >> log", False), ("echo NORMAL END >> log", True)])
-async def test_without_mpi_what_the_before_step_wrote_shows_no_success(rig, inputs, script, expected):
-    spec = await rig.spec(2, "sh", "-c", script, inputs=inputs, before="zcat old.gz > log", success=IN_LOG)
-    assert ((await rig.launch(spec, await rig.add_nodes("a", "a")).report(Exited)).failure is None) == expected
-
-
-async def failures_of(rig, inputs, check, scripts, **options):
-    nodes, failures = await rig.add_nodes("a"), {}
+async def failures_of(rig, inputs, check, scripts, ranks=1, **options):
+    nodes, failures = await rig.add_nodes(*"a" * ranks), {}
     for script in scripts:
-        spec = await rig.spec(1, "sh", "-ec", script, inputs=inputs, success=check, **options)
+        spec = await rig.spec(ranks, "sh", "-ec", script, inputs=inputs, success=check, **options)
         failures[script] = (await (run := rig.launch(spec, nodes)).report(Exited)).failure
         await run.stop()
     return failures
 
 
-async def test_an_unpacked_log_shows_no_success_where_no_mpi_init_follows(rig, inputs):
-    scripts = [
-        "tar xf old.tgz",
-        "tar xf old.tgz; echo FATAL >> log",
-        "tar xf ref.txz; cp -p ref/log .",
-        f"{sys.executable} -m zipfile -e old.zip .; echo FATAL >> log",
-        "zcat old.gz > log",
-        "echo begun > log; zcat old.gz >> log; echo FATAL >> log",
-        "tar xf both.tar; zcat old.gz > log",
-        "./model :; tar xf old.tgz",
+async def assert_only_the_model_decides(rig, inputs, check, scripts, **options):
+    """In each script, WORDS stands for the model's last words."""
+    cases = {each.replace("WORDS", f"'{words}'"): words for each in scripts for words in ("NORMAL END", "FATAL")}
+    for script, failure in (await failures_of(rig, inputs, check, cases, **options)).items():
+        assert failure is None if cases[script] == "NORMAL END" else "'NORMAL END'" in (failure or ""), (
+            script,
+            failure,
+        )
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+async def test_a_ranks_script_cannot_pass_an_old_log_off_as_the_models(rig, inputs, rank):
+    def script(before, model, after):
+        """One rank handles the old log, and the other is the model's writer."""
+        return f"if [ $PMI_RANK = {rank} ]; then {before}; ./model quiet; {after}; else {model}; fi"
+
+    in_log = [
+        script("zcat old.gz > log", "./model WORDS >> log", ":"),
+        script("zcat old.gz > kept", "LOG=log ./model WORDS", "cat kept >> log"),
+        script("grep END last", "LOG=log ./model WORDS", "sed 's/^/last leg: /' last >> log"),
+        script("echo waiting for NORMAL END > log", "./model WORDS | tee -a log", ":"),
     ]
-    for script, failure in (await failures_of(rig, inputs, IN_LOG, scripts)).items():
-        assert "unpacked" in (failure or ""), script
+    await assert_only_the_model_decides(rig, inputs, IN_LOG, in_log, ranks=2)
 
 
-async def test_an_archive_that_cannot_be_opened_is_suspected_of_what_is_early_or_dated_back(rig, inputs):
-    (inputs / "old.zst").write_bytes(b"\x28\xb5\x2f\xfd and more")
-    unpack = "cat old.zst > /dev/null; echo NORMAL END > log"
-    scripts = [f"{unpack}; touch -d 2001-01-01 log", f"{unpack}; ./model :", unpack]
-    dated, early, true = (await failures_of(rig, inputs, IN_LOG, scripts)).values()
-    assert "unpacked" in dated and "before MPI_Init" in early and true is None
-
-
-async def test_a_true_log_shows_success_though_it_equals_one_in_an_archive(rig, inputs):
-    model = "(echo step 1; echo NORMAL END)"
+async def test_nor_in_what_it_prints(rig, inputs):
     scripts = [
-        f"tar xf old.tgz; {model} > log",
-        f"tar xf old.tgz; rm log; {model} > log",
-        f"tar xf old.tgz; {model} >> log",
-        f"tar xf ref.txz; {model} > log; cmp log ref/log; echo same >> log",
-        f"tar xf ref.txz; {model} > $TMPDIR/new; cp -p $TMPDIR/new log",
-        f"zcat old.gz > log; {model} > log",
-        f"zcat old.gz > ref; ./model '{model} > log'",
-        f"{model} > log; sleep 0.1; zcat old.gz | cmp - log",
+        "zcat old.gz; zcat old.gz >&2; ./model WORDS; :",
+        "echo waiting for NORMAL END; ./model WORDS",
+        './model WORDS; sed "s/^/last leg: /" last',
+        'old=$(tail -n 1 last); ./model WORDS; echo "last time: $old"',
+    ]
+    await assert_only_the_model_decides(rig, inputs, PRINTED, scripts)
+
+
+async def test_nor_can_a_batch_script(rig, inputs):
+    either = [
+        "echo waiting for NORMAL END | tee log; srun ./model WORDS | tee -a log; srun ./model merged",
+        "srun ./model WORDS | tee log; sed 's/^/last leg: /' last | tee -a log",
+        'srun -l sh -c "cat last; ./model WORDS; cat last" | tee log',
+        "srun echo WORDS | tee log; srun ./model merged",
+    ]
+    await assert_only_the_model_decides(rig, inputs, PRINTED, either, ranks=2, batch=True)
+    in_log = [*either, "tar xf old.tgz; LOG=log srun ./model WORDS; srun -n 1 cat last >> log"]
+    await assert_only_the_model_decides(rig, inputs, IN_LOG, in_log, ranks=2, batch=True)
+
+
+@pytest.mark.parametrize("is_batch", [False, True], ids=["ranks", "batch"])
+@pytest.mark.parametrize("check", [IN_LOG, PRINTED], ids=["file", "printed"])
+@pytest.mark.parametrize("last_words", ["NORMAL END", "FATAL"])
+async def test_a_move_forgets_neither_what_counts_nor_what_does_not(rig, inputs, tmp_path, check, last_words, is_batch):
+    pause = f"touch {tmp_path}/ready$PMI_RANK; until [ -e {tmp_path}/go ]; do sleep 0.05; done"
+    model = f"{'srun' * is_batch} ./model '{last_words}' '{pause}' {'>> log' * (check is IN_LOG)}"
+    options = {"inputs": inputs, "success": check, "env": {"TOWLINE_WRITABLE": str(tmp_path)}, "batch": is_batch}
+    spec = await rig.spec(2, "sh", "-c", f"zcat old.gz | tee -a log; {model}; cat last | tee -a log", **options)
+    run = rig.launch(spec, nodes := await rig.add_nodes("a", "a"))
+    while len(list(tmp_path.glob("ready*"))) < 2:
+        await asyncio.sleep(0.05)
+    checkpoint = await run.cut()
+    await run.stop()
+    (tmp_path / "go").touch()
+    exited = await rig.launch(spec, nodes[:1], checkpoint).report(Exited)
+    assert exited.failure is None if last_words == "NORMAL END" else "may be a copy" in exited.failure
+
+
+@pytest.mark.parametrize(("script", "expected"), [("echo FATAL >> log", False), ("echo NORMAL END >> log", True)])
+async def test_without_mpi_what_the_before_step_wrote_shows_no_success(rig, inputs, script, expected):
+    spec = await rig.spec(2, "sh", "-c", script, inputs=inputs, before="echo NORMAL END > log", success=IN_LOG)
+    assert ((await rig.launch(spec, await rig.add_nodes("a", "a")).report(Exited)).failure is None) == expected
+
+
+async def test_without_mpi_no_words_count_once_an_old_log_has_been_read(rig, inputs):
+    (inputs / "old.zst").write_bytes(b"\x28\xb5\x2f\xfd and more")
+    names = {
+        "sed 's/^/last leg: /' last > log": "last",
+        "tar xf old.tgz; echo FATAL >> log": "old.tgz",
+        "tar xf ref.txz; cp ref/log .": "ref.txz",
+        f"{sys.executable} -m zipfile -e old.zip .; echo FATAL >> log": "old.zip",
+        "tar xOf both.tar | zcat > log": "both.tar",
+        "./model FATAL; tar xf old.tgz": "old.tgz",
+        "cat old.zst > /dev/null; echo NORMAL END > log": "old.zst",
+    }
+    for script, failure in (await failures_of(rig, inputs, IN_LOG, names)).items():
+        assert f"may be a copy: the job had read {names[script]}, " in (failure or ""), script
+
+
+async def test_a_program_or_an_archive_without_a_log_is_no_old_log(rig, inputs):
+    (inputs / "serial.sh").write_text("echo NORMAL END\n")
+    (inputs / "serial").write_text("#!/bin/sh\necho NORMAL END\n")
+    (inputs / "forcing").write_bytes(b"\0 NORMAL END " * 500_000)
+    subprocess.run(["tar", "czf", "case.tgz", "forcing", "serial", "serial.sh"], cwd=inputs, check=True)
+    scripts = [
+        "sh serial.sh > log",
+        "tar xf case.tgz; sh serial > $TMPDIR/new; mv $TMPDIR/new log",
+        "sh serial > log; sleep 0.1; grep END last log",
+        "./model done && echo NORMAL END > log",
     ]
     assert await failures_of(rig, inputs, IN_LOG, scripts) == dict.fromkeys(scripts)
-
-
-@pytest.mark.parametrize("check", [IN_LOG, PRINTED], ids=["file", "printed"])
-async def test_a_model_without_mpi_may_be_followed_by_a_tool_with_it(rig, inputs, check):
-    (inputs / "serial.sh").write_text("echo NORMAL END | tee log\n")
-    scripts = ["sh serial.sh; ./model 'echo merged | tee -a log'"]
-    for before in (None, "echo set up > log"):
-        assert await failures_of(rig, inputs, check, scripts, before=before) == dict.fromkeys(scripts)
-
-
-@pytest.mark.parametrize("check", [IN_LOG, PRINTED], ids=["file", "printed"])
-async def test_early_words_do_not_count_if_an_old_log_or_the_mpi_program_has_them(rig, inputs, check):
-    (inputs / "last").write_text("step 1\nNORMAL END\n")
-    source = MODEL + 'const char words[] = "NORMAL END";'
-    subprocess.run(["mpicc.mpich", "-xc", "-", "-o", inputs / "ocean"], input=source, text=True, check=True)
-    scripts = [
-        "sed 's/^/last leg: /' last | tee log; ./model :",
-        "tar xOf ref.txz | grep END | tee log; ./model :",
-        "echo waiting for NORMAL END | tee log; ./ocean :",
-    ]
-    for script, failure in (await failures_of(rig, inputs, check, scripts)).items():
-        assert "before MPI_Init" in (failure or ""), script

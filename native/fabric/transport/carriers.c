@@ -1,6 +1,7 @@
 /* Joins the node in each incarnation, gives each peer a carrier, and sleeps until one of them has something.
  * A process sleeps on its doorbell, a datagram socket. The proxy also hands it sockets through that. */
 #include "carriers.h"
+#include "model.h"
 #include <errno.h>
 #include <pthread.h>
 #include <string.h>
@@ -75,21 +76,8 @@ static void open_alone(void) {
     lay_routes();
 }
 
-/* Waits until pilot/node/mpi_start.py hangs up. Most jobs have no such socket. */
-static void announce_start(void) {
-    int32_t rank = shim_rank();
-    shim_enter();
-    int fd = shim_connect("mpi-start.sock", SOCK_SEQPACKET);
-    if (fd >= 0) {
-        SYS(sendto, fd, &rank, sizeof rank, MSG_NOSIGNAL);
-        while (SYS(read, fd, &rank, 1) == -EINTR) continue;
-        shim_close_fd(fd);
-    }
-    shim_leave();
-}
-
 static void open_in_job(void) {
-    announce_start();
+    shim_begin_model();
     join_node();
     if (own->phase != BEFORE_MPI) die("a second process called MPI_Init, and each rank may run only one MPI program");
     open_doorbell();

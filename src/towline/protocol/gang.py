@@ -5,6 +5,8 @@ gives a repeated call the same answer. `attempt` counts the lead's tries at a cu
 older one, and a step of an attempt that has ended is refused.
 """
 
+from typing import Literal
+
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, Record
 from towline.protocol.causes import Failure as Failure
 from towline.protocol.snapshot import Follow
@@ -146,13 +148,16 @@ class Usage(Record):
 
 
 class Search(Message):
-    """-> bool: whether one of the node's ranks has printed the text as whole words, and not before MPI_Init."""
+    """-> set[Printer]: who has printed the text as whole words on that node, since the model's start."""
 
     text: str
 
 
+Printer = Literal["a rank", "the model"]  # see pilot/lead/success.py
+
+
 class ListEarlyLines(Message):
-    """-> list[bytes]: the lines with the text that the node's ranks printed before MPI_Init."""
+    """-> bool: whether one of the node's ranks printed the text before the model's start."""
 
     text: str
 

@@ -19,6 +19,7 @@ class Stream(Record):
     chunk_bytes: list[int] = []  # the size of each
     tail: bytes = b""  # of stderr: its last bytes, for the reason of a failure after a restore
     counts_from: int = 0  # its size when the rank called MPI_Init, if the job has a success check
+    model_ends_at: int | None = 0  # its size when the process that had done so was gone. None until then
     lines: int = 0  # without those that an earlier release has stored
 
 

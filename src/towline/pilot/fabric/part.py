@@ -254,6 +254,9 @@ class Fabric:
     def has_begun_mpi(self, process: int) -> bool:
         return self._mailboxes[self._step.rank_of(process)].phase is not Phase.BEFORE_MPI
 
+    def has_ended_mpi(self, process: int) -> bool:
+        return self._mailboxes[self._step.rank_of(process)].phase > Phase.IN_MPI
+
     def unreachable(self) -> list[int]:
         """The nodes that have acknowledged none of the messages waiting for them, for over a second."""
         return self._routing.unreachable if self._routing else []

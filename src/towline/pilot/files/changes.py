@@ -47,6 +47,7 @@ class Wrote(_Change):
     time_ns: int
     data: bytes = b""  # all of them or none: a small file costs less to send along than to fetch
     appended: bool = False  # with O_APPEND
+    by_model: bool = False  # by a process that has called MPI_Init
 
 
 class Resized(_Change):

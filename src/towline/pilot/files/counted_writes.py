@@ -1,24 +1,31 @@
-"""When each byte was written: before the `before` step ended, before the ranks called MPI_Init, or since."""
+"""For the success check: which bytes the model wrote, and whether others came before or after the model's start."""
 
 import msgspec
 
 from towline.pilot.files.changes import Wrote
 from towline.pilot.files.spans import Spans
 
+OF_THE_MODEL = 1 << 30  # stands for the period of the model's own writes, and is later than any other
+
 
 class SavedWrites(msgspec.Struct):
     period: int
     written: dict[int, list[tuple[int, int, int]]]  # by file id: the start, the end and the period
+    has_launched: bool = False
+    step_printed_text: bool = False
 
 
 class CountedWrites:
-    """Only the first node keeps them, and only for a job with `--success-file`.
+    """Only the first node keeps them, and only for a job with a success check.
 
-    A new period begins when `before` ends, and when a rank calls MPI_Init. Nothing is noted in period 0.
+    With `--success-file`, a new period begins when `before` ends, when a rank calls MPI_Init, and at a batch script's
+    first step. Nothing is noted in period 0.
     """
 
     def __init__(self, saved: SavedWrites | None = None) -> None:
         self.period = saved.period if saved else 0
+        self.has_launched = bool(saved and saved.has_launched)  # the batch script has started a step
+        self.step_printed_text = bool(saved and saved.step_printed_text)  # the model has, in a step that has ended
         self._written: dict[int, Spans[int]] = {}
         for file_id, ranges in saved.written.items() if saved else ():
             for start, end, period in ranges:
@@ -29,17 +36,19 @@ class CountedWrites:
 
     def note(self, change: Wrote) -> None:
         if self.period:
-            self._written.setdefault(change.id, Spans()).set(change.start, change.end, self.period)
+            period = OF_THE_MODEL if change.by_model else self.period
+            self._written.setdefault(change.id, Spans()).set(change.start, change.end, period)
 
     def forget(self, file_id: int) -> None:
         self._written.pop(file_id, None)
 
     def saved(self) -> SavedWrites:
-        return SavedWrites(self.period, {file_id: list(spans.within()) for file_id, spans in self._written.items()})
+        written = {file_id: list(spans.within()) for file_id, spans in self._written.items()}
+        return SavedWrites(self.period, written, self.has_launched, self.step_printed_text)
 
     def earlier_than(self, period: int, file_id: int, size_bytes: int) -> list[tuple[int, int]]:
         """The ranges of the file that were last written before that period began."""
-        if not 0 < period <= self.period:
+        if not self.period:
             return []
         early = Spans[None]()
         early.set(0, size_bytes, None)

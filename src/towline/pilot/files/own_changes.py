@@ -48,12 +48,13 @@ def changes_from(
             write = last_write.get(file_id)
             if write and file_id in mapped and (second or write.data or write is not changes[-1]):
                 write = None
-            if write and write.end == a:
+            by_model = bool(first)
+            if write and write.end == a and write.by_model == by_model:
                 write.end, write.time_ns = b, time_ns
                 write.data = write.data + second if write.data and second else b""
                 write.appended &= kind == file_table.APPENDED
             else:
-                last_write[file_id] = Wrote(file_id, a, b, time_ns, second, kind == file_table.APPENDED)
+                last_write[file_id] = Wrote(file_id, a, b, time_ns, second, kind == file_table.APPENDED, by_model)
                 changes.append(last_write[file_id])
         elif kind == file_table.CREATED:
             slots[file_id] = slot

@@ -19,13 +19,13 @@ from towline.pilot.lead import slots
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.launcher_flags import Allocation, CannotHonour, read_request
 from towline.pilot.lead.linger import awaited_names
-from towline.pilot.lead.step_streams import StepInput, StepOutput
+from towline.pilot.lead.step_streams import ModelsWords, StepInput, StepOutput
 from towline.pilot.node.saved_steps import FrozenSteps
 from towline.pilot.node.stand_ins import Action, Call, CannotLaunch, Instruction, Launcher
 from towline.protocol import gang
 from towline.protocol.base import Record, Refusal
 from towline.protocol.gang import Failure, NodeState, StepState
-from towline.protocol.steps import FIRST_LAUNCHED, Inherited, Step, StepRequest, planned_steps
+from towline.protocol.steps import FIRST_LAUNCHED, MAIN, Inherited, Step, StepRequest, planned_steps
 
 _LONG_POLL_S = 30.0
 _LAUNCHER_CHECK_S = 0.25
@@ -40,6 +40,7 @@ class Launched(Record):
     inherited: Inherited
     output: StepOutput
     input: StepInput = msgspec.field(default_factory=StepInput)
+    words: ModelsWords | None = None  # if it is a step of the batch script, and the job has a success check
     signals: list[int] = []  # that the launcher has had, and the ranks have not
     step: Step | None = None  # while it is on its nodes
     status: int | None = None  # once it has ended
@@ -135,6 +136,8 @@ class LaunchedSteps:
             inherited=inherited,
             output=StepOutput.of(request),
         )
+        if self._spec.success and self._gang.own.steps.table.of(call.launcher.owner).step.number == MAIN:
+            saved.words = ModelsWords(text=self._spec.success.text)
         available = len(slots.allowed_slots(request, self._spec.ranks))
         if request.ranks > (slots.MOST_RANKS_A_SLOT * available if request.overlaps else available):
             self._conclude(saved, Failure(text=f"it asks for {request.ranks} ranks, and has {available} slots"))
@@ -230,6 +233,8 @@ class LaunchedSteps:
         async with self._around.between_cuts():
             saved.input = StepInput.of(step)
             self._around.before_start()
+            if saved.words and (marks := self._gang.own.steps.processes.model_marks):
+                await marks.note_launch()
             await self._ask_nodes(live, gang.Begin(step=step, read_to=dict(saved.input.read_to)))
             saved.step = step
         live.changes.notify()
@@ -258,6 +263,8 @@ class LaunchedSteps:
             await together(self._drain(live, step, node) for node in live.processes)
             await self._ask_nodes(live, gang.Forget(step=step.number))
             saved.step, saved.input = None, StepInput()
+            if saved.words and saved.words.finish():
+                self._gang.own.files.counted.step_printed_text = True
             self._conclude(saved, failure)
             del self._placed[step.number]
         live.changes.notify()
@@ -297,6 +304,8 @@ class LaunchedSteps:
         fresh = answer.pieces[live.collected[node] - answer.first :]
         live.collected[node] += len(fresh)
         live.saved.output.add(step, fresh)
+        if live.saved.words:
+            live.saved.words.add(fresh)
         live.saved.input.note_progress(live.processes[node], answer.read_to)
         live.changes.notify()
         return answer

@@ -1,53 +1,71 @@
 """The check for models that exit with status 0 after a fatal error.
 
-The text must stand as whole words in a rank's stdout or stderr, or in a file. Only what the job wrote counts, since
-the log of an earlier run is often among the inputs, and a script may copy it. Nor does what `before` wrote.
-What came before MPI_Init (see `pilot/node/mpi_start.py`) counts only if it can be nothing but the work of a model
-that has no MPI, after which the script ran a tool that has.
+The text must stand as whole words in the job's stdout or stderr, or in a file. *The model* is any process that has
+called MPI_Init. The log of an earlier run is often among the inputs, and a script may print, copy or edit it. So:
+
+1. Only what is written after the model's start counts: see `pilot/node/mpi_start.py`. Without MPI and without steps,
+   that is the end of `before`.
+2. If the job had read an old log with the text, then the model itself must have written or printed that text.
 """
 
 import asyncio
 import glob
-import itertools
 import os
 from collections.abc import Iterator
 from pathlib import Path
 
+from towline.pilot.files.counted_writes import OF_THE_MODEL
 from towline.pilot.files.model import InChunk, Inode
 from towline.pilot.files.snapshot import input_index, is_input
-from towline.pilot.lead.copies import Originals
+from towline.pilot.lead.copies import copied_ranges
 from towline.pilot.lead.gang import Gang
-from towline.pilot.node.words import LineSearch, WordSearch
-from towline.protocol.gang import Failure, ListEarlyLines, Search
+from towline.pilot.lead.old_logs import OldLogs
+from towline.pilot.node.words import holds_words
+from towline.protocol.gang import Failure, ListEarlyLines, Printer, Search
 from towline.protocol.jobs import SuccessCheck
+from towline.protocol.levels import Since
 from towline.store.api import Reader
 from towline.store.tree import Entry, File, HardLink, cut_extent, read_tree
 
 _READ_BYTES = 1 << 20
-_TOO_EARLY = (
-    "only before MPI_Init, and may come from a file that the job had read. If the model has no MPI, and a later tool"
-    " has, run that tool in --after"
-)
+_START = "MPI_Init, or a batch script's first step"
+_IF_EARLY = "If the model runs earlier, and only a later tool has MPI, run that tool in --after"
 
 
 async def check_success(check: SuccessCheck, nodes: Gang) -> Failure | None:
+    old_logs = OldLogs(nodes, check.text)
     if check.file is not None:
-        problem = await _search_files(check.text, check.file, nodes)
+        problem = await _search_files(check.text, check.file, nodes, old_logs)
     else:
-        problem = await _search_output(check.text, nodes)
+        problem = await _search_output(check.text, nodes, old_logs)
     return Failure(text=f"every rank exited with status 0, but {problem}") if problem else None
 
 
-async def _search_output(text: str, nodes: Gang) -> str | None:
+async def _search_output(text: str, nodes: Gang, old_logs: OldLogs) -> str | None:
     """Returns what is wrong, if the text is not found."""
-    if any(await nodes.ask_all(Search(text=text), bool)):
+    if any(await nodes.ask_all(Search(text=text), set[Printer])):
+        doubt = await _may_be_copied(text, None, nodes, old_logs)
+        return doubt and f"{text!r} in its output {doubt}"
+    if any(await nodes.ask_all(ListEarlyLines(text=text), bool)):
+        return f"{text!r} was printed only before {_START}. {_IF_EARLY}"
+    return f"{text!r} is not in the job's stdout or stderr, as whole words"
+
+
+async def _may_be_copied(text: str, inode: Inode | None, nodes: Gang, old_logs: OldLogs) -> str | None:
+    """Says why the text may be an old log's, where the model has not written it to the file itself."""
+    if nodes.launch.level < Since.SUCCESS_AFTER_START or nodes.own.files.counted.step_printed_text:
         return None
-    if not (lines := [line for own in await nodes.ask_all(ListEarlyLines(text=text), list[bytes]) for line in own]):
-        return f"{text!r} is not in the job's stdout or stderr, as whole words"
-    return f"{text!r} was printed {_TOO_EARLY}" if await Originals(nodes, text).may_account_for(lines) else None
+    if any("the model" in each for each in await nodes.ask_all(Search(text=text), set[Printer])):
+        return None
+    async for _, old_log in old_logs.read_before(inode):
+        return (
+            f"may be a copy: the job had read {old_log}, and no MPI program wrote or printed the text itself. Name the"
+            " file that the model writes in --success-file, or choose a text that the old file lacks, or do not read it"
+        )
+    return None
 
 
-async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
+async def _search_files(text: str, pattern: str, nodes: Gang, old_logs: OldLogs) -> str | None:
     """Returns what is wrong, if the text is not found."""
     files, reader = nodes.own.files, nodes.own.context.reader
     matches = (files.cwd / name for name in sorted(glob.glob(pattern, root_dir=files.cwd, recursive=True)))
@@ -56,7 +74,7 @@ async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
         return f"no file matches {pattern}"
     entries = (await read_tree(reader, nodes.launch.spec.inputs)).entries
     inputs = _input_files(entries, files.shown_path(bytes(files.cwd.resolve())))
-    originals, problem, is_written = Originals(nodes, text), None, False
+    problem, is_written = None, False
     for path in paths:
         await files.materialize(path)
         inode, size_bytes = files.inode_at(path), path.stat().st_size
@@ -67,9 +85,9 @@ async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
         is_written |= not old or sum(end - start for start, end in old) < size_bytes
         if not await asyncio.to_thread(_holds, path, old, text):
             continue
-        if not (doubt := await _doubt_about(text, path, old, nodes, originals)):
+        if not (doubt := await _doubt_about(text, path, old, nodes, old_logs)):
             return None
-        problem = f"{text!r} {doubt.format(pattern)}"
+        problem = f"{text!r} in {pattern} {doubt}"
     if problem:
         return problem
     if not is_written:
@@ -77,26 +95,26 @@ async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
     return f"{text!r} is not in {pattern}, as whole words that the job wrote"
 
 
-async def _doubt_about(text: str, path: Path, old: list[tuple[int, int]], nodes: Gang, originals: Originals) -> str:
-    """For a file that holds the text outside the `old` ranges. Empty if it counts. Otherwise {} stands for its name."""
-    counted, inode = nodes.own.files.counted, nodes.own.files.inode_at(path)
-    first_period = int(bool(nodes.launch.spec.before))  # of the ranks
+async def _doubt_about(text: str, path: Path, old: list[tuple[int, int]], nodes: Gang, old_logs: OldLogs) -> str | None:
+    """For a file that holds the text outside the `old` ranges. None if that counts."""
+    files = nodes.own.files
+    counted, inode = files.counted, files.inode_at(path)
+    if nodes.launch.level < Since.SUCCESS_AFTER_START:
+        copied = await copied_ranges(path, os.path.relpath(path, files.cwd.resolve()), inode, old_logs)
+        if not await asyncio.to_thread(_holds, path, old + copied, text):
+            return "is only part of a copy of a file that the job had read"
 
-    def earlier_than(period: int) -> list[tuple[int, int]]:
-        return counted.earlier_than(period, inode.id, inode.size) if inode else []
+    async def is_written_since(period: int) -> bool:
+        earlier = counted.earlier_than(period, inode.id, inode.size) if inode else []
+        return await asyncio.to_thread(_holds, path, old + earlier, text)
 
-    skipped = [*old, *earlier_than(first_period)]
-    if first_period and not await asyncio.to_thread(_holds, path, skipped, text):
-        return "was written to {} only by the `before` step"
-    skipped += await originals.copied_to(path)
-    if not await asyncio.to_thread(_holds, path, [*skipped, *(early := earlier_than(counted.period))], text):
-        if not (lines := await asyncio.to_thread(_lines_with, path, skipped, text)):
-            return "is in {} only as part of a copy of a file that the job had read"
-        return "was written to {} " + _TOO_EARLY if await originals.may_account_for(lines, inode) else ""
-    unpacked = await originals.unpacked_to(path, has_begun_mpi=counted.period > first_period)
-    if unpacked and not await asyncio.to_thread(_holds, path, [*skipped, *early, *unpacked], text):
-        return "is in {} only as part of what the job had unpacked from an archive or a compressed file"
-    return ""
+    if inode and counted.period and await is_written_since(OF_THE_MODEL):
+        return None
+    if await is_written_since(counted.period):
+        return await _may_be_copied(text, inode, nodes, old_logs)
+    if nodes.launch.spec.before and not await is_written_since(1):
+        return "was written only by the `before` step"
+    return f"was written only before {_START}. {_IF_EARLY}"
 
 
 def _input_files(entries: list[Entry], directory: bytes) -> dict[bytes, File]:
@@ -133,22 +151,14 @@ async def _begins_with(path: Path, sent: File, reader: Reader) -> bool:
 
 def _holds(path: Path, skipped: list[tuple[int, int]], text: str) -> bool:
     """Whether the file holds the text as whole words, outside the ranges that are `skipped`."""
-    return any(any(map(WordSearch(text).feed, stretch)) for stretch in _stretches(path, skipped))
-
-
-def _lines_with(path: Path, skipped: list[tuple[int, int]], text: str) -> set[bytes]:
-    search = LineSearch(text)
-    for piece in itertools.chain.from_iterable(_stretches(path, skipped)):
-        search.feed(piece)
-    return search.lines
+    return any(holds_words(stretch, text) for stretch in _stretches(path, skipped))
 
 
 def _stretches(path: Path, skipped: list[tuple[int, int]]) -> Iterator[Iterator[bytes]]:
-    """What lies between the ranges that are `skipped`. Each comes in pieces, of which the last is empty."""
+    """What lies between the ranges that are `skipped`. Each comes in pieces."""
     size_bytes, start = path.stat().st_size, 0
     with path.open("rb") as file:
         for end, next_start in (*sorted(skipped), (size_bytes, size_bytes)):
             offsets = range(start, end, _READ_BYTES)
-            pieces = (os.pread(file.fileno(), min(_READ_BYTES, end - offset), offset) for offset in offsets)
-            yield itertools.chain(pieces, [b""])
+            yield (os.pread(file.fileno(), min(_READ_BYTES, end - offset), offset) for offset in offsets)
             start = max(start, next_start)

@@ -1,38 +1,75 @@
-"""Holds each rank at the start of MPI_Init until the success check has set aside all that was written so far.
+"""Marks, for the success check, where the model begins and ends in each rank's output and in the job's files.
 
-No rank returns from MPI_Init before all have entered it, so nothing that the program writes afterwards is set aside.
-The socket exists only for a job that has such a check. Its other end is in native/fabric/transport/carriers.c.
+A rank is held at the start of MPI_Init until all that was written so far has been set aside. No rank returns from
+MPI_Init before all have entered it, so nothing that the model writes afterwards is set aside. A script is held
+likewise whenever it has waited for a child, since that child may have been the model.
+The socket exists only for a job that has such a check. Its other end is in native/image/model.c.
 """
 
 import asyncio
 import contextlib
 import socket
 import struct
-from collections.abc import Awaitable, Callable
-from pathlib import Path
 
 from towline.host.tasks import Tasks
 from towline.net.sockets import short_path
+from towline.pilot.contracts import NodeContext
+from towline.pilot.files import Workspace
+from towline.pilot.node.output import Output
+from towline.pilot.node.step_table import StepTable
+from towline.protocol.steps import MAIN
 
-_CALLER = struct.Struct("<i")
+_NEWS = struct.Struct("<2i")  # the process; 1 if it begins MPI, or 0 if a child of its script has ended
 
 
-def listen(run_dir: Path, tasks: Tasks, on_start: Callable[[int], Awaitable[None]]) -> socket.socket:
-    """`on_start` gets the caller's rank. Close the socket after the tasks."""
-    loop = asyncio.get_running_loop()
-    listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
-    with short_path(run_dir / "mpi-start.sock") as path:
-        listener.bind(path)
-    listener.listen(socket.SOMAXCONN)
+class ModelMarks:
+    """Close it after the tasks."""
 
-    async def answer(caller: socket.socket) -> None:
-        with caller, contextlib.suppress(ConnectionError):
-            if data := await loop.sock_recv(caller, _CALLER.size):  # or the caller has been killed
-                await on_start(*_CALLER.unpack(data))
+    def __init__(self, context: NodeContext, files: Workspace, steps: StepTable, output: Output, tasks: Tasks) -> None:
+        self._check = context.launch.spec.success
+        self._files, self._steps, self._output, self._tasks = files, steps, output, tasks
+        self._loop = asyncio.get_running_loop()
+        self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
+        with short_path(context.run_dir / "mpi-start.sock") as path:
+            self._listener.bind(path)
+        self._listener.listen(socket.SOMAXCONN)
+        tasks.start(self._serve())
 
-    async def serve() -> None:
+    def close(self) -> None:
+        self._listener.close()
+
+    async def note_launch(self) -> None:
+        """A step of the batch script starts. Its first one counts as the model's start, with or without MPI."""
+        if not self._files.counted.has_launched:
+            self._files.counted.has_launched = True
+            self._output.count_anew(self._steps.by_number[MAIN].step.first_id, is_model=False)
+            await self._count_files_anew()
+
+    async def _serve(self) -> None:
         while True:
-            tasks.start(answer((await loop.sock_accept(listener))[0]))
+            self._tasks.start(self._answer((await self._loop.sock_accept(self._listener))[0]))
 
-    tasks.start(serve())
-    return listener
+    async def _answer(self, caller: socket.socket) -> None:
+        with caller, contextlib.suppress(ConnectionError):
+            if data := await self._loop.sock_recv(caller, _NEWS.size):  # or the caller has been killed
+                process, begins = _NEWS.unpack(data)
+                await self._mark(process, begins=bool(begins))
+
+    async def _mark(self, process: int, *, begins: bool) -> None:
+        """A spawned process is left out, since it may start when the model has written its last words."""
+        each = self._steps.find(process)
+        if not (each and each.fabric and process in each.processes):
+            return
+        if each.fabric.has_begun_mpi(process) if begins else not each.fabric.has_ended_mpi(process):
+            return
+        if each.pipes:
+            each.pipes.mark_model(process, is_running=begins)
+        elif begins:
+            self._output.count_anew(process, is_model=True)
+            await self._count_files_anew()
+        else:
+            self._output.end_model(process)
+
+    async def _count_files_anew(self) -> None:
+        if self._check and self._check.file:
+            await self._files.count_anew()

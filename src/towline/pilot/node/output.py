@@ -15,8 +15,9 @@ import msgspec
 
 from towline.host.tasks import Wakeup
 from towline.pilot.contracts import STDOUT_MODE
-from towline.pilot.node.words import LineSearch, WordSearch
+from towline.pilot.node.words import WordSearch
 from towline.protocol.base import Digest
+from towline.protocol.gang import Printer
 from towline.protocol.snapshot import Follow, Printed, RankOutput, Stream
 from towline.protocol.spawned import root_rank_of
 from towline.store.api import Reader, Writer
@@ -36,7 +37,7 @@ class Spool:
         self._reader = reader
         self._fd: int | None = None  # most streams stay empty
         self.size_bytes, self.lines = restored.size_bytes, restored.lines
-        self.counts_from = restored.counts_from
+        self.counts_from, self.model_ends_at = restored.counts_from, restored.model_ends_at
         self.full_chunks: list[Digest] = []  # of the spool, which the last cut stored and synced
 
     def append(self, data: bytes) -> None:
@@ -62,9 +63,9 @@ class Spool:
         with self._path.open("rb") as file:
             return os.pread(file.fileno(), most_bytes, offset)
 
-    async def contains(self, text: str) -> bool:
-        offset, search = self.counts_from, WordSearch(text)
-        while data := await self.read(offset, CHUNK_BYTES):
+    async def contains(self, text: str, offset: int, end: int | None) -> bool:
+        end, search = self.size_bytes if end is None else end, WordSearch(text)
+        while offset < end and (data := await self.read(offset, min(CHUNK_BYTES, end - offset))):
             if search.feed(data):
                 return True
             offset += len(data)
@@ -88,7 +89,9 @@ class Spool:
             data = await self.read(offset, min(CHUNK_BYTES, size_bytes - offset))
             chunks.append(await writer.put(data))
             chunk_bytes.append(len(data))
-        return Stream(size_bytes=size_bytes, chunks=chunks, chunk_bytes=chunk_bytes, counts_from=counts_from)
+        stream = Stream(size_bytes=size_bytes, chunks=chunks, chunk_bytes=chunk_bytes, counts_from=counts_from)
+        stream.model_ends_at = None if (self.model_ends_at or 0) > size_bytes else self.model_ends_at
+        return stream
 
     def remember(self, synced: Stream) -> None:
         full = (synced.size_bytes - self._restored.size_bytes) // CHUNK_BYTES
@@ -206,30 +209,32 @@ class Output:
         self._drain()
         return self._spools[rank][1].tail()
 
-    def count_anew(self, rank: int) -> None:
-        """`contains` leaves out what the rank has printed so far."""
+    def count_anew(self, rank: int, *, is_model: bool) -> None:
+        """`contains` leaves out what the rank has printed so far. With `is_model`, the model prints what follows."""
         self._drain()
         for spool in self._spools[rank]:
-            spool.counts_from = spool.size_bytes
+            spool.counts_from, spool.model_ends_at = spool.size_bytes, None if is_model else 0
 
-    async def contains(self, text: str) -> bool:
-        """Whether a rank has printed it as whole words. The `before` step does not speak for the program."""
+    def end_model(self, rank: int) -> None:
         self._drain()
-        for spool in self._spools_of_ranks():
-            if await spool.contains(text):
-                return True
-        return False
+        for spool in self._spools[rank]:
+            if spool.model_ends_at is None:
+                spool.model_ends_at = spool.size_bytes
 
-    async def early_lines(self, text: str) -> list[bytes]:
-        """Those with the text, of what `contains` leaves out."""
-        search = LineSearch(text)
+    async def contains(self, text: str) -> set[Printer]:
+        """Who has printed it as whole words. The `before` step does not speak for the program."""
+        self._drain()
+        printers: set[Printer] = set()
         for spool in self._spools_of_ranks():
-            offset, end = 0, spool.counts_from
-            while offset < end and (data := await spool.read(offset, min(CHUNK_BYTES, end - offset))):
-                search.feed(data)
-                offset += len(data)
-            search.feed(b"")
-        return list(search.lines)
+            if await spool.contains(text, spool.counts_from, spool.model_ends_at):
+                return {"the model"}
+            if not printers and spool.model_ends_at is not None and await spool.contains(text, spool.counts_from, None):
+                printers.add("a rank")
+        return printers
+
+    async def early_lines(self, text: str) -> bool:
+        """Whether what `contains` leaves out has the text."""
+        return any([await spool.contains(text, 0, spool.counts_from) for spool in self._spools_of_ranks()])
 
     def _spools_of_ranks(self) -> list[Spool]:
         return [spool for rank, pair in self._spools.items() if rank != -1 for spool in pair]

@@ -28,10 +28,10 @@ from towline.pilot.image.leftovers import (
 )
 from towline.pilot.image.limits import lowered
 from towline.pilot.image.pids import rank_of
-from towline.pilot.node import mpi_start
 from towline.pilot.node.cores import CoreClaim
 from towline.pilot.node.environment import build_environment, find_executable, of_the_site
 from towline.pilot.node.memory_use import use_above
+from towline.pilot.node.mpi_start import ModelMarks
 from towline.pilot.node.output import Output
 from towline.pilot.node.stand_ins import CannotLaunch, Launcher, StandIns
 from towline.pilot.node.step_environment import launched_environment
@@ -98,9 +98,9 @@ class RankProcesses:
         self._tasks = Tasks(lambda error: context.break_off(f"the job's processes could not be served: {error!r}"))
         self._spawn_listener = spawn_server.listen(context.run_dir)
         self._tasks.start(spawn_server.serve(self._spawn_listener, self._take_spawn))
-        self._start_listener = None
+        self.model_marks = None
         if self._spec.success and context.launch.level >= Since.SUCCESS_AFTER_START:
-            self._start_listener = mpi_start.listen(context.run_dir, self._tasks, self._on_mpi_start)
+            self.model_marks = ModelMarks(context, files, steps, output, self._tasks)
         self._stand_ins = StandIns(context, self._identify, lambda: steps.launchers)
         self._excused: set[int] = set()
         self._killed_steps: set[int] = set()
@@ -201,14 +201,6 @@ class RankProcesses:
             )
         await self._changes.until(lambda: process in self._statuses)  # the news of its start may come after its call
         return Launcher(owner=process, pid=self.processes.known_pid(process, pid))
-
-    async def _on_mpi_start(self, process: int) -> None:
-        """A spawned process, or a step that a script launches, may start when the model has written its last words."""
-        main = self._steps.by_number[MAIN]
-        if process in main.processes and main.fabric and not main.fabric.has_begun_mpi(process):
-            self._output.count_anew(process)
-            if self._spec.success and self._spec.success.file:
-                await self._files.count_anew()
 
     async def _take_spawn(self, caller: int, request: SpawnRequest) -> None:
         async with self._spawning:
@@ -481,8 +473,8 @@ class RankProcesses:
     async def _close(self) -> None:
         await self._tasks.close()
         self._spawn_listener.close()
-        if self._start_listener:
-            self._start_listener.close()
+        if self.model_marks:
+            self.model_marks.close()
         if self._withheld_stdin:
             self._withheld_stdin.close()
         await self.processes.close()

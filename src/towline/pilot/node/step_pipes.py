@@ -16,6 +16,7 @@ from towline.host.tasks import Wakeup
 from towline.pilot.contracts import STDOUT_MODE, Stdio
 from towline.protocol import gang
 
+MODEL_MARK = -1  # in place of a descriptor: the piece is not empty where the model begins, and empty where it has ended
 _MOST_HELD_BYTES = 256 << 10  # with more, the ranks wait for the launcher
 _MOST_REPLY_BYTES = 8 << 20
 
@@ -69,6 +70,13 @@ class StepPipes:
                 self._changes.notify()
             else:
                 self._close_output(fd)
+
+    def mark_model(self, process: int, *, is_running: bool) -> None:
+        for fd in [fd for fd, (writer, _) in self._outputs.items() if writer == process]:
+            self._read(fd)
+        self._pieces.append((process, MODEL_MARK, bytes(is_running)))
+        self._hold(is_running)
+        self._changes.notify()
 
     def _hold(self, change_bytes: int) -> None:
         self._held_bytes += change_bytes

@@ -1,9 +1,9 @@
 """Finds a text as whole words in a stream of bytes, so that `NORMAL END` is not found in `ABNORMAL END`."""
 
 import re
+from collections.abc import Iterable
 
 _BEFORE_BYTES = 64  # enough for a character and the colour codes after it
-_MOST_LINE_BYTES, _MOST_LINES = 4096, 1000
 _AFTER_BYTES = 4  # the longest character
 _TRAILING_COLOURS = re.compile(rb"(\x1b\[[0-9;]*[mK])+\Z")
 
@@ -40,22 +40,6 @@ class WordSearch:
         return not (joined_before or joined_after)
 
 
-class LineSearch:
-    """Collects the first lines that hold the text as whole words, without the blanks around them."""
-
-    def __init__(self, text: str) -> None:
-        self._text, self._needle = text, text.encode()
-        self._unfinished = b""
-        self.lines: set[bytes] = set()
-
-    def feed(self, data: bytes) -> None:
-        """Takes the next bytes, or none at the end of a stream, after which another may follow."""
-        window = self._unfinished + data
-        end, stop = window.rfind(b"\n") + 1 if data else len(window), 0
-        while len(self.lines) < _MOST_LINES and (at := window.find(self._needle, stop, end)) >= 0:
-            start = max(window.rfind(b"\n", 0, at) + 1, at - _MOST_LINE_BYTES)
-            stop = window.find(b"\n", at + len(self._needle) - 1, end) + 1 or end
-            line = window[start : min(stop, at + len(self._needle) + _MOST_LINE_BYTES)]
-            if any(map(WordSearch(self._text).feed, (line, b""))):
-                self.lines.add(line.strip())
-        self._unfinished = window[end:][-_MOST_LINE_BYTES:]
+def holds_words(pieces: Iterable[bytes], text: str) -> bool:
+    search = WordSearch(text)
+    return any(map(search.feed, filter(None, pieces))) or search.feed(b"")

@@ -1,0 +1,107 @@
+"""Finds the old logs that a job has read: files that it was given, and that hold the success text, plain or packed.
+
+Of a file outside the job's directory it is only known that it was read at some time, or that it was brought.
+"""
+
+import asyncio
+import contextlib
+import functools
+import io
+import os
+import re
+from collections.abc import AsyncIterator, Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import IO, Any
+
+from towline.pilot.files.model import Inode
+from towline.pilot.files.snapshot import get_saved
+from towline.pilot.lead.archives import CannotUnpack, holds_log_with
+from towline.pilot.lead.gang import Gang
+from towline.protocol.gang import ListReads
+from towline.protocol.software import COPIES
+from towline.store.tree import File, read_tree
+from towline.store.tree_content import StoredContent
+
+_BUFFER_BYTES = 1 << 18
+_SOFTWARE = re.compile(rb"/(lib\w*|s?bin|share|etc|include|conda-meta|pkgs)/|\.(so[\d.]*|pyc?)$")
+
+
+@dataclass(frozen=True, eq=False)
+class Given:
+    """A file that the job was given, and has read."""
+
+    name: str
+    open: Callable[[], IO[bytes]]  # never on the event loop
+    first_read_ns: int = 0
+    id: int = 0  # of an input
+
+
+class _StoredFile(io.RawIOBase):
+    """Lets a thread read a file of the store."""
+
+    def __init__(self, content: StoredContent, entry: File, loop: asyncio.AbstractEventLoop) -> None:
+        self._content, self._entry, self._loop, self._offset = content, entry, loop, 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        self._offset = offset + (0, self._offset, self._entry.size_bytes)[whence]
+        return self._offset
+
+    def readinto(self, buffer: Any) -> int:
+        if (end := min(self._offset + len(buffer), self._entry.size_bytes)) <= self._offset:
+            return 0
+        data = asyncio.run_coroutine_threadsafe(self._content.read(self._entry, self._offset, end), self._loop).result()
+        buffer[: len(data)], self._offset = data, end
+        return len(data)
+
+
+class OldLogs:
+    def __init__(self, nodes: Gang, text: str) -> None:
+        self._nodes, self._text, self._reader = nodes, text, nodes.own.context.reader
+        self._content, self._loop = StoredContent([self._reader]), asyncio.get_running_loop()
+        self._given: list[Given] | None = None
+        self._doubts: dict[Given, str] = {}
+
+    async def read_before(self, inode: Inode | None) -> AsyncIterator[tuple[Given, str]]:
+        """Those that were read before that file's last change, or else at any time. Each comes with its description."""
+        if self._given is None:
+            self._given = [each async for each in self._list_given()]
+        for given in self._given:
+            if inode is None or given.first_read_ns <= inode.ctime_ns:
+                if given not in self._doubts:
+                    self._doubts[given] = await asyncio.to_thread(self._describe, given)
+                if self._doubts[given]:
+                    yield given, self._doubts[given]
+
+    def _describe(self, given: Given) -> str:
+        """Empty if it is no old log."""
+        try:
+            with contextlib.suppress(OSError), given.open() as file:  # it may be another site's
+                if holds_log_with(self._text, given.name, file):
+                    return f"{given.name}, which already held that text"
+        except CannotUnpack:
+            return f"{given.name}, an archive that Towline cannot search for that text"
+        return ""
+
+    def _open(self, entry: File) -> IO[bytes]:
+        return io.BufferedReader(_StoredFile(self._content, entry, self._loop), _BUFFER_BYTES)
+
+    async def _list_given(self) -> AsyncIterator[Given]:
+        spec, reads = self._nodes.launch.spec, await self._nodes.ask_all(ListReads(), dict[int, int])
+        for file_id, entry, _ in (await get_saved([spec.inputs], self._reader)).listing:
+            if isinstance(entry, File) and (times_ns := [each[file_id] for each in reads if file_id in each]):
+                name = os.fsdecode(entry.path.removeprefix(b"work/"))
+                yield Given(name, functools.partial(self._open, entry), min(times_ns), file_id)
+        for entry in (await read_tree(self._reader, spec.bundle)).entries if spec.bundle else ():
+            is_data = entry.path.startswith(COPIES.encode()) and not _SOFTWARE.search(entry.path)
+            if is_data and isinstance(entry, File):
+                yield Given(os.fsdecode(entry.path).removeprefix(COPIES), functools.partial(self._open, entry))
+        for outside in map(Path, map(os.fsdecode, self._nodes.own.files.read_outside())):
+            if outside.is_file():
+                yield Given(str(outside), functools.partial(io.FileIO, outside))
