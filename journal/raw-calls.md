@@ -39,7 +39,6 @@ without unwind records, takes 1.1 s.
 ## Limits
 
 - Code that is made at run time, or that follows bytes which are no instruction within one function, is not seen.
-- A site's own command is decoded, but not the libraries that the site's loader finds for it.
 - A test's witness that wants the kernel's own id must pass Towline's mark, as `tests/promises/programs/chatter.h` does, or `--raw-calls allow`.
 - `ldconfig` is static and is exempt by name, since Python runs it to find a library.
 

@@ -5,7 +5,7 @@ Found by a model that decoded a few popular wheels.
 **Cause.** `uv` has `getuid`, `geteuid`, `getgid` and `getegid` inline, most likely from the `rustix` library's fallback for `faccessat2`, which only compares them. All four were refused.
 
 **Fix.** They are allowed, as `uname` is. A job's user id is that of the site where it first ran, so no result that shows it is independent of placement anyway. The price is that after a move to another account,
-an inline call gives another id than the C library. That is open, as `inline-getuid-differs-after-a-move`, with a test in `tests/known_issues/test_indirect_ways.py`.
+an inline call gives another id than the C library. That was [mended later](inline-getuid-differs-after-a-move.md).
 
 | Option, by reasoning | Why not |
 |---|---|

@@ -80,6 +80,8 @@ EXPORT long wrapped_syscall(long number, long a, long b, long c, long d, long e,
     case SYS_geteuid: return geteuid();
     case SYS_getgid: return getgid();
     case SYS_getegid: return getegid();
+    case SYS_getresuid: return getresuid((void *)a, (void *)b, (void *)c);
+    case SYS_getresgid: return getresgid((void *)a, (void *)b, (void *)c);
     case SYS_getpid: return getpid();
     case SYS_getppid: return getppid();
     case SYS_gettid: return gettid();

@@ -2,30 +2,14 @@
 #include "software.h"
 #include <fcntl.h>
 #include <limits.h>
+#include <link.h>
+#include <sys/auxv.h>
 
-enum { ANSWER_BYTES = 16384, MOST_WORDS = 32 };
+enum { ANSWER_BYTES = 16384, MOST_WORDS = 32, CANNOT_EXECUTE = 126 };
 
 static long own_pid; /* a child of vfork shares this, and the count of no-cut sections, with its parent */
 
 static void note_pid(void) { own_pid = SYS(getpid); }
-
-void set_up_software(int argc, char **argv, char **env) {
-    note_pid();
-    pthread_atfork(0, 0, note_pid);
-    shim_on_restore(note_pid);
-    set_up_identity(argc, argv, env);
-    set_up_account();
-    set_up_submitters_paths();
-    set_up_dlopen(variable(env, "LD_LIBRARY_PATH="));
-}
-
-/* Whether the answer's words fit the tables of `execute_as`, and at least one word follows the first empty word. */
-static int is_whole(const char *answer, long bytes) {
-    long words = 0, empty_at = bytes;
-    for (long at = 0; at < bytes; at += strlen(answer + at) + 1, words++)
-        if (!answer[at] && at < empty_at) empty_at = at;
-    return words <= MOST_WORDS && empty_at < bytes - 1;
-}
 
 static const char *real_path(const char *path, char out[PATH_MAX + 1]) {
     char link[32];
@@ -36,6 +20,36 @@ static const char *real_path(const char *path, char out[PATH_MAX + 1]) {
     SYS(close, fd);
     out[length < 0 ? 0 : length] = 0;
     return out;
+}
+
+/* The job itself has started the loader, so the proxy does not know what that was to load. */
+static void report_loaded_files(void) {
+    char real[PATH_MAX + 1];
+    for (struct link_map *map = _r_debug.r_map; map; map = map->l_next) {
+        const char *name = *map->l_name ? map->l_name : (const char *)getauxval(AT_EXECFN);
+        if (!strncmp(name, RUN_DIR "/", sizeof RUN_DIR)) continue;
+        const char *words[] = {"loaded", real_path(name, real), 0};
+        if (ask_about_software(words, NEVER_KEPT, (char[8]){0}, 8) == -EACCES) SYS(exit_group, CANNOT_EXECUTE);
+    }
+}
+
+void set_up_software(int argc, char **argv, char **env) {
+    note_pid();
+    pthread_atfork(0, 0, note_pid);
+    shim_on_restore(note_pid);
+    set_up_identity(argc, argv, env);
+    set_up_account();
+    set_up_submitters_paths();
+    set_up_dlopen(variable(env, "LD_LIBRARY_PATH="));
+    if (!getauxval(AT_BASE) && !is_loaders_argument()) report_loaded_files();
+}
+
+/* Whether the answer's words fit the tables of `execute_as`, and at least one word follows the first empty word. */
+static int is_whole(const char *answer, long bytes) {
+    long words = 0, empty_at = bytes;
+    for (long at = 0; at < bytes; at += strlen(answer + at) + 1, words++)
+        if (!answer[at] && at < empty_at) empty_at = at;
+    return words <= MOST_WORDS && empty_at < bytes - 1;
 }
 
 static size_t count(char *const *list) {

@@ -3,6 +3,7 @@
 import os
 import random
 import shutil
+import subprocess
 
 import pytest
 
@@ -13,7 +14,8 @@ from tests.support.command import towline  # noqa: F401
 from tests.support.rig import Rig
 from towline.pilot.files import filters, raw_calls, tracer
 from towline.pilot.files.glibc_calls import SYSTEMS_LOADER, examine
-from towline.protocol.orders import Broken, Exited
+from towline.protocol.causes import FileLacking
+from towline.protocol.orders import Broken, Exited, Started
 
 
 async def end_of(rig, *argv, inputs=None, **options):
@@ -83,3 +85,58 @@ def test_the_remedy_works_from_the_command_line(towline):  # noqa: F811
     compiled(towline.cwd, f'int main(void) {{ long n = 39; {INLINE}; puts(n > 0 ? "ran" : ""); return 0; }}')
     assert "--raw-calls allow" in towline("run", "-n", 1, "./program", status=1).stderr
     assert towline("run", "-n", 1, "--raw-calls", "allow", "./program").stdout == "ran\n"
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        "{site}/tool",
+        "LD_LIBRARY_PATH={site} {site}/opener libouter.so",
+        "{site}/opener {site}/libouter.so",
+    ],
+)
+async def test_so_does_one_that_only_the_loader_finds(tmp_path, use):
+    (inputs := tmp_path / "in").mkdir()
+    (site := tmp_path / "site").mkdir()
+    compiled(inputs, WAYS["inline"], "-DNUMBER=39")
+
+    def link(name, source, *flags):
+        command = ["cc", "-xc", "-", "-o", site / name, f"-L{site}", f"-Wl,-rpath,{site}", *flags]
+        subprocess.run(command, input=source, text=True, check=True)
+
+    link("libinner.so", f"int ask(void) {{ long n = 39; {INLINE}; return n < 0; }}", "-shared", "-fPIC")
+    link("libouter.so", "int ask(void); int pass(void) { return ask(); }", "-shared", "-fPIC", "-linner")
+    link("tool", "int pass(void); int main(void) { return pass(); }", "-louter")
+    link("opener", "#include <dlfcn.h>\nint main(int n, char **words) { return !dlopen(words[1], RTLD_NOW); }")
+    script = use.format(loader=os.fsdecode(SYSTEMS_LOADER), site=site)
+    async with Rig(tmp_path / "rig") as rig:
+        report = await end_of(rig, "sh", "-c", f"{script} || true", inputs=inputs)
+    assert "makes the system call getpid without the C library" in report.failure
+
+
+@pytest.mark.parametrize(("asks", "allows"), [(True, False), (True, True), (False, False)])
+async def test_a_job_leaves_another_account_only_if_it_asks_the_kernel_for_its_user(
+    tmp_path, monkeypatch, asks, allows
+):
+    """The first node is only told that its account is another."""
+    (inputs := tmp_path / "in").mkdir()
+    wait = "long n = 102; while (getuid() != 4242) usleep(10000)"
+    tell = 'printf("%d %ld ", getuid(), n); fflush(0); return system("busybox id -u")'
+    compiled(inputs, f"int system(const char *); int main(int count) {{ {wait}; if (count > 1) {INLINE}; {tell}; }}")
+    (tmp_path / "sitecustomize.py").write_text(
+        "import types\nfrom towline.pilot.image import owner\n"
+        "owner.os = types.SimpleNamespace(getuid=lambda: 4242, getgid=lambda: 4343)"
+    )
+    async with Rig(tmp_path / "rig") as rig:
+        spec = await rig.spec(1, "./program", *["ask"] * asks, inputs=inputs, allows_raw_calls=allows)
+        with monkeypatch.context() as patch:
+            patch.setenv("PYTHONPATH", str(tmp_path))
+            first = rig.launch(spec, await rig.add_nodes("a"))
+        await first.report(Started)
+        saved = await first.cut()
+        await first.stop()
+        report = await rig.launch(spec, await rig.add_nodes("a"), saved).report(Exited | Broken)
+        if asks and not allows:
+            assert isinstance(report.cause, FileLacking) and "calls getuid without the C library" in str(report.cause)
+        else:
+            assert await rig.printed(report) == f"4242 {os.getuid() if asks else 102} 4242\n"

@@ -18,7 +18,8 @@ if TYPE_CHECKING:
 
 REMEDY = "submit with --raw-calls allow if the result does not depend on it"
 # The C library's functions give and take the job's own process ids, signals and directory, which last through a move.
-# User ids and the host's name are not here: they are a site's under any launcher, and ordinary Rust tools ask for them.
+# Ordinary Rust tools hold calls for the host's name, which is a site's under any launcher, and for user ids, which the
+# proxy watches after a move to another account. So those are not here.
 _TRANSLATED = (
     {39: "getpid", 110: "getppid", 186: "gettid", 111: "getpgrp", 121: "getpgid", 124: "getsid", 112: "setsid"}
     | {56: "clone", 435: "clone3", 57: "fork", 58: "vfork", 61: "wait4", 247: "waitid"}

@@ -13,6 +13,7 @@ from towline.pilot.files.errors import MadeWritable, Unseen
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import MAPPED
 from towline.pilot.files.processes import shared_mappings
+from towline.pilot.files.raw_calls import RawCalls
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Handlers, Kind, Request
 from towline.pilot.files.running import Running
@@ -35,10 +36,11 @@ class ContentRequests:
         tracer: Tracer,
         running: Running,
         tasks: Tasks,
+        raw_calls: RawCalls,
     ) -> None:
         self._replica, self._exchange, self._claims = replica, exchange, claims
         self._content, self._cuts, self._tracer, self._running = content, cuts, tracer, running
-        self._unwatched = Unwatched(replica, claims, content, tasks)
+        self._unwatched, self._raw_calls = Unwatched(replica, claims, content, tasks), raw_calls
         self._header = replica.file_table.header
         self.handlers: Handlers = {
             Kind.RECALL: lambda request: claims.recall(request.file_id),
@@ -53,6 +55,7 @@ class ContentRequests:
         }
 
     async def _go_unwatched(self, _: Request) -> int:
+        self._raw_calls.note_no_listener()
         await self._unwatched.prepare()
         return int(self._header.epoch)
 

@@ -62,6 +62,7 @@ LOOKS: dict[int, PathArguments] = {
 }
 PATH_CALLS: dict[int, PathArguments] = LOOKS | {Call.OPEN: (None, 0), Call.OPENAT: (0, 1)}
 CHANGES_DIRECTORY = (80, 81)  # chdir and fchdir
+ASKS_FOR_ACCOUNT = {102: "getuid", 107: "geteuid", 104: "getgid", 108: "getegid", 118: "getresuid", 120: "getresgid"}
 # Which arguments of a call name a process, a thread or a group. The filter looks at the last of them.
 ID_ARGUMENTS: dict[int, tuple[int, ...]] = {
     **dict.fromkeys((61, 62, 121, 124, 129, 200), (0,)),  # wait4, kill, getpgid, getsid, rt_sigqueueinfo, tkill
@@ -82,13 +83,18 @@ def only_looks(number: int, arguments: Sequence[int]) -> bool:
 
 
 def filters(
-    loaders: Sequence[CallSite] | None, glibcs: Sequence[CallSite] | None, restored_ids: Collection[int] = ()
+    loaders: Sequence[CallSite] | None,
+    glibcs: Sequence[CallSite] | None,
+    restored_ids: Collection[int] = (),
+    *,
+    watches_account: bool = False,
 ) -> list[tuple[int, bytes]]:
     """Flags and code, in the order in which a process tries them. A container may have taken the only listener.
 
     `loaders` are the looks that need no trip to the proxy. They are None for a job of the first release, whose shim
     marks no look. `glibcs` are the only unmarked looks that survive where there is no listener. With None, all do.
     `restored_ids` are those by which the job knows the processes that are restored here.
+    With `watches_account`, the proxy also gets the unmarked calls that ask for the user or the group.
     """
     flags = _ALL_THREADS | _SPEC_ALLOW
     fits = glibcs is not None and len(glibcs) <= _MOST_CALL_SITES
@@ -96,6 +102,8 @@ def filters(
     if not can_notify():
         return [killing]
     aimed = _if_id_is_unknown(_ranges_around(each for each in restored_ids if each < NOBODY))
+    if watches_account:
+        aimed = [*_by_number(dict.fromkeys(ASKS_FOR_ACCOUNT, _unless_marked(_NOTIFY))), *aimed]
     room = _MOST_STEPS - len(_program(set(Call), _NOTIFY, [], aimed)) // _STEP.size
     notifying = _program(set(Call), _NOTIFY, loaders and loaders[:room], aimed)
     return [(flags | _NEW_LISTENER | _THREAD_ERRORS, notifying), killing]
@@ -128,6 +136,13 @@ def _end(action: int) -> _Step:
     return _RETURN, 0, 0, action
 
 
+def _unless_marked(action: int) -> list[_Step]:
+    return [
+        *(_argument(5), (_IF_EQUAL, 0, 3, MARK & 0xFFFFFFFF), _argument(5, 1), (_IF_EQUAL, 0, 1, MARK >> 32)),
+        *(_end(_ALLOW), _end(action)),
+    ]
+
+
 def _unless_fd_marked(index: int, action: int) -> list[_Step]:
     return [_argument(index, 1), (_IF_EQUAL, 0, 1, MARK >> 32), _end(_ALLOW), _end(action)]
 
@@ -157,10 +172,7 @@ def _by_number(cases: dict[int, list[_Step]]) -> list[_Step]:
 
 def _program(calls: set[Call], action: int, passing: Sequence[CallSite] | None, aimed: list[_Step]) -> bytes:
     """The filter tests the call's number first, so that the kernel can remember which calls are always allowed."""
-    unless_marked = [
-        *(_argument(5), (_IF_EQUAL, 0, 3, MARK & 0xFFFFFFFF), _argument(5, 1), (_IF_EQUAL, 0, 1, MARK >> 32)),
-        *(_end(_ALLOW), _end(action)),
-    ]
+    unless_marked = _unless_marked(action)
     first = {
         Call.OPEN: [_argument(1), (_IF_ANY_BIT, 1, 0, WRITING), _end(_ALLOW)],
         Call.OPENAT: [_argument(2), (_IF_ANY_BIT, 1, 0, WRITING), _end(_ALLOW)],

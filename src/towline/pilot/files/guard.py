@@ -18,6 +18,7 @@ from ctypes import c_int
 from towline.host.tasks import Tasks
 from towline.pilot.files.errors import Unseen
 from towline.pilot.files.filters import (
+    ASKS_FOR_ACCOUNT,
     CHANGES_DIRECTORY,
     ID_ARGUMENTS,
     PATH_CALLS,
@@ -29,6 +30,7 @@ from towline.pilot.files.filters import (
 )
 from towline.pilot.files.mounts import Mounts
 from towline.pilot.files.outside import Outside
+from towline.pilot.files.raw_calls import RawCalls
 from towline.pilot.files.raw_paths import RawPaths, path_given, resolve
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.tracer import Tracer
@@ -65,12 +67,13 @@ class Guard:
         replica: Replica,
         outside: Outside,
         paths: RawPaths,
+        calls: RawCalls,
         tracer: Tracer,
         bring: Callable[[int, bool], Awaitable[None]],
         tasks: Tasks,
     ) -> None:
         self._replica, self._outside, self._paths, self._tasks = replica, outside, paths, tasks
-        self._tracer = tracer
+        self._calls, self._tracer = calls, tracer
         self._bring = bring  # a file by its id, and whether to keep it current
         self._listeners: set[int] = set()  # one for each process that was started or restored, with its children
         # A listener polls as failed if a signal comes at the wrong moment, and uvloop would then never poll it again.
@@ -109,6 +112,10 @@ class Guard:
         try:
             if number in ID_ARGUMENTS:
                 await self._tracer.aim(thread, address, number, arguments)
+                error = 0
+                return
+            if number in ASKS_FOR_ACCOUNT:
+                await self._calls.judge_account_call(thread, address, ASKS_FOR_ACCOUNT[number])
                 error = 0
                 return
             changes = number not in CHANGES_DIRECTORY and not only_looks(number, arguments)

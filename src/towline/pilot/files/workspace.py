@@ -115,7 +115,7 @@ class Workspace:
         self._tracer = tracer = Tracer(context.run_dir, self._raw_paths, self._on_error)
         self._running = Running(replica, exchange)
         self._content_requests = ContentRequests(
-            replica, exchange, self._claims, content, cuts, tracer, self._running, tasks
+            replica, exchange, self._claims, content, cuts, tracer, self._running, tasks, self._raw_calls
         )
         self._mending = Mending(replica, exchange)
         handlers = {
@@ -126,7 +126,9 @@ class Workspace:
             **TurnRequests(file_table, self._token, self._locks, self._deadlocks).handlers,
             **OutsideRequests(replica, self._outside, self._inputs, self._identities).handlers,
         }
-        guard = Guard(replica, self._outside, self._raw_paths, tracer, self._content_requests.bring, tasks)
+        guard = Guard(
+            replica, self._outside, self._raw_paths, self._raw_calls, tracer, self._content_requests.bring, tasks
+        )
         self._requests = Requests(context, replica, exchange, guard, handlers, tasks)
         self._laying_out: asyncio.Future[None] | None = None
         self._closed = False
@@ -242,15 +244,18 @@ class Workspace:
         self._glibc_calls.add(paths)
         self._set_filters()
 
-    def note_restored_ids(self, ids: Collection[int]) -> None:
+    def note_restored_ids(self, ids: Collection[int], *, is_other_account: bool = False) -> None:
         """Before the processes that the job knows by these ids are restored."""
+        if is_other_account:
+            self._raw_calls.note_other_account()
         self._restored_ids = ids
         self._set_filters()
 
     def _set_filters(self) -> None:
         loaders = self._glibc_calls.of_loaders() if self._context.launch.level >= Since.LOADER_FILTERS else None
         glibcs = self._glibc_calls.of_all() if loaders and self._has_own_system else None
-        self._replica.file_table.set_filters(filters(loaders, glibcs, self._restored_ids))
+        chosen = filters(loaders, glibcs, self._restored_ids, watches_account=self._raw_calls.watches_account)
+        self._replica.file_table.set_filters(chosen)
 
     def all_readable(self) -> contextlib.AbstractContextManager[None]:
         """For while processes are restored: they may have files open that their modes no longer let anyone reach."""

@@ -228,7 +228,9 @@ class Processes:
         in_bundle = _paths_in_use(images.values(), "bundle")
         await self._software.restore(in_bundle, await together(map(self._copies.find, glibcs)))
         if self._lazy_files:
-            self._lazy_files.note_restored_ids([each.pid for image in images.values() for each in image.processes])
+            ids = [each.pid for image in images.values() for each in image.processes]
+            is_other_account = any(image.owner not in (None, owner.present()) for image in images.values())
+            self._lazy_files.note_restored_ids(ids, is_other_account=is_other_account)
         restoration = Restoration(
             self._context, self._rank_parent, self._roots, self._copies, self._names, self._threads, self._generation
         )

@@ -4,6 +4,7 @@ The loader opens files by itself, unseen. So before it runs, all that it will lo
 where that lies: by a search path, and through a directory of links for whatever a path cannot express.
 """
 
+import contextlib
 import dataclasses
 import filecmp
 import itertools
@@ -82,6 +83,24 @@ class Search:
     def left_to_loader(self) -> list[Library]:
         """The site's own libraries, which the loader finds if nothing comes before them."""
         return list(filter(None, map(sites_library, self.unfound)))
+
+    async def admit_the_rest(self, first: Loaded) -> None:
+        """Has the node check the site's libraries that the loader will find by itself, for this file and its needs."""
+        users = [first, *(each.loaded for each in (*self.libraries.values(), *self.by_path.values()))]
+        seen = {*self.libraries, *self.by_path, *self.replaced}
+        for user in users:
+            for name in (name for name in user.linkage.needed if name not in seen and not GLIBC.fullmatch(name)):
+                seen.add(name)
+                if found := self._at_site(name, user):
+                    await self.view.bring_for_loader(found, [])
+                    with contextlib.suppress(OSError, ValueError):  # the loader will say what is wrong with it
+                        users.append(Loaded(found.shown, read_linkage(self.view.on_node(found)), user))
+
+    def _at_site(self, name: str, user: Loaded) -> Found | None:
+        directories = [""] if "/" in name else user.search_path(self.library_path)
+        searched = (os.path.join(self.cwd, directory, name) for directory in directories)
+        paths = self._with_tuned_builds(itertools.chain(searched, system_places(name)))
+        return next(filter(self.view.exists, (Found("site", path, path) for path in paths)), None)
 
     def _with_tuned_builds(self, paths: Iterable[str]) -> Iterator[str]:
         for path in paths:

@@ -197,10 +197,12 @@ class Starter:
         if not (
             is_own or added or is_mpi or any(view.is_jobs(each) or view.in_shared_memory(each) for each in folders)
         ):
+            await search.admit_the_rest(program)
             return start
         first = {each: library for each in added if (library := await search.find(each, program))}
         search.libraries |= {name: library for name, library in first.items() if "/" not in name}
         await search.add_needs([program, *(library.loaded for library in first.values())])
+        await search.admit_the_rest(program)
         start.is_lasting &= not search.looked_in_job
         if first:
             start.env["LD_PRELOAD"] = ":".join(first[each].file if each in first else each for each in preloads)
@@ -291,10 +293,12 @@ class Starter:
         if self._uses_mpich and name not in search.replaced and _is_an_mpich(library or sites_library(name), name):
             return [LIBMPI]
         if not library:
+            await search.admit_the_rest(replace(loaded, linkage=replace(loaded.linkage, needed=(name,))))
             if "/" not in name and self._links.has_link(folder, name):  # it leads to another process's library
                 return [sites.file if (sites := sites_library(name)) else f"{_NOWHERE}/{name}"]
             return [self._view.stable(self._view.peek(name, own=search.own)[0].real) if name.startswith("/") else name]
         await search.add_needs([library.loaded])
+        await search.admit_the_rest(library.loaded)
         chosen, linked = [*search.libraries.values(), *search.left_to_loader()], self._to_link(library, search)
         by_path = [each for each in search.by_path.values() if each.found.where != "site" and each.name[0] == "/"]
         is_hidden = await asyncio.to_thread(any, map(search.is_hidden_by_rpath, search.libraries.values()))
