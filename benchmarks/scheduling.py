@@ -140,7 +140,9 @@ def traces(pool, args):
     for (name, policy), futures in started.items():
         runs = [future.result() for future in futures]
         show(f"{name}, {policy}", runs)
-        over = statistics.mean(run["makespan_s"] for run in runs) / loaded[name].summary["makespan_lower_bound_s"]
+        summary = loaded[name].summary
+        bound_s = summary.get("makespan_lower_bound_s") or summary["makespan_floor_s"]
+        over = statistics.mean(run["makespan_s"] for run in runs) / bound_s
         print(f"  {over:.3f} x the bound; most lost to wall limits {max(r['lost_at_limits_s'] for r in runs):.0f} s")
         users = sorted(runs[0]["waits_s"].items(), key=lambda item: -len(item[1]))
         for user, waits_s in users if args.waits else ():

@@ -148,7 +148,7 @@ def test_short_memory_few_store_hosts_and_output_are_charged():
     assert lost_s()["a cut"] == pytest.approx(Costs().running_cut_s(2e9, 4), rel=0.05)
     assert lost_s(memory_per_node_bytes=12e9)["a cut"] > 8e9 / Costs().write_bytes_s
     assert lost_s(memory_per_node_bytes=12e9, store_hosts=1)["a cut"] > 8e9 / Costs().store_host_bytes_s
-    assert lost_s(output_bytes=1e11)["output"] == pytest.approx(1e11 / 1e9, rel=0.1)
+    assert lost_s(output_bytes=1e11)["output"] == pytest.approx(2 * 1e11 / 1e9, rel=0.1)  # written, then copied
 
 
 def test_under_a_quota_the_older_checkpoint_makes_room():

@@ -8,6 +8,7 @@ from towline.scheduler import (
     admission,
     baselines,
     bottlenecks,
+    costs,
     crowding,
     excess,
     experience,
@@ -32,6 +33,7 @@ PLACEMENT_GAP_S_PER_JOB = 0.002
 REFILL_GAP_S_PER_JOB = 0.00003  # once a job has ended, since its slots then stand idle
 PROVISIONING_GAP_S_PER_JOB = 0.03
 FEW_JOBS = 20
+TICKS_PER_MOVE = 8  # where every job is slow to move, nothing is gained by looking more often
 
 
 class Scheduler:
@@ -85,7 +87,7 @@ class Scheduler:
         is_tick = state.now_s >= self._ticked_s + state.tick_s
         if is_tick:
             sharing.note_use(state, state.now_s - self._ticked_s)
-            self._ticked_s = state.now_s
+            self._ticked_s, state.tick_s = state.now_s, self._tick_s()
             queue.update_horizons(state)
             self._transfers.review()
             crowding.set_limits(state)
@@ -106,6 +108,15 @@ class Scheduler:
             if site.reachable:
                 self.provisioning.release_retired(site)
         self._placed_s, self._provisioning_is_stale = state.now_s, True
+
+    def _tick_s(self) -> float:
+        state, shortest_s = self.state, self.state.timing.scheduler_tick_s
+        tick_s = state.timing.idle_pilot_s / 2 if state.jobs else 0.0
+        for job in state.jobs.values():
+            if (tick_s := min(tick_s, costs.usual_move_s(job) / TICKS_PER_MOVE)) <= shortest_s:
+                break
+        is_calm = all(site.open and site.config.budget_slot_hours is None for site in state.sites.values() if site.jobs)
+        return max(tick_s, shortest_s) if is_calm else shortest_s
 
     def improve(self) -> None:
         moves.improve(self.state)
@@ -129,7 +140,8 @@ class Scheduler:
         if self._is_placing or not self._provisioning_is_stale:
             return math.inf
         gap_s = PROVISIONING_GAP_S_PER_JOB * max(len(self.state.jobs) - FEW_JOBS, 0)
-        return self._provisioned_s + min(gap_s, self.state.timing.longest_provisioning_gap_s)
+        slower = self.state.tick_s / self.state.timing.scheduler_tick_s
+        return self._provisioned_s + min(gap_s * slower**2, slower * self.state.timing.longest_provisioning_gap_s)
 
     @property
     def wake_at_s(self) -> float | None:

@@ -177,7 +177,7 @@ class EventHandlers:
         )
         baselines.choose(job)
         user.jobs[job] = None
-        state.changed = True
+        state.changed, state.tick_s = True, state.timing.scheduler_tick_s
         state.refile(job)
 
     def _found(self, job: Job, event: events.JobFound) -> None:

@@ -74,7 +74,7 @@ class State:
         return self.now_s - site.blocked_at_s < self.timing.patience_s
 
     def wind_up_s(self, site: Site) -> float:
-        return site.config.wind_up_s(self.timing) + self.tick_s
+        return site.config.wind_up_s(self.timing) + self.timing.scheduler_tick_s
 
     def most_paid_nodes(self, site: Site) -> float:
         """With more, the budget would end so soon that the site had to close at once."""

@@ -7,7 +7,8 @@ is the earliest time by which all the work fits. It is solved twice.
 The *limit* is a lower bound on the expected makespan of any scheduler that cannot foresee losses. It grants all that
 the hardware allows: the best mix of request sizes, successors that are always ready, no queueing, restores beside the
 copy, cuts sent to any site, and losses shared out evenly at no cost. It takes cuts to be evenly spaced, a burst to be
-as likely at one time as at another, and ranks to stand still without a lease.
+as likely at one time as at another, and ranks to stand still without a lease. A member of legs may be cut at
+any time for the price of a boundary.
 
 The *attainable* figure is an estimate, not a bound. It adds what the proxies cost, the queues at the links, and the
 step from the mean member to the last: lost time is never made up, so each must keep its site's worst loss in hand.
@@ -22,7 +23,7 @@ import numpy as np
 
 from towline.sim.model.costs import Costs
 from towline.sim.supply import STEPS_PER_RUN, gangs_granted
-from towline.sim.trace import Site, Trace
+from towline.sim.trace import Member, Site, Trace
 
 FULLEST = 0.9  # the largest share of the time that a link or a store can really be kept busy
 CUTS_PER_LIFE = sorted({round(1.25**power) for power in range(42)})  # the choices
@@ -36,10 +37,12 @@ class Limit:
 
 def limit_of(trace: Trace, seed: int, costs: Costs) -> Limit | None:
     """The seed matters only where requests share their waits. The limit is then even allowed to foresee them."""
-    kinds = {(m.submit_s, m.dirty_fraction, m.ranks, m.run_s, m.state_bytes_per_rank) for m in trace.members}
+    kinds = {
+        (m.submit_s, m.dirty_fraction, m.ranks, m.state_bytes_per_rank, m.run_s, *_files_of(m)) for m in trace.members
+    }
     if len(kinds) != 1 or len(trace.sites) < 2 or trace.initial_pilots:
         return None
-    submit_s, dirty_fraction, ranks, _, rank_bytes = kinds.pop()
+    submit_s, dirty_fraction, ranks, rank_bytes, *_ = kinds.pop()
     if submit_s or dirty_fraction < 1 or not rank_bytes:
         return None
     if any(m.fails_after_run_s is not None or m.cancel_s is not None for m in trace.members):
@@ -47,6 +50,20 @@ def limit_of(trace: Trace, seed: int, costs: Costs) -> Limit | None:
     if any(min(site.node_limit, site.granted_nodes) * site.slots_per_node < ranks for site in trace.sites):
         return None
     return Limit(_Ensemble(trace, seed, None).makespan_s(), _Ensemble(trace, seed, costs).makespan_s())
+
+
+def _files_of(member: Member) -> tuple[float | None, float, float]:
+    return member.leg_s, member.restart_bytes_per_rank, _output_bytes_s(member)
+
+
+def _output_bytes_s(member: Member) -> float:
+    """What its cuts must carry besides its state, for each second that it runs."""
+    return member.output_bytes / member.run_s if member.deliver_to else 0.0
+
+
+def _cut_bytes(member: Member) -> float:
+    rank_bytes = member.restart_bytes_per_rank if member.boundaries_s(0) else member.state_bytes_per_rank
+    return max(member.ranks * rank_bytes, 1.0)
 
 
 @dataclass
@@ -67,13 +84,16 @@ class _Site:
     def __init__(self, trace: Trace, spec: Site, costs: Costs | None) -> None:
         member = trace.members[0]
         self.spec, self._costs, self._lease_s = spec, costs, trace.timing().lease_s
-        size_bytes = member.ranks * member.state_bytes_per_rank
+        size_bytes = _cut_bytes(member)
         self.nodes = math.ceil(member.ranks / spec.slots_per_node)
         self.gangs = min(spec.node_limit, spec.granted_nodes) // self.nodes
         self.life_s = min(spec.wall_limit_s or math.inf, member.run_s)
         links_bytes_s = [link.bytes_s for link in trace.links if spec.name in link.between]
         network_bytes_s, storage_bytes_s = self.nodes * spec.node_bytes_s, spec.storage_bytes_s
-        self.out_bytes_s = min(spec.uplink_bytes_s, sum(links_bytes_s))
+        self.out_bytes_s = min(costs.uplink_bytes_s(spec) if costs else spec.uplink_bytes_s, sum(links_bytes_s))
+        if costs and not spec.nodes_bypass_store_hosts:
+            storage_bytes_s = costs.served_bytes_s(spec)
+        self.storage_bytes_s = storage_bytes_s
         if costs:
             node_ranks = min(member.ranks, spec.slots_per_node)
             self.intake_bytes_s = storage_bytes_s
@@ -100,6 +120,13 @@ class _Site:
             self.bursts.append(hit)
             self.saved_per_s += min(rescued, hit) / member.run_s
             self.unsaved_per_s += max(hit - rescued, 0.0) / member.run_s
+        if costs and member.leg_s:  # a notice comes inside a leg, and costs an image's copy or the leg's work so far
+            image_s = self.copy_s * member.ranks * member.state_bytes_per_rank / size_bytes
+            lost_share = min(image_s / (member.leg_s / 2), 1.0)
+            self.unsaved_per_s += lost_share * self.saved_per_s
+            self.saved_per_s *= 1 - lost_share
+        most_cuts = self.life_s / member.leg_s if costs and member.leg_s else math.inf
+        self.cuts_per_life = [cuts for cuts in CUTS_PER_LIFE if cuts <= max(most_cuts, 1)]
         self.queue_s = 0.0  # the mean wait for the link
 
     def stay(self, cuts_per_life: int) -> _Stay:
@@ -123,7 +150,8 @@ class _Ensemble:
     def __init__(self, trace: Trace, seed: int, costs: Costs | None) -> None:
         member = trace.members[0]
         self._trace, self._is_real, self._count = trace, costs is not None, len(trace.members)
-        self._size_bytes = member.ranks * member.state_bytes_per_rank
+        self._size_bytes = _cut_bytes(member)
+        self._output_per_s = _output_bytes_s(member) / self._size_bytes  # in cuts
         self._work_s = member.run_s * (costs.slowdown(member.exchanges_per_step, member.step_ms) if costs else 1.0)
         self._sites = [_Site(trace, spec, costs) for spec in trace.sites]
         self._all_gangs = sum(site.gangs for site in self._sites)
@@ -180,22 +208,28 @@ class _Ensemble:
     def _plan(self, end_s: float) -> Plan:
         """The stays that do most work by then. Each member's first needs no restore, and its last no cut or copy."""
         count, real, size_bytes = self._count, self._is_real, self._size_bytes
-        stays = [site.stay(cuts) for site in self._sites for cuts in CUTS_PER_LIFE]
+        stays = [site.stay(cuts) for site in self._sites for cuts in site.cuts_per_life]
         usable_s = end_s * (FULLEST if real else 1.0)
         # The last stays that end at each site. Really they are half over, on average.
         spared = {site: count * (site.gangs / self._all_gangs / 2 if real else 1.0) for site in self._sites}
         spared_s = [spared[site] * site.save_s for site in self._sites]
         waiting_s = max(count - self._all_gangs, 0) * end_s  # these can stand still while others use the slots
         member_s = self._gang_seconds(self._running, end_s) + waiting_s - self._outage_s
-        storage_passes = sum(site.spec.storage_bytes_s for site in self._sites) * usable_s / size_bytes
-        rows = [[s.run_s + s.still_s for s in stays], [s.writes + (1 + real) * s.copies + 1 for s in stays]]
+        storage_passes = sum(site.storage_bytes_s for site in self._sites) * usable_s / size_bytes
+
+        def output(stay: _Stay) -> float:
+            return self._output_per_s * (stay.run_s - stay.redone_s)
+
+        rows = [[s.run_s + s.still_s for s in stays]]
+        # Output is written at two sites and delivered. Really it is also read for the last two.
+        rows.append([s.writes + (1 + real) * s.copies + 1 + (3 + 2 * real) * output(s) for s in stays])
         bounds = [member_s + (sum(spared_s) if real else max(spared_s)), storage_passes + (3 - real) * count]
         for site in self._sites:
             rows.append([(s.run_s + site.restore_s) * (s.site is site) for s in stays])
             bounds.append(self._gang_seconds(self._supply[site], end_s))
-            rows.append([s.copies * (s.site is site) for s in stays])
+            rows.append([(s.copies + output(s)) * (s.site is site) for s in stays])
             bounds.append(site.out_bytes_s * usable_s / size_bytes + spared[site])
-            rows.append([(s.writes + s.copies + real) * (s.site is site) for s in stays])
+            rows.append([(s.writes + s.copies + real + (1 + real) * output(s)) * (s.site is site) for s in stays])
             bounds.append(site.intake_bytes_s * usable_s / size_bytes + (2 + real) * spared[site])
         numbers = _maximize([s.run_s - s.redone_s for s in stays], rows, bounds)
         return [(number, stay) for number, stay in zip(numbers, stays, strict=True) if number > 1e-9]

@@ -17,6 +17,8 @@ from towline.protocol.versions import check_version
 
 TRACE_VERSION = 1
 MAX_TRACE_BYTES = 64 << 20
+MAX_LEGS = 100_000  # of one member
+LEG_SPREAD = 0.1
 
 Amount = Annotated[float, msgspec.Meta(ge=0, le=1e15)]
 Positive = Annotated[float, msgspec.Meta(gt=0, le=1e15)]
@@ -107,6 +109,7 @@ class Site(Part, kw_only=True):
     memory_per_node_bytes: Positive | None = None
     store_hosts: Count | None = None
     gateway_hosts: Count | None = None
+    nodes_bypass_store_hosts: bool = False
     price_per_slot_hour: Amount = 0.0
     price_per_gb_out: Amount = 0.0
     network: str = AUTO  # for the lab
@@ -207,9 +210,29 @@ class Member(Part, kw_only=True):
     exchanges_per_step: Amount = 1
     sent_bytes_per_rank_step: Amount
     output_bytes: Amount = 0.0
+    deliver_to: str = ""
+    leg_s: Positive | None = None
+    restart_bytes_per_rank: Amount = 0.0
     fails_after_run_s: Amount | None = None
     cancel_s: Amount | None = None
     unplaceable: bool = False
+
+    def __post_init__(self) -> None:
+        if self.restart_bytes_per_rank and not self.leg_s:
+            raise ValueError("restart_bytes_per_rank needs leg_s")
+        if self.leg_s and self.run_s > MAX_LEGS * self.leg_s:
+            raise ValueError(f"leg_s makes more than {MAX_LEGS:,} legs")
+
+    def boundaries_s(self, seed: int) -> list[float]:
+        """The progress at which each leg but the first begins. The draws come in opposite pairs, to keep their sum."""
+        legs = max(round(self.run_s / (self.leg_s or math.inf)), 1)
+        if legs == 1:
+            return []
+        luck = random.Random(f"{seed}/{self.id}/legs")
+        draws = [luck.uniform(0, LEG_SPREAD) for _ in range(legs // 2)]
+        draws += [-draw for draw in draws] + [0.0] * (legs % 2)
+        luck.shuffle(draws)
+        return list(itertools.accumulate(self.run_s / legs * (1 + draw) for draw in draws[:-1]))
 
 
 FaultKind = Literal[
@@ -283,6 +306,7 @@ class Trace(Part, kw_only=True):
         _check_unique("link between", (" and ".join(sorted(link.between)) for link in self.links))
         named = [name for link in self.links for name in link.between]
         named += [pilot.site for pilot in self.initial_pilots]
+        named += [member.deliver_to for member in self.members if member.deliver_to]
         named += [name for fault in self.faults for name in (fault.site, fault.source, fault.to) if name]
         for name in named:
             if name not in sites:

@@ -33,7 +33,7 @@ class Flows:
     def __init__(self, clock: Clock, leak: float) -> None:
         self._clock, self._leak = clock, leak
         self.active: dict[Flow, None] = {}
-        self._settled_s = 0.0
+        self._settled_s = self.changed_s = 0.0
         self._timer = Timer()
         self._stale = False
 
@@ -66,7 +66,7 @@ class Flows:
 
     def _update(self) -> None:
         self.settle()
-        self._stale = False
+        self._stale, self.changed_s = False, self._clock.now_s
         done = [flow for flow in self.active if flow.is_done]
         for flow in done:
             del self.active[flow]

@@ -20,7 +20,7 @@ class Quotas:
     def reserve(self, job: Job, cut: Cut, site: str) -> bool:
         """Sets room aside for the whole of the cut. Returns whether there was enough."""
         if site in self._bytes and site not in cut.room_bytes:
-            size_bytes = job.bytes_missing_at(site)
+            size_bytes = job.bytes_missing_at(site, cut)
             short_bytes = self._used_bytes(site) + size_bytes - self._bytes[site]
             older = self._older(site) if short_bytes > 0 else []
             if sum(each.checkpoints[0].room_bytes[site] for each in older) < short_bytes:
@@ -30,12 +30,12 @@ class Quotas:
                 freed_bytes += older.pop().checkpoints.pop(0).room_bytes[site]
             at_s, used_bytes = self._counted[site]
             self._counted[site] = (at_s, used_bytes + size_bytes - freed_bytes)
-            cut.room_bytes[site] = size_bytes
+            cut.room_bytes[site] = job.state_missing_at(site, cut)
         return True
 
-    def has_room(self, job: Job, site: str) -> bool:
+    def has_room(self, job: Job, cut: Cut, site: str) -> bool:
         news = self.news(site)
-        return news.used_bytes - news.freeable_bytes + job.bytes_missing_at(site) <= (news.quota_bytes or math.inf)
+        return news.used_bytes - news.freeable_bytes + job.bytes_missing_at(site, cut) <= (news.quota_bytes or math.inf)
 
     def news(self, site: str) -> StorageChanged:
         news = StorageChanged(site=site, writable=self._world.writable(site))
@@ -51,10 +51,10 @@ class Quotas:
             used_bytes = 0.0
             for job in self._jobs.values():
                 cuts = [*job.checkpoints, *job.copying, job.held, job.run and job.run.cutting, job.unheard]
-                if job.ended_s is None and (
-                    sizes := [cut.room_bytes[site] for cut in cuts if cut and site in cut.room_bytes]
-                ):
-                    used_bytes += sum(sizes) + job.state_bytes - max(sizes)
+                if here := [cut for cut in cuts if cut and site in cut.room_bytes]:
+                    sizes = [cut.room_bytes[site] for cut in here]
+                    used_bytes += sum(sizes) + max(cut.state_bytes for cut in here) - max(sizes)
+                    used_bytes += job.undelivered_bytes(max(cut.progress_s for cut in here))
             self._counted[site] = (self._world.clock.now_s, used_bytes)
         return self._counted[site][1]
 
@@ -68,8 +68,10 @@ class Quotas:
         ]
 
     def _report_regularly(self) -> None:
+        """Leaves out the reports that could only repeat the last one."""
         world = self._world
-        for site in self._bytes:
+        is_stale = world.clock.now_s < world.flows.changed_s + RECOUNT_S + 2 * world.timing.lease_s
+        for site in self._bytes if is_stale or world.faults else ():
             if world.in_touch([site]):
                 world.tell(self.news(site))
         world.clock.after(world.timing.lease_s, self._report_regularly)

@@ -57,7 +57,10 @@ class Watch:
             elif job.held and not job.copying:
                 targets = (job.next_sites or world.sites.keys()) - job.held.parts.keys() or world.sites.keys()
                 pairs = [(one, other) for one in job.held.parts for other in targets if one != other]
-                if any(busy.isdisjoint(world.route(*pair)) and self._quotas.has_room(job, pair[1]) for pair in pairs):
+                if any(
+                    busy.isdisjoint(world.route(*pair)) and self._quotas.has_room(job, job.held, pair[1])
+                    for pair in pairs
+                ):
                     yield "link", job
         yield from self._waits_for_slots(live)
 
@@ -92,4 +95,4 @@ class Watch:
         pilots = math.ceil(job.member.ranks / site.slots_per_node / site.max_nodes_per_pilot)
         stops_per_s = pilots * site.preemption.per_pilot_hour / 3600 + 1 / (site.wall_limit_s or math.inf)
         bytes_s = stops_per_s * site.node_limit * site.slots_per_node * job.member.state_bytes_per_rank
-        return PASSES_PER_STAY * bytes_s < world.storage[name].bytes_s and bytes_s < world.outbound[name].bytes_s
+        return PASSES_PER_STAY * bytes_s < world.store_hosts[name].bytes_s and bytes_s < world.outbound[name].bytes_s
