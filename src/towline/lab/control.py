@@ -21,8 +21,9 @@ DaemonFault = Literal[
     "disk_hung",
 ]
 PilotFault = Literal["expire_pilot", "preempt_pilot", "kill_pilot", "crash_pilot", "outlive_kill", "isolate_pilot"]
+NodeFault = Literal["node_disk_full", "node_no_store", "node_slow", "rank_stopped"]
 QueueFault = Literal["queue_hides", "submit_times_out"]
-StrikeKind = Literal[FaultKind, DaemonFault, PilotFault, QueueFault]
+StrikeKind = Literal[FaultKind, DaemonFault, PilotFault, NodeFault, QueueFault]
 STRIKE_KINDS: tuple[str, ...] = get_args(StrikeKind)
 
 
@@ -35,6 +36,7 @@ class Strike(Message, kw_only=True, forbid_unknown_fields=True):
     daemon: str = ""
     pilot: str = ""
     pilots: Count | None = None  # how many to pick at random, if none is named
+    node: str = ""  # a host name. Default: any node of the pilot
     factor: Positive | None = None
     source: str = ""
     to: str = ""

@@ -9,10 +9,11 @@ from typing import assert_never
 
 import msgspec
 
+from towline.lab import node_faults
 from towline.lab.clocks import Clocks
 from towline.lab.control import Strike
 from towline.lab.daemons import Daemon
-from towline.lab.machines import Machines, freeze
+from towline.lab.machines import Machine, Machines, freeze
 from towline.lab.queue import Queue, QueuedPilot
 from towline.lab.record import Recorder
 from towline.lab.user import admin_network
@@ -131,6 +132,19 @@ class Faults:
             case "copy_disk":
                 self._daemon(strike).copy_disk()
                 return [strike.daemon], []
+            case "node_disk_full":
+                node = self._node(strike)
+                return [node.name], [node_faults.fail_writes(self._queues[node.site], node)]
+            case "node_no_store":
+                node = self._node(strike)
+                ways_out = [*self._of_kind("store", node.site), *self._of_kind("gateway", node.site)]
+                return [node.name], [node_faults.cut_off_from(node, [daemon.machine for daemon in ways_out])]
+            case "node_slow":
+                node = self._node(strike)
+                return [node.name], [node_faults.slow_down(node, _needed(strike, "factor", strike.factor))]
+            case "rank_stopped":
+                node = self._node(strike)
+                return [node.name], [node_faults.stop_rank(node)]
             case (
                 "freeze_pilots"
                 | "expire_pilot"
@@ -188,6 +202,14 @@ class Faults:
         if not running:
             raise Refusal(f"no pilot {strike.pilot}".rstrip() + f" runs at {strike.site or 'any site'}", "no_pilot")
         return self._luck.sample(running, min(strike.pilots or 1, len(running)))
+
+    def _node(self, strike: Strike) -> Machine:
+        if not strike.node:
+            return self._luck.choice(self._victims(strike)[0][1].machines)
+        nodes = {name: machine for name, machine in self._machines.by_name.items() if name.startswith("node-")}
+        if strike.node not in nodes:
+            raise Refusal(f"this fault needs a node, one of {', '.join(nodes)}; not {strike.node!r}")
+        return nodes[strike.node]
 
     def _cut(self, source: str, target: str) -> Undo:
         self._machines.wan.cut(source, target)

@@ -12,7 +12,7 @@ import math
 import os
 import signal
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -47,6 +47,7 @@ class Queue:
         self.site = site
         self.pilots: list[QueuedPilot] = []
         self.faults: Counter[str] = Counter()  # how many of each kind hold at present
+        self.on_proxy_started: list[Callable[[Machine, int], None]] = []  # they get its process id
         self._seed, self._machines, self._record = seed, machines, record
         self._eligible: list[QueuedPilot] = []
         self._idle: list[Machine] = []
@@ -128,9 +129,9 @@ class Queue:
         address = self._machines.wan.addresses[name].node(number)
         return self._machines.add(name, f"node-{name}-{number}", address, self.site.node_bytes_s)
 
-    def take_machine(self) -> Machine:
+    def take_machine(self, exclude: Collection[str] = ()) -> Machine:
         for machine in self._idle:
-            if not machine.freezes and not processes_of([machine]):
+            if not (machine.name in exclude or machine.freezes or processes_of([machine])):
                 self._idle.remove(machine)
                 return machine
         return self._new_machine()
@@ -141,7 +142,7 @@ class Queue:
         self._after(pilot, wall_s, lambda: self.terminate(pilot, "expired"))
         self._after(pilot, pilot.luck.preempted_after_s, lambda: self.preempt(pilot, pilot.luck.warned))
         self._after(pilot, pilot.luck.crashes_after_s, lambda: self.kill(pilot, "crashed"))
-        pilot.machines = [self.take_machine() for _ in range(pilot.request.nodes)]
+        pilot.machines = [self.take_machine(pilot.request.exclude) for _ in range(pilot.request.nodes)]
         self._note("started", pilot, machines=[machine.name for machine in pilot.machines])
         arguments = ProviderSite(self._machines.home, self.site.name).proxy_arguments(pilot.request.id)
         home = self._machines.home
@@ -154,6 +155,8 @@ class Queue:
                 pilot.proxies[node] = self._machines.run_python(
                     machine, [*arguments, str(node)], identity, shared, log.fileno(), exited
                 )
+                for tell in self.on_proxy_started:
+                    tell(machine, pilot.proxies[node])
 
     def _proxy_exited(self, pilot: QueuedPilot, node: int, status: int) -> None:
         del pilot.proxies[node]
