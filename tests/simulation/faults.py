@@ -56,6 +56,7 @@ class Faults:
             "node_freeze": self._freeze_node,
             "proxy_freeze": self._freeze_proxy,
             "node_unplugged": self._unplug_node,
+            "node_sick": self._sicken_node,
             "rank_killed": self._kill_rank,
             "connections_break": self._break_connections,
             "queue_down": self._stop_queue,
@@ -243,6 +244,14 @@ class Faults:
     def _unplug_node(self, site: str, for_s: float) -> None:
         for _, _, node in self._victims(site):
             node.host.unplugged_until_s = self._kernel.now_s + for_s
+
+    def _sicken_node(self, site: str, for_s: float) -> None:
+        """A sickness that has passed before the node's check counts against the job, as a killed rank does."""
+        for _, _, node in self._victims(site):
+            may_count = self._ranks_killed < MAX_RANKS_KILLED
+            node.machine.sick_with = self._draw.choice(["hung", "fork"]) if may_count else "hung"
+            node.machine.sick_until_s = self._kernel.now_s + 2 * for_s
+            self._ranks_killed += node.machine.sick_with != "hung"
 
     def _kill_rank(self, site: str, for_s: float) -> None:
         """A job to which this keeps happening is meant to fail."""

@@ -1,14 +1,18 @@
 """One node of a pilot: the real proxy, and beside it the simulated ranks, which can outlast its pauses."""
 
+import asyncio
 import signal
+from dataclasses import dataclass
 from types import SimpleNamespace
 from typing import TYPE_CHECKING
 
 from tests.simulation import parts, ranks
-from tests.simulation.kernel import Host
+from tests.simulation.kernel import Host, Kernel
 from tests.simulation.links import Network
 from tests.simulation.rank_processes import RankProcesses
+from towline.host.tasks import watched
 from towline.pilot.fence import NoFence
+from towline.pilot.node.health import Health
 from towline.pilot.node.part_makers import PartMakers
 from towline.pilot.node.peer_connections import PeerConnections
 from towline.pilot.node.prefetch import RestorePrefetch
@@ -16,7 +20,7 @@ from towline.pilot.node.resources import NodeResources
 from towline.pilot.proxy.proxy import Proxy
 from towline.protocol.base import Endpoint
 from towline.protocol.identity import Identity
-from towline.protocol.site import NodeInfo
+from towline.protocol.site import Ailment, NodeInfo
 from towline.store.client import StoreClient
 
 if TYPE_CHECKING:
@@ -38,11 +42,35 @@ _MAKERS = PartMakers(
 )
 
 
+@dataclass(eq=False)
+class Machine:
+    """What outlasts a pilot. Implements `Checks`."""
+
+    kernel: Kernel
+    name: str
+    sick_with: str = ""
+    sick_until_s: float = 0.0
+
+    def has(self, *sicknesses: str) -> bool:
+        """Its proxy's check finds `disk`, `hung` and `fork`, but not `faults`, `crashes` and `slow`."""
+        return self.sick_with in sicknesses and self.kernel.now_s < self.sick_until_s
+
+    async def run(self, *, is_thorough: bool) -> Ailment | None:
+        await self.use_disk()
+        if self.has("disk"):
+            return Ailment("disk", "its disk is full")
+        return Ailment("fork", "it cannot start a process") if is_thorough and self.has("fork") else None
+
+    async def use_disk(self) -> None:
+        while self.has("hung"):
+            await asyncio.sleep(1.0)
+
+
 class Node:
-    def __init__(self, world: "World", pilot: str, index: int, endpoint: Endpoint) -> None:
-        self._world, self.pilot, self.index = world, pilot, index
+    def __init__(self, world: "World", pilot: str, index: int, endpoint: Endpoint, machine: Machine) -> None:
+        self._world, self.pilot, self.index, self.machine = world, pilot, index, machine
         slots = world.deployment.sites[endpoint.site].slots_per_node
-        self.info = NodeInfo(endpoint=endpoint, slots=slots)
+        self.info = NodeInfo(endpoint=endpoint, slots=slots, host_name=machine.name)
         self.host = Host(world.kernel, f"{pilot}/{index}", endpoint.site)
         self.programs = Host(world.kernel, f"{pilot}/{index}/ranks", endpoint.site, beside=self.host)
         self.hosted_launches: dict[Gang, HostedLaunch] = {}  # those that are alive
@@ -54,8 +82,11 @@ class Node:
         store, path = StoreClient(network), network.home.path
         prefetch = RestorePrefetch(store, 1 << 30)
         peer_connections = PeerConnections(network, prefetch.serve)
+        health = Health(self.machine, store, network.deployment.timing)
+        watched(asyncio.create_task(health.watch()))
+        await health.checked()
         node_resources = NodeResources(
-            network.home, self.info.slots, path, path, peer_connections, store, prefetch, _MAKERS
+            network.home, self.info.slots, [path, path], peer_connections, store, prefetch, health, _MAKERS
         )
         self._proxy = Proxy(network, node_resources, self.pilot, self.index, self.host.now_s)
         network.serve(self.info.endpoint.address, self._proxy.answer)

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Literal
 
 from tests.simulation.breach import require
 from tests.simulation.links import pause
-from tests.simulation.nodes import Node
+from tests.simulation.nodes import Machine, Node
 from towline.protocol.base import Endpoint
 from towline.protocol.providers import Listed, PilotRequest
 from towline.site.providers.base import QueueError
@@ -33,6 +33,8 @@ class Queue:
         self._config = world.deployment.sites[site]
         self.allocations: list[Allocation] = []
         self.nodes: dict[Endpoint, Node] = {}
+        self.machines: list[Machine] = []
+        self.can_exclude = True
         self.down_until_s = 0.0
 
     @property
@@ -90,11 +92,21 @@ class Queue:
         allocation.state = "running"
         for index in range(request.nodes):
             endpoint = Endpoint(self._site, f"node{len(self.nodes)}")
-            node = self.nodes[endpoint] = Node(self._world, request.id, index, endpoint)
+            node = self.nodes[endpoint] = Node(self._world, request.id, index, endpoint, self._free_machine(request))
             allocation.nodes.append(node)
         if wall_s := request.wall_s or self._config.wall_limit_s:
             allocation.deadline_s = self._kernel.now_s + wall_s
             nature.after(wall_s, self.preempt, allocation, "expired", self._config.kill_after_term_s)
+
+    def _free_machine(self, request: PilotRequest) -> Machine:
+        """The first, as Slurm would choose."""
+        taken = {node.machine.name for node in self.nodes.values() if node.host.up}
+        taken.update(request.exclude if self.can_exclude else ())
+        return next((each for each in self.machines if each.name not in taken), None) or self.add_machine()
+
+    def add_machine(self) -> Machine:
+        self.machines.append(Machine(self._kernel, f"{self._site}{len(self.machines)}"))
+        return self.machines[-1]
 
     def _listed(self, allocation: Allocation) -> Listed:
         ends_in_s = None if allocation.deadline_s is None else max(0.0, allocation.deadline_s - self._kernel.now_s)

@@ -65,7 +65,7 @@ class RankProcesses:
 
     async def spawn(self, step: NodeStep) -> None:
         self._world.kernel.watch(self._world.checker.started, self._hosted)
-        await a_while(self._hosted, 0.5)
+        await self._start_processes()
         self._adopt({rank: Rank(value=rank) for rank in step.processes})
         self._hosted.wake()
 
@@ -73,9 +73,16 @@ class RankProcesses:
         ranks = [rank for step in running for rank in step.processes]
         whole = await load_pieces(self._context.reader, saved)
         await together(self._context.reader.get(page) for rank in ranks for page in whole.pages[rank])
-        await a_while(self._hosted, 0.5)
+        await self._start_processes()
         self._hosted.parked = self._unreleased = True
         self._adopt({rank: whole.images[rank] for rank in ranks})
+
+    async def _start_processes(self) -> None:
+        await a_while(self._hosted, 0.5)
+        await (machine := self._hosted.node.machine).use_disk()
+        if machine.has("disk", "fork", "faults"):
+            self._context.break_off("its processes could not be started")
+            await asyncio.Event().wait()
 
     def _adopt(self, ranks: dict[int, Rank]) -> None:
         self._hosted.ranks = ranks
@@ -86,6 +93,7 @@ class RankProcesses:
 
     async def park(self) -> None:
         await a_while(self._hosted, 0.5)
+        await self._hosted.node.machine.use_disk()
         while not self._hosted.node.programs.awake:
             await asyncio.sleep(POLL_S)
         if self._world.stormy and self._world.kernel.chance(0.03):

@@ -1,5 +1,6 @@
 """The processes of the simulated program. As under the real shim, they do nothing while parked or without a lease."""
 
+import signal
 from collections import defaultdict, deque
 from collections.abc import Callable
 from pathlib import Path
@@ -129,11 +130,14 @@ class HostedLaunch:
         is_script = number not in self.inboxes
         if number == 0 and rank.steps == self._fails_at:
             return self.end_rank(number, 1)
+        if computed and self.node.machine.has("crashes", "disk"):
+            return self.end_rank(number, -signal.SIGBUS)
         if rank.steps == (SCRIPT_STEPS if is_script else self._needed):
             return self.end_rank(number, 0)
         if not rank.sent and not computed:
             self._computing.add(number)
-            return self.node.programs.after(self._kernel.random.uniform(*COMPUTE_S), self._advance, number, True)
+            compute_s = self._kernel.random.uniform(*COMPUTE_S) * (1 + self.node.machine.has("slow"))
+            return self.node.programs.after(compute_s, self._advance, number, True)
         if not rank.sent:
             self._act()
             rank.sent = True

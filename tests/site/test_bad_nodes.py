@@ -6,20 +6,8 @@ from tests.support.lab import wait_until
 from tests.support.slurm import deploy, needs_slurm, slurm_clusters
 from towline.client import Client
 from towline.protocol.providers import PilotRequest, SlurmConfig
-from towline.site.providers import bad_nodes, open_provider, shell
+from towline.site.providers import open_provider, shell
 from towline.site.providers.base import Site
-
-
-def test_a_rest_ends_and_is_twice_as_long_after_another_failure(monkeypatch):
-    monkeypatch.setattr(bad_nodes, "now_s", lambda: clock_s)
-    nodes, clock_s = bad_nodes.BadNodes(), 0.0
-    rest_s = nodes.note("n0")
-    assert nodes.note("n0") == rest_s and nodes.resting() == ["n0"]
-    clock_s += rest_s + 1
-    assert nodes.resting() == []
-    assert nodes.note("n0") == 2 * rest_s
-    clock_s += 3 * 86400
-    assert nodes.note("n0") == rest_s
 
 
 async def test_the_users_exclusions_stay_and_a_pilot_that_needs_the_node_gets_it(describe, monkeypatch):
@@ -29,8 +17,10 @@ async def test_the_users_exclusions_stay_and_a_pilot_that_needs_the_node_gets_it
     async def run(command, *_):
         if command[0] == "squeue":
             return shell.Finished("squeue", 0, f"{site.queue_name('p')}|RUNNING|3|9:00|None\n", "")
+        if command == ["scontrol", "show", "hostnames", "n[0,2]"]:
+            return shell.Finished("scontrol", 0, "n0\nn2\n", "")
         exclusions.append([word for word in command if word.startswith("--exclude")][-1])
-        if "--nodes=4" in command and "n[" in exclusions[-1]:
+        if "--nodes=4" in command and "n0" in exclusions[-1]:
             return shell.Finished("sbatch", 1, "", "sbatch: error: Requested node configuration is not available")
         return shell.Finished("sbatch", 0, "", "")
 
@@ -43,9 +33,10 @@ async def test_the_users_exclusions_stay_and_a_pilot_that_needs_the_node_gets_it
     for _ in range(2):
         [listed] = await provider.poll()
         assert listed.end == "lost" and "failed on n[0,2]" in listed.detail and "read-only" in listed.detail
+        assert listed.failed_hosts == ["n0", "n2"]
     for nodes in (2, 4):
-        await provider.submit(PilotRequest(id="q", nodes=nodes))
-    assert exclusions == ["--exclude=gpu[1-4],n[0,2]"] * 2 + ["--exclude=gpu[1-4]"]
+        await provider.submit(PilotRequest(id="q", nodes=nodes, exclude=listed.failed_hosts))
+    assert exclusions == ["--exclude=gpu[1-4],n0,n2"] * 2 + ["--exclude=gpu[1-4]"]
 
 
 @needs_slurm
@@ -60,5 +51,6 @@ def test_a_job_gets_the_sound_nodes_beside_slurms_first_choice(directory):  # no
             job, expected = halo_job(directory / "input", ranks=4, run_s=1)
             ids = client.submit(job)
             wait_until(lambda: "failed on n0" in (client.sites()[0].problem or ""), 100, "the node's name")
+            assert list(client.sites()[0].sick_nodes) == ["n0"]
             (status,) = client.wait(ids, 200)
             assert (status.state, b"".join(client.logs(status.id))) == ("completed", expected)

@@ -187,6 +187,11 @@ def _site_state(site: SiteStatus) -> Text:
     return Text("reconnecting", "yellow") if site.awaited else Text("unreachable", "red")
 
 
+def _sick(nodes: dict[str, str], most: int = 3) -> str:
+    named = [f"node {host} is sick: {why}" for host, why in list(nodes.items())[:most]]
+    return "; ".join(named + [f"--json names {len(nodes) - most} more"] * (len(nodes) > most))
+
+
 def site_list(sites: Sequence[SiteStatus]) -> Table:
     headers = ("SITE", "STATE", "PILOTS", "QUEUED", "BUSY", "SLOT-HOURS", "GOODPUT", "STORED", "SENT", "COST", "")
     rows = [
@@ -201,7 +206,12 @@ def site_list(sites: Sequence[SiteStatus]) -> Table:
             size(site.stored_bytes),
             size(site.sent_bytes),
             f"{site.cost:,.2f}" if site.cost else "",
-            "; ".join(filter(None, (site.problem, site.bottleneck, site.network and f"network {site.network}"))),
+            "; ".join(
+                filter(
+                    None,
+                    (site.problem, _sick(site.sick_nodes), site.bottleneck, site.network and f"network {site.network}"),
+                )
+            ),
         )
         for site in sites
     ]
@@ -220,7 +230,7 @@ def pilot_list(pilots: Sequence[PilotStatus]) -> Table:
             span((pilot.ended_at or now) - (pilot.started_at or pilot.requested_at)),
             span(pilot.deadline_at - now) if pilot.deadline_at and pilot.state == "running" else "",
             as_ranges(pilot.jobs),
-            pilot.reason,
+            "; ".join(filter(None, (pilot.reason, _sick(pilot.sick_nodes)))),
         )
         for pilot in pilots
     ]

@@ -8,6 +8,7 @@ name gives its host, that host's boot and the mount, and a free lock proves noth
 """
 
 import contextlib
+import errno
 import fcntl
 import hashlib
 import os
@@ -20,6 +21,9 @@ from towline.host.removal import remove_tree as remove_tree
 from towline.protocol.base import Refusal
 
 MEMORY_PATH = Path("/dev/shm")
+CACHE_NAME = "cache"
+_NOWHERE = Path("/dev/null")  # nothing can be made in it
+_OF_A_SICK_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO, errno.ESTALE, errno.ENOTCONN, errno.ESHUTDOWN)
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -78,3 +82,45 @@ class HeldDirectory:
     def remove(self) -> None:
         remove_tree(self.path)
         os.close(self._lock)
+
+
+class NodeDirectories:
+    """A proxy's directories in memory and on disk.
+
+    With `may_be_sick`, a proxy whose disk is at fault joins without them, so that its pilot's other nodes can work.
+    """
+
+    def __init__(self, parents: list[Path], *, may_be_sick: bool) -> None:
+        self._parents, self._may_be_sick = parents, may_be_sick
+        self._held: list[HeldDirectory] = []
+        self._error: OSError | Refusal | None = None
+        self.paths, self.are_made = [_NOWHERE for _ in parents], False
+
+    def make(self) -> list[Path]:
+        """Makes those that are missing, and may block."""
+        try:
+            for index in range(len(self._held), len(self._parents)):
+                self._held.append(HeldDirectory(self._parents[index]))
+                self.paths[index] = self._held[index].path
+            if not self.are_made:
+                (self.paths[-1] / CACHE_NAME).mkdir(exist_ok=True)
+        except (OSError, Refusal) as error:
+            self._error = error
+            text = error.strerror if isinstance(error, OSError) else str(error)
+            raise OSError(None, text, str(self._parents[min(len(self._held), len(self._parents) - 1)])) from None
+        self._error, self.are_made = None, True
+        return self.paths
+
+    def raise_unless_made_or_sick(self) -> None:
+        """Any other error is one of the site's settings, which no other node would do better with."""
+        error = self._error
+        if error and not (self._may_be_sick and isinstance(error, OSError) and error.errno in _OF_A_SICK_DISK):
+            raise error
+
+    def sweep(self) -> None:
+        for directory in self._held:
+            directory.sweep()
+
+    def remove(self) -> None:
+        for directory in self._held:
+            directory.remove()

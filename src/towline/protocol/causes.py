@@ -25,9 +25,10 @@ class Node(msgspec.Struct, frozen=True):
     pilot: PilotId
     index: int  # within the pilot
     address: str  # of its proxy
+    host: str = ""
 
     def __str__(self) -> str:
-        return f"pilot {self.pilot} at {self.site}"
+        return (self.host and f"node {self.host} of ") + f"pilot {self.pilot} at {self.site}"
 
 
 class Cause(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):

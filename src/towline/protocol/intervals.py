@@ -62,6 +62,13 @@ class Intervals:
     launch_rest_s = _leases(per=40)  # it doubles with each launch that fails, up to `patience_s`
     idle_termination_s = _patiences(10)  # for a lead that stores nothing, although nothing is known to be wrong
 
+    # Sick nodes
+    disk_check_gap_s = _leases(1.5)  # between a proxy's checks of its disks
+    sick_check_gap_s = _leases(per=4)  # between checks that fail
+    hung_disk_s = _leases(3, least_s=15.0)
+    first_node_rest_s = _patiences(8)  # it doubles
+    longest_node_rest_s = _patiences(960)
+
     # The stores, as the leader uses them
     probe_gap_s = _leases(per=4)
     copy_retry_s = _leases(per=8)

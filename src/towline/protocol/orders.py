@@ -21,11 +21,12 @@ class Assignment(Record):
     endpoint: Endpoint  # its proxy
     ranks: list[int]
     fast_address: str | None = None  # as in NodeInfo
+    host_name: str = ""  # likewise
     network: str = "tcp"  # what its ranks try for their messages to other nodes, as in NodeInfo
 
     @property
     def name(self) -> Node:
-        return Node(self.endpoint.site, self.pilot, self.node, self.endpoint.address)
+        return Node(self.endpoint.site, self.pilot, self.node, self.endpoint.address, self.host_name)
 
 
 class Launch(Message):

@@ -1,8 +1,9 @@
 """The one connection between a proxy and the acting agent of its site.
 
 The proxy dials the site's agents in turn and calls Join; one that stands by refuses. From then on the proxy calls
-RenewNodeLease, and sends NodeReports and Warned. The agent sends Redeploy, NodeOrders and Release. When the connection
-breaks or a renewal goes unanswered, the proxy joins again with its whole state, so nothing needs an acknowledgement.
+RenewNodeLease, and sends NodeReports, Warned and Checked. The agent sends Redeploy, NodeOrders and Release. When the
+connection breaks or a renewal goes unanswered, the proxy joins again with its whole state, so nothing needs an
+acknowledgement.
 
 A proxy knows nothing of queues. It takes SIGTERM to mean that it will be killed after the site's `kill_after_term_s`,
 and SIGUSR1 as a notice of the site's `notice_s`. It tells the agent, and works on until it is released or killed.
@@ -11,7 +12,7 @@ The wall deadline is the agent's to know, from the queue or from `up_s`.
 
 from towline.protocol.base import Incarnation, Message, PilotId, Record
 from towline.protocol.orders import Order, Report
-from towline.protocol.site import NodeInfo
+from towline.protocol.site import Ailment, NodeInfo
 
 RELEASED = "released"  # the code of a refusal of Join that ends the proxy; after any other it keeps trying
 
@@ -51,6 +52,12 @@ class Warned(Message):
     """The queue has signalled the proxy. Sent again if a later signal brings the kill nearer."""
 
     killed_in_s: float
+
+
+class Checked(Message):
+    """The node's `ailment` has changed since the Join."""
+
+    ailment: Ailment | None
 
 
 class NodeOrders(Message):

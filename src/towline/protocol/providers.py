@@ -93,6 +93,7 @@ class PilotRequest(Record):
     id: PilotId
     nodes: int
     wall_s: float | None = None
+    exclude: list[str] = []  # the host names of sick nodes. A queue that cannot leave them out may grant them
 
 
 class Listed(Record):
@@ -105,4 +106,5 @@ class Listed(Record):
     setup_s: float = 0.0  # how long it may take to set itself up, before its proxies start
     end: Literal["expired", "preempted", "lost", "refused"] | None = None  # `refused`: it could never have started
     most_nodes: int | None = None  # with `refused`: a request for no more than these may start
+    failed_hosts: list[str] = []  # with `lost`: the nodes on which its proxy failed at birth
     detail: str = ""

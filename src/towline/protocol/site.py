@@ -8,6 +8,8 @@ import math
 from collections.abc import Iterable
 from typing import Literal
 
+import msgspec
+
 from towline.protocol.base import Endpoint, Incarnation, JobId, Message, PilotId, Record
 from towline.protocol.causes import PilotEnd
 from towline.protocol.orders import Order, Report
@@ -16,6 +18,14 @@ FENCE_REMEDY = (
     "have user namespaces allowed there, or put `users_trust_each_other = true` at the top of deployment.toml"
 )
 UNMASKED = "no_cpuid_fault"  # among `cpu_flags`: the node cannot hide its features from a program
+
+
+class Ailment(msgspec.Struct, frozen=True):
+    """What a proxy's check has found wrong with its own node."""
+
+    kind: Literal["disk", "hung", "fork", "store"]
+    text: str
+    site: str = ""  # whose stores it cannot reach
 
 
 class NodeInfo(Record):
@@ -29,6 +39,7 @@ class NodeInfo(Record):
     why_no_fence: str = ""  # what keeps it from taking a launch that `is_fenced`, if anything does
     follows_raw_calls: bool = True  # its kernel lets the proxy see system calls that bypass the C library
     host_name: str = ""  # as the site's queue knows the node
+    ailment: Ailment | None = None
     network: str = "tcp"  # or the libfabric provider that has passed the proxy's check
     why_network: str = ""  # how that was chosen, for `sites` and `doctor`
     network_spans_pilots: bool = True  # that provider reaches the nodes of the site's other pilots
@@ -56,6 +67,7 @@ class PilotNews(Record):
     end: PilotEnd | None = None
     seen_ago_s: float | None = None  # once it has ended: since this agent last saw it run, if it ever did
     most_nodes: int | None = None  # it was refused for its size, and a request for no more than these may start
+    failed_hosts: list[str] = []  # it was lost because the proxies of these nodes failed, while others might not have
     detail: str = ""
 
 
@@ -126,6 +138,7 @@ class RequestPilot(Message):
     id: PilotId
     nodes: int
     wall_s: float | None
+    exclude: list[str] = []  # as in PilotRequest
 
 
 class ReleasePilot(Message):

@@ -1,7 +1,7 @@
 """Why an incarnation was stopped, why a job has ended, and why work was not saved. All of these are stored."""
 
 from towline.protocol.base import JobId
-from towline.protocol.causes import Breakage, Cause, CutProblem, Failure, Stall
+from towline.protocol.causes import Breakage, Cause, CutProblem, Failure, NodeTrouble, Stall
 
 
 class Recorded(Cause, frozen=True):
@@ -105,9 +105,12 @@ class NeverFits(Cause, frozen=True):
 
 
 class RepeatedFault(Cause, frozen=True):
-    words = "it went wrong {count} times in a row on healthy pilots: {last}"
     count: int
     last: "StopCause"
+
+    def __str__(self) -> str:
+        where = f", last on {self.last.node}" if isinstance(self.last, NodeTrouble) else ""
+        return f"it went wrong {self.count} times in a row{where}: {self.last}"
 
 
 class StepTooLong(Cause, frozen=True):

@@ -6,13 +6,13 @@ A `link` is any number that names one connection from a proxy. Instants are on t
 from dataclasses import dataclass
 
 from towline.protocol.base import Endpoint, PilotId, Refusal
-from towline.protocol.pilot import Join, NodeLease, NodeOrders, NodeReports, Release, RenewNodeLease, Warned
+from towline.protocol.pilot import Checked, Join, NodeLease, NodeOrders, NodeReports, Release, RenewNodeLease, Warned
 from towline.protocol.providers import Listed, PilotRequest
 from towline.protocol.site import SiteHello, SiteLease, SiteNews, SiteOrders
 from towline.site.saved_state import SavedState
 
 NodeKey = tuple[PilotId, int]
-ProxyMessage = Join | RenewNodeLease | NodeReports | Warned
+ProxyMessage = Join | RenewNodeLease | NodeReports | Warned | Checked
 
 
 @dataclass

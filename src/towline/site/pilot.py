@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from typing import Literal
 
+from msgspec.structs import replace
+
 from towline.protocol.causes import PilotEnd
 from towline.protocol.providers import Listed, PilotRequest
 from towline.protocol.site import NodeInfo, PilotNews
@@ -42,6 +44,7 @@ class Pilot:
     is_quiet: bool = False  # as last reported
     end: PilotEnd | None = None
     detail: str = ""
+    failed_hosts: list[str] = field(default_factory=list)  # as in PilotNews, beside those that the queue names
 
     @property
     def id(self) -> str:
@@ -58,6 +61,9 @@ class Pilot:
     def silence_s(self, now_s: float) -> float:
         """The silence of the pilot's quietest node, since a pilot is lost whole."""
         return max((now_s - node.heard_at_s for node in self.nodes.values()), default=0.0)
+
+    def blame(self, nodes: list[Node]) -> None:
+        self.failed_hosts = [node.info.host_name for node in nodes if node.info.host_name]
 
     def likely_end(self, now_s: float, slack_s: float) -> PilotEnd:
         if self.listed and self.listed.end:
@@ -85,6 +91,7 @@ class Pilot:
             end=self.end,
             seen_ago_s=now_s - self.seen_at_s if self.end and self.seen_at_s is not None else None,
             most_nodes=self.listed.most_nodes if self.listed else None,
+            failed_hosts=self.failed_hosts or (self.listed.failed_hosts if self.listed and self.end else []),
             detail=self.detail,
         )
 
@@ -92,7 +99,7 @@ class Pilot:
         """Adds its nodes' CPUs to `cpus`."""
         nodes = [self.nodes[index] for index in range(self.request.nodes)] if self.state == "running" else []
         return KnownPilot(
-            request=self.request,
+            request=replace(self.request, exclude=[]) if self.submission == "accepted" else self.request,
             nodes=[
                 KnownNode(
                     instance=node.instance,
@@ -100,6 +107,8 @@ class Pilot:
                     slots=node.info.slots,
                     memory_bytes=node.info.memory_bytes,
                     cpu=cpus.setdefault(tuple(node.info.cpu_flags), len(cpus)),
+                    host_name=node.info.host_name,
+                    ailment=node.info.ailment,
                 )
                 for node in nodes
             ],
@@ -114,6 +123,8 @@ class Pilot:
                 slots=node.slots,
                 memory_bytes=node.memory_bytes,
                 cpu_flags=cpus[node.cpu],
+                host_name=node.host_name,
+                ailment=node.ailment,
             )
             pilot.nodes[index] = Node(node.instance, info, now_s)
         if pilot.whole:

@@ -16,6 +16,7 @@ from towline.protocol.causes import PilotEnd
 from towline.protocol.deployment import Timing
 from towline.protocol.pilot import RELEASED, Join, Release
 from towline.protocol.providers import Listed, PilotRequest
+from towline.protocol.site import NodeInfo
 from towline.site.events import Cancel, Instruction, NodeKey, Send, TieLifeline
 from towline.site.pilot import Node, Pilot
 
@@ -54,6 +55,7 @@ class Pilots:
         if pilot.state == "ended" or join.node < 0 or 0 < pilot.request.nodes <= join.node:
             raise Refusal(f"pilot {pilot.id} has ended, or has no node {join.node}", RELEASED)
         node = pilot.nodes.setdefault(join.node, Node(join.instance, join.info, now_s))
+        self.note_info(pilot, join.node, join.info)
         if node.link is not None:
             self.links.pop(node.link, None)
         node.link, node.heard_at_s, node.retie_at_s = link, now_s, now_s
@@ -70,6 +72,12 @@ class Pilots:
         if join.killed_in_s is not None:
             self.warn(pilot, now_s + join.killed_in_s)
         self.start_if_whole(pilot, now_s)
+
+    def note_info(self, pilot: Pilot, index: int, info: NodeInfo) -> None:
+        if pilot.nodes[index].info != info:
+            pilot.nodes[index].info = info
+            if pilot.state == "running":
+                self._on_change(pilot)
 
     def start_if_whole(self, pilot: Pilot, now_s: float) -> None:
         if pilot.state == "queued" and pilot.whole:
@@ -156,6 +164,8 @@ class Pilots:
             detail = "it fell silent when its time was up"
         elif self.is_trusted and quiet and silence_s > timing.patience_s:
             detail = f"a proxy has been silent for {silence_s:.0f} s"
+            silent = [node for node in pilot.nodes.values() if now_s - node.heard_at_s > timing.quiet_proxy_s]
+            pilot.blame(silent if len(silent) <= max(1, len(pilot.nodes) // 2) else [])
         elif (
             self.is_trusted
             and pilot.state == "queued"

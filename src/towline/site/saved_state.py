@@ -9,6 +9,7 @@ from blake3 import blake3
 from towline.host.disk import replace_file
 from towline.protocol.base import Endpoint, JobId, Record, Refusal, Versioned
 from towline.protocol.providers import PilotRequest
+from towline.protocol.site import Ailment
 from towline.protocol.versions import check_version
 
 SAVED_STATE_VERSION = 2
@@ -26,6 +27,8 @@ class KnownNode(Record):
     slots: int
     memory_bytes: int
     cpu: int  # index in `SavedState.cpus`
+    host_name: str = ""
+    ailment: Ailment | None = None
 
 
 class KnownPilot(Record):

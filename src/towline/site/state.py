@@ -7,10 +7,12 @@ Make one when an agent starts to act, from what it last saved. Give it a Tick at
 import math
 from typing import assert_never
 
+from msgspec.structs import replace
+
 from towline.protocol.base import PilotId, Refusal
 from towline.protocol.deployment import Timing
 from towline.protocol.orders import EarlyLaunch, Launch, Order, Report, Stop
-from towline.protocol.pilot import RELEASED, Join, NodeOrders, NodeReports, RenewNodeLease, Warned
+from towline.protocol.pilot import RELEASED, Checked, Join, NodeOrders, NodeReports, RenewNodeLease, Warned
 from towline.protocol.providers import PilotRequest
 from towline.protocol.site import ReleasePilot, RequestPilot, SiteHello, SiteNews, SiteOrders
 from towline.site import events as ev
@@ -158,6 +160,7 @@ class AgentState:
         for key in self.leases.deaf_nodes(now_s - self._timing.deaf_proxy_s):
             pilot, node = self.pilots.get(key[0]), self.pilots.node(key)
             if pilot and node and now_s - node.heard_at_s < self._timing.quiet_proxy_s:
+                pilot.blame([node])
                 self.pilots.end(pilot, "lost", f"node {key[1]} does not acknowledge a launch", now_s)
 
     def _has_heard_all(self) -> bool:
@@ -208,7 +211,8 @@ class AgentState:
     def _obey(self, order: RequestPilot | ReleasePilot | Order, now_s: float) -> None:
         match order:
             case RequestPilot():
-                self._request(PilotRequest(id=order.id, nodes=order.nodes, wall_s=order.wall_s), now_s)
+                request = PilotRequest(id=order.id, nodes=order.nodes, wall_s=order.wall_s, exclude=order.exclude)
+                self._request(request, now_s)
             case ReleasePilot():
                 pilot = self.pilots.get(order.id) or self.pilots.add(PilotRequest(id=order.id, nodes=0), now_s)
                 self.pilots.end(pilot, "released", "", now_s)
@@ -280,6 +284,8 @@ class AgentState:
                 lease = self.leases.grant(key, message.incarnations, now_s)
                 lease.paid_for_s = self.budget.paid_for_s(now_s)
                 self._out.append(ev.Answer(link, lease))
+            case Checked():
+                self.pilots.note_info(pilot, key[1], replace(pilot.nodes[key[1]].info, ailment=message.ailment))
             case Warned():
                 self.pilots.warn(pilot, now_s + message.killed_in_s)
         if isinstance(message, Join | NodeReports):

@@ -164,5 +164,13 @@ class StoreClient:
         await asyncio.gather(*(server.probe() for server in servers if not server.is_silent()))
         return not any(server.is_suspect() for server in servers)
 
+    async def any_answers(self, site: str) -> bool:
+        """Whether some store server of the site is within reach. They are asked in turn."""
+        for server in sorted(self._fleet.servers(site), key=Server.is_suspect):
+            await server.probe()
+            if not server.is_suspect():
+                return True
+        return False
+
     async def close(self) -> None:
         await self._fleet.close()

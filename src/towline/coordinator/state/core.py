@@ -78,9 +78,8 @@ class Coordinator:
         self._maintenance = StoreMaintenance(context, replication)
         self._lifecycle = Lifecycle(context, agents, replication, self._retention, self._maintenance)
         self._room = Room(context, replication, self._retention, self._lifecycle)
-        self._pilots = Pilots(
-            context, self._lifecycle.incarnations.pilot_ended, self._lifecycle.incarnations.missing_pilots
-        )
+        incarnations = self._lifecycle.incarnations
+        self._pilots = Pilots(context, incarnations.pilot_ended, incarnations.missing_pilots, incarnations.sick)
         self._submissions = Submissions(context, replication, self._retention)
         self.views = Views(context, agents, replication, self._lifecycle, self._traffic)
         self._lifecycle.inherit()
@@ -205,6 +204,7 @@ class Coordinator:
         self._rollback.check_store(result)
         self._maintenance.probed(site, self._rollback.without_rash_advice(site, result))
         self._room.probed(site)
+        self._lifecycle.incarnations.sick.probed(site, is_up=isinstance(result, Usage) and result.servers_up > 0)
         if isinstance(result, Usage):
             self._replication.note_arrivals(site, result.arrivals)
             self._lifecycle.note_arrivals(result.arrivals)

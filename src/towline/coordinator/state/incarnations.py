@@ -11,6 +11,7 @@ from math import inf
 from towline.coordinator.state import baselines
 from towline.coordinator.state.accounts import charge, held_until_at, slots_by_site
 from towline.coordinator.state.agents import Agents, Fences
+from towline.coordinator.state.blame import Blame
 from towline.coordinator.state.context import Context, Stopwatch, Transition
 from towline.coordinator.state.dispatch import Dispatch
 from towline.coordinator.state.early_launches import EarlyLaunches
@@ -19,9 +20,10 @@ from towline.coordinator.state.machine import events
 from towline.coordinator.state.machine.actions import Order
 from towline.coordinator.state.records import IncarnationRecord, Job, Pilot
 from towline.coordinator.state.replication import Replication
+from towline.coordinator.state.sick_nodes import SickNodes
 from towline.protocol import stops
 from towline.protocol.base import Incarnation, JobId, PilotId
-from towline.protocol.causes import CutProblem, OutputNotStored, PilotEnded, Stall
+from towline.protocol.causes import CutProblem, NodeUnavailable, OutputNotStored, PilotEnded, Stall
 from towline.protocol.orders import Profile, Stop
 from towline.protocol.timeline import RunSpan
 from towline.scheduler import events as news
@@ -61,7 +63,9 @@ class Incarnations:
         self._on_pilot: dict[str, dict[JobId, Active]] = {}
         self.early = EarlyLaunches(context, replication)
         self._dispatch = Dispatch(context, replication, self.early)
-        context.observers.append(self._follow)
+        self.sick = SickNodes(context)
+        self._blame = Blame(context, self.sick)
+        context.observers += [self._follow, self._blame.follow]
 
     def inherit(self, job: Job, incarnation: IncarnationRecord) -> None:
         context = self._context
@@ -72,12 +76,23 @@ class Incarnations:
             found = news.JobFound(job=job.id, shares=shares, started=incarnation.started_at is not None, age_s=age_s)
             found.lent_ago_s = context.inherited_age_s(incarnation.placed_at) if incarnation.on_loan else None
             context.tell(found)
+            self._blame.note_running(job)
         if job.ranks == "stopping":
             self._fence(active)
         elif job.epoch <= context.tables.meta.skipped_epochs:
             context.apply(job, events.StopWanted(stops.RecordsLost()))
         elif not (job.held_by or job.is_terminating):
             self.unpark(job)  # if it was parked for a move that an earlier leader's scheduler planned
+
+    def tick(self) -> None:
+        self.sick.review()
+        self._blame.tick()
+        for (pilot, index), why in self.sick.unable_to_save().items():
+            for active in list(self._on_pilot.get(pilot, {}).values()):
+                for node in active.incarnation.nodes:
+                    if (node.pilot, node.node) == (pilot, index):
+                        cause = NodeUnavailable(f"{node.name} is sick: {why}", node.name)
+                        self._context.apply(active.job, events.Broke(cause))
 
     def has_nodes_for(self, order: PlaceJob) -> bool:
         nodes = assignments(self._context.tables, order.shares)
@@ -254,6 +269,7 @@ class Incarnations:
             ended_at = held_until_at(context, incarnation)
             event.ran_s = max(0.0, min(ended_at, deadline_at) - incarnation.started_at)
             event.met_wall_limit = deadline_at - ended_at <= max(event.ran_s / 20, lease_s)
+        self._blame.testify(job, event)
         context.apply(job, event)
 
     def _awaits_stores(self, stall: Stall) -> bool:

@@ -24,6 +24,7 @@ def assignments(tables: Tables, shares: Sequence[Share]) -> list[Assignment]:
             return []
         info = pilot.news.nodes[share.node]
         nodes.append(Assignment(pilot=share.pilot, node=share.node, endpoint=info.endpoint, ranks=share.ranks))
+        nodes[-1].host_name = info.host_name
         nodes[-1].fast_address = info.fast_address
         nodes[-1].network = network_for(tables.sites.get(pilot.site), pilot, info)
     return nodes

@@ -212,6 +212,7 @@ class Lifecycle:
         self.terminations.note_arrivals(ages_s)
 
     def tick(self) -> None:
+        self.incarnations.tick()
         self.obstacles.epochs.tick()
         self.user_events.copies.tick()
         self._context.due.update(self._busy)

@@ -9,6 +9,7 @@ from towline.coordinator.state import networks
 from towline.coordinator.state.clock_steps import StepsForward
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Pilot
+from towline.coordinator.state.sick_nodes import SickNodes
 from towline.protocol.base import Endpoint, PilotId
 from towline.protocol.deployment import SiteConfig
 from towline.protocol.site import PilotNews, ReleasePilot, RequestPilot, SiteHello, cannot_fence
@@ -19,8 +20,10 @@ DEADLINE_SLACK_S = 1.0  # a deadline that moves by less is not stored again
 
 
 class Pilots:
-    def __init__(self, context: Context, on_end: Callable[[Pilot], None], missing_s: dict[PilotId, float]) -> None:
-        self._context = context
+    def __init__(
+        self, context: Context, on_end: Callable[[Pilot], None], missing_s: dict[PilotId, float], sick: SickNodes
+    ) -> None:
+        self._context, self._sick = context, sick
         self._on_end = on_end
         self._pilots = context.tables.pilots
         self._ordered_s: dict[PilotId, float] = {}  # the pilots with an order outstanding
@@ -87,6 +90,7 @@ class Pilots:
 
     def update(self, site: str, news: PilotNews) -> None:
         context = self._context
+        self._sick.note_pilot(site, news)
         pilot = self._pilots.get(news.id)
         if pilot is None and news.state != "ended":  # the site had it before we asked, or it has come back
             pilot = Pilot(site=site, news=news, requested_at=context.unix_s - news.age_s)
@@ -230,7 +234,9 @@ class Pilots:
         if pilot.released:
             self._context.order(pilot.site, ReleasePilot(id=name))
         elif not pilot.acknowledged:
-            self._context.order(pilot.site, RequestPilot(id=name, nodes=pilot.news.node_count, wall_s=pilot.wall_s))
+            request = RequestPilot(id=name, nodes=pilot.news.node_count, wall_s=pilot.wall_s)
+            request.exclude = self._sick.excluded_at(pilot.site)
+            self._context.order(pilot.site, request)
         else:
             return
         self._ordered_s[name] = self._context.now_s

@@ -2,6 +2,7 @@
 
 from towline.coordinator.state.job_states import HAS_EXIT, Ended, Exit, Outcome, Ranks, Stage, State, Terminating
 from towline.protocol.base import Digest, Incarnation, JobId, Record
+from towline.protocol.causes import NodeFault
 from towline.protocol.jobs import CheckpointStatus, IncarnationStatus, JobSpec
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.orders import Assignment
@@ -14,6 +15,9 @@ from towline.protocol.user_events import Position, UserEvent
 
 RECORDS_VERSION = 3
 MAX_HISTORY = 1000  # incarnations, and checkpoints, that a job's status lists
+MAX_HOSTS_LISTED = 2000  # beyond so many, its older incarnations no longer list their nodes
+
+Place = tuple[str, str]  # a node, whichever pilot has it: its site and its host name
 
 
 class Meta(Record):
@@ -108,6 +112,10 @@ class IncarnationRecord(Record, omit_defaults=True):
         return ranks
 
     @property
+    def places(self) -> list[Place]:
+        return [(node.endpoint.site, node.host_name) for node in self.nodes]
+
+    @property
     def pilots(self) -> dict[str, int]:
         """The number of ranks on each pilot."""
         ranks: dict[str, int] = {}
@@ -163,7 +171,8 @@ class Job(Record, omit_defaults=True):
     cpu_flags: list[str] = []  # this and `level` are fixed at the job's first launch
     level: int = FIRST_LEVEL
     retries_used: int = 0
-    # These three count since the last checkpoint.
+    # These four count since the last checkpoint.
+    struck_places: list[Place] = []  # the node of each fault and failure, unless that was known to be sick
     faults_on_healthy_pilots: int = 0
     excused_failures: int = 0  # that used no retry, since a pilot or a site was lost at the time
     restarts: int = 0  # incarnations that have gone, for whatever cause
@@ -236,6 +245,14 @@ class Job(Record, omit_defaults=True):
     def work_lost(self) -> bool:
         """Whether it had to end before the work that it was ending with was saved."""
         return isinstance(self.state, Ended) and self.state.loss is not None and self.state.loss.was_being_saved
+
+    @property
+    def blamed_place(self) -> Place | None:
+        """Where its newest incarnation has failed, or has had a fault of Towline's."""
+        cause = self.incarnation.stop_cause if self.incarnation else None
+        failure = self.exit.failure if self.exit else None
+        node = cause.node if isinstance(cause, NodeFault) else failure.node if failure else None
+        return (node.site, node.host) if node and node.host else None
 
     @property
     def resume_point(self) -> Checkpoint | None:
@@ -351,6 +368,20 @@ class Site(Record):
     outages: list[tuple[float, float | None]] = []  # the newest times in which its agent was silent: from, until
     storage_away_since_at: float | None = None
     disks: dict[int, DiskAge] = {}  # of its store servers, as they were before its last whole audit
+
+
+class Rest(Record):
+    """A node's newest rest. See `sick_nodes.py`."""
+
+    why: str
+    since_at: float
+    until_at: float
+    count: int  # of the rests before it
+    jobs: list[JobId] = []  # whose trouble is the evidence
+
+    @property
+    def gets_no_work(self) -> bool:
+        return bool(self.jobs)
 
 
 class TrafficSample(Record):

@@ -9,7 +9,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from towline.coordinator.state.context import Context
@@ -45,15 +45,11 @@ class SickNodes:
             self._note_nodes(pilot.site, pilot.news)
         self.review()
 
-    def note_pilots(self, site: str, pilots: Iterable[PilotNews]) -> None:
+    def note_pilot(self, site: str, news: PilotNews) -> None:
         """Call it before the news is stored, since the end of a pilot may be told again and again."""
-        has_changed = False
-        for news in pilots:
-            if news.id in self._context.tables.pilots:
-                for host in news.failed_hosts:
-                    self.rest((site, host), f"pilot {news.id} was lost there: {news.detail}")
-            has_changed |= self._note_nodes(site, news)
-        if has_changed:
+        for host in news.failed_hosts if news.id in self._context.tables.pilots else ():
+            self.rest((site, host), f"pilot {news.id} was lost there: {news.detail}")
+        if self._note_nodes(site, news):
             self._announce()
 
     def _note_nodes(self, site: str, news: PilotNews) -> bool:
@@ -110,8 +106,8 @@ class SickNodes:
                 if self._is_believed(ailing):
                     self.rest(ailing.place, ailing.ailment.text)
         forgotten_at = context.unix_s - context.timing.longest_node_rest_s
-        for key in [key for key, rest in self._rests.items() if rest.until_at < forgotten_at]:
-            self._rests.drop(key)
+        for name in [name for name, rest in self._rests.items() if rest.until_at < forgotten_at]:
+            self._rests.drop(name)
         self._announce()
 
     def named_at(self, site: str) -> dict[str, str]:

@@ -16,6 +16,7 @@ from towline.coordinator.state.records import (
     Meta,
     Pilot,
     Pin,
+    Rest,
     Site,
     Submission,
     TrafficSample,
@@ -74,6 +75,7 @@ class Tables:
         self.pilots = Table("pilot", Pilot)
         self.past_pilots = Table("past_pilot", Pilot)
         self.sites = Table("site", Site)
+        self.rests = Table("rest", Rest)  # by site and host name
         self.traffic = Table("traffic", TrafficSample)
         self.accounts = Table("account", Account)
         self.baselines = Table("baseline", Baseline)  # by command; see `baselines.py`

@@ -63,12 +63,15 @@ class Views:
             status.stores = [store.address for store in config.stores]
             status.cost = config.price_per_slot_hour * status.granted_slot_s / 3600
             status.cost += config.price_per_gb_out * status.sent_bytes / 1e9
+            status.sick_nodes = self._lifecycle.incarnations.sick.named_at(name)
             status.bottleneck = self._context.scheduler.bottleneck(self._context.now_s, name)
         return list(statuses.values())
 
     def pilots(self, who: Identity, include_ended: bool) -> list[PilotStatus]:
         pilots = [*(self._tables.past_pilots.values() if include_ended else ()), *self._tables.pilots.values()]
-        return [self._pilot(who, pilot) for pilot in sorted(pilots, key=lambda pilot: pilot.requested_at)]
+        pilots.sort(key=lambda pilot: pilot.requested_at)
+        sick = {site: self._lifecycle.incarnations.sick.named_at(site) for site in {pilot.site for pilot in pilots}}
+        return [self._pilot(who, pilot, sick[pilot.site]) for pilot in pilots]
 
     def timeline(
         self, statuses: list[JobStatus], last_s: float | None, is_withheld: Callable[[JobId], bool]
@@ -131,7 +134,7 @@ class Views:
             sent_bytes=storage.usage.sent_bytes if storage else 0,
         )
 
-    def _pilot(self, who: Identity, pilot: Pilot) -> PilotStatus:
+    def _pilot(self, who: Identity, pilot: Pilot, sick: dict[str, str]) -> PilotStatus:
         news = pilot.news
         if news.state == "ended":
             reason = ": ".join(filter(None, (news.end, pilot.released or news.detail)))
@@ -142,6 +145,7 @@ class Views:
             if news.state == "queued" and news.detail and news.detail not in reason:
                 reason += f"; the queue says: {news.detail}"
         jobs = self._lifecycle.incarnations.jobs_on(news.id)
+        hosts = [*(node.host_name for node in news.nodes), *news.failed_hosts]
         return PilotStatus(
             id=news.id,
             site=pilot.site,
@@ -156,6 +160,7 @@ class Views:
             jobs=[job for job in jobs if who.may_see(self._tables.jobs[job].user)],
             end=news.end,
             reason=reason,
+            sick_nodes={host: sick[host] for host in hosts if host in sick},
         )
 
 

@@ -153,6 +153,7 @@ class NodeCuts:
         self._changing = asyncio.Lock()
         self._tried_bytes = 0  # what this attempt has put, whether or not it was stored
         self._sizes: dict[Digest, int] = {}  # of the chunks that the last stored cut names
+        self.on_error: Callable[[], None] = lambda: None  # for one of a store or of the system
 
     def expect(self, size_bytes: int, copy_to: Sequence[str], urgency: Urgency) -> None:
         """Lets the stores get ready while the ranks are being parked."""
@@ -174,6 +175,7 @@ class NodeCuts:
         except CannotCut as error:
             raise Refusal(str(error), gang.LASTING if error.lasting else gang.PASSING) from None
         except (StoreError, OSError) as error:
+            self.on_error()
             no_room = isinstance(error, StoreError) and error.code == "full"
             raise Refusal(str(error), gang.NO_ROOM if no_room else gang.PASSING) from None
 

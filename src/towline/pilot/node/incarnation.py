@@ -66,7 +66,7 @@ class NodeIncarnation:
         self._changes = Wakeup()
         self._name = launch.nodes[node].name
         self._state = NodeState()
-        self._broken = False
+        self._broken = self.has_had_trouble = False
         self._notes: list[str] = []
         self._lease_until_s = 0.0
         self.first_step = planned_steps(launch.spec)[0].number  # the one to begin with, or to go on with
@@ -85,6 +85,7 @@ class NodeIncarnation:
         run_dir = self._make_directory(node_resources.memory_dir)
         line = node_resources.peer_connections.open(launch, node)
         self._cuts = NodeCuts(launch.incarnation, node_resources.store, self._open_cut, line.dial_next_node)
+        self._cuts.on_error = node_resources.health.doubt
         self._arrivals = Arrivals(node_resources.store)
         self._killing.callback(self._arrivals.stop_waiting)
         # A restore from the site's own storage yields to copies, which keep the scarcer links busy.
@@ -161,7 +162,7 @@ class NodeIncarnation:
     def break_off(self, reason: str, kind: type[NodeBreakage] = NodeUnavailable) -> None:
         """From here on this node helps with no cut and no exit."""
         if not self._broken:
-            self._broken = True
+            self._broken = self.has_had_trouble = True
             log.warning("broken: %s", cause := kind(reason, self._name), extra=self.facts)
             self._report(Broken(incarnation=self._launch.incarnation, cause=cause))
 
@@ -188,6 +189,7 @@ class NodeIncarnation:
             self._report(Noted(incarnation=self._launch.incarnation, texts=list(self._notes)))
 
     def _fail(self, failure: Failure) -> None:
+        self.has_had_trouble = True
         if self._state.failure is None:
             self._update(failure=msgspec.structs.replace(failure, node=self._name))
 
@@ -362,6 +364,9 @@ class NodeIncarnation:
         await asyncio.sleep(ending.grace_s)
         warned, stderr = self._node_resources.killed_at_s is not None, self._rank_processes.stderr_tail(ending.rank)
         verdict = judge(ending, warned=warned, oom_killed=oom_killed, stderr=stderr)
+        is_seen_by_script = self._spec.batch and isinstance(verdict, Failure)  # which may go on with less
+        if is_seen_by_script and (ailment := await self._node_resources.health.examine()):
+            verdict = Loss(f"{verdict}\nIts node is sick: {ailment.text}", NodeFault)
         if not isinstance(verdict, Loss):
             return verdict
         if self._state.failure is None:

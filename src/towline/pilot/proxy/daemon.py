@@ -7,6 +7,7 @@ import gc
 import itertools
 import os
 import signal
+import socket
 import sys
 import threading
 from pathlib import Path
@@ -27,8 +28,9 @@ from towline.net.interfaces import address_faster_than, fastest_address
 from towline.net.network import Network
 from towline.net.sockets import UNIX, join_address, split_address
 from towline.pilot.access_times import keep_renewing
-from towline.pilot.directories import MEMORY_PATH, HeldDirectory
+from towline.pilot.directories import MEMORY_PATH, NodeDirectories
 from towline.pilot.fence import why_no_fence
+from towline.pilot.node.health import Health, MachineChecks
 from towline.pilot.node.peer_connections import PeerConnections
 from towline.pilot.node.prefetch import RestorePrefetch
 from towline.pilot.node.resources import NodeResources
@@ -81,6 +83,13 @@ def _vacate_on_signal(proxy: Proxy, notice_s: float) -> None:
     asyncio.get_running_loop().add_signal_handler(VACATE_SIGNAL, begin)
 
 
+async def _tend(directories: NodeDirectories, look_s: float) -> None:
+    while not directories.are_made:
+        await asyncio.sleep(look_s)
+    asyncio.get_running_loop().run_in_executor(None, directories.sweep)
+    await keep_renewing(directories.paths[1])
+
+
 async def serve(args: argparse.Namespace) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPool())
     home = Home(args.home)
@@ -90,20 +99,21 @@ async def serve(args: argparse.Namespace) -> None:
     network = Network(home, Identity("proxy", "node", args.site))
     async with contextlib.AsyncExitStack() as stack:
         trial_fence = asyncio.ensure_future(why_no_fence())
-        held = []
-        for parent in (MEMORY_PATH, home.resolve(os.path.expandvars(site.node_path))):
-            held.append(directory := HeldDirectory(parent))
-            stack.callback(directory.remove)
+        parents = [MEMORY_PATH, home.resolve(os.path.expandvars(site.node_path))]
+        directories = NodeDirectories(parents, may_be_sick=not isinstance(site.provider, LocalConfig))
+        stack.callback(directories.remove)
         store = StoreClient(network)
         stack.push_async_callback(store.close)
         slots = args.slots or site.slots_per_node
         memory_bytes = _memory_bytes(site)
         prefetch = RestorePrefetch(store, memory_bytes)
         stack.push_async_callback(prefetch.close)
-        node_resources = NodeResources(
-            home, slots, held[0].path, held[1].path, PeerConnections(network, prefetch.serve), store, prefetch
-        )
-        node_resources.cache_dir.mkdir()
+        health = Health(MachineChecks(directories.make), store, home.deployment.timing)
+        stack.callback(watched(asyncio.create_task(health.watch())).cancel)
+        await health.checked()
+        directories.raise_unless_made_or_sick()
+        connections = PeerConnections(network, prefetch.serve)
+        node_resources = NodeResources(home, slots, directories.paths, connections, store, prefetch, health)
         proxy = Proxy(network, node_resources, args.pilot, args.node, _process_started_s())
         loop = asyncio.get_running_loop()
         if isinstance(site.provider, LocalConfig):  # first, or `down` could take this for an early release's proxy
@@ -112,16 +122,15 @@ async def serve(args: argparse.Namespace) -> None:
         loop.add_signal_handler(signal.SIGINT, proxy.end, "it was interrupted")
         address = _listen_address(site, args.listen, node_resources.memory_dir)
         listener = stack.enter_context(await network.listen(address, proxy.answer))
-        for directory in held:
-            loop.run_in_executor(None, directory.sweep)
-        stack.callback(watched(asyncio.create_task(keep_renewing(held[1].path))).cancel)
+        stack.callback(watched(asyncio.create_task(_tend(directories, home.deployment.timing.lease_s))).cancel)
         if args.node == 0 and (sightings := Sightings(home, args.site)).are_kept:
             every_s = home.deployment.timing.sighting_gap_s
             threading.Thread(target=sightings.keep_noting, args=(args.pilot, every_s), daemon=True).start()
         endpoint = Endpoint(args.site, listener.address)
         flags = cpu_flags() + [UNMASKED] * (not can_mask_cpuid())
         info = NodeInfo(endpoint=endpoint, slots=slots, memory_bytes=memory_bytes, cpu_flags=flags)
-        info.cores, info.works_in_memory = core_count(), file_system(held[1].path) in IN_MEMORY
+        info.cores, info.host_name = core_count(), os.environ.get("SLURMD_NODENAME") or socket.gethostname()
+        info.works_in_memory = directories.are_made and file_system(node_resources.disk_dir) in IN_MEMORY
         is_chosen_here = not (args.listen or address.startswith(UNIX))
         if is_chosen_here and (faster := address_faster_than(split_address(address)[0])):
             info.fast_address = stack.enter_context(await network.listen(join_address(faster, 0), proxy.answer)).address

@@ -4,6 +4,8 @@ import asyncio
 import logging
 import secrets
 
+from msgspec.structs import replace
+
 from towline.host.clock import now_s
 from towline.host.heap import release_unused_memory
 from towline.host.tasks import Tasks
@@ -20,8 +22,8 @@ from towline.protocol.causes import Node, NodeFault, NodeUnavailable
 from towline.protocol.looking import ListFiles, ReadFile
 from towline.protocol.looks import GetLooks
 from towline.protocol.orders import Broken, EarlyLaunch, Gone, Launch, Report, Stop
-from towline.protocol.pilot import Join, NodeOrders, NodeReports, Release, Warned
-from towline.protocol.site import NodeInfo
+from towline.protocol.pilot import Checked, Join, NodeOrders, NodeReports, Release, Warned
+from towline.protocol.site import Ailment, NodeInfo
 from towline.protocol.snapshot import Follow
 
 log = logging.getLogger(__name__)
@@ -48,7 +50,8 @@ class Proxy:
 
     async def run(self, info: NodeInfo) -> None:
         """Returns with no process of any job left."""
-        self._info = info
+        self._info, health = info, self._node_resources.health
+        info.ailment, health.on_change = health.ailment, self._note_ailment
         self._tasks.start(self._keep_uplink())
         log.info("ending: %s", await self._ended)
         for incarnation in list(self._hosted):
@@ -65,6 +68,10 @@ class Proxy:
     def end(self, reason: str) -> None:
         if not self._ended.done():
             self._ended.set_result(reason)
+
+    def _note_ailment(self, ailment: Ailment | None) -> None:
+        self._info = replace(self._info, ailment=ailment)
+        self._uplink.send(Checked(ailment=ailment))
 
     def warn(self, killed_in_s: float) -> None:
         self._node_resources.warned_at_s = self._node_resources.warned_at_s or now_s()
@@ -114,6 +121,8 @@ class Proxy:
                 hosted.lead.order(order)
 
     def _report(self, report: Report) -> None:
+        if isinstance(report, Broken):
+            self._node_resources.health.doubt()
         if (kept := self._reports.get(report.incarnation)) is not None:
             kept.pop(type(report), None)  # so that they stay in the order of their making
             kept[type(report)] = report
@@ -126,7 +135,8 @@ class Proxy:
         if incarnation in self._reports:
             return self._uplink.send(NodeReports(reports=list(self._reports[incarnation].values())))
         self._reports[incarnation] = {}
-        name = Node(self._info.endpoint.site, self._pilot, self._node, self._info.endpoint.address)
+        info = self._info
+        name = Node(info.endpoint.site, self._pilot, self._node, info.endpoint.address, info.host_name)
         if (node := self._place_in(launch)) is None:  # a new agent mistook this proxy for the pilot's earlier one
             reason = f"the queue has started pilot {self._pilot} afresh"
             return self._report(Broken(incarnation=incarnation, cause=NodeUnavailable(reason, name)))
@@ -164,12 +174,17 @@ class Proxy:
             hosted.stopping.add_done_callback(self._evicted)
 
     async def _evict(self, incarnation: Incarnation, hosted: HostedLaunch) -> None:
+        health = self._node_resources.health
         await hosted.stop()
+        if hosted.on_node.has_had_trouble:  # the coordinator judges that once it has heard Gone
+            await health.examine()
         del self._hosted[incarnation]
         self._forget(incarnation)
         self._early.advance()
         log.info("stopped", extra=hosted.on_node.facts)
         await hosted.on_node.clean_up()
+        if health.ailment:  # the job may have filled the disk itself
+            health.doubt()
 
     def _evicted(self, stopping: asyncio.Task[None]) -> None:
         self._stops.discard(stopping)

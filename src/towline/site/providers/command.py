@@ -30,6 +30,7 @@ class CommandProvider:
             nodes=request.nodes,
             slots=self._site.config.slots_per_node,
             wall_s=math.ceil(request.wall_s) if request.wall_s else "",
+            exclude=",".join(request.exclude),
             script=self._files.write_script(request.id, shell.node_script(self._site, self._config, request.id)),
             output=self._files.log(request.id),
         )

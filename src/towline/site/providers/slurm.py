@@ -3,7 +3,7 @@
 By default Slurm accepts a job that can never start, and keeps it pending. One that is too long is shortened where it
 stands in the queue. Any other is reported as refused, with Slurm's reason.
 
-A pilot whose proxy fails at birth on some node is reported as lost, and the next pilots exclude that node.
+A pilot whose proxy fails at birth on some node is reported as lost, with the name of that node.
 """
 
 import asyncio
@@ -20,7 +20,6 @@ from towline.protocol.base import PilotId
 from towline.protocol.providers import Listed, PilotRequest, SlurmConfig
 from towline.protocol.site import LimitsCheck
 from towline.site.providers import shell
-from towline.site.providers.bad_nodes import BadNodes
 from towline.site.providers.base import QueueError, QueueRefusal, Site
 from towline.site.providers.slurm_limits import Limits, compare, read_limits
 from towline.site.providers.wall_times import SHORTEST_WALL_S, SHRUNK_WALL_S, WallTimes
@@ -92,9 +91,8 @@ class SlurmProvider:
         self._wall_times = WallTimes()
         self._over_limit_since_s: dict[PilotId, float] = {}
         self._shortened_at_s: dict[PilotId, float] = {}
-        self._bad_nodes = BadNodes()
         self._born_at_s: dict[PilotId, float] = {}  # when each was first seen to have started
-        self._stillborn: dict[PilotId, str] = {}  # with what happened
+        self._stillborn: dict[PilotId, tuple[str, list[str]]] = {}  # what happened, and on which nodes
 
     async def check_limits(self) -> LimitsCheck:
         try:
@@ -113,10 +111,10 @@ class SlurmProvider:
             command = ["sbatch", *self._options(request), *more]
             (await shell.run(command, self._env, self._script(request))).check_submission()
 
-        if bad := self._bad_nodes.resting():
+        if request.exclude:
             users_own = shell.option(self._config.options, "x", "exclude") or self._env.get("SBATCH_EXCLUDE")
             with contextlib.suppress(QueueRefusal):  # perhaps too few nodes are left, and the fault is not theirs
-                return await send(f"--exclude={','.join(filter(None, (users_own, *bad)))}")
+                return await send(f"--exclude={','.join(filter(None, (users_own, *request.exclude)))}")
         await send()
 
     def _options(self, request: PilotRequest) -> list[str]:
@@ -192,14 +190,13 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
             is_young = now_s() < self._born_at_s[listed.id] + _BIRTH_S and listed.end in (None, "lost")
             if is_young and listed.id not in self._stillborn:
                 output = await asyncio.to_thread(self._files.beginning, listed.id)
-                if nodes := _FAILED_TASKS.findall(output):
-                    minutes = max(map(self._bad_nodes.note, nodes)) / 60
-                    self._stillborn[listed.id] = (
-                        f"its proxy failed on {','.join(nodes)}, which new pilots leave out for {minutes:.0f} min; "
-                        f"{self._files.last_words(listed.id)}"
-                    )
-            if detail := self._stillborn.get(listed.id):
-                listed.state, listed.end, listed.detail = "ended", "lost", detail
+                if nodes := ",".join(_FAILED_TASKS.findall(output)):
+                    hosts = (await shell.run(["scontrol", "show", "hostnames", nodes], self._env)).stdout.split()
+                    detail = f"its proxy failed on {nodes}; {self._files.last_words(listed.id)}"
+                    self._stillborn[listed.id] = detail, hosts
+            if listed.id in self._stillborn:
+                listed.state, listed.end = "ended", "lost"
+                listed.detail, listed.failed_hosts = self._stillborn[listed.id]
 
     async def _mend(self, listed: Listed) -> None:
         """Shortens the pilot if that is what it needs, and marks it as refused if no partition will ever take it."""

@@ -133,6 +133,7 @@ def count_cut(change: Change, event: events.CutCounted) -> None:
     job.checkpoints = [*job.checkpoints[1 - MAX_HISTORY :], status]
     job.candidates = [each for each in job.candidates if each.cut > candidate.cut]
     job.faults_on_healthy_pilots = job.excused_failures = job.restarts = job.awaited_bytes = 0
+    job.struck_places = []
     job.progress_s, job.state_bytes = event.progress_s or job.progress_s, candidate.size_bytes
     if not job.is_live:
         job.tries_without_room = 0

@@ -78,6 +78,10 @@ class RanksGone(Event):
     older_site: str | None = None  # one of its sites whose processors are older than another's that it may use
     ran_s: float = 0.0
     met_wall_limit: bool = False
+    # These are about the node of a fault or a failure.
+    sickness: str = ""  # why it gets no more work, if so
+    can_go_elsewhere: bool = False  # there is a node that the job has not tried yet
+    must_leave_site: bool = False  # but only at another site
 
 
 class ReportsOver(Event):

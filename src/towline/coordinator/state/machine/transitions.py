@@ -4,7 +4,8 @@
 - Success counts once the output is durable at two sites, and only until the next epoch is stored.
 - A failure is judged only when the ranks are gone. If a pilot or a site was lost before then, the ranks may have failed
   because of that, so the job runs again and uses no retry. It is excused only so often, or a program that takes its
-  pilot down with it would never end.
+  pilot down with it would never end. The same goes for a failure on a node that is sick.
+- Towline's own faults fail a job once they have come on different nodes, or on all that the job can have.
 - A job that is to end before its program has first stores that decision. If the program exits by itself meanwhile, that
   exit counts instead.
 - Every job ends in `_end`, which records any work that is left unsaved. Files that have only one copy by then are not
@@ -35,7 +36,7 @@ from towline.coordinator.state.job_states import (
 from towline.coordinator.state.machine import bookkeeping, events
 from towline.coordinator.state.machine.change import Change
 from towline.coordinator.state.networks import expected_network
-from towline.coordinator.state.records import MAX_HISTORY, IncarnationRecord, Job
+from towline.coordinator.state.records import MAX_HISTORY, MAX_HOSTS_LISTED, IncarnationRecord, Job
 from towline.protocol import stops
 from towline.protocol.base import Digest, Incarnation
 from towline.protocol.causes import Failure, FileLacking, NodeFault, NodeTrouble
@@ -45,6 +46,8 @@ from towline.protocol.steps import MAIN
 from towline.protocol.stops import StopCause, Unsaved
 
 MAX_FAULTS_ON_HEALTHY_PILOTS = 3
+MAX_FAULTS_ANYWHERE = 8  # as for a job that makes each of its nodes sick, by filling the disk
+MAX_STRUCK_PLACES = 16
 MAX_EXCUSED_FAILURES = 3
 ILLEGAL_INSTRUCTION = 128 + signal.SIGILL
 MAX_TEXT_CHARS = 8000
@@ -85,11 +88,22 @@ def place(change: Change, event: events.Placed) -> None:
     status = IncarnationStatus(epoch=event.epoch, sites=sites, resumed_from=resume.number if resume else None)
     status.network = expected_network(event.nodes)
     job.incarnations = [*job.incarnations[1 - MAX_HISTORY :], status]
+    status.nodes = list(dict.fromkeys(node.host_name for node in event.nodes if node.host_name))
+    _drop_older_hosts(job)
     where = ", ".join(f"{ranks} at {site}" for site, ranks in sites.items())
     origin = f"checkpoint {resume.number}" if resume else "the start"
     change.narrate("placed", f"placed ({where}) to run from {origin}" + (event.why and f": {event.why}"))
     if job.level < LEVEL and resume:
         change.narrate("outdated", OLD_CODE + HAD_MARKERS * bool(change.spec.restart_marker))
+
+
+def _drop_older_hosts(job: Job) -> None:
+    """The record is written whole at each change, so it must stay small."""
+    listed = len(job.incarnations[-1].nodes)
+    for index in reversed(range(len(job.incarnations) - 1)):
+        listed += len((status := job.incarnations[index]).nodes)
+        if listed > MAX_HOSTS_LISTED and status.nodes:
+            job.incarnations[index] = replace(status, nodes=[])
 
 
 def start(change: Change, _: events.Started) -> None:
@@ -128,28 +142,39 @@ def judge_incarnation(change: Change, event: events.RanksGone) -> None:
         return
     bookkeeping.count_try_without_room(change)
     job.restarts, job.last_stop = job.restarts + 1, _shortened(incarnation.stop_cause, MAX_LAST_STOP_CHARS)
+    if (place := job.blamed_place) and not (incarnation.disturbed or event.sickness):
+        if event.must_leave_site and place in job.struck_places:
+            incarnation.lacking_site = place[0]
+        job.struck_places = [*job.struck_places[1 - MAX_STRUCK_PLACES :], place]
     if incarnation.has_fault and not incarnation.disturbed and not job.is_terminating:
         job.faults_on_healthy_pilots += 1
-        if job.faults_on_healthy_pilots >= MAX_FAULTS_ON_HEALTHY_PILOTS and incarnation.stop_cause:
+        if _has_had_enough_faults(job, event) and incarnation.stop_cause:
             return _terminate(
                 change, "failed", stops.RepeatedFault(job.faults_on_healthy_pilots, incarnation.stop_cause)
             )
     if job.exit and job.exit.failure:
-        _judge_failure(change, job.exit, job.exit.failure, event.older_site)
+        _judge_failure(change, job.exit, job.exit.failure, event)
     elif bookkeeping.count_lost_step(change, event):
         _terminate(change, "failed", stops.StepTooLong(job.restarts, job.longest_unsaved_s))
 
 
-def _judge_failure(change: Change, exit: Exit, failure: Failure, older_site: str | None) -> None:
-    job, retries = change.job, 0 if failure.is_final else change.spec.retries
-    is_excused = change.incarnation.disturbed and job.excused_failures < MAX_EXCUSED_FAILURES
+def _has_had_enough_faults(job: Job, event: events.RanksGone) -> bool:
+    has_tried_enough = not event.can_go_elsewhere or len(set(job.struck_places)) >= MAX_FAULTS_ON_HEALTHY_PILOTS
+    return job.faults_on_healthy_pilots >= (MAX_FAULTS_ON_HEALTHY_PILOTS if has_tried_enough else MAX_FAULTS_ANYWHERE)
+
+
+def _judge_failure(change: Change, exit: Exit, failure: Failure, event: events.RanksGone) -> None:
+    job, retries, older_site = change.job, 0 if failure.is_final else change.spec.retries, event.older_site
+    excuse = event.sickness and f"{failure.node} is sick ({event.sickness})"
+    excuse = "a pilot was lost as it failed" if change.incarnation.disturbed else excuse
+    is_excused = bool(excuse) and job.excused_failures < MAX_EXCUSED_FAILURES
     if job.is_terminating:
         if is_excused or job.retries_used < retries:  # the job would have run again, so it has not failed for good
             _set_exit(job, replace(exit, failure=None, is_cut_short=True))
     elif is_excused:
         job.excused_failures += 1
         _set_exit(job, None)
-        change.narrate("excused", f"a pilot was lost as it failed, so it runs again: {failure}")
+        change.narrate("excused", f"{excuse}, so it runs again: {failure}")
     elif older_site and failure.exit_status == ILLEGAL_INSTRUCTION and not failure.is_abort:
         change.incarnation.lacking_site = older_site  # it keeps off from now on, so this ends when none is left
         _set_exit(job, None)
