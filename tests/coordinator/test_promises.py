@@ -365,7 +365,8 @@ def test_a_restore_that_keeps_failing_on_healthy_pilots_fails_the_job(monkeypatc
     scene.until(lambda: scene.record(job).outcome)
     status = scene.status(job)
     assert (status.state, len(status.incarnations)) == ("failed", 4)
-    assert status.reason == "it went wrong 3 times in a row on healthy pilots: no room for its memory"
+    node = scene.record(job).incarnation.nodes[0].name
+    assert status.reason == f"it went wrong 3 times in a row, last on {node}: no room for its memory"
 
 
 def test_a_restore_goes_on_to_a_site_that_has_the_jobs_large_file(monkeypatch):
