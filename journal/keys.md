@@ -14,10 +14,10 @@ its size and time, or the hashes of a directory's names. Each checkpoint and the
 | Choice | Option that lost, and why |
 |---|---|
 | A look tells only of the submitter's machine: from the survey, or from a disk that the site shares. | Record what the node saw. A site's own file would refuse every honest repeat. |
-| Hashes and names | Refuse whatever has a change time after the submission. It compares two machines' clocks, and a driver that writes the same namelist again would be refused. |
+| Hashes and names | Refuse whatever has a change time after the submission. It compares two machines' clocks instead of two looks at one file. |
 | The lead asks each node for its new looks, at a cut or a repeat. | Send them with the changes to files, as reads between nodes are. Each of N nodes would tell all the others of thousands of looks. |
 | The record is made where paths are judged, so it covers `/opt`, `/usr` and `site-packages`. | Use the list of files that are compared between nodes. It leaves those out, and has no listings or misses. |
-| If a job has read a file, its bytes count and its time does not. | Both. Then `[ -f x ] && cat x` refuses a file that was made again. Brought files never counted their times either. |
+| A file's times count too, and a directory's or a link's if the job was shown them. | Only the bytes of a file that was read, so that it may be made again. That [gave wrong answers](bugs/key-ignores-times.md). |
 | Python's import sees only names that it could import. | Every name. Then any new file beside a script refuses the repeat. |
 | For a job that has not ended, the client compares its old bundle with this machine. | Keep hashes in the job's record, as before. That has no room for a large folder, and no earlier job has them all. |
 | A repeat waits up to two minutes for a lead or a store, and is then refused with "try again". | Accept it unchecked. An outage may cost time, but no right answer. |
@@ -46,7 +46,7 @@ nothing shows what it read. Its old list of hashes has no paths, and could only 
 ## The test
 
 `tests/cli/test_keys_at_random.py` makes a random tree and random looks, changes one thing, and requires a refusal or an equal fresh run. It does so on one machine, at a site with no
-shared disk, and at one with. Every file has one size and time, so only bytes tell them apart. `SEEDS=N` runs more.
+shared disk, and at one with. A change may be to a time alone. `SEEDS=N` runs more.
 
 It runs no MPI, and so missed that Open MPI's components lie at a made-up path, which was recorded as the submitter's. Every repeat of such a job was then refused. The fault campaigns, whose users
 submit everything twice, found that. `tests/other_mpis/test_on_one_machine.py` now repeats a job of each MPI.

@@ -69,6 +69,9 @@ long shim_find(const char *path, int use, char *out, long room);
 long shim_check_listing(int fd);
 /* False on the machine that submitted the job. There only paths that lead out of the bundle need shim_find. */
 int shim_asks_about_all_paths(void);
+/* Whether the job has a key. If so, call shim_note_date whenever `stat` has shown `caller` a directory or a link. */
+int shim_notes_dates(void);
+void shim_note_date(int at, const char *path, int flags, int is_outside, void *caller);
 /* If `path` lies among the bundle's copies, the length of what comes before the submitter's path; or else 0. */
 long shim_copies_prefix(const char *path, long length);
 

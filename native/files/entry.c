@@ -11,6 +11,7 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 /* A function's code is the number of the system call with the same arguments. These codes are for the others. */
@@ -364,6 +365,22 @@ static char *get_cwd(char *out, size_t room) {
     return memcpy(out, path, bytes);
 }
 
+static int notes_dates;
+
+__attribute__((noinline)) static long stat_and_note_date(struct call *call, long caller) {
+    struct call given = *call;
+    long result = make_call(call, 0), *a = given.arg;
+    if (result) return result;
+    int extended = given.number == SYS_statx;
+    struct stat *status = (void *)a[2];
+    struct statx *more = (void *)a[4];
+    mode_t mode = extended ? more->stx_mode : status->st_mode;
+    int is_outside = (extended ? more->stx_dev_minor : minor(status->st_dev)) != DEVICE_MINOR;
+    if (S_ISDIR(mode) || S_ISLNK(mode))
+        shim_note_date(a[0], (char *)a[1] ?: "", a[extended ? 2 : 3], is_outside, (void *)caller);
+    return 0;
+}
+
 /* `caller` is the return address, and `g` the last argument of syscall(). */
 __attribute__((used, noinline)) static long from_libc(long a, long b, long c, long d, long e, long f, long code,
                                                       long caller, long g) {
@@ -388,6 +405,9 @@ __attribute__((used, noinline)) static long from_libc(long a, long b, long c, lo
         if ((int)d && !fstatat(a, (char *)b, &status, d) && S_ISLNK(status.st_mode)) return with_errno(-EOPNOTSUPP);
         call.number = SYS_fchmodat;
     }
+    if (notes_dates) to_at_form(&call);
+    if (notes_dates && (call.number == SYS_newfstatat || call.number == SYS_statx))
+        return with_errno(stat_and_note_date(&call, caller));
     return with_errno(make_call(&call, code & CANCELS));
 }
 
@@ -400,6 +420,7 @@ static int may_lead_to_proc(const char *path) { return path && *path && (*path !
 
 /* The usual `stat` is so cheap that the frames of `from_libc` would show. journal/file-calls.md has the figures. */
 __attribute__((used)) IN_ONE_FRAME static long stat_from_libc(long a, long b, long c, long d, long code) {
+    if (notes_dates) return from_libc(a, b, c, d, 0, 0, code, (long)__builtin_return_address(0), 0);
     struct call call = {code, {a, b, c, d}};
     await_earlier_changes();
     to_at_form(&call);
@@ -498,6 +519,7 @@ __attribute__((constructor)) EXPORT void files_start(int count, char **arguments
     shim_exclude(file_table, sizeof *file_table);
     shim_on_restore(join_node);
     pthread_atfork(0, 0, note_own_pid);
+    notes_dates = shim_notes_dates();
     patch_libc();
     SYS(setrlimit, RLIMIT_CORE, &(struct rlimit){0}); /* the kernel would write a core file unseen */
 }

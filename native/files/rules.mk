@@ -5,7 +5,7 @@ ZEROING_OPTION := -mmemset-strategy=vector_loop:512:noalign,libcall:-1:noalign
 QUICK_ZEROING := $(shell $(CC) $(ZEROING_OPTION) -E -x c /dev/null > /dev/null 2>&1 && echo $(ZEROING_OPTION))
 
 $(OUT)/libtowline-files.so: $(filter-out files/staging.c,$(wildcard files/*.c files/*.h)) $(OUT)/libtowline-image.so
-	$(CC) $(CFLAGS) $(SHARED) -fvisibility=hidden -fasynchronous-unwind-tables -fno-plt -flto=auto $(QUICK_ZEROING) -o $@ \
+	$(CC) $(CFLAGS) $(SHARED) -fvisibility=hidden -fasynchronous-unwind-tables -fno-plt -flto=auto -flto-partition=one $(QUICK_ZEROING) -o $@ \
 		$(filter %.c,$^) -L$(OUT) -ltowline-image -Wl,-rpath,'$$ORIGIN'
 
 # The proxy takes the same locks and fills the same table, through ctypes.

@@ -44,6 +44,13 @@ static void name_running_module(char *name, size_t room) {
     python.PyGILState_Release(state);
 }
 
+extern void *PyEval_GetGlobals(void) __attribute__((weak));
+
+/* Other programs must not meet `dlerror` here. It needs a lock that glibc holds while it examines a locale. */
+void name_calling_module(void *caller, char *name, size_t room) {
+    if ((python.base || PyEval_GetGlobals) && is_interpreter(caller)) name_running_module(name, room);
+}
+
 static int has_run_code; /* changed only under the GIL */
 
 static void run_proxys_code(void) {

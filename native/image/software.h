@@ -23,6 +23,8 @@ void set_up_identity(int argc, char **argv, char **env);
 
 /* python_lister.c */
 extern TLS const char *python_lister; /* the module for which this thread opens a directory, if any */
+/* Appends the name of the running module to `name`, if `caller` is in Python's interpreter. */
+void name_calling_module(void *caller, char *name, size_t room);
 
 /* submitter.c */
 void set_up_submitters_paths(void);

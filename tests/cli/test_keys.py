@@ -67,7 +67,6 @@ def test_once_a_job_has_ended_only_what_it_has_read_beside_its_script_counts(tow
     assert client.wait(first := client.submit(job))[0].state == "completed"
     (code / "results").mkdir()
     (code / "ids").write_text("2")
-    (code / "settings").write_text("1")
     assert client.submit(job) == first
     (code / "stop").touch()
     with pytest.raises(Refusal, match=f"job 2, which has looked at {code}/stop, and that is new"):
@@ -114,17 +113,20 @@ def test_a_submission_that_another_overtakes_is_compared_too(towline, client, tm
 
 
 def test_what_a_job_has_read_counts_while_it_runs_is_held_and_has_moved(towline, client):
-    towline.script("go", "cat ../forcing; touch read; sleep 600")
-    (forcing := towline.cwd.parent / "forcing").write_text("old")
+    towline.script("go", "cat ../data/forcing; touch read; sleep 600")
+    data, old, new = (towline.cwd.parent / name for name in ("data", "old", "new"))
+    write(towline.cwd.parent, {"data/forcing": "old", "new/forcing": "new"})
     job = job_of(towline, "./go", key="k")
     [id] = client.submit(job)
 
     def only_the_old_file_passes():
         assert client.submit(job) == [id]
-        forcing.write_text("new")
+        data.rename(old)  # the file in it keeps all its times
+        new.rename(data)
         with pytest.raises(Refusal, match="forcing, and that has changed"):
             client.submit(job)
-        forcing.write_text("old")
+        data.rename(new)
+        old.rename(data)
 
     wait_until(lambda: "read" in [each.name for each in client.ls(id)], what="the job to read")
     only_the_old_file_passes()

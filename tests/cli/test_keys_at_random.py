@@ -21,6 +21,7 @@ LOOKS = (
     "test -x $P && echo runs",
     "readlink $P",
     "[ -f $P ] && stat -L -c %s $P",
+    "[ -f $P ] && cat $P && date -r $P",
     "ls $(dirname $P)",
     "(cd $(dirname $P) && echo *)",
     "$P",
@@ -50,6 +51,8 @@ def remove(path):
 def change(rng, path):
     if path.is_file() and (kind := rng.randrange(4)) < 2:
         path.chmod(path.stat().st_mode ^ 0o111) if kind else remove(path)
+    elif path.exists() and rng.randrange(2):
+        os.utime(path, (rng.randrange(10**9),) * 2)
     else:
         put(rng, path)
 

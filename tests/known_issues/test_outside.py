@@ -1,6 +1,5 @@
 """Files and commands outside a job's directory."""
 
-import os
 import subprocess
 
 from tests.end_to_end.test_submitters_files import seen_as
@@ -15,17 +14,6 @@ def is_repeated(client, job):
         return bool(client.submit(job))
     except Refusal:
         return False
-
-
-@known_issue("key-ignores-times")
-def test_a_repeat_is_refused_if_a_time_that_the_job_prints_has_changed(towline):
-    (forcing := towline.cwd.parent / "forcing").write_text("wind")
-    towline("submit", "-n", 1, "true")
-    job = Job(command=["sh", "-c", "cat ../forcing; date -r ../forcing"], ranks=1, input=str(towline.cwd), key="k")
-    with Client(towline.home) as client:
-        assert client.wait(client.submit(job))[0].state == "completed"
-        os.utime(forcing, (1e9, 1e9))
-        return not is_repeated(client, job)
 
 
 @known_issue("key-counts-program-that-job-made")

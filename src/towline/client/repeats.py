@@ -10,8 +10,10 @@ import contextlib
 import functools
 import itertools
 import os
+import re
 import stat
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
 from typing import TypeVar
 
 import msgspec
@@ -27,6 +29,7 @@ from towline.protocol.api import GetJobs
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import ENDED, JobSpec, JobStatus, Stored
 from towline.protocol.looks import MOST_LOOKS, Look, Use, decode_looks
+from towline.protocol.settings import TIMES_FILE
 from towline.protocol.snapshot import decode_snapshot
 from towline.protocol.software import (
     COPIES,
@@ -41,11 +44,14 @@ from towline.protocol.software import (
     name_hash,
 )
 from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError
+from towline.store.times import mtime_of
 from towline.store.tree import File, HardLink, parents_of, read_tree
 from towline.store.tree_content import StoredContent
 
 _JOBS_AT_ONCE = 16
 _PATIENCE_S = 120.0  # for a job that is between two nodes, or whose stores are away
+_OTHER_TIME = "that has another time now"
+_CACHE = re.compile(rb"/etc/ld\.so\.cache|.*/__pycache__(/.*)?", re.DOTALL)
 
 T = TypeVar("T")
 
@@ -74,6 +80,7 @@ class _Comparison:
         self._session, self._end_s = session, now_s() + _PATIENCE_S
         self._stored_looks: dict[Digest, list[Look]] = {}
         self._bundles: dict[Digest, _OldBundle] = {}
+        self._stdin_times: dict[Digest, int] = {}
         self._turn = asyncio.Lock()
         self._look_again = functools.cache(lambda look: look_at(os.fsdecode(look.path), Use(look.use), look))
 
@@ -98,6 +105,8 @@ class _Comparison:
         async with self._turn:
             if changed := await asyncio.to_thread(self._first_changed, looks or ()):
                 raise _refusal(job, f"which has looked at {changed}")
+            if job.bundle and (stdin := await self._redated_stdin(job.bundle, member)):
+                raise _refusal(job, f"whose standard input is {stdin}, and {_OTHER_TIME}")
             if not (is_sent and job.bundle):
                 return
             if job.bundle.root not in self._bundles:
@@ -105,11 +114,24 @@ class _Comparison:
             bundle = self._bundles[job.bundle.root]
             if used := await bundle.first_changed(look.path for look in looks or () if look.kind == "brought"):
                 raise _refusal(job, f"which has looked at {used}, and that has changed since")
+            if used := await asyncio.to_thread(bundle.first_redated, bundle.dated_by(looks or ())):
+                raise _refusal(job, f"which has looked at {used}, and {_OTHER_TIME}")
             if looks is not None and (job.state == "completed" or job.partial):
                 return
-            if changed := await bundle.first_changed(bundle.extras) or bundle.first_new(member):
+            changed = await bundle.first_changed(bundle.extras) or bundle.first_new(member)
+            if changed := changed or await asyncio.to_thread(bundle.first_redated, bundle.datable):
                 why = "may yet read it" if job.state not in ENDED else "may have read it"
                 raise _refusal(job, f"and {changed} is not as it was then. That job {why}")
+
+    async def _redated_stdin(self, stored: Stored, member: Member) -> Path | None:
+        """The copy of a pipe has the time of its submission, which stands for nothing."""
+        if not isinstance(path := member.bundle.get("stdin"), Path) or path.is_relative_to("/proc/self/fd"):
+            return None
+        if stored.root not in self._stdin_times:
+            entries = (await read_tree(self._session.store.reader(stored.sites), stored.root)).entries
+            files = (each for each in entries if isinstance(each, File))
+            self._stdin_times[stored.root] = next((each.mtime_ns for each in files if each.path == b"stdin"), 0)
+        return path if self._stdin_times[stored.root] != mtime_of(path.stat()) else None
 
     async def _looks_of(self, job: JobStatus) -> list[Look] | None:
         """None if it has run and kept no record. Raises Gone or StoreError if they cannot be had just now."""
@@ -135,19 +157,23 @@ class _Comparison:
         return self._stored_looks[digest] if digest else None
 
     def _first_changed(self, looks: Sequence[Look]) -> str | None:
-        """A file that the job has read may have been written again, so its bytes count in the place of its time."""
-        read = {look.path for look in looks if look.kind == "file" and look.content}
-        for look in looks:
-            if look.kind != "brought" and not _is_same(look, now := self._look_again(look), look.path in read):
+        """A change of time is named only if nothing else differs, since most other changes bring one with them."""
+        pairs = [(look, self._look_again(look)) for look in looks if look.kind != "brought"]
+        for look, now in pairs:
+            if not _is_same(look, now):
                 return f"{_shown(look.path)}, and {_how_changed(look, now)}"
-        return None
+        return next((f"{_shown(look.path)}, and {_OTHER_TIME}" for look, now in pairs if _is_redated(look, now)), None)
 
 
-def _is_same(look: Look, now: Look, was_read: bool) -> bool:
+def _is_same(look: Look, now: Look) -> bool:
     if look.kind == "present":
         return now.kind != "absent"
-    fields = ("kind", "content", "mode", "size_bytes", *(() if was_read else ("mtime_ns",)))
-    return all(getattr(look, name) in (None, getattr(now, name)) for name in fields)
+    return all(getattr(look, name) in (None, getattr(now, name)) for name in ("kind", "content", "mode", "size_bytes"))
+
+
+def _is_redated(look: Look, now: Look) -> bool:
+    has_new_change_time = look.version and now.version and look.version[1] != now.version[1]
+    return bool(has_new_change_time) or look.mtime_ns not in (None, now.mtime_ns)
 
 
 def _how_changed(look: Look, now: Look) -> str:
@@ -165,6 +191,9 @@ class _OldBundle:
         self._content, self._files, self.extras = StoredContent([reader]), files, set(extras)
         self._verdicts: dict[bytes, bool] = {}
         self._survey, self._listable = Survey(listings={}), list[str]()
+        self._times: dict[bytes, int] = {}  # by the submitter's path, for all that went with its time
+        self._is_redated = functools.cache(self._has_other_time)
+        self.datable: list[bytes] = []  # the paths whose times count while it is not known what the job looks at
 
     @classmethod
     async def read(cls, session: Session, stored: Stored, member: Member) -> "_OldBundle":
@@ -177,12 +206,42 @@ class _OldBundle:
             name for name in files if name.startswith(copies + b"/") and needed.isdisjoint((name, *parents_of(name)))
         )
         bundle = cls(reader, files, (name.removeprefix(copies) for name in extras))
+        dated = (each for each in entries if not isinstance(each, HardLink) and each.path.startswith(copies + b"/"))
+        if os.fsencode(TIMES_FILE) in files:
+            bundle._times = await bundle._decoded(TIMES_FILE, msgspec.msgpack.Decoder(dict[bytes, int]).decode)
+        bundle._times |= {each.path.removeprefix(copies): each.mtime_ns for each in dated if each.mtime_ns}
         software = await bundle._decoded(SOFTWARE_FILE, decode_software)
         if isinstance(software, Software):  # the tree has an empty file in the place of each of these
             bundle.extras -= set(map(os.fsencode, (*software.left_behind, *software.links)))
             bundle._listable = software.listable
         bundle._survey = await bundle._decoded(SURVEY_FILE, _decode_survey)
+        bundle.datable = bundle._datable(member)
         return bundle
+
+    def _datable(self, member: Member) -> list[bytes]:
+        """All but caches, and folders such as a home or /etc from which single files went, unless they are named."""
+        whole = set(map(os.fsencode, member.bundle))
+        named = set(map(os.fsencode, (*self._listable, *member.named_outside)))
+        return [
+            path
+            for path in self._times
+            if not _CACHE.fullmatch(path)
+            and (path in named or not whole.isdisjoint((name := os.fsencode(COPIES) + path, *parents_of(name))))
+        ]
+
+    def dated_by(self, looks: Iterable[Look]) -> Iterator[bytes]:
+        for look in looks:
+            if look.kind == "brought" and (look.use & Use.DATED or os.fsencode(COPIES) + look.path in self._files):
+                yield look.path
+
+    def first_redated(self, paths: Iterable[bytes]) -> str | None:
+        return next((_shown(path) for path in paths if path in self._times and self._is_redated(path)), None)
+
+    def _has_other_time(self, path: bytes) -> bool:
+        """A link went either as it is, or as its target."""
+        with contextlib.suppress(OSError):
+            return all(mtime_of(examine(path)) != self._times[path] for examine in (os.lstat, os.stat))
+        return True
 
     async def _decoded(self, name: str, decode: Callable[[bytes], T]) -> T:
         file = self._files[os.fsencode(name)]

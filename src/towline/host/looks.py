@@ -18,18 +18,19 @@ def look_at(path: str, use: Use, earlier: Look | None = None) -> Look:
     name = os.fsencode(path)
     try:
         status = os.lstat(path) if Use.KEEP_LINK in use else os.stat(path)
+        mtime_ns = status.st_mtime_ns % 2**63  # as far as a record holds it
+        version, content = (status.st_ino, status.st_ctime_ns), None
+        times = (mtime_ns, version) if Use.DATED in use else (None, None)
         if stat.S_ISLNK(status.st_mode):
-            return Look(name, use, "link", os.readlink(name))
+            return Look(name, use, "link", os.readlink(name), None, None, *times)
         if stat.S_ISDIR(status.st_mode):
             listed = pack_names(map(name_hash, names_in(path, use))) if Use.READ in use else None
-            return Look(name, use, "directory", listed)
+            return Look(name, use, "directory", listed, None, None, *times)
         if not stat.S_ISREG(status.st_mode):
             return Look(name, use, "other")
-        version, content = (status.st_ino, status.st_ctime_ns), None
         if Use.READ in use:
             is_unchanged = earlier and earlier.content and earlier.version == version
             content = earlier.content if earlier and is_unchanged else fingerprint_now(name)
-        mtime_ns = status.st_mtime_ns % 2**63  # as far as a record holds it
         return Look(name, use, "file", content, stat.S_IMODE(status.st_mode), status.st_size, mtime_ns, version)
     except (FileNotFoundError, NotADirectoryError):
         return Look(name, use, "absent")

@@ -24,6 +24,7 @@ class Use(enum.IntFlag):
     KEEP_LINK = 1
     READ = 2  # the file, or the names in the directory
     MODULES = 4  # of those names, only the ones that Python can import. The proxy adds this
+    DATED = 8  # the process was shown the times of this directory or link. See native/image/dates.c
 
 
 # `present` is anything at all. `brought` is the copy that the job's bundle has.
@@ -40,7 +41,7 @@ class Look(msgspec.Struct, array_like=True, frozen=True, gc=False):
     mode: int | None = None
     size_bytes: int | None = None
     mtime_ns: int | None = None
-    version: tuple[int, int] | None = None  # inode and change time. While these stay, a file need not be read again
+    version: tuple[int, int] | None = None  # inode and change time. While both stay, a file need not be read again
 
 
 class Looks(Record):

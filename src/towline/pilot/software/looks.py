@@ -15,6 +15,7 @@ from towline.protocol.looks import MOST_LOOKS, Look, Use
 from towline.protocol.software import CACHES_FOLDER, LIBC_DATA, LISTINGS, OPEN_MPI_COMPONENTS, UNLISTED
 
 _SHARED_MEMORY = "/dev/shm"  # where a job makes files of its own beside those of the machine
+_EVERYONES = ("/", "/tmp", "/var/tmp", _SHARED_MEMORY)  # their times describe the machine
 _MADE_UP = (OPEN_MPI_COMPONENTS, LISTINGS, UNLISTED)  # no machine has these
 
 
@@ -43,6 +44,16 @@ class LookRecorder:
             is_in_doubt = left_behind.is_surveyed and look.kind == "other"  # the site's account may be denied more
             is_jobs_own = found.shown.startswith(_SHARED_MEMORY) and not (look.kind == "file" and look.content)
             self._add(None if is_in_doubt or is_jobs_own else look)
+
+    async def note_date(self, real: str) -> None:
+        """A process has been shown the times of the directory or link at this path of the node."""
+        view, use = self._view, Use.DATED | Use.KEEP_LINK
+        if len(self._known) > MOST_LOOKS or view.is_jobs(real) or not self._counts(shown := view.shown(real)):
+            return
+        if view.is_copy(real):
+            self._add(Look(os.fsencode(shown), use, "brought"))
+        elif shown == real and real not in _EVERYONES and (not self._left_behind.is_surveyed or self._is_shared(real)):
+            self._add(await asyncio.to_thread(look_at, real, use))
 
     def _add(self, look: Look | None) -> None:
         if look and look not in self._known:

@@ -4,6 +4,7 @@ A question is words that each end in a zero byte: a kind, a key, and then
 
     path      a `Use`; "1" from a program of the job's own; the path; the Python module that lists it, if any
     listed    the real path of a stand-in that the answer to a path named, and whose names the process now reads
+    dated     the real path of a directory or link whose times the process was shown; the Python module that asked
     dlopen    the name; the calling library; the program; "1" if it is the loader's argument; a `Caller`
     dlopened  the same again, from a process that has been restored since
     account   the program, which wants the name and home of its account
@@ -55,7 +56,7 @@ from towline.protocol.software import (
     Software,
 )
 
-_SOCKET_NAME, _ANSWERS, _ALL_PATHS = "software.sock", "answers", "all-paths"
+_SOCKET_NAME, _ANSWERS, _ALL_PATHS, _DATES = "software.sock", "answers", "all-paths", "dates"
 # The modules of Python that list a directory only to find modules and distributions.
 _IMPORTS = re.compile(
     r"_frozen_importlib_external|importlib\.(_bootstrap_external|metadata)|(.*\.)?(importlib_metadata|pkg_resources)|pkgutil"
@@ -91,6 +92,7 @@ class JobSoftware:
         self._job, self._always_restored = job, list[str]()
         self._view: View | None = None
         self._starter: Starter | None = None
+        self._recorder: LookRecorder | None = None
         self.library_dirs: list[Path] = []
         if job and (context.launch.level >= Since.SUBMITTERS_PATHS or software):
             self._open_view(
@@ -135,7 +137,9 @@ class JobSoftware:
         if "GCONV_PATH" in software.env:  # an image does not show whether the process has read the list of modules
             self._always_restored.append(COPIES + software.iconv_modules)
         if records_looks(context.launch):
-            self._view.on_look = LookRecorder(self._view, job, context.looks).note
+            self._recorder = LookRecorder(self._view, job, context.looks)
+            self._view.on_look = self._recorder.note
+            (context.run_dir / _DATES).touch()
         if left_behind.is_surveyed or context.fence.is_up or self._view.on_look:
             (context.run_dir / _ALL_PATHS).touch()
         submitter = read_submitter(bundle)
@@ -214,6 +218,10 @@ class JobSoftware:
                 wants_modules = not names_lister or any(map(_IMPORTS.fullmatch, lister))
                 uses = Use(int(use)) | (Use.MODULES if wants_modules else Use.FOLLOW)
                 return await self._find(self._view, key, path, uses, own=bool(own))
+            case ["dated", key, real, module] if self._recorder:
+                if not _IMPORTS.fullmatch(module):  # an import only asks whether it must list a directory again
+                    await self._recorder.note_date(real)
+                self._keep_answer(key, _AS_IT_IS)
             case ["listed", _, path] if self._view:
                 raise self._view.refusal_to_list(path)
             case ["dlopened", *words]:  # most were answered long ago, so this is no reason to fail the job
@@ -263,7 +271,10 @@ class JobSoftware:
         assert self._view
         use = (Use.FOLLOW if follows else Use.KEEP_LINK) | (Use.READ if reads else Use.FOLLOW)
         try:
-            return os.fsencode((await self._find_data(self._view, os.fsdecode(path), use, own=own)).real)
+            real = (await self._find_data(self._view, os.fsdecode(path), use, own=own)).real
+            if self._recorder and (os.path.isdir(real) or os.path.islink(real)):  # the call may be `stat`
+                await self._recorder.note_date(os.path.realpath(real) if follows else real)
+            return os.fsencode(real)
         except CannotShow as error:
             self._context.fail(str(error))
             return await asyncio.Future[bytes]()  # as in `_answer`, the process waits until it is killed
@@ -281,10 +292,14 @@ class JobSoftware:
             answer = _AS_IT_IS
         elif found.where == "bundle" and found.shown == path:
             answer = _IN_COPIES
-        if found.where != "job" and self._may_keep("path"):
+        if found.where != "job":
+            self._keep_answer(key, answer)
+        return answer
+
+    def _keep_answer(self, key: str, answer: str) -> None:
+        if self._may_keep("path"):
             with contextlib.suppress(OSError):  # another process asked too, or the answer is too long for a link
                 os.symlink(answer, f"{self._context.run_dir}/{_ANSWERS}/{key}")
-        return answer
 
     def _may_keep(self, kind: str) -> bool:
         self._kept[kind] += 1
