@@ -170,6 +170,9 @@ def test_a_site_whose_agent_was_down_is_billed_only_while_its_pilot_lived(has_si
     scene.wait(530)
     first = scene.ask(api.GetPilots(include_ended=True))[0]
     assert abs(first.ended_at - first.started_at - lived_s) < 15
+    if not scene.record(job).outcome:  # the rest of the budget pays for only one node at a time
+        scene.until_checkpoints(job, len(scene.record(job).checkpoints) + 5)
+        scene.users[0].cancel(job)
     later = scene.submit(ranks=2, steps=1)
     scene.until(lambda: scene.record(later).outcome == "completed")
 
