@@ -186,7 +186,7 @@ void record(struct call *call, struct entry *entry, struct record what, const ch
     awaited &= what.kind != NOT_FOUND; /* no other node hears of it */
     what.kind |= TIMED;
     what.id = entry->id;
-    what.slot = entry - file_table->entries;
+    what.slot = slot_number(file_table, entry);
     acquire(call, &file_table->log_lock);
     uint64_t at = put_in_log(file_table->log_head, &what, sizeof what);
     file_table->log_head = put_in_log(put_in_log(at, first, what.first_bytes), second, what.second_bytes);

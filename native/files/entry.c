@@ -498,6 +498,7 @@ static void join_node(void) {
     SYS(close, fd);
     if (at < 0) give_up("towline: this process has lost the job's directory, which was open as " ROOT_PATH "\n");
     file_table = (void *)at;
+    map_more_files_again();
     load_mounts();
     note_own_pid();
     if (!raise_guard()) give_up("towline: this system does not allow a seccomp filter, so files cannot be followed\n");

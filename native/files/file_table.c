@@ -40,9 +40,29 @@ static struct entry *probe(struct file_table *file_table, uint64_t inode, uint64
     return &file_table->entries[(inode + step * PROBE_STEP) % SLOTS];
 }
 
+static struct entry *probe_more(uint64_t inode, uint64_t step) {
+    return &more_files()->entries[(inode + step * PROBE_STEP) % MORE_SLOTS];
+}
+
+static struct entry *free_entry(struct file_table *file_table, uint64_t inode, uint64_t flags) {
+    uint64_t step = 0;
+    if (file_table->files >= FIRST_FILES && file_table->most_files > FIRST_FILES && !(flags & UNREAD) && more_files()) {
+        while (probe_more(inode, step)->inode) step++;
+        if (step >= file_table->more_probes) file_table->more_probes = step + 1;
+        return probe_more(inode, step);
+    }
+    while (probe(file_table, inode, step)->inode) step++;
+    if (step > file_table->probes) file_table->probes = step;
+    return probe(file_table, inode, step);
+}
+
 struct entry *file_table_find(struct file_table *file_table, uint64_t device, uint64_t inode) {
     for (uint64_t step = 0; inode && step <= file_table->probes; step++) {
         struct entry *entry = probe(file_table, inode, step);
+        if (entry->inode == inode && entry->device == device) return entry;
+    }
+    for (uint64_t step = 0; inode && step < file_table->more_probes && more_files(); step++) {
+        struct entry *entry = probe_more(inode, step);
         if (entry->inode == inode && entry->device == device) return entry;
     }
     return 0;
@@ -53,9 +73,7 @@ struct entry *file_table_add(struct file_table *file_table, uint64_t device, uin
     struct entry *entry =
         file_table_find(file_table, device, inode); /* a deleted outside file may have had this inode */
     if (entry) file_table_remove(file_table, entry);
-    uint64_t step = 0;
-    while ((entry = probe(file_table, inode, step))->inode) step++;
-    if (step > file_table->probes) file_table->probes = step;
+    entry = free_entry(file_table, inode, flags);
     *entry =
         (struct entry){.device = device, .id = id, .flags = flags, .safe_cut = file_table->cut, .safe_to = INT64_MAX};
     file_table->files += !(flags & UNREAD);

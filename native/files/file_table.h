@@ -12,7 +12,8 @@
 #include <stddef.h>
 #include <stdint.h>
 
-enum { SLOTS = 1 << 20, MAX_FILES = 750000, LOG_BYTES = 8 << 20, BLOCK_BYTES = 1 << 16, MAX_NODES = 1 << 14 };
+enum { SLOTS = 1 << 20, FIRST_FILES = 750000, MORE_SLOTS = 1 << 21, MAX_FILES = 2000000 };
+enum { LOG_BYTES = 8 << 20, BLOCK_BYTES = 1 << 16, MAX_NODES = 1 << 14 };
 enum { LINK_NAMES = 1 << 16, PATH_FACTS = 1 << 15, SOUGHT_NAMES = 1 << 12 };
 enum { FILTERS = 2, FILTER_STEPS = 254, WRITE_INTENTS = 256, FLAG_BYTES = 1024 };
 enum { NO_TOKEN, SHARED_TOKEN, EXCLUSIVE_TOKEN };
@@ -137,6 +138,15 @@ struct file_table {
     struct write_intent write_intents[WRITE_INTENTS];
     struct naming_intent naming_intent;
     struct sought sought[SOUGHT_NAMES]; /* by hash */
+    uint64_t most_files; /* MAX_FILES, or FIRST_FILES in a job whose processes may not know `struct more_files` */
+    _Atomic uint64_t more_probes; /* the longest search there; 0 while it is unused */
+};
+
+/* Follows the file table in its file, and takes the files beyond FIRST_FILES. Its slots are numbered from SLOTS. Few
+ * jobs need it, so it takes no address space until then. */
+struct more_files {
+    struct entry entries[MORE_SLOTS];
+    struct attributes attributes[MORE_SLOTS];
 };
 SIZE_IN_PYTHON(sizeof(struct entry), 128, towline.pilot.files.file_table.Entry);
 SIZE_IN_PYTHON(sizeof(struct attributes), 64, towline.pilot.files.file_table.Attributes);
@@ -159,6 +169,20 @@ struct new_times {
     int64_t atime_ns, mtime_ns;
 };
 SIZE_IN_PYTHON(sizeof(struct new_times), 16, towline.pilot.files.own_changes._NEW_TIMES);
+
+/* In more_files.c for a job's process. In staging.c for the proxy, where it is null until the proxy has mapped it. */
+struct more_files *more_files(void);
+void map_more_files_again(void);
+
+static inline uint64_t slot_number(struct file_table *file_table, struct entry *entry) {
+    uint64_t slot = ((uintptr_t)entry - (uintptr_t)file_table->entries) / sizeof *entry;
+    return slot < SLOTS ? slot : (uint64_t)(SLOTS + (entry - more_files()->entries));
+}
+
+static inline struct attributes *attributes_beside(struct file_table *file_table, struct entry *entry) {
+    uint64_t slot = slot_number(file_table, entry);
+    return slot < SLOTS ? &file_table->attributes[slot] : &more_files()->attributes[slot - SLOTS];
+}
 
 int file_table_try_lock(struct lock *lock, int thread, int check_owner);
 int file_table_is_dead(int thread);

@@ -32,7 +32,7 @@ static long lock_whole_file(struct call *call, struct entry *entry) {
     struct request request = {LOCK, entry->id, 0, INT64_MAX, LOCK_WHOLE_FILE | (how & LOCK_EX ? LOCK_EXCLUSIVE : 0)};
     if (entry->flags & OUTSIDE) {
         request.kind = LOCK_OUTSIDE;
-        request.from = entry - file_table->entries;
+        request.from = slot_number(file_table, entry);
     }
     long result = free_elsewhere(call, entry, request);
     /* Linux gives up a shared lock before it tries for an exclusive one, or two who upgrade would wait for ever. */

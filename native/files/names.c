@@ -67,7 +67,7 @@ static uint64_t id_for(struct place *place) {
 
 /* Makes the call, which puts a new file, directory or symbolic link at `place`. */
 static long create(struct call *call, struct place *place, uint64_t id, const char *target) {
-    if (file_table->files >= MAX_FILES)
+    if (file_table->files >= file_table->most_files)
         return need(call, (struct request){UNSUPPORTED, place->parent->id, .detail = TOO_MANY_FILES});
     uint64_t descriptors = descriptor_changes();
     int is_afresh = call->number == SYS_openat && call->arg[2] & (O_TRUNC | O_EXCL);

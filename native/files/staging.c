@@ -1,10 +1,28 @@
-/* For pilot/files/staging.py, in the proxy: makes many small files in one call, without Python's lock. */
+/* In the proxy: its ways to the file table, and the making of many small files in one call, without Python's lock. */
 #include "layout.h"
 #include "file_table.h"
 #include "image/syscall.h"
 #include <errno.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+
+/* A proxy has a table for each job, so each call names its second part. Python's lock keeps those calls apart. */
+static struct more_files *callers_more;
+
+struct more_files *more_files(void) { return callers_more; }
+
+/* Both return the slot, and the first -1 if there is none. */
+int find_slot(struct file_table *file_table, struct more_files *more, uint64_t device, uint64_t inode) {
+    callers_more = more;
+    struct entry *entry = file_table_find(file_table, device, inode);
+    return entry ? (int)slot_number(file_table, entry) : -1;
+}
+
+int add_slot(struct file_table *file_table, struct more_files *more, uint64_t device, uint64_t inode, uint64_t id,
+             uint64_t flags) {
+    callers_more = more;
+    return slot_number(file_table, file_table_add(file_table, device, inode, id, flags));
+}
 
 struct staged {
     uint64_t id, number, mode, bytes; /* `number` is its name while it is staged */
@@ -40,21 +58,22 @@ int stage_files(int directory, struct staged *files, long count, const char *dat
 }
 
 /* Needs the lock on names. Returns the file's slot. */
-int place_staged(struct file_table *file_table, int directory, struct staged *file, int parent, const char *new_name,
-                 int64_t version, int nameless) {
+int place_staged(struct file_table *file_table, struct more_files *more, int directory, struct staged *file, int parent,
+                 const char *new_name, int64_t version, int nameless) {
+    callers_more = more;
     struct entry *entry = file_table_add(file_table, file->device, file->inode, file->id, 0);
     entry->size = file->bytes;
     entry->mtime_ns = file->on_disk_ns;
-    file_table->attributes[entry - file_table->entries] = (struct attributes){.id = file->id,
-                                                                              .noted_ns = file->on_disk_ns,
-                                                                              .atime_ns = file->btime_ns,
-                                                                              .btime_ns = file->btime_ns,
-                                                                              .mtime_ns = file->mtime_ns,
-                                                                              .ctime_ns = file->mtime_ns,
-                                                                              .nameless = nameless};
+    *attributes_beside(file_table, entry) = (struct attributes){.id = file->id,
+                                                                .noted_ns = file->on_disk_ns,
+                                                                .atime_ns = file->btime_ns,
+                                                                .btime_ns = file->btime_ns,
+                                                                .mtime_ns = file->mtime_ns,
+                                                                .ctime_ns = file->mtime_ns,
+                                                                .nameless = nameless};
     entry->version = version;
     entry->inode = file->inode;
     char name[32];
     return SYS(linkat, directory, name_of(file, name), parent, new_name, 0) ?: SYS(unlinkat, directory, name, 0)
-           ?: entry - file_table->entries;
+           ?: (long)slot_number(file_table, entry);
 }

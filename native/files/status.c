@@ -32,7 +32,7 @@ static void show_own(struct entry *entry, struct stat *status, struct timespec *
 }
 
 static void show_outside(struct entry *entry, struct stat *status, struct timespec *birth) {
-    struct attributes *shown = &file_table->attributes[entry - file_table->entries];
+    struct attributes *shown = attributes_beside(file_table, entry);
     status->st_dev = makedev(0, OUTSIDE_MINOR - entry->present);
     status->st_ino = entry->id;
     if (!(entry->flags & BROUGHT)) return;

@@ -1,6 +1,6 @@
 #include "times.h"
 
-static struct attributes *slot_of(struct entry *entry) { return &file_table->attributes[entry - file_table->entries]; }
+static struct attributes *slot_of(struct entry *entry) { return attributes_beside(file_table, entry); }
 
 static struct attributes all_at(struct entry *entry, int64_t ns) {
     return (struct attributes){

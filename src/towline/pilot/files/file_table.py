@@ -9,6 +9,7 @@ import os
 import secrets
 import struct
 import threading
+import weakref
 from collections.abc import Callable, Iterable
 from ctypes import c_char, c_char_p, c_int16, c_int32, c_int64, c_uint8, c_uint64, c_void_p
 from pathlib import Path
@@ -18,7 +19,8 @@ from towline.host.native import NATIVE_DIR
 from towline.store.times import mtime_of
 from towline.store.tree import SOUGHT_NAME_BYTES
 
-SLOTS, MAX_FILES, LOG_BYTES, BLOCK_BYTES, MAX_NODES = 1 << 20, 750_000, 8 << 20, 1 << 16, 1 << 14
+SLOTS, FIRST_FILES, MORE_SLOTS, MAX_FILES = 1 << 20, 750_000, 1 << 21, 2_000_000
+LOG_BYTES, BLOCK_BYTES, MAX_NODES = 8 << 20, 1 << 16, 1 << 14
 STALE, FOREIGN, QUIET, SOLE, OUTSIDE, UNLOCKED, MAPPED, WRITABLE, UNREAD, BROUGHT = (1 << bit for bit in range(10))
 MAPPED_ELSEWHERE, KEEPS_UNFETCHED, MAY_RUN = 1 << 10, 1 << 11, 1 << 12
 USED, USED_BITS, ALL_UNFETCHED = 1, 0b11, (2**31 - 1) << 33  # of `used`: see native/files/data.h
@@ -51,11 +53,10 @@ class Doorbell(enum.IntEnum):
 @functools.cache
 def _library() -> ctypes.PyDLL:
     library = ctypes.PyDLL(str(NATIVE_DIR / "libtowline-file-table.so"))
-    library.file_table_find.argtypes = [c_void_p, c_uint64, c_uint64]
-    library.file_table_add.argtypes = [c_void_p, c_uint64, c_uint64, c_uint64, c_uint64]
+    library.find_slot.argtypes = [c_void_p, c_void_p, c_uint64, c_uint64]
+    library.add_slot.argtypes = [c_void_p, c_void_p, c_uint64, c_uint64, c_uint64, c_uint64]
     library.file_table_remove.argtypes = [c_void_p, c_void_p]
     library.file_table_note_link.argtypes = [c_void_p, c_char_p, c_char_p]
-    library.file_table_find.restype = library.file_table_add.restype = c_void_p
     library.file_table_has_dead_writer.argtypes = library.file_table_count_change.argtypes = [c_void_p]
     library.hash_name.argtypes, library.hash_name.restype = [c_uint64, c_char_p], c_uint64
     return library
@@ -193,21 +194,25 @@ class _Trailer(ctypes.Structure):
         ("write_intents", WriteIntent * 256),
         ("naming_intent", c_uint8 * (_RECORD.size + 2 * _NAME_BYTES)),
         ("sought", SoughtName * (1 << 12)),
+        *((name, c_uint64) for name in ("most_files", "more_probes")),
     )
+
+
+class _MoreFiles(ctypes.Structure):
+    _fields_ = (("entries", Entry * MORE_SLOTS), ("attributes", Attributes * MORE_SLOTS))
 
 
 _ATTRIBUTES_AT: Final = _ENTRIES_AT + SLOTS * ctypes.sizeof(Entry)
 _TRAILER_AT: Final = _ATTRIBUTES_AT + SLOTS * ctypes.sizeof(Attributes)
+_MORE_AT: Final = -(-(_TRAILER_AT + ctypes.sizeof(_Trailer)) // mmap.PAGESIZE) * mmap.PAGESIZE
 
 
 class FileTable:
-    def __init__(self, path: Path, root: Path, epoch: int, *, alone: bool) -> None:
-        fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
-        try:
-            os.ftruncate(fd, _TRAILER_AT + ctypes.sizeof(_Trailer))
-            self._memory = mmap.mmap(fd, 0)
-        finally:
-            os.close(fd)
+    def __init__(self, path: Path, root: Path, epoch: int, *, alone: bool, most_files: int = MAX_FILES) -> None:
+        self._fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+        weakref.finalize(self, os.close, self._fd)
+        os.ftruncate(self._fd, _MORE_AT + ctypes.sizeof(_MoreFiles))
+        self._memory = mmap.mmap(self._fd, _MORE_AT)
         self.header = _Header.from_buffer(self._memory)
         self.names = NamesLock(self.header.names)
         self._entries = (Entry * SLOTS).from_buffer(self._memory, _ENTRIES_AT)
@@ -216,6 +221,7 @@ class FileTable:
         self.address = ctypes.addressof(self.header)
         self._stamp = self.header.epoch = first_stamp(epoch)
         self.trailer.directory_moves = self.trailer.caught_up = self._stamp
+        self.trailer.most_files = most_files
         self.header.root, self.header.alone, self.header.next_id = bytes(root), alone, secrets.randbits(63)
         self.header.token = Token.EXCLUSIVE if alone else Token.SHARED
         self.header.token_grants, self.header.doorbell = self._stamp, Doorbell.ALWAYS
@@ -231,27 +237,36 @@ class FileTable:
         self._stamp += 1
         return self._stamp
 
+    def addresses(self) -> tuple[int, int | None]:
+        """Of the table's two parts, for a call into the C. The second is mapped once it may be needed."""
+        is_needed = self.trailer.more_probes or self.header.files >= FIRST_FILES
+        return self.address, ctypes.addressof(self._more) if is_needed else None
+
+    @functools.cached_property
+    def _more(self) -> _MoreFiles:
+        return _MoreFiles.from_buffer(mmap.mmap(self._fd, ctypes.sizeof(_MoreFiles), offset=_MORE_AT))
+
     def entry(self, slot: int) -> Entry:
-        entry: Entry = self._entries[slot]
+        entry: Entry = self._entries[slot] if slot < SLOTS else self._more.entries[slot - SLOTS]
         return entry
 
     def attributes(self, slot: int) -> Attributes:
-        attributes: Attributes = self._attributes[slot]
+        attributes: Attributes = self._attributes[slot] if slot < SLOTS else self._more.attributes[slot - SLOTS]
         return attributes
 
     def attributes_of(self, entry: Entry) -> Attributes:
-        return self.attributes(self._slot_at(ctypes.addressof(entry)))
-
-    def _slot_at(self, address: int) -> int:
-        return (address - self.address - _ENTRIES_AT) // ctypes.sizeof(Entry)
+        slot = (ctypes.addressof(entry) - self.address - _ENTRIES_AT) // ctypes.sizeof(Entry)
+        if not 0 <= slot < SLOTS:
+            slot = SLOTS + (ctypes.addressof(entry) - ctypes.addressof(self._more)) // ctypes.sizeof(Entry)
+        return self.attributes(slot)
 
     def find(self, device: int, inode: int) -> Entry | None:
-        address = _library().file_table_find(self.address, device, inode)
-        return self.entry(self._slot_at(address)) if address else None
+        slot = _library().find_slot(*self.addresses(), device, inode)
+        return self.entry(slot) if slot >= 0 else None
 
     def add(self, status: os.stat_result, file_id: int, flags: int = 0) -> int:
         """Needs the lock on names. Returns the slot."""
-        slot = self._slot_at(_library().file_table_add(self.address, status.st_dev, status.st_ino, file_id, flags))
+        slot: int = _library().add_slot(*self.addresses(), status.st_dev, status.st_ino, file_id, flags)
         entry = self.entry(slot)
         entry.note(status)
         entry.version, entry.inode = self.stamp(), status.st_ino
@@ -259,12 +274,11 @@ class FileTable:
 
     def add_key(self, device: int, inode: int) -> None:
         """An entry that stands for no file. Needs the lock on names."""
-        address = _library().file_table_add(self.address, device, inode, 0, OUTSIDE | UNREAD)
-        self.entry(self._slot_at(address)).inode = inode
+        self.entry(_library().add_slot(*self.addresses(), device, inode, 0, OUTSIDE | UNREAD)).inode = inode
 
     def remove(self, slot: int) -> None:
         """Needs the lock on names, unless the inode still exists."""
-        _library().file_table_remove(self.address, self.address + _ENTRIES_AT + slot * ctypes.sizeof(Entry))
+        _library().file_table_remove(self.address, ctypes.addressof(self.entry(slot)))
 
     def note_link(self, name: bytes, text: bytes = b"") -> None:
         """Before a symbolic link gets this name. `text` is what a new one holds on the disk."""

@@ -7,7 +7,6 @@ from pathlib import Path
 
 from towline.pilot.files.changes import Created, Linked
 from towline.pilot.files.errors import CannotFollow
-from towline.pilot.files.file_table import MAX_FILES
 from towline.pilot.files.model import ROOT, TOPS, UNLINKED, WORK, InChunk, Inode
 from towline.pilot.files.mounts import COPY, Mounts
 from towline.pilot.files.replica import Replica
@@ -17,8 +16,8 @@ from towline.store.tree import Directory, File, HardLink, Symlink
 
 def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]) -> None:
     listing = saved.listing
-    if len(listing) > MAX_FILES:
-        raise CannotFollow(f"the working directory has {len(listing):,} files, and the limit is {MAX_FILES:,}")
+    if len(listing) > (most_files := replica.file_table.trailer.most_files):
+        raise CannotFollow(f"the working directory has {len(listing):,} files, and the limit is {most_files:,}")
     replica.mounts = Mounts(replica.root, saved.paths, own_directories)
     model, ids = replica.model, {b"": ROOT}
     directories = []

@@ -5,7 +5,7 @@ import errno
 import os
 
 from towline.pilot.files.errors import Unseen
-from towline.pilot.files.file_table import MAX_FILES, OUTSIDE, UNREAD, WRITABLE
+from towline.pilot.files.file_table import FIRST_FILES, OUTSIDE, UNREAD, WRITABLE
 from towline.pilot.files.identities import Identities
 from towline.pilot.files.outside import Outside, program_names
 from towline.pilot.files.outside_inputs import OutsideInputs
@@ -13,7 +13,7 @@ from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import ASK_AGAIN, Handlers, Kind, Request
 from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 
-_MOST_TO_REMEMBER = MAX_FILES // 2
+_MOST_TO_REMEMBER = FIRST_FILES // 2
 _NO_FILE = 2  # RANK_GIVEN_NO_FILE in native/files/call.h
 _OUTSIDE_NAME, _OUTSIDE_PERHAPS, _OUTSIDE_NAMELESS = 1, 2, 3
 

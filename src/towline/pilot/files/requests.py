@@ -23,7 +23,6 @@ from towline.host.tasks import Tasks
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
-from towline.pilot.files.file_table import MAX_FILES
 from towline.pilot.files.guard import Guard
 from towline.pilot.files.outside import program_names
 from towline.pilot.files.replica import Replica
@@ -50,7 +49,7 @@ _UNSUPPORTED = (
     ),
     (errno.EPERM, "the program made a named pipe or a device in {}, which can neither move nor span nodes."),
     (errno.ENOENT, "the program linked a nameless (O_TMPFILE) file into {}. Use a temporary name, and rename it."),
-    (errno.ENOSPC, f"the program made a file in {{}}, but a job may have only {MAX_FILES:,}. Remove or pack some."),
+    (errno.ENOSPC, "the program made a file in {}, but a job may have only {:,}. Remove or pack some."),
 )
 _FALL_BACK_ON_PIPES = {b"make", b"gmake"}  # from 4.4 it tries a named pipe for -j, and then takes an ordinary one
 
@@ -152,5 +151,6 @@ class Requests:
     async def _refuse(self, request: Request) -> int:
         code, text = _UNSUPPORTED[request.detail]
         if code != errno.EPERM or _FALL_BACK_ON_PIPES.isdisjoint(program_names(request.thread)):
-            self._context.fail(text.format(readable(self._replica.model.path(request.file_id))))
+            path, most_files = self._replica.model.path(request.file_id), self._replica.file_table.trailer.most_files
+            self._context.fail(text.format(readable(path), most_files))
         return -code

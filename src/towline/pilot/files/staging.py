@@ -26,7 +26,7 @@ _FILES_PER_THREAD, _IN_THREADS_FROM_FILES = 64, 8
 def _library(kind: type[ctypes.CDLL]) -> ctypes.CDLL:
     library = kind(str(NATIVE_DIR / "libtowline-file-table.so"))
     library.stage_files.argtypes = [c_int, c_void_p, c_int64, c_char_p]
-    library.place_staged.argtypes = [c_void_p, c_int, c_void_p, c_int, c_char_p, c_int64, c_int]
+    library.place_staged.argtypes = [c_void_p, c_void_p, c_int, c_void_p, c_int, c_char_p, c_int64, c_int]
     return library
 
 
@@ -84,7 +84,7 @@ class Staged:
                 directory, _, address = self.places[created.id]
                 model.change_names(created)
                 model.change_content(self.writes[created.id], source)
-                place = (table.address, directory, address, at, created.name, version, parent == UNLINKED)
+                place = (*table.addresses(), directory, address, at, created.name, version, parent == UNLINKED)
                 replica.slots[created.id] = past_sockets(lambda: _checked(place_staged(*place)), at, created.name)  # noqa: B023
 
 

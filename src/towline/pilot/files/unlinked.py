@@ -13,7 +13,7 @@ from towline.host.tasks import batches
 from towline.pilot.files.changes import Dropped, ShortOfRoom
 from towline.pilot.files.disk import is_in_use, is_open_elsewhere
 from towline.pilot.files.exchange import Exchange
-from towline.pilot.files.file_table import MAX_FILES
+from towline.pilot.files.file_table import FIRST_FILES
 from towline.pilot.files.model import MOST_NAMELESS_INPUT_BYTES, UNLINKED, unlinked_name
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.snapshot import is_changed_input
@@ -84,7 +84,7 @@ class Unlinked:
     def _may_wait(self, files: set[int], added: int) -> bool:
         """While the job is removing many small files, freeing them would compete with it for the lock on names."""
         replica = self._replica
-        if added < _BURST_FILES or len(files) > _MOST_WAITING or replica.file_table.header.files > MAX_FILES // 2:
+        if added < _BURST_FILES or len(files) > _MOST_WAITING or replica.file_table.header.files > FIRST_FILES // 2:
             return False
         return sum(replica.model.inodes[file_id].size for file_id in files) < _MOST_WAITING_BYTES
 

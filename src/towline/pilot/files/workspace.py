@@ -35,7 +35,7 @@ from towline.pilot.files.cut import Cuts
 from towline.pilot.files.deadlocks import Deadlocks
 from towline.pilot.files.errors import CannotFollow, Unseen, disk_is_full
 from towline.pilot.files.exchange import Exchange
-from towline.pilot.files.file_table import OUTSIDE, FileTable
+from towline.pilot.files.file_table import FIRST_FILES, MAX_FILES, OUTSIDE, FileTable
 from towline.pilot.files.filters import filters
 from towline.pilot.files.glibc_calls import SYSTEMS_LOADER, GlibcCalls
 from towline.pilot.files.guard import Guard
@@ -406,7 +406,9 @@ class Workspace:
 def _make_file_table(context: NodeContext, root: Path) -> FileTable:
     """Processes reach the table and the proxy's socket through links in the job's directory."""
     alone = len(context.launch.nodes) == 1
-    file_table = FileTable(context.run_dir / "files.board", root, context.launch.incarnation.epoch, alone=alone)
+    most_files = MAX_FILES if context.launch.level >= Since.MORE_FILES else FIRST_FILES
+    path, epoch = context.run_dir / "files.board", context.launch.incarnation.epoch
+    file_table = FileTable(path, root, epoch, alone=alone, most_files=most_files)
     spans_sites = len({node.endpoint.site for node in context.launch.nodes}) > 1
     file_table.header.small_bytes = 0 if alone else _SMALL_BYTES_ACROSS_SITES if spans_sites else _SMALL_BYTES
     not_data = b"\0".join(NOT_DATA)

@@ -1,0 +1,43 @@
+"""Jobs with many files. The limits and sizes are lowered, or the count is only said to be high."""
+
+import asyncio
+
+from tests.support.lab import wait_until
+from tests.support.rig import Rig
+from towline.pilot.files.file_table import FIRST_FILES, SLOTS, FileTable
+from towline.protocol.orders import Exited
+
+
+async def test_files_in_the_second_part_of_the_table_are_shared_locked_and_saved(job):
+    a, b = await job.start(2)
+    for node in (0, 1):
+        job.header(node).files += FIRST_FILES
+    await a.shell("mkdir d; for n in $(seq 20); do echo $n > d/$n; done; seq 50000 > d/long; touch -d @7 d/3")
+    printed = await b.shell("flock d/1 cat d/20; tail -1 d/long; stat -c %Y d/3; rm d/2; echo more >> d/1")
+    assert printed == "20\n50000\n7\n"
+    for space in job.spaces:
+        assert space._replica.slots[space.inode_at(space.cwd / "d/1").id] >= SLOTS
+    output = await job.fetch()
+    assert (output / "d/1").read_text() == "1\nmore\n" and len(list((output / "d").iterdir())) == 20
+
+
+async def test_a_process_that_uses_the_second_part_can_be_moved(tmp_path, monkeypatch):
+    set_changeable = FileTable.set_changeable
+
+    def and_count_as_full(table, directories):
+        set_changeable(table, directories)
+        table.header.files += FIRST_FILES
+
+    monkeypatch.setattr(FileTable, "set_changeable", and_count_as_full)
+    (gates := tmp_path / "gates").mkdir()
+    wait = f": > {gates}/up; until [ -e {gates}/go ]; do sleep 0.05; done"
+    script = f"exec 3> log; echo one >&3; {wait}; echo two >&3; cat log"
+    async with Rig(tmp_path / "rig") as rig:
+        nodes = await rig.add_nodes("a")
+        spec = await rig.spec(1, "sh", "-c", script, env={"TOWLINE_WRITABLE": str(gates)})
+        run = rig.launch(spec, nodes)
+        await asyncio.to_thread(wait_until, (gates / "up").exists)
+        checkpoint = await run.cut()
+        await run.stop()
+        (gates / "go").touch()
+        assert await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited)) == "one\ntwo\n"
