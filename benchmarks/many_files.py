@@ -5,7 +5,8 @@
 
 `cuts` follows one job through its first checkpoint, one with no change, a restore, a checkpoint of a thousand new files
 and its end. It needs an inode for each file on each node. `cycles` runs three cycles of one-rank forecasts and an
-analysis, joined by --input-from, and gives the time beyond what the same scripts take by themselves. Results are checked.
+analysis, joined by --input-from, and gives the time beyond what the same scripts take by themselves.
+Results are checked.
 """
 
 import argparse
