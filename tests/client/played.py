@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 from tests.support.memory_store import MemoryStore
-from towline.client.fetching.destination import Fetch, write_job
+from towline.client.fetching.destination import Fetch, Part, write_job
 from towline.client.fetching.receipts import write_receipts
 from towline.host.removal import remove_tree
 from towline.store.tree import Directory, Extent, File, HardLink, Symlink, Tree, read_tree
@@ -110,11 +110,13 @@ class Played:
         self._chunks[status.st_ino] = data, extents
         return extents
 
-    async def fetch(self, version=-1, to=None, *, include=(), exclude=(), **options):
+    async def fetch(self, version=-1, to=None, *, include=(), exclude=(), interim=False, **options):
         """Returns the files that were set aside."""
         shared = Fetch(patterns=Patterns(include, exclude), notes=self.notes, **options)
         output = self.versions[version]
-        return await write_job(shared, self.store, self.name, self.inputs, output, to or self.directory)
+        return await write_job(
+            shared, self.store, self.name, self.inputs, output, to or self.directory, part=Part(interim)
+        )
 
 
 async def played(top, setup, *scripts, appended="", directory="run", name="1"):

@@ -1,4 +1,4 @@
-"""What `towline run` does while its jobs run: it shows their output, and acts on signals as mpiexec would.
+"""What `towline run` does while its jobs run: it shows their output and files, and acts on signals as mpiexec would.
 
 A signal never interrupts the work in progress: handlers only queue it, so that the job's files are always brought back.
 The exception is a second Ctrl-C, for a user who will not wait.
@@ -21,6 +21,7 @@ import msgspec
 from towline.cli.common import as_ranges, note, show_live
 from towline.cli.late_inputs import LateInputs
 from towline.client import Client
+from towline.client.following import Following
 from towline.client.session import default_home
 from towline.host import supervisor
 from towline.host.clock import now_s
@@ -55,7 +56,7 @@ def interrupt_on_signals() -> None:
 
 
 class Attendant:
-    def __init__(self, client: Client, inputs: Mapping[JobId, Path]) -> None:
+    def __init__(self, client: Client, inputs: Mapping[JobId, Path], following: Following) -> None:
         """`inputs` has each job's input directory."""
         self._client, self._ids, self._inputs = client, list(inputs), inputs
         self._events: queue.SimpleQueue[int | Callable[[], None]] = queue.SimpleQueue()  # safe inside a handler
@@ -65,9 +66,9 @@ class Attendant:
         self._waits: dict[JobId, tuple[str, float]] = {}
         self._told: dict[str, float] = {}  # when each state was last explained
         self._full_since_s: float | None = None
-        self._late_inputs = LateInputs(
-            inputs, None if client.home.path == Home(default_home()).path else client.home.path
-        )
+        home = None if client.home.path == Home(default_home()).path else client.home.path
+        self._late_inputs = LateInputs(inputs, home, following.directories.values())
+        self._following, self._has_followed = following, threading.Event()
         self._showing = threading.Thread(target=self._show_output, daemon=True)
 
     @contextlib.contextmanager
@@ -90,6 +91,7 @@ class Attendant:
         """Returns the jobs once they have ended, and whether all their output has been shown."""
         self._showing.start()
         self._in_background(self._watch_jobs)
+        self._in_background(self._show_files)
         while not (self._ended and (self._shown or self._cancelled)):
             try:
                 event = self._events.get(timeout=_WATCH_S)
@@ -162,9 +164,14 @@ class Attendant:
             ids = {job for event, job in missed if (event.what, event.problem) == (what, problem)}
             note(f"{what} was not passed on to job{'s' * (len(ids) > 1)} {as_ranges(ids)}: {problem}")
 
+    def _show_files(self) -> None:
+        self._client.show_checkpoints(self._following)
+        self._has_followed.set()
+
     def _watch_jobs(self) -> None:
         for jobs in self._client.watch(self._ids):
             self._jobs = jobs
+        self._has_followed.wait()
         self._events.put(self._end)
 
     def _explain_waits(self) -> None:

@@ -4,8 +4,9 @@ import dataclasses
 import os
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -24,24 +25,24 @@ from towline.protocol.base import JobId
 @click.option("--exclude", multiple=True, metavar="GLOB", help="No files that match. Repeatable.")
 @click.option("--append", is_flag=True, help="Add a job's appended lines to a file that others have changed too.")
 @click.option("--replace", is_flag=True, help="Take the job's version of such a file, and keep yours as NAME.yours.")
-def fetch(
-    ids: list[JobId], directory: Path, include: tuple[str, ...], exclude: tuple[str, ...], append: bool, replace: bool
-) -> None:
+@click.option("-f", "--follow", is_flag=True, help="Fetch each checkpoint that counts, until the jobs have ended.")
+def fetch(ids: list[JobId], directory: Path, follow: bool, **choices: Any) -> None:
     """Write a job's working directory to DIR. Only what DIR lacks is sent.
 
     For a job that still runs, it is that of the last checkpoint. Several jobs get a folder each, named after the
     member, or after the id of a job that is in no array. A job that cannot have that name gets job-ID.
     """
-    if append and replace:
+    if choices["append"] and choices["replace"]:
         raise click.UsageError("Give --append or --replace, not both")
     with connect() as client:
         jobs = list({job.id: job for job in client.jobs(ids)}.values())
         places = places_in(directory, jobs)
         note_missed_inputs(client, jobs)
-        with progress_bar("Fetching") as progress:
-            fetched = client.fetch_all(
-                places, progress, include=include, exclude=exclude, append=append, replace=replace
-            )
+        if follow:
+            fetched = _follow(client.follow_files(places, on_note=note, **choices))
+        else:
+            with progress_bar("Fetching") as progress:
+                fetched = client.fetch_all(places, progress, **choices)
     for job in fetched.jobs:
         if job.state != "completed":
             what = committed_name(job)
@@ -50,13 +51,24 @@ def fetch(
         if place != directory and (len(places) == 1 or not place.name.isdecimal()):
             note(f"job {id} is in {place}")
     note_fetched(fetched)
-    if include and not fetched.written_files + fetched.present_files:
+    if (include := choices["include"]) and not fetched.written_files + fetched.present_files:
         note(f"no new file matches {' or '.join(include)}")
     else:
         note(
-            f"wrote {fetched.written_files:,} files, with {fetched.downloaded_bytes / 1e6:,.1f} MB from the stores;"
-            f" {fetched.present_files:,} were there already"
+            f"wrote {fetched.written_files:,} files, with {fetched.downloaded_bytes / 1e6:,.1f} MB from the stores"
+            + ("" if follow else f"; {fetched.present_files:,} were there already")
         )
+
+
+def _follow(steps: Iterable[Fetched]) -> Fetched:
+    """Returns the totals. What else the user should know is said at once."""
+    total, jobs = Fetched([], [], 0, 0, 0, []), {}
+    for step in steps:
+        note_fetched(step)
+        jobs.update({job.id: job for job in step.jobs})
+        total.written_files += step.written_files
+        total.downloaded_bytes += step.downloaded_bytes
+    return dataclasses.replace(total, jobs=list(jobs.values()))
 
 
 @click.command()

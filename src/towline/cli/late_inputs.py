@@ -3,11 +3,12 @@
 import contextlib
 import os
 import shlex
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
 from towline.cli.common import as_ranges, note
 from towline.client import Client
+from towline.client.fetching.record import FetchedPaths
 from towline.client.late_inputs import directories_below
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobStatus
@@ -33,7 +34,7 @@ def note_missed_inputs(client: Client, jobs: Sequence[JobStatus], since: float |
 class LateInputs:
     """For `run`: names the first few such files as they appear, while there is time to put them."""
 
-    def __init__(self, inputs: Mapping[JobId, Path], home: Path | None) -> None:
+    def __init__(self, inputs: Mapping[JobId, Path], home: Path | None, results: Collection[Path]) -> None:
         """`home` is the deployment's, if other commands would not find that by themselves."""
         self._prefix = f"TOWLINE_HOME={shlex.quote(str(home))} " if home else ""
         self._jobs: dict[Path, list[JobId]] = {}
@@ -45,6 +46,7 @@ class LateInputs:
             for directory, names in directories_below(str(top), _MOST_FOLDERS_IN_EACH)
         }
         self._to_name = _MOST_NAMED
+        self._results = {str(each) for path in map(Path.resolve, results) for each in (path, *path.parents)}
 
     def look(self) -> None:
         for (top, directory), (version, known) in self._known.items() if self._to_name else ():
@@ -52,8 +54,11 @@ class LateInputs:
                 if (now := os.stat(directory).st_mtime_ns) != version:
                     names = set(os.listdir(directory))
                     self._known[top, directory] = now, known | names
-                    for name in sorted(filter(_is_users, names - known))[: self._to_name]:
-                        self._tell(self._jobs[top], os.path.join(directory, name))
+                    fetched = FetchedPaths(str(top))
+                    for path in (os.path.join(directory, name) for name in sorted(filter(_is_users, names - known))):
+                        is_result = path in fetched or os.path.realpath(path) in self._results
+                        if self._to_name and not is_result and os.path.lexists(path):
+                            self._tell(self._jobs[top], path)
 
     def _tell(self, jobs: list[JobId], path: str) -> None:
         self._to_name -= 1

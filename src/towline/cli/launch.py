@@ -38,6 +38,7 @@ from towline.cli.stdin import (
     saved_stdin,
 )
 from towline.client import Client, Job
+from towline.client.following import Following
 from towline.client.members import Member, expand
 from towline.client.placeholders import fill
 from towline.client.session import default_home
@@ -77,14 +78,18 @@ def run(output: str | None, **options: Any) -> None:
         custody = Custody(home, lifeline)
         with custody.submitting(), progress_bar("Sending") as progress:
             ids = client.submit_members(members, job.key, progress)
-        attendant = Attendant(client, {id: member.directory for id, member in zip(ids, members, strict=True)})
+        by_id, places = dict(zip(ids, members, strict=True)), dict(zip(ids, destinations, strict=True))
+        following = Following(places, note, mirrors=not output, with_outputs=False)
+        # A file that is written here early could be in the way of its own delivery.
+        following.postponed = {id: [each.pattern for each in member.spec.deliveries] for id, member in by_id.items()}
+        attendant = Attendant(client, {id: member.directory for id, member in by_id.items()}, following)
         stack.enter_context(attendant.taking_signals())
         with custody.running(ids):
             jobs, output_was_shown = attendant.wait()
         with custody.delivering(ids, output_was_shown=output_was_shown):
             has_missed_input = note_missed_inputs(client, jobs, began_at)
             _name_killed_processes(client, jobs)
-            _bring_back(client, dict(zip(ids, destinations, strict=True)), whole=bool(output))
+            _bring_back(client, places, whole=bool(output))
         if may_come_late:
             refuse_late_stdin()
         exit_by_outcome(jobs, delivered=output_was_shown and not has_missed_input)

@@ -12,6 +12,7 @@ from typing import Any, Literal, TypeVar
 from towline.client import download, late_inputs, looking, output, putting, rescue, upload
 from towline.client.connection import Connection
 from towline.client.fetching.merging import OnConflict
+from towline.client.following import Following
 from towline.client.job import Job
 from towline.client.members import Member, expand
 from towline.client.names import find_ids, find_jobs, listed, read_words
@@ -34,6 +35,12 @@ OnTrouble = Callable[[JobStatus], object]
 
 def _once() -> str:
     return secrets.token_hex(16)
+
+
+def _on_conflict(append: bool, replace: bool) -> OnConflict:
+    if append and replace:
+        raise ValueError("give `append` or `replace`, not both")
+    return "append" if append else "replace" if replace else "ask"
 
 
 class Client:
@@ -176,13 +183,35 @@ class Client:
         replace: bool = False,
     ) -> download.Fetched:
         """Fetches each job to its directory. A file that they share is sent once."""
-        if append and replace:
-            raise ValueError("give `append` or `replace`, not both")
-        on_conflict: OnConflict = "append" if append else "replace" if replace else "ask"
+        on_conflict = _on_conflict(append, replace)
         patterns = Patterns(listed(include), listed(exclude))
         jobs = self._run(find_jobs(self._session, listed(directories)))
         places = [(jobs[str(name)], Path(directory)) for name, directory in directories.items()]
         return self._run(download.fetch(self._session, places, patterns, progress, on_conflict))
+
+    def follow_files(
+        self,
+        directories: Mapping[JobId, Path | str],
+        *,
+        include: Sequence[str] = (),
+        exclude: Sequence[str] = (),
+        append: bool = False,
+        replace: bool = False,
+        on_note: looking.Tell = lambda _: None,
+    ) -> Iterator[download.Fetched]:
+        """Fetches each checkpoint that counts, and at last each job's output. It yields after each such fetch.
+
+        A file from a checkpoint is removed again if the job removes it, unless you have changed it.
+        """
+        jobs = self._run(find_jobs(self._session, listed(directories)))
+        places = {jobs[str(name)].id: Path(directory) for name, directory in directories.items()}
+        patterns = Patterns(listed(include), listed(exclude))
+        return self._iterate(Following(places, on_note, patterns, _on_conflict(append, replace)).steps(self._session))
+
+    def show_checkpoints(self, following: Following) -> None:
+        """Returns once the jobs have ended."""
+        for _ in self._iterate(following.steps(self._session)):
+            pass
 
     def ls(self, job: JobId, path: str = ".", on_note: looking.Tell = lambda _: None) -> list[looking.FileStatus]:
         """Lists a directory of the job, or a single file. For a running job, the listing shows its present state.

@@ -2,16 +2,18 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
-from towline.client.fetching.destination import Fetch, write_job
+from towline.client.fetching.destination import Fetch, Part, write_job
 from towline.client.fetching.merging import OnConflict
 from towline.client.fetching.receipts import deployment_of
 from towline.client.fetching.record import Holder, Owner, count_if_whole, prune_records
+from towline.client.fetching.view import written_directories
 from towline.client.session import Session
 from towline.host.tasks import for_each
 from towline.protocol.api import Pin
@@ -79,10 +81,19 @@ async def fetch(
     on_conflict: OnConflict = "ask",
 ) -> Fetched:
     """Writes each job's files to its directory."""
-    roots = {os.path.realpath(os.fsencode(directory)) for _, directory in places}
+    results = folders_of_results([directory for _, directory in places])
+    return await write_all(
+        session, places, Fetch(progress, on_conflict=on_conflict, results=results, patterns=patterns)
+    )
+
+
+def folders_of_results(directories: Sequence[Path]) -> set[bytes]:
+    roots = {os.path.realpath(os.fsencode(directory)) for directory in directories}
     parents = {os.path.dirname(root) for root in roots}
-    shared = Fetch(progress, results=roots | (parents if len(roots) > len(parents) == 1 else set()), patterns=patterns)
-    shared.on_conflict = on_conflict
+    return roots | (parents if len(roots) > len(parents) == 1 else set())
+
+
+async def write_all(session: Session, places: Sequence[tuple[JobStatus, Path]], shared: Fetch) -> Fetched:
     jobs, set_aside = [job for job, _ in places], []
 
     async def fetch_one(index: int) -> None:
@@ -151,9 +162,17 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
             inputs = await read_tree(reader, job.inputs.root) if output.paths or shared.mirrors else Tree([])
         except StoreError as error:
             inputs, reader = _without_inputs(shared, job, output, root, error), output_reader
-        return await write_job(
-            shared, output_reader, identity, inputs, output, directory, version, reader, owner, holder
-        )
+        if inputs.paths and identity not in shared.own_jobs:  # another user's job must not choose where files go
+            inputs.paths.written = []
+        write = functools.partial(write_job, shared, output_reader, identity, inputs, output)
+        goes_on = job.state not in ENDED
+        written = written_directories(inputs.paths, root) if inputs.paths else []
+        part = Part(is_interim=shared.follows and goes_on)
+        set_aside = await write(directory, "" if written else version, reader, owner, holder, part)
+        for top in written:
+            part = Part(is_interim=goes_on, is_written_directory=True)
+            set_aside += await write(Path(os.fsdecode(top)), "", reader, part=part)
+        return set_aside
 
 
 def _without_inputs(shared: Fetch, job: JobStatus, output: Tree, root: bytes, error: StoreError) -> Tree:

@@ -32,7 +32,7 @@ _PARSERS: dict[str, Callable[[str], object]] = {
     "memory_per_rank": parse_size,
 }
 REMOVED_SETTINGS = ("restart_marker", "markers_per_rank", "marker_ranks", "restart_files")
-_LISTS = ("bring", "site_software", "sites", "templates", "needs", "input_from")
+_LISTS = ("bring", "writes", "site_software", "sites", "templates", "needs", "input_from")
 _CHOICES = {"software": ("mine", "site"), "checkpoint": ("process", "files"), "vendors": ("one", "any")}
 _CHOICES |= {"raw_calls": ("check", "allow")}
 _QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""", re.DOTALL)
@@ -180,6 +180,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     software: Literal["mine", "site"] | None = None
     open_mpi: str | None = None
     bring: list[str] = []
+    writes: list[str] = []
     site_software: list[str] = []
     checkpoint: Literal["process", "files"] = "process"
     checkpoint_every: str | None = None
@@ -281,5 +282,6 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         job.parameters = job.parameters and os.path.join(path.parent, os.path.expanduser(job.parameters))
         job.open_mpi = job.open_mpi and os.path.join(path.parent, os.path.expanduser(job.open_mpi))
         job.bring = [os.path.join(path.parent, os.path.expanduser(each)) for each in job.bring]
+        job.writes = [os.path.join(path.parent, os.path.expanduser(each)) for each in job.writes]
         job.site_software = [os.path.join(path.parent, os.path.expanduser(each)) for each in job.site_software]
         return job

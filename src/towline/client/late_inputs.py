@@ -11,6 +11,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from towline.client.download import open_snapshot
+from towline.client.fetching.record import FetchedPaths
 from towline.client.session import Session
 from towline.host.tasks import for_each
 from towline.protocol.base import JobId, Refusal
@@ -46,7 +47,8 @@ def _changed_since(top: str, since_ns: int) -> dict[str, int]:
             for path in (f"{directory}/{name}" for name in names if has_news):
                 with contextlib.suppress(OSError):
                     changed[path] = os.lstat(path).st_ctime_ns
-    return {path: time_ns for path, time_ns in changed.items() if time_ns >= since_ns}
+    fetched = FetchedPaths(top)
+    return {path: time_ns for path, time_ns in changed.items() if time_ns >= since_ns and path not in fetched}
 
 
 async def missed_inputs(session: Session, jobs: Sequence[JobStatus], since: float | None) -> dict[JobId, list[Path]]:

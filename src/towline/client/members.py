@@ -44,6 +44,7 @@ class Member:
     asked_for: Sequence[str] = ()  # the real paths of `--bring`
     software: Mapping[str, Path | bytes] = field(default_factory=dict)  # the part of `bundle` that a key stands for
     named_outside: Collection[str] = ()  # the paths that it names and does not bring
+    writes: tuple[str, ...] = ()  # the directories of `--writes`, as the user named them
     code: Collection[Path] = ()  # the binaries and scripts that it is seen to run
 
 
@@ -69,7 +70,7 @@ def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str =
         try:
             planned.append(_member(job, number, parameters, machine, scope, templates, is_judged_here))
             member, values = planned[-1][0], _values(number, parameters)
-            member.values = values
+            member.values, member.writes = values, tuple(fill(path, values) for path in job.writes)
             member.asked_for = [os.path.realpath(fill(path, values)) for path in job.bring]
             total_bytes = check_size(member.spec, total_bytes)
             member.needs = Needs(job.needs, job.input_from, values) if job.needs or job.input_from else None

@@ -34,6 +34,12 @@ from towline.store.tree_scan import Scanned, Scanner, mark_shared
 
 _LOADERS_CACHE = f"{COPIES}/etc/ld.so.cache"  # it changes with any package, and the job's libraries count themselves
 
+_Sent = tuple[Path, tuple[str, ...]]  # an input directory, and those of `--writes`
+
+
+def _sent_by(member: Member) -> _Sent:
+    return member.directory, member.writes
+
 
 class Submission:
     """One try to submit the members. `key` is the user's, if they chose one."""
@@ -44,7 +50,7 @@ class Submission:
         self._key, self._may_repeat = key or self._once, bool(key)
         self._plan: UploadPlan | None = None
 
-    async def check(self) -> tuple[dict[Path, Scanned], bool]:
+    async def check(self) -> tuple[dict[_Sent, Scanned], bool]:
         """Raises the Refusal that submitting would, before any byte is sent.
 
         Returns what the directories hold, and whether the key has jobs already.
@@ -89,7 +95,11 @@ class Submission:
         if self._may_repeat:
             await require_same_if_overtaken(session, members, specs, ids)
         # A repeat gets no receipt, since its jobs may have been fetched already.
-        made = zip(ids, (member.directory for member in members), strict=True)
+        made = [
+            (id, Path(os.fsdecode(top)))
+            for id, paths in zip(ids, (scans[_sent_by(member)].paths for member in members), strict=True)
+            for top in {paths.directory, *paths.written}
+        ]
         await asyncio.to_thread(write_receipts, made, deployment_of(session.network.home))
         return ids
 
@@ -157,11 +167,11 @@ def _identify(members: Sequence[Member], *, is_repeat: bool) -> None:
         member.spec.needs_id = member.needs.id if member.needs else ""
 
 
-def _scan(members: Sequence[Member], exclude: list[Path]) -> dict[Path, Scanned]:
+def _scan(members: Sequence[Member], exclude: list[Path]) -> dict[_Sent, Scanned]:
     scanner = Scanner(exclude)
-    names = {member.directory: member.named or member.directory for member in members}
-    scans = {directory: scanner.scan(name) for directory, name in names.items()}
-    mark_shared([scans[member.directory].paths for member in members])
+    names = {_sent_by(member): member.named or member.directory for member in members}
+    scans = {sent: scanner.scan(name, sent[1]) for sent, name in names.items()}
+    mark_shared([scans[_sent_by(member)].paths for member in members])
     return scans
 
 
@@ -191,13 +201,13 @@ def _refuse_keys(scans: Iterable[Scanned], asked_for: Collection[str]) -> None:
 async def _store(
     writer: Writer,
     members: Sequence[Member],
-    scans: dict[Path, Scanned],
+    scans: dict[_Sent, Scanned],
     progress: Progress | None,
     *,
     with_bundles: bool = True,
 ) -> list[JobSpec]:
     uploader = TreeUploader(writer)
-    inputs: dict[Path, Digest] = {}
+    inputs: dict[_Sent, Digest] = {}
     bundles: dict[frozenset[tuple[str, Path | bytes]], Digest | None] = {frozenset(): None}
     earlier_bytes = current_bytes = 0
 
@@ -212,10 +222,10 @@ async def _store(
         if (bundle := frozenset(member.bundle.items())) not in bundles:
             earlier_bytes, current_bytes = earlier_bytes + current_bytes, 0
             bundles[bundle] = await uploader.put_files(member.bundle, advance) if with_bundles else None
-        if member.directory not in inputs or member.filled:
+        if _sent_by(member) not in inputs or member.filled:
             earlier_bytes, current_bytes = earlier_bytes + current_bytes, 0
-            inputs[member.directory] = await uploader.put_inputs(scans[member.directory], advance, member.filled)
-        specs.append(msgspec.structs.replace(member.spec, inputs=inputs[member.directory], bundle=bundles[bundle]))
+            inputs[_sent_by(member)] = await uploader.put_inputs(scans[_sent_by(member)], advance, member.filled)
+        specs.append(msgspec.structs.replace(member.spec, inputs=inputs[_sent_by(member)], bundle=bundles[bundle]))
     if _is_listed(specs):
         await writer.put_manifest(b"", (), roots_of(specs))
     await writer.sync()

@@ -85,6 +85,9 @@ class SubmitterPaths(msgspec.Struct):
     shared_targets: list[bytes] = []  # the targets that other members of the array have too
     directories_on_the_way: list[bytes] = []
     links_on_the_way: list[bytes] = []
+    # The directories of `--writes`, of which none lies inside another. Each is within a target or the input directory,
+    # and only such a target may hold the input directory.
+    written: list[bytes] = []
 
 
 class Nameless(msgspec.Struct, array_like=True):
@@ -184,7 +187,7 @@ def check_tree(entries: Iterable[Entry], *, may_be_absolute: bool = False) -> No
 
 
 def check_paths(paths: SubmitterPaths) -> None:
-    listed = (paths.targets, paths.shared_targets, paths.directories_on_the_way, paths.links_on_the_way)
+    listed = (paths.written, paths.targets, paths.shared_targets, paths.directories_on_the_way, paths.links_on_the_way)
     for path in itertools.chain([paths.directory, paths.logical_directory], *listed):
         first, *names = path.split(b"/")
         if first or not names or {b"", b".", b".."}.intersection(names) or b"\0" in path:
@@ -207,6 +210,8 @@ def _check(tree: Tree) -> None:
 def encode_tree(tree: Tree) -> bytes:
     _check(tree)
     fields = {name: value for name, value in msgspec.structs.asdict(tree).items() if value or name == "entries"}
+    if tree.paths and not tree.paths.written:  # so a repeated submission keeps the digest that earlier releases gave it
+        fields["paths"] = {name: each for name, each in msgspec.structs.asdict(tree.paths).items() if name != "written"}
     return msgspec.msgpack.encode({"version": TREE_VERSION if tree.paths else 1, **fields})
 
 

@@ -56,11 +56,14 @@ class Scanner:
         self._seen: dict[bytes, Found] = {}
         self._targets: dict[bytes, dict[bytes, Found]] = {}
 
-    def scan(self, directory: Path) -> Scanned:
-        """Raises Refusal, with the file's name, if something cannot be read or cannot travel."""
+    def scan(self, directory: Path, writes: Sequence[str] = ()) -> Scanned:
+        """Raises Refusal, with the file's name, if something cannot be read or cannot travel.
+
+        The directories in `writes` travel as if links led to them.
+        """
         try:
             root = os.path.realpath(os.fsencode(directory))
-            return self._scan(root, self._logical_path(os.fsencode(directory), root))
+            return self._scan(root, self._logical_path(os.fsencode(directory), root), writes)
         except OSError as error:
             name = os.fsdecode(error.filename or directory)
             name = name if len(name) < 400 else f"{name[:200]}...{name[-100:]}"
@@ -73,7 +76,7 @@ class Scanner:
         logical = b"/" + os.path.normpath(os.path.join(self._shells, name)).lstrip(b"/")
         return logical if logical == real or (os.path.realpath(logical) == real and not _is_kernels(logical)) else real
 
-    def _scan(self, root: bytes, logical: bytes) -> Scanned:
+    def _scan(self, root: bytes, logical: bytes, writes: Sequence[str]) -> Scanned:
         way = _Way(root, set(), {})
         if root == b"/":
             raise Refusal("the input directory is /, which would send the whole machine: choose one with --input")
@@ -86,13 +89,15 @@ class Scanner:
         def is_held(path: bytes) -> bool:
             return not tops.isdisjoint((path, *parents_of(path)))
 
+        written = {self._written_directory(os.fsencode(name), way) for name in writes}
+        links += written
         while links:
             self._resolve(links.pop(), way)
             if way.end is None or is_held(way.end):
                 continue
-            if is_within(root, way.end):  # a directory above: it is reached like `..`, and is not brought
+            if is_within(root, way.end) and way.end not in written:  # it is reached like `..`, and is not brought
                 way.directories.add(way.end)
-            elif (held := self._list_target(way.end)) is not None:
+            elif (held := self._list_target(way.end, root)) is not None:
                 tops.add(way.end)
                 links += [path for path, found in held.items() if found.text and path not in outside]
                 outside |= held
@@ -101,7 +106,19 @@ class Scanner:
         links_on_the_way = {path: found for path, found in way.links.items() if not is_held(path)}
         directories = sorted(path for path in way.directories if path and not is_held(path))
         paths = SubmitterPaths(root, logical, mode, targets, [], directories, sorted(links_on_the_way))
+        paths.written = sorted(top for top in written if written.isdisjoint(parents_of(top)))
         return Scanned(paths, inside, outside | links_on_the_way)
+
+    def _written_directory(self, name: bytes, way: _Way) -> bytes:
+        """The job may use the real path, or the one with links in it by which the user's shell knows it."""
+        self._resolve(self._logical_path(name, real := os.path.realpath(name)), way)
+        if way.end != real or real in (b"/dev", b"/tmp") or not os.path.isdir(real):
+            raise Refusal(f"--writes takes a directory of yours that exists, and {os.fsdecode(name)} is none")
+        if not os.access(real, os.W_OK):
+            raise Refusal(
+                f"--writes: changes could not come back to {os.fsdecode(name)}, since you may not write there"
+            )
+        return real
 
     def _look(self, path: bytes) -> Found:
         if path not in self._seen:
@@ -136,17 +153,19 @@ class Scanner:
                 return
         way.end = place
 
-    def _list_target(self, target: bytes) -> dict[bytes, Found] | None:
+    def _list_target(self, target: bytes, root: bytes) -> dict[bytes, Found] | None:
         """None for a socket, a device or /dev, which are each node's own."""
         if not os.path.lexists(target):
             return {}
         if target == b"/dev" or stat.S_IFMT(self._look(target).status.st_mode) in (stat.S_IFSOCK, stat.S_IFCHR):
             return None
+        if is_within(root, target):
+            return self._list(target, but=root)
         if target not in self._targets:
             self._targets[target] = self._list(target)
         return self._targets[target]
 
-    def _list(self, top: bytes) -> dict[bytes, Found]:
+    def _list(self, top: bytes, but: bytes = b"") -> dict[bytes, Found]:
         listed, todo = {}, [top]
         while todo:
             status = os.lstat(path := todo.pop())
@@ -159,7 +178,7 @@ class Scanner:
                 continue
             listed[path] = _found(path, status)
             if stat.S_ISDIR(status.st_mode):
-                todo += sorted(self._children(path), reverse=True)
+                todo += sorted(set(self._children(path)) - {but}, reverse=True)
                 _check_count(len(listed) + len(todo), top)
         return listed
 

@@ -116,7 +116,7 @@ class Commit:
         for step in steps:
             with naming(step.names[0]):
                 appends.intend(step)
-        appends.save_intentions(steps, is_last_copy=self._planner.mirrors)
+        appends.save_intentions(steps, is_last_copy=self._planner.is_run and not self._planner.is_interim)
         try:
             for step in steps:
                 assert step.adding
@@ -296,7 +296,9 @@ class Commit:
             os.symlink(link.target, draft)
         os.utime(draft, ns=both_times(link.mtime_ns), follow_symlinks=False)
         self._replace(link.path, draft)
-        self._record.written[link.path] = Written(link, self._planner.job, link.mtime_ns)
+        self._record.written[link.path] = Written(
+            link, self._planner.job, link.mtime_ns, is_interim=self._planner.is_interim
+        )
 
     def _note(self, real: bytes, step: FileStep, hashed: str, *, is_merged: bool = False) -> None:
         status = os.lstat(real)

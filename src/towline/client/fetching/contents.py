@@ -116,7 +116,7 @@ class Contents:
                     continue
                 if torn := await self._as_left(changing, status):
                     written = Written(torn, changing.job, mtime_of(status), origin=changing.origin)
-                    written.is_rewritten = not changing.appends
+                    written.is_rewritten, written.is_interim = not changing.appends, bool(known and known.is_interim)
                     written.fingerprint = await asyncio.to_thread(fingerprint, real, torn)
                     record.written[real] = written
         record.being_rewritten, record.being_changed = {}, []

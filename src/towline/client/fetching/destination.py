@@ -1,6 +1,7 @@
 """Takes one job's files through the steps of this package."""
 
 import asyncio
+import functools
 import os
 import stat
 from collections.abc import Sequence
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from towline.client.fetching import following
 from towline.client.fetching.choice import narrowed
 from towline.client.fetching.commit import Commit
 from towline.client.fetching.contents import Contents
@@ -27,11 +29,13 @@ from towline.client.fetching.record import (
     load_record,
     retire_record,
     save_record,
+    state_folder,
     taking_turns,
+    write_state,
     written_by_runs,
 )
 from towline.client.fetching.transfer import LocalCopies, Transfer, naming
-from towline.client.fetching.view import View
+from towline.client.fetching.view import Items, View
 from towline.host.tasks import uninterrupted
 from towline.protocol.base import JobId, Refusal
 from towline.store.api import Reader
@@ -49,6 +53,8 @@ class Fetch:
     progress: Progress | None = None
     # Apply all of the job's changes, removals too, and do not restore files that the user has removed.
     mirrors: bool = False
+    follows: bool = False  # the directories follow the jobs from checkpoint to checkpoint: see `following.py`
+    postponed: dict[bytes, Patterns] = field(default_factory=dict)  # by directory: files that wait for the output
     on_conflict: OnConflict = "ask"  # for a file that the job appended to, and that others have changed
     may_go_on: bool = False  # the job can be resumed, so even after mirroring another fetch of it may follow
     own_jobs: set[str] = field(default_factory=set)  # those that the person who fetches has submitted
@@ -70,6 +76,14 @@ class Fetch:
             self.progress(self.done_bytes, self.total_bytes)
 
 
+@dataclass(frozen=True)
+class Part:
+    """Which of a job's files go to a directory, and how."""
+
+    is_interim: bool = False  # they are a checkpoint's, which the directory follows
+    is_written_directory: bool = False  # it is one of `--writes`, and gets the job's changes to it
+
+
 async def write_job(
     fetch: Fetch,
     reader: Reader,
@@ -81,6 +95,7 @@ async def write_job(
     inputs_reader: Reader | None = None,
     owner: Owner = Owner.UNKNOWN,
     holder: Holder | None = None,
+    part: Part = Part(),
 ) -> list[Path]:
     """Writes the job's files, and returns the new names of the user's files that were in the way.
 
@@ -96,9 +111,13 @@ async def write_job(
         while True:
             await contents.settle(record := await asyncio.to_thread(load_record, root))
             close_opened(record)
-            record.owner, record.holder = owner, holder
-            view = await asyncio.to_thread(View, inputs, output, root, fetch.patterns)
-            planner, plan = await asyncio.to_thread(_plan, fetch, job, view, record, edited, diverged, replaced)
+            if not part.is_written_directory:
+                record.owner, record.holder = owner, holder
+            view = await asyncio.to_thread(View, inputs, output, root, fetch.patterns, part.is_written_directory)
+            planning = functools.partial(_plan, fetch, job, part, view, record, edited, diverged, replaced)
+            planner, plan = await asyncio.to_thread(planning)
+            if await following.recognise_dropped(planner, plan, contents):
+                planner, plan = await asyncio.to_thread(planning)
             if not await _is_borne_out(planner, plan, contents):
                 continue
             if chosen := await settle_conflicts(planner, plan, contents, fetch.on_conflict):
@@ -115,35 +134,57 @@ async def write_job(
                     f"{os.fsdecode(real)} was left alone: it is newer than the one that the job got from another job"
                     for real in plan.outdated
                 ]
-                if planner.updates and not fetch.patterns:
+                if planner.updates and not (fetch.patterns or part.is_interim):
                     fetch.missed += planner.linked_from_elsewhere(view.unkept)
                 return set_aside
 
 
 def _plan(
-    fetch: Fetch, job: str, view: View, record: Record, edited: set[bytes], diverged: set[bytes], replaced: set[bytes]
+    fetch: Fetch,
+    job: str,
+    part: Part,
+    view: View,
+    record: Record,
+    edited: set[bytes],
+    diverged: set[bytes],
+    replaced: set[bytes],
 ) -> tuple[Planner, Plan]:
     root, rerun_of = record.directory, fetch.rerun_of.get(job, ())
     for real, written in written_by_runs(root).items() if rerun_of else ():
         if is_earlier_try(written.job, job, rerun_of):
             record.written.setdefault(real, written)
-    updates = fetch.mirrors or view.is_submitted_directory
-    try:
-        if updates:
-            sent, wanted = view.for_update(record, job, rerun_of)
-        else:
-            others = {each for each in fetch.results if not is_within(root, each)}
-            sent, wanted = {}, view.for_copy({root, *fetch.results, *_fetched_beside(root, view)}, others)
-        if fetch.patterns:
-            wanted = narrowed(sent, wanted, record, fetch.patterns)
-        planner = Planner(root, wanted, sent, record, job, updates, fetch.mirrors, edited, diverged)
+    updates, mirrors = fetch.mirrors or view.is_submitted_directory, fetch.mirrors or part.is_written_directory
+
+    def planned(sent: Items, wanted: Items) -> tuple[Planner, Plan]:
+        planner = Planner(root, wanted, sent, record, job, updates, mirrors, edited, diverged)
         planner.rerun_of, planner.replaced, planner.deployment = rerun_of, replaced, fetch.deployment
+        planner.is_run, planner.is_interim, planner.outdated = fetch.mirrors, part.is_interim, outdated
         if updates:
             planner.root_modes, planner.nameless = view.root_modes, () if fetch.patterns else view.nameless
         # The bit would lend this user's group to a program that is, or may be a copy of, somebody else's.
         if job in fetch.own_jobs and not view.has_set_id_input:
             planner.mode_bits |= stat.S_ISGID
         return planner, planner.plan()
+
+    try:
+        if updates:
+            sent, wanted = view.for_update(record, job, rerun_of)
+        else:
+            others = {each for each in fetch.results if not is_within(root, each)}
+            sent, wanted = {}, view.for_copy({root, *fetch.results, *_fetched_beside(root, view)}, others)
+        outdated = following.outdated(record, job, sent, wanted)
+        if fetch.patterns:
+            left_out = wanted.keys() - (wanted := narrowed(sent, wanted, record, fetch.patterns)).keys()
+            if mirrors:  # what is not chosen is not removed either
+                sent = following.without(narrowed(sent, sent, record, fetch.patterns), left_out.__contains__)
+        sent = dict(sorted((sent | outdated).items())) if outdated else sent
+        planner, plan = planned(sent, wanted)
+        if part.is_interim:
+            later, postponed = following.contested(planner, plan), fetch.postponed.get(root)
+            later.update(real for real in wanted if postponed and postponed.choose(real[len(root) + 1 :]))
+            if later:
+                return planned(*(following.without(items, later.__contains__) for items in (sent, wanted)))
+        return planner, plan
     except OSError as error:
         raise Refusal(f"cannot write {os.fsdecode(error.filename or root)}: {error.strerror}") from None
 
@@ -189,7 +230,12 @@ async def _attempt(fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, v
     def prepare() -> None:
         left = record.draft_directories
         record.draft_directories, record.whole = sorted({*left, *commit.draft_directories}), ""
-        if commit.folders.intend() or record.draft_directories:
+        has_intentions = commit.folders.intend() or record.draft_directories
+        if planner.is_interim:  # without the record, the output would take these changes for the user's
+            record.removed.update((real, planner.job) for real in plan.removals if real not in planner.outdated)
+            with naming(bytes(state_folder())):
+                write_state(record.directory, "", record)
+        elif has_intentions:
             save_record(record)
         commit.prepare()
         directories = {real for real, item in planner.wanted.items() if isinstance(item.entry, Directory)}
@@ -199,9 +245,12 @@ async def _attempt(fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, v
         _save_intentions(planner, plan)
         commit.run()
         record.being_written, record.being_rewritten, record.being_changed, record.draft_directories = {}, {}, [], []
-        record.whole = version if _is_all_recorded(planner) else ""
-        is_only_this_jobs = all(written.job == planner.job for written in record.written.values())
-        if fetch.mirrors and is_only_this_jobs and not (fetch.may_go_on or record.appended or record.being_appended):
+        record.whole = version if _is_all_recorded(planner) and not planner.is_interim else ""
+        is_only_this_jobs = {each.job for each in record.written.values()}.union(record.removed.values()) <= {
+            planner.job
+        }
+        may_go_on = fetch.may_go_on or planner.is_interim
+        if fetch.mirrors and is_only_this_jobs and not (may_go_on or record.appended or record.being_appended):
             # A later fetch of this job finds the files equal. To other jobs they are now the user's.
             retire_record(record)
         else:
@@ -242,7 +291,7 @@ def _is_all_recorded(planner: Planner) -> bool:
 def _save_intentions(planner: Planner, plan: Plan) -> None:
     """Records what the commit will write, so that if it is killed the next fetch does not take that for user edits."""
     record, job = planner.record, planner.job
-    record.being_written = {link.path: Written(link, job, 0) for link in plan.links}
+    record.being_written = {link.path: Written(link, job, 0, is_interim=planner.is_interim) for link in plan.links}
     for step in plan.files:
         for name in step.names + step.also:
             looks_done = (status := plan.found[name]) and is_as(step.file, step.file.mtime_ns, status, name)

@@ -24,6 +24,7 @@ class Folders:
         wanted = [directory.path for directory in self._plan.directories]
         missing = [real for real in wanted if not planner.is_directory(real)]
         record.directories.update(missing)
+        record.interim_directories.update(missing if planner.is_interim else ())
         record.modes.update((real, ModeSet(planner.job, -1, _WHILE_FILLED)) for real in missing)
         emptied = {os.path.dirname(real) for real in self._plan.removals}
         present = [real for real in (*wanted, *sorted(emptied)) if real in found and planner.is_directory(real)]
@@ -63,7 +64,10 @@ class Folders:
             mtime_ns = mtime_of(before) if directory.mtime_ns == sent.entry.mtime_ns else mtime_ns
         elif real not in self._record.directories:
             return
-        elif last and (mode := os.lstat(real).st_mode) & 0o777 in (last.shown & 0o777, directory.mode & 0o777):
+        elif last and (
+            (mode := os.lstat(real).st_mode) & 0o777 in (last.shown & 0o777, directory.mode & 0o777)
+            or (is_unfinished and real in self._record.interim_directories)
+        ):
             # Elsewhere, keep the set-group-ID bit inherited from a shared project's folder.
             self._set_mode(real, directory.mode, 0 if self._planner.updates else mode & stat.S_ISGID)
         os.utime(real, ns=both_times(mtime_ns))

@@ -27,7 +27,7 @@ async def settle_conflicts(planner: Planner, plan: Plan, contents: Contents, cho
         if not (adding := step.adding) or step.way is not Way.APPEND:
             continue
         doubt = await _doubt_in_conflict(planner, plan, step, contents)
-        adding.is_forced = (planner.mirrors and doubt != _KILLED) or choice == "append"
+        adding.is_forced = (planner.is_run and doubt != _KILLED) or choice == "append"
         if doubt is None or adding.is_forced:
             continue
         if choice == "replace" and not step.is_nameless:
@@ -58,7 +58,7 @@ async def _doubt_in_conflict(planner: Planner, plan: Plan, step: FileStep, conte
     # Where the records fail: only a fetch gives the file both the job's content and, to the nanosecond, its time.
     looks_fetched = is_as(file, file.mtime_ns, status, real)
     was_killed = adding.lines.pending and adding.lines.pending.may_be_in(status.st_size)
-    is_unproven = was_killed or (adding.doubt and not planner.mirrors)
+    is_unproven = was_killed or (adding.doubt and not planner.is_run)
     if is_unproven and looks_fetched and await contents.begins_with(real, file):
         adding.is_all_there = True
         return None
@@ -66,7 +66,7 @@ async def _doubt_in_conflict(planner: Planner, plan: Plan, step: FileStep, conte
         return _KILLED
     if step.old and status.st_size == adding.lines.end:
         return None
-    if planner.mirrors:
+    if planner.is_run:
         return ""
     sent = planner.sent.get(real)
     if sent and isinstance(sent.entry, File) and not await contents.begins_with(real, sent.entry):

@@ -6,7 +6,7 @@ import functools
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -65,6 +65,7 @@ class FileStep:
     adding: Adding | None = None  # with another way than APPEND, if the lines that are here are not this version's
     is_filled: bool = False  # as in `Written`
     is_from_run: bool = False  # as in `Written`
+    is_interim: bool = False  # as in `Written`
     is_nameless: bool = False  # the job has removed or replaced these names, so the step comes before all others
     also: list[bytes] = field(default_factory=list)  # the inode's other names, which see the lines that are appended
 
@@ -72,7 +73,7 @@ class FileStep:
         """What the record is to say of one name, as far as that is known beforehand."""
         entry, is_rewritten = msgspec.structs.replace(self.file, path=real), self.adding is None
         written = Written(entry, job, entry.mtime_ns, origin=self.origin, is_rewritten=is_rewritten)
-        written.is_filled, written.is_from_run = self.is_filled, self.is_from_run
+        written.is_filled, written.is_from_run, written.is_interim = self.is_filled, self.is_from_run, self.is_interim
         return written
 
 
@@ -118,6 +119,9 @@ class Planner:
     root_modes: tuple[int, int] | None = None  # of the submitted directory itself, before and after the job
     nameless: Sequence[Item] = ()  # inputs that the job changed and then removed
     mode_bits: int = FILE_MODE_BITS  # those that a file may get
+    is_run: bool = False  # it appends without proof, as a program under mpiexec does
+    is_interim: bool = False  # the files are a checkpoint's, and the output is to follow
+    outdated: Collection[bytes] = ()  # the part of `sent` that was not submitted, but is left from a checkpoint
     rerun_of: Sequence[JobId] = ()
     deployment: str = ""  # as in the job's receipt
     replaced: set[bytes] = field(default_factory=set)  # files that the job appended to, and whose place it is to take
@@ -212,6 +216,9 @@ class Planner:
                 first = first_links.setdefault((item.inode, item.entry.target), real)
                 plan.links += [item.entry] * (real in self._leaving)
                 plan.twins.update({real: first} if first != real and item.inode != NO_INODE else {})
+        for names in ([item.entry.path for item in items] for items in inodes.values() if len(items) > 1):
+            if len({_inode_of(plan.found[real]) for real in names}) > 1:  # it has gained a name since a checkpoint
+                self._leaving.update(filter(self._is_from_checkpoint, names))
         plan.removals = [real for real in reversed(self.sent) if plan.found[real] and self._goes(real)]
         self._leaving.update(plan.removals)
         for item in self.nameless:
@@ -221,6 +228,10 @@ class Planner:
             self._plan_file(items)
         self._plan_directories()
         return plan
+
+    def _is_from_checkpoint(self, real: bytes) -> bool:
+        last = self._last_fetched(real)
+        return bool(last and last.is_interim and self.known(real, self._plan.found[real]) is last.entry)
 
     def _find_other_names(self) -> None:
         """Looks for hard links to the plan's files among those that earlier fetches wrote."""
@@ -243,7 +254,7 @@ class Planner:
             return False
         above = next((parent for parent in parents_of(real) if parent in self.wanted), None)
         is_replaced = above and above in self._leaving and not isinstance(self.wanted[above].entry, Directory)
-        return self.mirrors or bool(is_replaced)
+        return self.mirrors or real in self.outdated or bool(is_replaced)
 
     def _look(self, real: bytes) -> os.stat_result | None:
         """The path's status, or None if it is missing or its parent is no real directory. Look up parents first."""
@@ -281,6 +292,8 @@ class Planner:
     def _is_untouched(self, item: Item) -> bool:
         """Whether the job has done nothing there since the submission, or since it was last fetched to here."""
         real, status = item.entry.path, self._plan.found[item.entry.path]
+        if not status and self.record.removed.get(real) == self.job:  # the job has removed it, and brought it back
+            return False
         if last := self._last_fetched(real):
             return last.entry == item.entry and not (status and self._is_undone(item, last, status))
         if not status and any(map(self._last_fetched, parents_of(real))):  # it was a fetch that removed it
@@ -310,6 +323,7 @@ class Planner:
         directory = next((each for each in parents_of(file.path) if each not in found or self.is_directory(each)), b"")
         step = FileStep(file, [item.entry.path for item in items], way, self.draft_in(directory, file), needed, old)
         step.is_filled, step.is_from_run = items[0].source is Source.FILLED, self.mirrors
+        step.is_interim = self.is_interim
         self._plan.files.append(step)
         return step
 
@@ -443,7 +457,8 @@ class Planner:
         is_first_trys = written and self._repeats(written.job) and self.known(real, status) is written.entry
         adding.begins_again = real in self.replaced
         is_other_version = is_first_trys or is_cut_back or real in self.diverged or (last and last.is_rewritten)
-        if is_other_version or adding.begins_again:
+        has_lost_name = not lines and self._is_from_checkpoint(real)  # the one under which the ledger has its lines
+        if is_other_version or has_lost_name or adding.begins_again:
             if step := self._plan_file(items) if may_replace else None:
                 step.adding = adding
             return

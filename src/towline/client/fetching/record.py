@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import enum
 import fcntl
+import functools
 import os
 import random
 import stat
@@ -22,7 +23,7 @@ from towline.protocol.base import JobId
 from towline.protocol.versions import decode_versioned
 from towline.store.api import StoreError, invalid
 from towline.store.times import mtime_of
-from towline.store.tree import File, Symlink
+from towline.store.tree import File, Symlink, parents_of
 
 RECORD_VERSION = 1
 _CHECKED_FOR_PRUNING = 8
@@ -44,6 +45,7 @@ class Written(msgspec.Struct, array_like=True):
     is_rewritten: bool = False  # it was not written as a file that the job had only appended to
     is_filled: bool = False  # it is what a template had become
     is_from_run: bool = False  # so it may be the only copy
+    is_interim: bool = False  # see `following.py`
 
 
 class Changing(msgspec.Struct, array_like=True):
@@ -96,6 +98,8 @@ class Record(msgspec.Struct):
     written: dict[bytes, Written] = {}
     directories: set[bytes] = set()  # the directories that fetches have made
     modes: dict[bytes, ModeSet] = {}
+    interim_directories: set[bytes] = set()  # those of them that were made to follow a checkpoint
+    removed: dict[bytes, str] = {}  # submitted paths that were removed for that, each with the job
     owner: Owner = Owner.UNKNOWN
     holder: Holder | None = None
     # Only read, as a release without a ledger left them:
@@ -208,6 +212,20 @@ def _lock(fd: int, name: bytes, command: int) -> bool:
 
 def has_record(directory: bytes) -> bool:
     return os.path.exists(state_file(directory))
+
+
+class FetchedPaths:
+    """Tells what fetches have made from what the user has. It reads each record once."""
+
+    def __init__(self, submitted_directory: str) -> None:
+        self._top = os.path.realpath(os.fsencode(submitted_directory))
+        self._record_of = functools.cache(lambda directory: load_record(directory) if has_record(directory) else None)
+
+    def __contains__(self, path: str) -> bool:
+        above, name = os.path.split(os.fsencode(path))
+        real = os.path.join(os.path.realpath(above), name)
+        records = filter(None, map(self._record_of, (self._top, real, *parents_of(real))))
+        return any(real == each.directory or real in each.written or real in each.directories for each in records)
 
 
 def load_record(directory: bytes) -> Record:

@@ -18,7 +18,17 @@ import msgspec
 
 from towline.client.fetching.record import Record, is_as, is_earlier_try
 from towline.protocol.base import JobId
-from towline.store.tree import Directory, File, HardLink, Symlink, Tree, follow_links, is_within, parents_of
+from towline.store.tree import (
+    Directory,
+    File,
+    HardLink,
+    SubmitterPaths,
+    Symlink,
+    Tree,
+    follow_links,
+    is_within,
+    parents_of,
+)
 from towline.store.tree_patterns import Patterns
 
 UNREACHED = b"outside"  # the folder for what the job wrote to a target that none of its links leads to any more
@@ -88,8 +98,21 @@ def items_of(tree: Tree, directory: bytes, inputs: Items | None = None) -> Items
     return items
 
 
+def written_directories(paths: SubmitterPaths, destination: bytes) -> list[bytes]:
+    """Those of `--writes` that need an update of their own, when the job's directory is written to `destination`."""
+    here = (top for top in paths.written if os.path.isdir(top) and os.path.realpath(top) == top)
+    return [top for top in here if not (destination == paths.directory and is_within(top, destination))]
+
+
 class View:
-    def __init__(self, inputs: Tree, output: Tree, destination: bytes, patterns: Patterns | None = None) -> None:
+    def __init__(
+        self,
+        inputs: Tree,
+        output: Tree,
+        destination: bytes,
+        patterns: Patterns | None = None,
+        is_written_directory: bool = False,
+    ) -> None:
         paths = inputs.paths
         self.directory = paths.directory if paths else destination
         self.is_submitted_directory = paths is not None and paths.directory == destination
@@ -98,6 +121,8 @@ class View:
         self._targets = set(paths.targets if paths else ())
         self.before = items_of(inputs, self.directory)
         self.after = self.before if output is inputs else items_of(output, self.directory, self.before)
+        if paths and paths.written:
+            self._part_written_directories(paths, is_written_directory)
         self._supplied, self._given = set(inputs.supplied), set(inputs.given)
         self.nameless = [
             Item(each.file, each.origin, not each.is_rewritten)
@@ -112,6 +137,24 @@ class View:
         self._children: dict[bytes, list[bytes]] = defaultdict(list)
         for path in self.after if self._targets else ():
             self._children[path.rpartition(b"/")[0]].append(path)
+
+    def _part_written_directories(self, paths: SubmitterPaths, is_one_of_them: bool) -> None:
+        """Each directory of `--writes` is updated by itself, as if it had been submitted. Links into it stay links."""
+        tops = [self._destination] if is_one_of_them else written_directories(paths, self._destination)
+
+        def is_written(path: bytes) -> bool:
+            holders = (top for top in tops if path.startswith(top + b"/"))
+            return any(is_within(top, paths.directory) or not is_within(path, paths.directory) for top in holders)
+
+        def is_shown(path: bytes) -> bool:
+            return is_written(path) if is_one_of_them else self._is_inside(path) or not is_written(path)
+
+        self.before = {path: item for path, item in self.before.items() if is_shown(path)}
+        self.after = {path: item for path, item in self.after.items() if is_shown(path)}
+        self.after |= {top: self.before[top] for top in tops if top in self.before and not self._is_inside(top)}
+        if is_one_of_them:
+            self.directory, self.is_submitted_directory = self._destination, True
+            self._targets, self.root_modes = set(), None
 
     def for_update(self, record: Record, job: str, rerun_of: Sequence[JobId]) -> tuple[Items, Items]:
         """What the destination held at submission and what it is to hold, each with the targets that may be written."""
@@ -186,7 +229,9 @@ class View:
         return self._destination + path[len(self.directory) :]
 
     def _target_of(self, path: bytes) -> bytes | None:
-        return next((top for top in (path, *parents_of(path)) if top in self._targets), None) if self._targets else None
+        if not self._targets or is_within(path, self.directory):  # a directory of `--writes` may hold that
+            return None
+        return next((top for top in (path, *parents_of(path)) if top in self._targets), None)
 
     def _outside(self) -> list[bytes]:
         return [path for path in self.before | self.after if not self._is_inside(path) and self._target_of(path)]

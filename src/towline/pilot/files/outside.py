@@ -77,13 +77,14 @@ class Outside:
         if is_brought and not self._fence.obstacle(os.fsdecode(real_path)):  # else it may be a hidden place's stand-in
             self._fail(
                 f"the program tried to change {readable(real_path)}, which is outside its working directory. It went"
-                " with the job, and is read-only. Link to it from the input directory, or copy it to $TMPDIR."
+                " with the job, and is read-only. Name its directory with --writes DIR, or copy it to $TMPDIR."
             )
         else:
             self._fail(
                 f"the program tried to change {readable(real_path)}, which is outside its working directory and would"
-                " not survive a restart. Use a relative path, or $TMPDIR for scratch files. If it does no harm that"
-                f" changes there are repeated or left behind, name the directory in --env {WRITABLE_VARIABLE}=DIR."
+                " not survive a restart. Name its directory with --writes DIR, or use $TMPDIR for scratch files. If it"
+                " does no harm that changes there are repeated or left behind, name the directory in"
+                f" --env {WRITABLE_VARIABLE}=DIR."
             )
         return errno.EROFS
 

@@ -1,0 +1,73 @@
+"""`--writes DIR`."""
+
+import pytest
+
+from tests.client.played import files_in, shell
+from tests.support.command import Command
+from tests.support.lab import running_lab, site, trace, wait_until
+from towline.client import Client, Job
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory):
+    with running_lab(tmp_path_factory.mktemp("writes") / "lab", trace(site("east"), site("west")), stores=1) as lab:
+        yield lab
+
+
+@pytest.fixture
+def towline(lab, tmp_path):
+    (tmp_path / "work").mkdir()
+    shell(tmp_path, "mkdir -p project/{1,2}; ln -s project link; cd project; echo head | tee table 1/old 2/old kept")
+    return Command(lab.home, tmp_path / "work")
+
+
+def test_members_changes_come_back_file_by_file(towline, tmp_path):
+    script = f"cd {tmp_path}/link; mv {{member}}/old {{member}}/new; cat kept >> {{member}}/new; echo row >> table"
+    towline("run", "-n", 1, "--array", "1-2", "--output", "out", "--writes", "../link", "--", "sh", "-c", script)
+    expected = {"1/new": "head head", "2/new": "head head", "kept": "head", "table": "head row row"}
+    assert files_in(tmp_path / "project") == expected
+    assert files_in(towline.cwd) == {}
+
+
+def test_fetch_brings_them_back_once_and_keeps_the_users_edits(towline, tmp_path):
+    (towline.cwd / "archive").symlink_to("../project")
+    (towline.cwd / "job.toml").write_text(
+        'ranks = 1\nwrites = ["../project"]\n'
+        'command = ["sh", "-c", "cd archive; echo row >> table; echo new > 1/old; rm 2/old"]'
+    )
+    towline("wait", job := towline("submit", "job.toml").stdout.strip())
+    shell(tmp_path / "project", "echo mine | tee 1/old kept; echo other >> table")
+    for _ in range(2):
+        towline("fetch", job, tmp_path / "far/out")
+        expected = {"1/old": "new", "1/old.yours": "mine", "kept": "mine", "table": "head other row"}
+        assert files_in(tmp_path / "project") == expected
+    assert (tmp_path / "far/out/archive").readlink() == tmp_path / "project"
+
+
+def test_the_directory_may_hold_the_input_directory(towline, tmp_path):
+    towline.cwd = tmp_path / "project/1"
+    script = "ls ..; mv old ../2/moved; echo here > here; mkdir ../3; cp ../kept ../3"
+    done = towline("run", "-n", 1, "--writes", "..", "--", "sh", "-c", script)
+    assert done.stdout.split() == ["1", "2", "kept", "table"]
+    expected = dict.fromkeys(["2/moved", "2/old", "3/kept", "kept", "table"], "head") | {"1/here": "here"}
+    assert files_in(tmp_path / "project") == expected
+
+
+def test_changes_roll_back_with_the_job(lab, towline, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    script = f"echo row >> {tmp_path}/project/table; touch began; until [ -e go ]; do sleep 0.05; done"
+    with Client(lab.home) as client:
+        writes = tmp_path / "project"
+        [job] = client.submit(Job(ranks=1, command=["sh", "-c", script], input=towline.cwd, writes=writes))
+        wait_until(lambda: client.status(job).state == "running" and client.ls(job))
+        lab.kill(lab.wait_for_pilot().id)
+        wait_until(lambda: len(client.status(job).incarnations) > 1)
+        (tmp_path / "go").touch()
+        client.put(job, tmp_path / "go")
+        assert [fetched.jobs[0].state for fetched in client.follow_files({job: tmp_path / "out"})][-1] == "completed"
+    assert files_in(writes)["table"] == "head row"
+
+
+def test_a_directory_that_is_missing_or_not_named_is_refused(towline, tmp_path):
+    assert "nowhere is none" in towline("submit", "-n", 1, "--writes", "nowhere", "true", status=1).stderr
+    assert "--writes" in towline("run", "-n", 1, "--", "touch", "/tmp/unnamed", status=1).stderr
