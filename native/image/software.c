@@ -7,6 +7,8 @@
 
 enum { ANSWER_BYTES = 16384, MOST_WORDS = 32, CANNOT_EXECUTE = 126 };
 
+unsigned long __getauxval(unsigned long type); /* fabric/sanitizers.c changes what getauxval says of AT_BASE */
+
 static long own_pid; /* a child of vfork shares this, and the count of no-cut sections, with its parent */
 
 static void note_pid(void) { own_pid = SYS(getpid); }
@@ -41,7 +43,7 @@ void set_up_software(int argc, char **argv, char **env) {
     set_up_account();
     set_up_submitters_paths();
     set_up_dlopen(variable(env, "LD_LIBRARY_PATH="));
-    if (!getauxval(AT_BASE) && !is_loaders_argument()) report_loaded_files();
+    if (!__getauxval(AT_BASE) && !is_loaders_argument()) report_loaded_files();
 }
 
 /* Whether the answer's words fit the tables of `execute_as`, and at least one word follows the first empty word. */

@@ -90,6 +90,8 @@ def test_the_remedy_works_from_the_command_line(towline):  # noqa: F811
 @pytest.mark.parametrize(
     "use",
     [
+        "{loader} ./program",
+        "{loader} --inhibit-cache --argv0 other {site}/tool",
         "{site}/tool",
         "LD_LIBRARY_PATH={site} {site}/opener libouter.so",
         "{site}/opener {site}/libouter.so",

@@ -7,6 +7,7 @@ A question is words that each end in a zero byte: a kind, a key, and then
     dated     the real path of a directory or link whose times the process was shown; the Python module that asked
     dlopen    the name; the calling library; the program; "1" if it is the loader's argument; a `Caller`
     dlopened  the same again, from a process that has been restored since
+    loaded    the real path of a program or library, from a process that was started as `ld.so PROGRAM`
     account   the program, which wants the name and home of its account
     unloaded  a stub that the answer to a dlopen named, and that an earlier release's process could not open
     variable  the name of one that is watched; the calling library; "1" if it is set
@@ -227,6 +228,9 @@ class JobSoftware:
             case ["dlopened", *words]:  # most were answered long ago, so this is no reason to fail the job
                 with contextlib.suppress(CannotShow):
                     return await self._decide(["dlopen", *words], None)
+            case ["loaded", _, real] if self._view and self._job:
+                on_node = self._context.fence.on_node(os.fsencode(real))
+                await self._job.admit_code(os.fsdecode(on_node), self._view.shown(real))
             case ["account", _, program]:
                 submitter = read_submitter(self._files.path)
                 if submitter.home and os.path.basename(program) not in _USE_THE_SITES_KEYS:
