@@ -21,11 +21,20 @@ static bool sees_own_name(void *caller) {
     return shim_level() >= SINCE_HOST_NAMES || (dladdr(caller, &library) && strstr(library.dli_fname, "/libmpi.so"));
 }
 
+/* A launched step's rank is named after its slot: see pilot/node/step_places.py. */
+static char given_name[40];
+
+__attribute__((constructor)) static void read_given_name(void) {
+    if (!*given_name) strncpy(given_name, getenv("TOWLINE_HOST") ?: "", sizeof given_name - 1);
+}
+
 static void rename_host(struct utsname *system) {
     int id = own_id();
+    read_given_name(); /* another library's constructor may ask first */
     memset(system->nodename, 0, sizeof system->nodename);
-    snprintf(system->nodename, sizeof system->nodename, id < FIRST_SPAWNED_ID ? "rank-%d" : "rank-%d-%d", rank_of(id),
-             id % SPAWNED_PER_RANK);
+    char *end = system->nodename;
+    end += *given_name ? sprintf(end, "%s", given_name) : sprintf(end, "rank-%d", rank_of(id));
+    if (id >= FIRST_SPAWNED_ID) sprintf(end, "-%d", id % SPAWNED_PER_RANK);
 }
 
 EXPORT int uname(struct utsname *system) {
@@ -80,14 +89,14 @@ enum { ADDRESS_BYTES = 256 };
 /* Returns `address`, filled in, or `name` if that is no process's. */
 static const char *where_is(const char *name, char address[ADDRESS_BYTES]) {
     char path[128];
-    unsigned rank, spawned;
+    unsigned slot;
     int end = 0;
     if (!name || shim_level() < SINCE_HOST_NAMES) return name;
-    if (sscanf(name, "rank-%9u%n-%9u%n", &rank, &end, &spawned, &end) < 1 || name[end]) return name;
-    snprintf(path, sizeof path, "%s/addresses", shim_world_dir());
+    if (sscanf(name, "rank-%9u%n", &slot, &end) < 1 || name[end + strspn(name + end, "-0123456789")]) return name;
+    snprintf(path, sizeof path, "%s/addresses", shim_run_dir());
     shim_enter();
     long fd = SYS(open, path, O_RDONLY | O_CLOEXEC);
-    long length = SYS(pread64, fd, address, ADDRESS_BYTES, (long)rank * ADDRESS_BYTES);
+    long length = SYS(pread64, fd, address, ADDRESS_BYTES, (long)slot * ADDRESS_BYTES);
     SYS(close, fd);
     shim_leave();
     return length == ADDRESS_BYTES && !address[ADDRESS_BYTES - 1] ? address : name;

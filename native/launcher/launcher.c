@@ -10,9 +10,9 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-enum { DATA_BYTES = 1 << 16, NO_DATA = -1, SIGNAL_CHECK_MS = 500 };
+enum { DATA_BYTES = 1 << 16, NO_DATA = -1, OPEN_FILE = -1, SIGNAL_CHECK_MS = 500 };
 enum { NO_LEAD = 2000000002 }; /* never a real descriptor, so a poll of it ends at once */
-enum { WAIT, WRITE, OPEN, EXIT };
+enum { WAIT, WRITE, OPEN, EXIT, READ };
 static const int PASSED_ON[] = {SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM};
 static _Atomic int32_t signals;
 static struct pollfd watched[] = {{NO_LEAD, POLLIN}, {0, POLLIN}}; /* the connection to the lead, and stdin */
@@ -48,7 +48,9 @@ static void ask_lead(void) {
 }
 
 /* A rank of a step begins here, since only the job's own processes see its directories and programs by their names. */
-static int become_rank(const char *directory, char **argv) {
+static int become_rank(const char *directory, const char *input, char **argv) {
+    int file = *input ? open(input, O_RDONLY | O_CLOEXEC) : 0;
+    if (file < 0 || dup2(file, 0) < 0) give_up(input, 1);
     if (chdir(directory)) give_up(directory, errno);
     execvp(*argv, argv);
     if (errno == ENOENT) execv(*argv, argv);
@@ -56,24 +58,32 @@ static int become_rank(const char *directory, char **argv) {
 }
 
 int main(int argc, char **argv) {
-    if (argc > 2 && !strcmp(*argv, "towline-rank")) return become_rank(argv[1], argv + 2);
+    if (argc > 3 && !strcmp(*argv, "towline-rank")) return become_rank(argv[1], argv[2], argv + 3);
     for (size_t i = 0; i < sizeof PASSED_ON / sizeof *PASSED_ON; i++) signal(PASSED_ON[i], note_signal);
     prctl(PR_SET_NAME, *argv);
     shim_on_restore(forget_lead);
     if (!getcwd(question.data, DATA_BYTES)) give_up("the current directory", 1);
     question.bytes = strlen(question.data);
-    for (;;) {
+    for (int file = -1;;) {
         ask_lead();
         if (answer.action == EXIT) return answer.number;
-        int file = answer.action == OPEN ? creat(answer.data, 0666) : answer.number;
-        if (file < 0 || (answer.action == OPEN && dup2(file, answer.number) < 0)) give_up(answer.data, 1);
+        question.step = answer.step;
+        if (answer.action == READ) {
+            question.bytes = read(file, question.data, DATA_BYTES);
+            if (question.bytes < 0) give_up(answer.data, 1);
+            continue;
+        }
+        if (answer.action == OPEN) {
+            close(file);
+            file = open(answer.data, answer.number, 0666);
+            if (file < 0) give_up(answer.data, 1);
+        }
         for (long done = 0, more; answer.action == WRITE && done < answer.bytes; done += more > 0 ? more : 0) {
-            more = write(answer.number, answer.data + done, answer.bytes - done);
+            more = write(answer.number == OPEN_FILE ? file : answer.number, answer.data + done, answer.bytes - done);
             if (more < 0 && errno != EAGAIN) give_up("the step's output", 1);
         }
         watched[1].revents = 0;
         while (!signals && !poll(watched, 1 + answer.wants_input, SIGNAL_CHECK_MS)) continue;
-        question.step = answer.step;
         question.bytes = watched[1].revents ? read(0, question.data, DATA_BYTES) : NO_DATA;
         if (question.bytes < 0 && watched[1].revents && errno != EAGAIN) question.bytes = 0;
     }

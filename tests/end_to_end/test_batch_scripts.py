@@ -114,12 +114,12 @@ def test_a_python_script_launches_steps_through_the_api(towline):  # noqa: F811
     [
         ("#SBATCH --time=1:00 --array=1-3", "job.sh, line 2, has #SBATCH --array=1-3"),
         ("#PBS -l select=2", "job.sh, line 2, has #PBS -l"),
-        ('srun -n "$N" --multi-prog map', "job.sh, line 2: Towline's srun does not take the flag --multi-prog"),
+        ('srun -n "$N" --task-prolog map', "job.sh, line 2: Towline's srun does not take the flag --task-prolog"),
         ("#$ -v MODE=fast", "job.sh, line 2, has #$ -v"),
         ("#flux: -n 4", "job.sh, line 2, has #flux: -n"),
         (
-            "echo \\\n sinfo\nsrun -n 2 \\\n --nodes=1 a",
-            "job.sh, line 4: Towline's srun does not take the flag --nodes",
+            "echo \\\n sinfo\nsrun -n 2 \\\n --pty a",
+            "job.sh, line 4: Towline's srun does not take the flag --pty",
         ),
         ("next=$(sbatch job.sh)", "job.sh, line 2, calls `sbatch`"),
     ],

@@ -2,13 +2,14 @@
 
 import os
 import random
+import subprocess
 
 import msgspec
 import pytest
 
-from tests.other_mpis.installations import MPIS
+from tests.other_mpis.installations import MPIS, Mpi
 from tests.pilot.test_steps import through_restarts
-from tests.support import legs
+from tests.support import launcher_lines, legs
 from tests.support.scenario import files_of
 from tests.support.slurm import PATH, needs_slurm, slurm_clusters
 from towline.client import Job
@@ -16,11 +17,12 @@ from towline.client.members import expand
 from towline.protocol.store import Hold
 from towline.store.tree_in import TreeUploader
 
-SLOTS = 4
+SLOTS, NODES = 4, 2
 SEEDS = range(int(os.environ.get("TOWLINE_TEST_SCRIPTS", "2")))  # for each MPI
 BUILDS = {"mpich": ([legs.MPICC], []), "openmpi4": (MPIS["openmpi4"].compilers[".c"], MPIS["openmpi4"].libraries)}
 # Slurm runs the MPICH build, whose whole numbers are those of any MPI. A step that had to wait sleeps a minute.
 UNDER_SLURM = ["SLURM_MPI_TYPE=pmi2", "SLURM_OVERLAP=1", "HYDRA_BOOTSTRAP=fork", f"PATH={legs.MPICC.parent}:{PATH}"]
+UNDER_SLURM += ["UCX_TLS=tcp,self"]  # or UCX takes the two nodes for one
 
 
 class Script:
@@ -33,6 +35,8 @@ class Script:
         count = self.chance.randint(1, most)
         forms = [f"srun -n {count}", f"srun --ntasks={count} --exact", f"timeout 500 srun -n{count}"]
         forms += [f"mpiexec -n {count}", f"$MPIEXEC -np {count}", *["srun"] * (most == SLOTS)]
+        forms += [f"srun -N {self.chance.randint((count + 1) // 2, min(count, NODES))} -n {count} -m cyclic -K1"]
+        forms += [f"mpiexec -ppn 1 -n {count} -bind-to none", f"srun --export=ALL,MORE=1 --cpu-bind=none -c1 -n{count}"]
         return self.chance.choice(forms)
 
     def leg(self, name="tide", most=SLOTS):
@@ -59,6 +63,9 @@ class Script:
         count = self.chance.randint(1, SLOTS)
         return f"srun -l -n {count} sh -c 'echo $SLURM_PROCID of $SLURM_NTASKS $MARK $(umask); sleep 0.1' | sort"
 
+    def flags(self):
+        return self.chance.choice(launcher_lines.SRUN + launcher_lines.ANY_MPIEXEC)
+
     def with_input(self):
         source, count = f"seq {self.chance.choice([1, 1000, 9000])}", self.chance.randint(1, SLOTS)
         return self.chance.choice([f"{source} | srun -n {count} cksum", "seq 99 | mpiexec -n 1 cksum"])
@@ -83,14 +90,19 @@ class Script:
 
     def text(self):
         kinds = [self.one_leg, self.legs_at_once, self.tasks, self.with_input, self.failure, self.serial, self.loop]
-        lines = [kind() for kind in self.chance.sample(kinds + self.chance.choices(kinds, k=3), 10)]
+        kinds += [*self.chance.choices(kinds, k=3), *[self.flags] * 4]
+        lines = [kind() for kind in self.chance.sample(kinds, len(kinds))]
         last = f"srun -n 2 sh -c 'exit {self.chance.choice([0, 0, 5])}'"
-        return "\n".join(["#!/bin/bash", "TOP=$PWD MPIEXEC=mpirun", "umask 022", *lines, last, ""])
+        return script_of([*lines, last])
+
+
+def script_of(lines):
+    return "\n".join(["#!/bin/bash", "TOP=$PWD MPIEXEC=${MPIEXEC:-mpirun}", "umask 022", *lines, ""])
 
 
 @pytest.fixture(scope="module")
 def slurm(tmp_path_factory):
-    with slurm_clusters(tmp_path_factory.mktemp("slurm"), ["a"], nodes=1) as clusters:
+    with slurm_clusters(tmp_path_factory.mktemp("slurm"), ["a"], nodes=NODES) as clusters:
         yield clusters["a"]
 
 
@@ -101,7 +113,8 @@ def made_in(directory):
 def under_slurm(cluster, work, text):
     (legs.prepare(work) / "job.sh").write_text(text)
     outputs = ["-o", work.with_name("stdout"), "-e", work.with_name("stderr")]
-    sbatch = ["env", *UNDER_SLURM, "sbatch", "--wait", f"-n{SLOTS}", "-D", work, *outputs, work / "job.sh"]
+    size = [f"-N{NODES}", f"-n{SLOTS}", f"--ntasks-per-node={SLOTS // NODES}"]
+    sbatch = ["env", *UNDER_SLURM, "sbatch", "--wait", *size, "-D", work, *outputs, work / "job.sh"]
     status = cluster.run("sh", "-c", '"$@" >/dev/null; echo $?', "sh", *sbatch)
     return work.with_name("stdout").read_text(), made_in(work), int(status)
 
@@ -112,6 +125,7 @@ async def spec_of(rig, inputs):
     uploader = TreeUploader(writer)
     trees = {"inputs": await uploader.put_directory(inputs), "bundle": await uploader.put_files(member.bundle)}
     await writer.sync()
+    member.spec.programs[0].slots_by_node = [SLOTS // NODES] * NODES
     return msgspec.structs.replace(member.spec, **trees)
 
 
@@ -119,10 +133,45 @@ async def spec_of(rig, inputs):
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("mpi", BUILDS)
 async def test_a_random_script(two_sites, slurm, tmp_path, mpi, seed):
+    await compare(two_sites, slurm, tmp_path, mpi, seed, Script(f"{mpi} {seed}").text())
+
+
+@needs_slurm
+async def test_each_flag_of_srun(two_sites, slurm, tmp_path):
+    await compare(two_sites, slurm, tmp_path, "mpich", 0, script_of(launcher_lines.SRUN))
+
+
+@pytest.mark.parametrize("mpi", launcher_lines.MPIEXEC)
+async def test_each_flag_of_mpiexec_does_what_that_mpis_own_does(two_sites, tmp_path, mpi):
+    stock = MPIS.get(mpi) or Mpi({".c": [legs.MPICC]}, [legs.MPICC.with_name("mpiexec")])
+    inputs = legs.prepare(tmp_path / "in", stock.compilers[".c"], stock.libraries)
+    (inputs / "job.sh").write_text(
+        script_of(["mkdir run; cd run", *launcher_lines.ANY_MPIEXEC, *launcher_lines.MPIEXEC[mpi]])
+    )
+    exited, _ = await through_restarts(two_sites, await spec_of(two_sites, inputs), 0, longest_s=0.8)
+    found = await two_sites.printed(exited), made_in(await two_sites.fetch(exited))
+    launcher = {"MPIEXEC": " ".join(map(str, stock.default_launcher + stock.options))}
+    env = os.environ | stock.default_env | stock.env | launcher
+    done = subprocess.run(
+        ["bash", "job.sh"], cwd=inputs, env=env, input="", capture_output=True, text=True, timeout=100
+    )
+    assert found == (done.stdout, made_in(inputs)), (
+        exited.failure,
+        await two_sites.printed(exited, "stderr"),
+        done.stderr,
+    )
+
+
+async def compare(two_sites, slurm, tmp_path, mpi, seed, text):
     inputs = legs.prepare(tmp_path / "in", *BUILDS[mpi])
-    (inputs / "job.sh").write_text(text := Script(f"{mpi} {seed}").text())
+    (inputs / "job.sh").write_text(text)
     exited, widths = await through_restarts(two_sites, await spec_of(two_sites, inputs), seed, longest_s=0.8)
     found = await two_sites.printed(exited), made_in(await two_sites.fetch(exited)), exited.exit_status
     expected = under_slurm(slurm, tmp_path / "stock", text)
-    assert found == expected, (text, await two_sites.printed(exited, "stderr"), (tmp_path / "stderr").read_text())
+    assert found == expected, (
+        text,
+        exited.failure,
+        await two_sites.printed(exited, "stderr"),
+        (tmp_path / "stderr").read_text(),
+    )
     assert widths

@@ -115,6 +115,7 @@ class StepState(Record):
     is_fatal: bool = False  # its other ranks are to be killed
     failed_before_mpi: bool = False  # a rank has failed without having called MPI_Init
     uses_mpi: bool = False  # a rank has called it
+    has_ended_rank: bool = False  # told only if its request has a `wait_s`
 
 
 class NodeState(Record):

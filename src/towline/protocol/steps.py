@@ -35,29 +35,60 @@ def numbers_in(spans: Iterable[Span]) -> list[int]:
     return [number for span in spans for number in range(*span)]
 
 
+NOWHERE = b"/dev/null"
+
+
 class StepProgram(Record):
-    """Consecutive ranks of a launched step that run the same command."""
+    """Consecutive ranks of a launched step that run the same command.
+
+    A *pattern* is filled in by `%` with each rank's `rank`, its `node` within the step, and that node's `host`.
+    """
 
     ranks: int
     argv: list[bytes]
-    env: dict[bytes, bytes]  # all of it, but for what Towline sets for each rank
     directory: bytes  # as the job's processes name it
+    env: dict[bytes, bytes | None] = {}  # how its variables differ from the launcher's. None removes one
+    input: bytes = b""  # the pattern of a file that each rank reads, in place of the launcher's stdin
+    output: bytes = b""  # the same for stdout...
+    error: bytes = b""  # ...and for stderr
+
+
+class Layout(Record):
+    """Where consecutive ranks of a launched step may go. A node is an index into `queue_nodes.nodes_of`."""
+
+    ranks: int
+    among: list[Span]  # the nodes that it may take
+    cores: int = 0  # for each rank. 0: those of a slot, or fewer if the ranks fit no other way
+    required: list[int] = []  # nodes that it must take
+    least_nodes: int = 1
+    most_nodes: int = 0  # 0: no limit, as for the next
+    most_per_node: int = 0
+    packs: bool = False  # it fills one node before the next. Otherwise the ranks are shared out evenly
+    plane: int = 0  # if not 0, ranks are numbered round the nodes, so many at a time
+    node_of_ranks: list[int] = []  # if given, it takes the place of all other rules about nodes
 
 
 class StepRequest(Record):
     """What a launcher asks for. Whatever its flags mean must be said here."""
 
     launcher: str  # as it was called, such as "srun"
-    programs: list[StepProgram]
-    among: list[Span] = []  # the slots that it may take, such as those of certain nodes. Empty: any
-    overlaps: bool = False  # it waits for no slot and keeps none from others, and may have more ranks than slots
-    input_for: Literal["first", "all", "none"] = "first"  # which ranks get the launcher's stdin
-    label: str = ""  # goes before each line of output, with {rank} filled in by `str.format`
-    output: bytes = b""  # a file that takes the place of the launcher's stdout...
-    error: bytes = b""  # ...or stderr. If both name one file, they share it
+    env: dict[bytes, bytes] = {}  # the launcher's own
+    programs: list[StepProgram] = []
+    layouts: list[Layout] = []
+    overlaps: bool = False  # it waits for no core, and keeps none from others
+    overcommits: bool = False  # it may have more ranks than cores
+    readers: list[Span] = []  # the ranks that get the launcher's stdin
+    only_printer: int | None = None  # the one rank whose output comes out of the launcher
+    label: bytes = b""  # a pattern that goes before each line of output. It may also hold the `stream`
+    appends: bool = False  # to its output files
+    merges_errors: bool = False  # stderr goes where stdout does
     ends_at_failure: bool = False  # any rank's failure ends it, even where no other rank can be waiting for that one
+    limit_s: float = 0.0  # if not 0, it is killed when it has run this long...
+    limit_status: int = 0  # ...and gives this status
+    wait_s: float = 0.0  # if not 0, it is killed this long after the first of its ranks has ended
     waits_for_background: bool = False  # as for a plain job. If not, what its ranks leave behind is killed
     killed_by: list[int] = []  # the signals to the launcher that kill the ranks. Others are passed on to them
+    describes_size: bool = False  # SLURM_NTASKS and its like give the ranks the step's size, and not the job's
 
     @property
     def ranks(self) -> int:
@@ -84,7 +115,8 @@ class Step(Record):
     inherited: Inherited | None = None
     # What becomes of the processes that its ranks leave behind. Helpers run on, beside the steps that follow.
     background: Literal["awaited", "killed", "helpers"] = "awaited"
-    has_own_cores: bool = True  # no other step was using its slots when it started
+    cores: list[Span] = []  # those that a launched step holds. They are numbered through all of the job's slots
+    has_own_cores: bool = True  # each rank has just its slot's cores, and no other step was using them at its start
 
     @property
     def is_serial(self) -> bool:
@@ -99,10 +131,9 @@ class Step(Record):
     def ranks(self) -> int:
         return sum(self.counts)
 
-    @property
-    def readers(self) -> int:
-        """How many ranks of a launched step, from the first on, get its launcher's input."""
-        return {"all": self.ranks, "first": 1, "none": 0}[self.request.input_for] if self.request else 0
+    def reads_input(self, rank: int) -> bool:
+        """Whether that rank of a launched step gets its launcher's stdin."""
+        return self.request is not None and any(start <= rank < end for start, end in self.request.readers)
 
     def program_index(self, rank: int) -> int:
         return next(index for index, end in enumerate(itertools.accumulate(self.counts)) if rank < end)

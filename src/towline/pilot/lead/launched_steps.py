@@ -5,6 +5,7 @@ its `Launched` record, which each cut saves.
 """
 
 import asyncio
+import math
 import os
 import shlex
 from collections.abc import Awaitable, Callable, Sequence
@@ -14,23 +15,27 @@ from typing import Any
 
 import msgspec
 
+from towline.host.clock import now_s
 from towline.host.tasks import Tasks, Wakeup, cancel_all, together
 from towline.pilot.lead import slots
 from towline.pilot.lead.gang import Gang
-from towline.pilot.lead.launcher_flags import Allocation, CannotHonour, read_request
+from towline.pilot.lead.launcher_calls import PendingCall
 from towline.pilot.lead.linger import awaited_names
-from towline.pilot.lead.step_streams import ModelsWords, StepInput, StepOutput
+from towline.pilot.lead.step_streams import ModelsWords, Outlets, StepInput, StepOutput
 from towline.pilot.node.saved_steps import FrozenSteps
-from towline.pilot.node.stand_ins import Action, Call, CannotLaunch, Instruction, Launcher
+from towline.pilot.node.stand_ins import Action, Call, Instruction, Launcher
+from towline.pilot.node.step_places import StepPlaces
 from towline.protocol import gang
 from towline.protocol.base import Record, Refusal
 from towline.protocol.gang import Failure, NodeState, StepState
+from towline.protocol.queue_nodes import count_list, nodes_of
 from towline.protocol.steps import FIRST_LAUNCHED, MAIN, Inherited, Step, StepRequest, planned_steps
 
 _LONG_POLL_S = 30.0
-_LAUNCHER_CHECK_S = 0.25
+_LAUNCHER_CHECK_S = _LIMIT_CHECK_S = 0.25
 _FEED_BYTES = 1 << 20
 _KILLED_STATUS = 137  # as from srun, whose ranks get SIGKILL
+_CANCELLED = Failure(text="it was cancelled before its start", exit_status=_KILLED_STATUS)
 
 
 class Launched(Record):
@@ -38,11 +43,13 @@ class Launched(Record):
     launcher: Launcher
     request: StepRequest
     inherited: Inherited
-    output: StepOutput
+    output: StepOutput = msgspec.field(default_factory=StepOutput)
     input: StepInput = msgspec.field(default_factory=StepInput)
     words: ModelsWords | None = None  # if it is a step of the batch script, and the job has a success check
     signals: list[int] = []  # that the launcher has had, and the ranks have not
     step: Step | None = None  # while it is on its nodes
+    ran_s: float = 0.0  # over all incarnations
+    first_end_s: float | None = None  # its `ran_s` when a rank first ended, if it has a `wait_s`
     status: int | None = None  # once it has ended
 
     @property
@@ -54,13 +61,22 @@ class Launched(Record):
         return self.step is not None and self.input.wants_more
 
 
+class _Saved(Record):
+    launched: list[Launched] = []
+    pending: dict[int, PendingCall] = {}
+    sruns: int = 0
+
+
 @dataclass
 class _Live:
     saved: Launched
     changes: Wakeup = field(default_factory=Wakeup)
     is_abandoned: bool = False  # its launcher has gone
+    is_launcher_idle: bool = False  # it has followed every instruction that it was given
     is_restored: bool = False
     signals_sent: int = 0
+    began_s: float = 0.0  # on this node's clock, as if it had always run here
+    outlets: Outlets | None = None  # once it has its slots
     processes: dict[int, list[int]] = field(default_factory=dict)  # by node
     collected: dict[int, int] = field(default_factory=dict)  # by node: how many pieces of output it has given
 
@@ -89,6 +105,8 @@ class LaunchedSteps:
     def __init__(self, nodes: Gang, around: Surroundings, tasks: Tasks) -> None:
         self._gang, self._around, self._tasks, self._spec = nodes, around, tasks, nodes.launch.spec
         self._live: dict[int, _Live] = {}
+        self._pending: dict[int, PendingCall] = {}  # by number: their launchers are still reading files
+        self._nodes, self._sruns = nodes_of(self._spec), 0
         self._placed: dict[int, Step] = {}  # by number: all that hold slots
         self._slots_changed, self._starting = Wakeup(), asyncio.Lock()
         self._next_number, self._next_id = FIRST_LAUNCHED, 1
@@ -98,7 +116,10 @@ class LaunchedSteps:
         return not self._placed
 
     def resume(self, saved: bytes) -> None:
-        for each in msgspec.msgpack.decode(saved, type=list[Launched]) if saved else ():
+        steps = msgspec.msgpack.decode(saved, type=_Saved) if saved else _Saved()
+        self._pending, self._sruns = steps.pending, steps.sruns
+        self._next_number = max([self._next_number, *(number + 1 for number in self._pending)])
+        for each in steps.launched:
             self._add(_Live(each, is_restored=True))
 
     def _add(self, live: _Live) -> None:
@@ -120,31 +141,35 @@ class LaunchedSteps:
     # What the stand-ins ask. It never waits, since a cut may be waiting for them.
 
     def launch(self, call: Call) -> int:
-        try:
-            request = read_request(call.argv, call.env, call.directory, Allocation(self._spec.ranks, self._spec.mpi))
-        except CannotHonour as error:
-            raise CannotLaunch(
-                f"a script ran `{shlex.join(call.argv)}`, but Towline's {call.argv[0]} {error}"
-            ) from None
+        self._pending[number := self._next_number] = PendingCall(call=call, step_id=self._sruns)
+        self._next_number += 1
+        self._sruns += call.argv[0] == b"srun"
+        return number
+
+    def _accept(self, number: int, call: Call, request: StepRequest) -> None:
         inherited = call.inherited
-        if request.output or request.error:
-            inherited.joins_outputs = request.output == request.error
-        saved = Launched(
-            number=self._next_number,
-            launcher=call.launcher,
-            request=request,
-            inherited=inherited,
-            output=StepOutput.of(request),
-        )
+        streams = {(program.output, program.error) for program in request.programs}
+        lead_to_one = all(output == error and (output or inherited.joins_outputs) for output, error in streams)
+        inherited.joins_outputs = request.merges_errors or (lead_to_one and b"%(stream)" not in request.label)
+        saved = Launched(number=number, launcher=call.launcher, request=request, inherited=inherited)
         if self._spec.success and self._gang.own.steps.table.of(call.launcher.owner).step.number == MAIN:
             saved.words = ModelsWords(text=self._spec.success.text)
-        available = len(slots.allowed_slots(request, self._spec.ranks))
-        if request.ranks > (slots.MOST_RANKS_A_SLOT * available if request.overlaps else available):
-            self._conclude(saved, Failure(text=f"it asks for {request.ranks} ranks, and has {available} slots"))
+        if not slots.choose_slots(request, self._nodes, []):
+            cores = count_list(node.cores for node in self._nodes)
+            self._conclude(
+                saved, Failure(text=f"its {request.ranks} ranks do not fit, as asked, on nodes with {cores} cores")
+            )
         self._add(_Live(saved))
-        return saved.number
 
     def exchange(self, step: int, signals: list[int], data: bytes | None) -> tuple[Instruction, bool]:
+        if pending := self._pending.get(step):
+            if signals:
+                del self._pending[step]
+                return Instruction(Action.EXIT, _KILLED_STATUS), False
+            if isinstance(request := pending.go_on(self._spec, data), Instruction):
+                return request, False
+            self._accept(step, self._pending.pop(step).call, request)
+            data = None
         live = self._live[step]
         saved = live.saved
         saved.signals += [number for number in signals if number not in saved.signals]
@@ -153,6 +178,7 @@ class LaunchedSteps:
         live.changes.notify()
         if live.is_cancelled:
             self._slots_changed.notify()
+        live.is_launcher_idle = not saved.output.waiting
         if saved.output.waiting:
             return saved.output.take(), saved.wants_input
         if saved.status is None:
@@ -197,12 +223,12 @@ class LaunchedSteps:
 
     def _find_place(self, saved: Launched) -> Step | None:
         placed, request = self._placed.values(), saved.request
-        if not (chosen := slots.choose_slots(request, self._spec.ranks, placed)):
+        if not (chosen := slots.choose_slots(request, self._nodes, placed)):
             return None
         if not (first_id := slots.choose_ids(request.ranks, [*planned_steps(self._spec), *placed], self._next_id)):
             return None
         step = Step(number=saved.number, name=saved.name, first_id=first_id, request=request, inherited=saved.inherited)
-        step.slots, step.has_own_cores = chosen
+        step.slots, step.cores, step.has_own_cores = chosen
         step.background = "awaited" if request.waits_for_background else "killed"
         return step
 
@@ -211,6 +237,7 @@ class LaunchedSteps:
         by_node = enumerate(step.ranks_by_node(node.ranks for node in self._gang.launch.nodes))
         live.processes = {node: list(map(step.id_of, ranks)) for node, ranks in by_node if ranks}
         live.collected = dict.fromkeys(live.processes, 0)
+        live.outlets, live.began_s = Outlets(step, StepPlaces(step, self._spec)), now_s() - live.saved.ran_s
 
     async def _ask_nodes(self, live: _Live, request: gang.Request, reply: Any = None) -> list[Any]:
         return await together(self._gang.ask(node, request, reply) for node in live.processes)
@@ -223,12 +250,13 @@ class LaunchedSteps:
                 if self.is_idle and not live.is_cancelled:
                     await self._around.hold_start(live.is_restored)
                 if live.is_cancelled:
-                    self._conclude(saved, Failure(text="it was cancelled before its start", exit_status=_KILLED_STATUS))
-                    return live.changes.notify()
+                    return self._release(live, _CANCELLED)
                 if step := self._find_place(saved):
                     self._place(live, step)
                     for each in self._live.values():  # the next boundary is not the one that was saved
                         each.is_restored = False
+        if not await self._create_files(live):
+            return self._release(live, _CANCELLED)
         await self._gang.own.files.flush()  # so that its ranks see what the script has written
         async with self._around.between_cuts():
             saved.input = StepInput.of(step)
@@ -236,26 +264,56 @@ class LaunchedSteps:
             if saved.words and (marks := self._gang.own.steps.processes.model_marks):
                 await marks.note_launch()
             await self._ask_nodes(live, gang.Begin(step=step, read_to=dict(saved.input.read_to)))
-            saved.step = step
+            saved.step, live.began_s = step, now_s()
         live.changes.notify()
         self._around.on_start()
+
+    async def _create_files(self, live: _Live) -> bool:
+        """No rank starts unless its output can be written. Returns False if the launcher has given up."""
+        assert live.outlets
+        output = live.saved.output
+        output.create_files(live.outlets, appends=live.saved.request.appends)
+        if output.waiting:
+            live.changes.notify()
+            await live.changes.until(lambda: live.is_cancelled or (live.is_launcher_idle and not output.waiting))
+        return not live.is_cancelled
+
+    def _release(self, live: _Live, failure: Failure | None, killed: Sequence[str] = ()) -> None:
+        self._conclude(live.saved, failure)
+        live.changes.notify()
+        if self._placed.pop(live.saved.number, None):
+            self._slots_changed.notify()
+            self._around.on_end(killed)
+
+    def _time_left(self, live: _Live) -> tuple[float, Failure]:
+        """Until its launcher's flags end it, and the failure that it then gets."""
+        saved, request, ran_s = live.saved, live.saved.request, now_s() - live.began_s
+        if saved.first_end_s is None and any(state.has_ended_rank for state in self._states_of(live)):
+            saved.first_end_s = ran_s
+        if saved.first_end_s is not None:
+            text = f"it was killed {request.wait_s:g} s after its first rank had ended"
+            return saved.first_end_s + request.wait_s - ran_s, Failure(text=text, exit_status=_KILLED_STATUS)
+        text = f"it was killed at its time limit of {request.limit_s:g} s"
+        return (request.limit_s or math.inf) - ran_s, Failure(text=text, exit_status=request.limit_status)
 
     async def _run(self, live: _Live, step: Step) -> None:
         saved = live.saved
         relays = [self._tasks.start(self._relay(live, step, node)) for node in live.processes]
-        while not (live.is_cancelled or self._has_ended(live)):
+        while not (live.is_cancelled or self._has_ended(live) or self._time_left(live)[0] <= 0):
             if saved.signals:
                 async with self._around.between_cuts():
                     signal = gang.SignalStep(step=step.number, number=saved.signals[0], index=live.signals_sent)
                     await self._ask_nodes(live, signal)
                     live.signals_sent += 1
                     del saved.signals[0]
-            await live.changes.until(lambda: live.is_cancelled or saved.signals or self._has_ended(live))
-        failure = (
-            self._failure_of(live)
-            if self._has_ended(live)
-            else Failure(text="it was killed", exit_status=_KILLED_STATUS)
+            await live.changes.until(
+                lambda: live.is_cancelled or saved.signals or self._has_ended(live),
+                _LIMIT_CHECK_S if saved.request.limit_s or saved.request.wait_s else None,
+            )
+        why = (
+            Failure(text="it was killed", exit_status=_KILLED_STATUS) if live.is_cancelled else self._time_left(live)[1]
         )
+        failure = self._failure_of(live) if self._has_ended(live) else why
         async with self._around.between_cuts():
             await cancel_all(relays)
             # No node may close its connections while another's ranks live, or these would take that for a fault.
@@ -265,18 +323,14 @@ class LaunchedSteps:
             saved.step, saved.input = None, StepInput()
             if saved.words and saved.words.finish():
                 self._gang.own.files.counted.step_printed_text = True
-            self._conclude(saved, failure)
-            del self._placed[step.number]
-        live.changes.notify()
-        self._slots_changed.notify()
-        self._around.on_end([] if failure else sorted({name for names in killed for name in names}))
+            assert live.outlets
+            saved.output.finish(live.outlets)
+            self._release(live, failure, [] if failure else sorted({name for names in killed for name in names}))
 
     @staticmethod
     def _conclude(saved: Launched, failure: Failure | None) -> None:
-        saved.output.finish()
         if failure:
-            descriptor = 1 if saved.inherited.joins_outputs and not saved.request.output else 2
-            saved.output.write(descriptor, os.fsencode(f"{saved.request.launcher}: error: {failure.text}\n"))
+            saved.output.write(2, os.fsencode(f"{saved.request.launcher}: error: {failure.text}\n"))
         saved.status = failure.exit_status if failure else 0
 
     def _states_of(self, live: _Live) -> list[StepState]:
@@ -303,7 +357,8 @@ class LaunchedSteps:
         answer: gang.Collected = await self._gang.ask(node, request, gang.Collected)
         fresh = answer.pieces[live.collected[node] - answer.first :]
         live.collected[node] += len(fresh)
-        live.saved.output.add(step, fresh)
+        assert live.outlets
+        live.saved.output.add(live.outlets, fresh)
         if live.saved.words:
             live.saved.words.add(fresh)
         live.saved.input.note_progress(live.processes[node], answer.read_to)
@@ -349,5 +404,9 @@ class LaunchedSteps:
         running = [(live, step) for live in self._live.values() if (step := live.saved.step)]
         await together(self._drain(live, step, node) for live, step in running for node in live.processes)
         begun = [gang.Begin(step=step, read_to=dict(live.saved.input.read_to)) for live, step in running]
-        saved = [live.saved for live in self._live.values()]
-        return FrozenSteps(begun, msgspec.msgpack.encode(saved)) if saved else None
+        for live, _ in running:
+            live.saved.ran_s = now_s() - live.began_s
+        is_running = self._gang.own.is_running
+        self._pending = {number: each for number, each in self._pending.items() if is_running(each.call.launcher)}
+        saved = _Saved(launched=[live.saved for live in self._live.values()], pending=self._pending, sruns=self._sruns)
+        return FrozenSteps(begun, msgspec.msgpack.encode(saved)) if saved != _Saved() else None

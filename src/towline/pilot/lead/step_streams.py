@@ -7,13 +7,14 @@ import os
 import re
 from collections.abc import Iterable, Mapping
 
-from towline.pilot.node.stand_ins import DATA_BYTES, Action, Instruction
+from towline.pilot.node.stand_ins import DATA_BYTES, OPEN_FILE, Action, Instruction
 from towline.pilot.node.step_pipes import MODEL_MARK
+from towline.pilot.node.step_places import StepPlaces
 from towline.pilot.node.words import holds_words
 from towline.protocol import gang
 from towline.protocol.base import Record
 from towline.protocol.spawned import root_rank_of
-from towline.protocol.steps import Step, StepRequest
+from towline.protocol.steps import NOWHERE, Step, numbers_in
 
 _MOST_WAITING_BYTES = 1 << 20  # of output. With more, the ranks wait for the launcher
 # By so much one rank may read ahead of another that also gets the input. Slurm allows a quarter of it.
@@ -21,40 +22,70 @@ _INPUT_WINDOW_BYTES = 4 << 20
 _LINE = re.compile(rb"[^\n]*\n|[^\n]+")
 
 
+class Outlets:
+    """Where each stream of each rank of a running step goes, and with what label."""
+
+    def __init__(self, step: Step, places: StepPlaces) -> None:
+        assert step.request
+        self.step, self._request, self._places = step, step.request, places
+        self._programs = [program for program in step.request.programs for _ in range(program.ranks)]
+
+    def file_of(self, rank: int, descriptor: int) -> bytes:
+        """Empty for the launcher's own stream."""
+        if pattern := self._programs[rank].output if descriptor == 1 else self._programs[rank].error:
+            # As under srun, only a file that all ranks share is opened where the launcher is.
+            is_the_ranks = self._request.launcher == "srun" and b"%(" in pattern
+            directory = self._programs[rank].directory * is_the_ranks
+            return os.path.join(directory, self._places.fill(pattern, rank))
+        return b"" if self._request.only_printer in (None, rank) else NOWHERE
+
+    def label_of(self, rank: int, descriptor: int) -> bytes:
+        return self._request.label and self._places.fill(self._request.label, rank, descriptor)
+
+
 class StepOutput(Record):
     waiting: list[Instruction] = []  # for the launcher, oldest first
     waiting_bytes: int = 0
     open_lines: dict[tuple[int, int], bytes] = {}  # by process and descriptor: what is held of an unfinished line
-
-    @classmethod
-    def of(cls, request: StepRequest) -> "StepOutput":
-        files = {1: request.output, 2: request.error * (request.error != request.output)}
-        return cls(waiting=[Instruction(Action.OPEN, number, path) for number, path in files.items() if path])
+    open_file: bytes = b""  # the one that the launcher has open once it has followed all instructions
 
     @property
     def is_full(self) -> bool:
         return self.waiting_bytes >= _MOST_WAITING_BYTES
 
-    def add(self, step: Step, pieces: Iterable[gang.Piece]) -> None:
-        pattern = step.request.label if step.request else ""
+    def create_files(self, outlets: Outlets, *, appends: bool) -> None:
+        paths = (outlets.file_of(rank, number) for rank in range(outlets.step.ranks) for number in (1, 2))
+        for path in filter(None, dict.fromkeys(paths)):
+            self._open(path, 0 if appends else os.O_TRUNC)
+
+    def _open(self, path: bytes, flags: int = 0) -> None:
+        self.waiting.append(Instruction(Action.OPEN, os.O_WRONLY | os.O_CREAT | os.O_APPEND | flags, path))
+        self.open_file = path
+
+    def add(self, outlets: Outlets, pieces: Iterable[gang.Piece]) -> None:
+        step = outlets.step
         for process, number, data in (piece for piece in pieces if piece[1] != MODEL_MARK):
             held = self.open_lines.pop((process, number), None)
-            if pattern:
-                label = os.fsencode(
-                    pattern.format(rank=root_rank_of(step.rank_of(process)), digits=len(str(step.ranks - 1)))
-                )
+            if label := outlets.label_of(root_rank_of(step.rank_of(process)), number):
                 data = b"".join(label + line for line in _LINE.findall(data))[0 if held is None else len(label) :]
             data = (held or b"") + data
             end = data.rfind(b"\n") + 1
             if end < len(data):
                 end = len(data) if step.ranks == 1 or len(data) - end >= DATA_BYTES else end
                 self.open_lines[process, number] = data[end:]
-            self.write(number, data[:end])
+            self._pass_on(outlets, process, number, data[:end])
 
-    def finish(self) -> None:
-        for (_, number), data in sorted(self.open_lines.items()):
-            self.write(number, data)
+    def finish(self, outlets: Outlets) -> None:
+        for (process, number), data in sorted(self.open_lines.items()):
+            self._pass_on(outlets, process, number, data)
         self.open_lines = {}
+
+    def _pass_on(self, outlets: Outlets, process: int, number: int, data: bytes) -> None:
+        path = outlets.file_of(root_rank_of(outlets.step.rank_of(process)), number)
+        if data and path != NOWHERE:
+            if path and path != self.open_file:
+                self._open(path)
+            self.write(OPEN_FILE if path else number, data)
 
     def write(self, number: int, data: bytes) -> None:
         self.waiting_bytes += len(data)
@@ -109,9 +140,9 @@ class StepInput(Record):
 
     @classmethod
     def of(cls, step: Step) -> "StepInput":
-        assert step.inherited
-        readers = step.readers * step.inherited.has_input
-        return cls(read_to=dict.fromkeys(map(step.id_of, range(readers)), 0))
+        assert step.request and step.inherited
+        readers = numbers_in(step.request.readers) * step.inherited.has_input
+        return cls(read_to=dict.fromkeys(map(step.id_of, readers), 0))
 
     @property
     def end(self) -> int:

@@ -146,7 +146,7 @@ class RankProcesses:
 
     def _gets_withheld_stdin(self, process: int) -> bool:
         if (step := self._steps.of(process).step).inherited:
-            return step.inherited.has_withheld_input and step.rank_of(process) < step.readers
+            return step.inherited.has_withheld_input and step.reads_input(step.rank_of(process))
         return bool(self._why_withheld) and self._gets_stdin(process)
 
     def _setups(self, each: NodeStep, process: int) -> list[RankSetup]:
@@ -172,11 +172,12 @@ class RankProcesses:
     async def _launch(self, each: NodeStep, process: int) -> None:
         """The stand-in enters the rank's directory, and becomes its program."""
         step = each.step
-        assert step.request
+        assert step.request and each.places
         program = step.request.programs[step.program_index(step.rank_of(process))]
-        argv = ["towline-rank", *map(os.fsdecode, (program.directory, *program.argv))]
+        stdin = each.places.fill(program.input, step.rank_of(process))
+        argv = ["towline-rank", *map(os.fsdecode, (program.directory, stdin, *program.argv))]
         env = self._environment(step, process, self._setups(each, process))
-        with self._starting(argv[2]), self._stdio(process) as stdio:
+        with self._starting(argv[3]), self._stdio(process) as stdio:
             await self.processes.spawn(process, NATIVE_DIR / STAND_IN, argv, env, self._files.cwd, stdio)
 
     @contextlib.contextmanager
@@ -425,9 +426,8 @@ class RankProcesses:
 
     def _environment(self, step: Step, root: int, setups: Sequence[RankSetup]) -> dict[str, str]:
         """For that rank of the step, or for a process that it spawns."""
-        if step.request:
-            program = step.request.programs[step.program_index(step.rank_of(root))]
-            return launched_environment(self._spec, self._bundle, step.request, program.env, setups)
+        if places := self._steps.of(root).places:
+            return launched_environment(self._spec, self._bundle, step, places, step.rank_of(root), setups)
         inherited = of_the_site(self._context.home.deployment, self._bundle)
         slot, job = self._slot_of(root), self._context.launch.incarnation.job
         return build_environment(self._spec, self._files.cwd, self._bundle, setups, inherited, slot, job)
@@ -450,7 +450,8 @@ class RankProcesses:
             for rank, pids in self._processes_by_rank().items() if limits else ():
                 if (slot := self._slot_of(rank)) is None or not (limit_bytes := limits.get(slot)):
                     continue
-                name = self._name_of(rank)
+                name, each = self._name_of(rank), self._steps.of(rank)
+                limit_bytes *= each.places.slots_for(each.step.rank_of(rank)) if each.places else 1
                 if used := await use_above(limit_bytes, pids, self._context):
                     text = f"{name} ran out of memory: it uses {used >> 20} MiB of {limit_bytes >> 20} asked for"
                     return rank, Failure(text=with_stderr(text, self.stderr_tail(rank)))

@@ -12,7 +12,6 @@ import os
 import socket
 import struct
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
 from towline.host.tasks import Tasks, cancel_all
@@ -24,15 +23,19 @@ from towline.protocol.base import Record
 from towline.protocol.steps import Inherited
 
 DATA_BYTES = 1 << 16
+OPEN_FILE = -1
 _QUESTION = struct.Struct("<3i")  # the step, or 0 at first; a mask of signals; the bytes that follow, or -1 for no news
 _ANSWER = struct.Struct("<5i")  # the step; whether input is wanted; the instruction's action and number; its bytes
 
 
 class Action(enum.IntEnum):
     WAIT = 0
-    WRITE = 1  # the data to the descriptor `number`
-    OPEN = 2  # the file that the data names, as the descriptor `number`
+    WRITE = 1  # the data to the descriptor `number`, or to OPEN_FILE
+    OPEN = (
+        2  # the file that the data names, with the flags `number`, in place of the last. If it cannot, it exits with 1
+    )
     EXIT = 3  # with the status `number`
+    READ = 4  # the open file's next bytes, which come with the next question in place of input
 
 
 class Instruction(NamedTuple):
@@ -52,12 +55,11 @@ class Launcher(Record):
     pid: int  # as the job knows it
 
 
-@dataclass(frozen=True)
-class Call:
+class Call(Record):
     """A stand-in's first question."""
 
     launcher: Launcher
-    argv: list[str]
+    argv: list[bytes]
     env: dict[bytes, bytes]
     directory: bytes
     inherited: Inherited
@@ -85,7 +87,7 @@ def _describe(context: NodeContext, pid: int, launcher: Launcher, directory: byt
         joins_outputs=bool(stdout and stderr and os.path.samestat(stdout, stderr)),
     )
     env = {name: value for name, equals, value in (each.partition(b"=") for each in variables) if name and equals}
-    return Call(launcher, list(map(os.fsdecode, argv)), env, directory, inherited)
+    return Call(launcher=launcher, argv=argv, env=env, directory=directory, inherited=inherited)
 
 
 def _status_of(pid: int, fd: int) -> os.stat_result | None:

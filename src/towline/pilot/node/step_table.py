@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from towline.pilot.fabric import Fabric
 from towline.pilot.node.stand_ins import Launchers
 from towline.pilot.node.step_pipes import StepPipes
+from towline.pilot.node.step_places import StepPlaces
 from towline.protocol.steps import Step
 
 
@@ -15,6 +16,7 @@ class NodeStep:
     processes: list[int]  # the ids of its ranks on this node
     fabric: Fabric | None = None  # a serial step has none
     pipes: StepPipes | None = None  # of a launched step. The output of a planned one is the job's
+    places: StepPlaces | None = None  # of a launched step
 
 
 class StepTable:

@@ -11,10 +11,11 @@ import msgspec
 
 from towline.host.tasks import Tasks, together
 from towline.pilot.contracts import NodeContext, Part
-from towline.pilot.fabric import Fabric, Traffic
+from towline.pilot.fabric import Fabric, Traffic, addresses
 from towline.pilot.files import Workspace
 from towline.pilot.node.rank_processes import RankProcesses
 from towline.pilot.node.step_pipes import StepPipes
+from towline.pilot.node.step_places import StepPlaces
 from towline.pilot.node.step_table import NodeStep, StepTable
 from towline.pilot.node.verdict import Ending
 from towline.protocol import gang
@@ -62,6 +63,7 @@ class NodeSteps:
         self._watchers = Tasks(around.crash)
         self._ended_traffic = Traffic()
         self._is_ending = False
+        addresses.write(context)
         for step in planned_steps(context.launch.spec):
             self._add(step, {})
 
@@ -74,6 +76,7 @@ class NodeSteps:
         if ranks and step.inherited:
             readers = {process: read_to[process] for process in each.processes if process in read_to}
             each.pipes = StepPipes(readers, joins_outputs=step.inherited.joins_outputs)
+            each.places = StepPlaces(step, context.launch.spec)
         if ranks or not step.request:
             self.table.by_number[step.number], self._work[step.number] = each, _Work(Tasks(self._around.crash))
         return each
@@ -183,7 +186,10 @@ class NodeSteps:
             ending = await self.processes.ending(process)
             if each.pipes:
                 each.pipes.end_input(process)
-            return ending.clean or await self._judge(each, ending)
+            counts = ending.clean or await self._judge(each, ending)
+            if counts and each.step.request and each.step.request.wait_s:
+                self._update(each, has_ended_rank=True)
+            return counts
 
         background = watchers.start(
             self.processes.watch_background(each.processes, lambda names: self._update(each, awaited=names))
