@@ -201,6 +201,27 @@ class EventAwaitsCheckpoint(Cause, frozen=True):
         return f"{self.what} waits for a checkpoint" + ("" if self.is_imaged else ", which comes between two steps")
 
 
+class Delivering(Cause, frozen=True):
+    words = "its last files are being delivered"
+
+
+class NotDelivered(Cause, frozen=True):
+    problem: str
+    ended_job: JobId | None = None  # the job, if only this keeps it from having completed
+
+    def __str__(self) -> str:
+        remedy = f". `towline cancel {self.ended_job}` completes it as it is" if self.ended_job else ""
+        return f"the stores keep the files that cannot be delivered yet: {self.problem}{remedy}"
+
+
+class AwaitsDelivery(Cause, frozen=True):
+    problem: str | None
+
+    def __str__(self) -> str:
+        words = "its ranks wait until more of its files have been delivered, since the stores are filling up"
+        return f"{words}: {self.problem}" if self.problem else words
+
+
 class Withheld(Cause, frozen=True):
     words = "its newest state is not shown until the store of another site has recorded it"
 
@@ -221,6 +242,9 @@ Wait = (
     | AwaitsHandler
     | AwaitsCatchUp
     | EventAwaitsCheckpoint
+    | Delivering
+    | NotDelivered
+    | AwaitsDelivery
     | Withheld
 )
 

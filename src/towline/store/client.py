@@ -8,9 +8,11 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from towline.host.tasks import batches
 from towline.net.network import Network
 from towline.protocol.base import Digest, Refusal
+from towline.protocol.delivery import DeliveredFile, Target
 from towline.protocol.store import MAX_DIGESTS, Addresses, Get, GetThrough, Hold, WarmUp
 from towline.protocol.transfers import Urgency
-from towline.store.api import Data, Reader, StoreError
+from towline.store.api import Data, Reader, StoreError, is_in_place
+from towline.store.deliveries import list_delivered, read_in_place
 from towline.store.direct_reads import DirectReads
 from towline.store.fleet import Fleet
 from towline.store.joining import Joiner
@@ -45,6 +47,8 @@ class NearestReader:
 
     async def get(self, chunk: Digest) -> Data:
         async with self._room:
+            if is_in_place(chunk):
+                return await self._fleet.patiently(lambda: read_in_place(self._fleet, chunk))
             if self._direct and (data := await self._direct.get(chunk)) is not None:
                 return data
             if self._direct and (data := await self._get_joined(chunk)) is not None:
@@ -132,6 +136,9 @@ class StoreClient:
     def reader(self, sites: Sequence[str] = (), urgency: Urgency = Urgency.RESTART) -> Reader:
         """`sites` are tried first, after the caller's own; then every other site."""
         return NearestReader(self._fleet, sites, self._reading, urgency, self._update_servers)
+
+    async def list_delivered(self, targets: Sequence[Target], root: Digest, taken: list[str]) -> list[DeliveredFile]:
+        return await list_delivered(self._fleet, targets, root, taken)
 
     async def at_own_site(self, chunks: Sequence[Digest]) -> list[Digest]:
         """The chunks that the caller's site holds by now; all of them if the site has no store to wait for."""

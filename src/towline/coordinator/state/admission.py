@@ -1,13 +1,17 @@
 """The checks that a job's spec must pass before it is accepted."""
 
 import math
+import os
 import re
 
 from towline.protocol.api import MAX_JOBS_PER_REQUEST, PutFiles
 from towline.protocol.base import Refusal
+from towline.protocol.delivery import MAX_DELIVERIES, STATE_NAME, roots_for
 from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import PROJECT_NAME, JobSpec, Program
 from towline.protocol.sizes import check_size
+from towline.store.tree import is_within
+from towline.store.tree_patterns import Patterns
 
 MAX_KEY_CHARS = 1000
 MAX_NAME_CHARS = 200
@@ -43,6 +47,27 @@ def check_specs(specs: list[JobSpec], deployment: Deployment) -> None:
         total_bytes = check_size(spec, total_bytes)
         check_sites(spec.sites, deployment)
         _check_spec(spec)
+
+
+def check_deliveries(specs: list[JobSpec], user: str, deployment: Deployment, *, is_fenced: bool) -> None:
+    """The site checks again, since only it knows where its links lead."""
+    _require(
+        all(len(each.deliveries) <= MAX_DELIVERIES for each in specs), f"give `deliver` at most {MAX_DELIVERIES} times"
+    )
+    for pattern in {each.pattern for spec in specs for each in spec.deliveries}:
+        Patterns([pattern])
+    for site, directory in {(each.site, each.directory): None for spec in specs for each in spec.deliveries}:
+        check_sites([site], deployment)
+        config, refused = deployment.sites[site], f"files cannot be delivered to {directory[:300]} at {site}"
+        is_plain = directory.startswith("/") and directory == os.path.normpath(directory) and "\0" not in directory
+        _require(is_plain and STATE_NAME.decode() not in directory, f"{refused}: give a plain absolute path")
+        _require(bool(config.stores), f"{refused}, since that site has no store server to write them")
+        roots = roots_for(deployment, site, user) if config.deliver_roots or not is_fenced else []
+        allowed = f"it is not below {' or '.join(roots)}" if roots else "the site allows no directory"
+        _require(
+            any(is_within(directory, root.rstrip("/")) for root in roots),
+            f"{refused}: {allowed}. An admin can list more in the site's `deliver_roots`",
+        )
 
 
 def _check_spec(spec: JobSpec) -> None:

@@ -62,7 +62,7 @@ class Incarnations:
         self._at_site: dict[str, dict[JobId, Active]] = {}
         self._on_pilot: dict[str, dict[JobId, Active]] = {}
         self.early = EarlyLaunches(context, replication)
-        self._dispatch = Dispatch(context, replication, self.early)
+        self.dispatch = Dispatch(context, replication, self.early)
         self.sick = SickNodes(context)
         self._blame = Blame(context, self.sick)
         context.observers += [self._follow, self._blame.follow]
@@ -203,7 +203,7 @@ class Incarnations:
         active, context = self.active[job.id], self._context
         if context.now_s >= active.ordered_s + context.timing.order_repeat_s:
             active.ordered_s = context.now_s
-            self._dispatch.send(job, active.incarnation, orders)
+            self.dispatch.send(job, active.incarnation, orders)
             if not job.is_live:  # it may have no fence to wait for
                 context.due[job.id] = None
 

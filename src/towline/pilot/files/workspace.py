@@ -33,6 +33,7 @@ from towline.pilot.files.content_requests import ContentRequests
 from towline.pilot.files.counted_writes import CountedWrites
 from towline.pilot.files.cut import Cuts
 from towline.pilot.files.deadlocks import Deadlocks
+from towline.pilot.files.dropping import Dropping
 from towline.pilot.files.errors import CannotFollow, Unseen, disk_is_full
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import FIRST_FILES, MAX_FILES, OUTSIDE, FileTable
@@ -96,6 +97,7 @@ class Workspace:
         content = self._content = Content(context, replica, cuts.preserve, tasks)
         self.looking, self.puts = Looking(replica, content), Puts(context, replica, content, cuts.sought)
         exchange = self._exchange = Exchange(context, replica, content, cuts.preserve, tasks)
+        self.dropping = Dropping(context.launch.spec, replica, tasks)
         self._token = TokenHolder(replica, exchange, tasks)
         self._outside = Outside(context, root, exchange)
         replica.model.on_stand_in_changed = self._outside.on_link_changed
