@@ -1,6 +1,6 @@
 """The main job with real processes: a small ensemble in the lab, with each member's lost time by cause.
 
-python3 benchmarks/ensemble.py [--towline PATH] [--preemptions 60] ...
+python3 benchmarks/ensemble.py [--towline PATH] [--preemptions 60] [--legs 15] ...
 
 Every member's stdout and history file are checked against stock mpiexec. It needs a free core for each rank, and a few
 more. It uses only the command line, so --towline may name another release.
@@ -36,6 +36,7 @@ def parse_arguments():
     parser.add_argument("--ranks", type=int, default=4)
     parser.add_argument("--rank-mb", type=int, default=64)
     parser.add_argument("--steps", type=int, default=3750)
+    parser.add_argument("--legs", type=int, help="each member is a batch script, which runs its steps in so many legs")
     parser.add_argument("--members-per-site", type=int, default=2, help="as many as a site can run at once")
     parser.add_argument("--wall-s", type=float, default=50, help="the shortest wall limit")
     parser.add_argument("--link-mb-s", type=float, default=60)
@@ -45,7 +46,10 @@ def parse_arguments():
     parser.add_argument("--sleep", action="store_true", help="members sleep through each step, for a busy machine")
     parser.add_argument("--stories", action="store_true", help="print each member's history")
     parser.add_argument("--logs", type=Path, help="copy the daemons' logs here")
-    return parser.parse_args()
+    args = parser.parse_args()
+    if args.legs and (args.steps % args.legs or (args.stock_steps or 0) % args.legs):
+        parser.error("--legs must divide --steps and --stock-steps")
+    return args
 
 
 def describe(args, run_s=None):
@@ -83,6 +87,8 @@ def describe(args, run_s=None):
         "exchanges_per_step": 2,
         "sent_bytes_per_rank_step": 32768,
     }
+    if args.legs and run_s:
+        member |= {"leg_s": run_s / args.legs, "restart_bytes_per_rank": (args.rank_mb << 20) / 80}
     return {
         "name": "ensemble",
         "seed": args.seed,
@@ -94,19 +100,29 @@ def describe(args, run_s=None):
 
 
 def command(args, member, steps=None, step_ms=STEP_MS):
-    words = ["./member", args.rank_mb, steps or args.steps, step_ms, member] + ["sleep"] * args.sleep
-    return [str(word) for word in words]
+    words = ["./member", args.rank_mb, (steps or args.steps) // (args.legs or 1), step_ms, member]
+    return [str(word) for word in words] + ["sleep"] * args.sleep
+
+
+def write_script(args, path):
+    path.write_text(f'#!/bin/bash -e\nfor leg in {{1..{args.legs}}}; do LEG=$leg ${{LAUNCH:-srun}} "$@"; done\n')
+    path.chmod(0o755)
 
 
 def run_stock(args, top, member, steps, step_ms):
     """Returns the member's stdout and history, its mean step, and the time that it took."""
-    shutil.copytree(top / "in", home := top / f"stock-{member}", dirs_exist_ok=True)
+    shutil.copytree(top / "in", home := top / f"stock-{member}-{step_ms}")
     launch = ["mpiexec.mpich", "-hosts", "127.0.0.1", "-iface", "lo", "-n", str(args.ranks)]
     argv, env = launch + command(args, member, steps, step_ms), os.environ | {"UCX_TLS": "self,sm"}
+    if args.legs:
+        argv, env = ["./legs.sh", *argv[len(launch) :]], env | {"LAUNCH": " ".join(launch)}
     began_s = time.time()
     done = subprocess.run(argv, cwd=home, env=env, stdin=subprocess.DEVNULL, capture_output=True, text=True, check=True)
     took_s, ends = time.time() - began_s, [float(word) for word in done.stderr.split()]
-    return (done.stdout, (home / "history").read_bytes()), (ends[-1] - ends[0]) / steps, took_s
+    legs = args.legs or 1
+    each = len(ends) // legs
+    step_s = (sum(ends[each - 1 :: each]) - sum(ends[::each])) / (len(ends) - legs)
+    return (done.stdout, (home / "history").read_bytes()), step_s, took_s
 
 
 def measure_stock(args, top):
@@ -178,7 +194,8 @@ def run_ensemble(args, top, towline, expected, step_s):
     began_at = time.time()
     options = ["-n", args.ranks, "--input", top / "in", "--time", f"{args.steps * STEP_MS // 1000}s"]
     options += ["--array", f"0-{args.members - 1}"]
-    jobs = towline.json("submit", *options, "--", *command(args, "{member}"))["jobs"]
+    options += ["--batch", "--", "./legs.sh"] if args.legs else ["--"]
+    jobs = towline.json("submit", *options, *command(args, "{member}"))["jobs"]
     towline("wait", *jobs)
     makespan_s = time.time() - began_at
     for job, (out, history) in zip(jobs, expected, strict=True):
@@ -195,6 +212,8 @@ def main():
         top = Path(name)
         (top / "in").mkdir()
         subprocess.run(["mpicc.mpich", "-O2", "-o", top / "in/member", SOURCE], check=True)
+        if args.legs:
+            write_script(args, top / "in/legs.sh")
         expected, step_s, stock_s = measure_stock(args, top)
         towline = Towline(args.towline, top)
         (top / "lab.json").write_text(json.dumps(describe(args)))

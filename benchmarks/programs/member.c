@@ -3,6 +3,7 @@
  *
  * usage: member MB_PER_RANK STEPS STEP_MS SEED [sleep]
  *
+ * With LEG set, it is one leg of a script: it goes on from the small file `restart`, and writes that anew at its end.
  * It prints a digest of its state, which STEP_MS does not affect. Rank 0 also prints, on stderr, the wall-clock time at
  * which each step ended. Those times roll back with a restart, so a long step is a move with the work that it undid. */
 #include <inttypes.h>
@@ -11,7 +12,7 @@
 #include <stdlib.h>
 #include <time.h>
 
-enum { PAGE_WORDS = 512, HALO_WORDS = 4096, STEPS_PER_RECORD = 25 };
+enum { PAGE_WORDS = 512, HALO_WORDS = 4096, STEPS_PER_RECORD = 25, STATES_PER_RESTART = 80 };
 
 static uint64_t mix(uint64_t x) {
     x += 0x9e3779b97f4a7c15;
@@ -42,9 +43,12 @@ int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-    FILE *history = rank ? NULL : fopen("history", "w");
+    FILE *history = rank ? NULL : fopen("history", getenv("LEG") ? "a" : "w");
     uint64_t *state = malloc(words * sizeof *state);
     uint64_t sum = mix((uint64_t)atol(argv[4]) << 32 | rank), all = 0;
+    FILE *restart = getenv("LEG") ? fopen("restart", "r") : NULL;
+    if (restart && (fread(&all, sizeof all, 1, restart) != 1 || fclose(restart)))
+        return 1;
     for (size_t i = 0; i < words; i++)
         state[i] = mix(sum + i);
     ended[0] = seconds(CLOCK_REALTIME);
@@ -73,6 +77,12 @@ int main(int argc, char **argv) {
     MPI_Reduce(&sum, &all, 1, MPI_UINT64_T, MPI_BXOR, 0, MPI_COMM_WORLD);
     if (history) {
         fclose(history);
+        if (getenv("LEG") && (restart = fopen("restart", "w"))) {
+            fwrite(&all, sizeof all, 1, restart);
+            for (int each = 0; each < ranks; each++)
+                fwrite(state + each, sizeof *state, words / STATES_PER_RESTART, restart);
+            fclose(restart);
+        }
         printf("%016" PRIx64 "\n", all);
         for (long step = 0; step <= steps; step++)
             fprintf(stderr, "%.4f\n", ended[step]);

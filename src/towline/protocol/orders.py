@@ -87,6 +87,12 @@ class Unpark(Message):
     events: list[UserEvent] = []  # those that are tied to the newest checkpoint, which the ranks get once
 
 
+class StartStep(Message):
+    """For the lead: the step that waits at a boundary is to start without a cut. It is not repeated if it is lost."""
+
+    incarnation: Incarnation
+
+
 class AwaitHandlers(Message):
     """For the lead. Answered with EventsTaken, once the ranks are ready for the signal."""
 
@@ -106,7 +112,7 @@ class Stop(Message):
     incarnation: Incarnation
 
 
-LeadOrder = TakeCut | Unpark | Terminate | AwaitHandlers
+LeadOrder = TakeCut | Unpark | StartStep | Terminate | AwaitHandlers
 Order = Launch | EarlyLaunch | LeadOrder | Stop
 
 
@@ -169,6 +175,8 @@ class BetweenSteps(Message):
 
     incarnation: Incarnation
     waits_for_cut: bool = True  # with `--checkpoint files`: the step waits briefly for a TakeCut
+    asks: bool = False  # otherwise: it waits briefly for a TakeCut or a StartStep. A second report ends that
+    ran_s: float = 0.0  # if it asks or has asked: since the last such boundary, or the incarnation's start
     memory_bytes: int = 0  # of the script and its helpers. Besides that, a cut would write only the changed files
     changed_bytes: int = 0  # of those files
 
@@ -185,6 +193,7 @@ class CutStored(Message):
     pause_s: float = 0.0
     store_s: float = 0.0
     left_behind: list[str] = []  # some of the open files that are too large to travel with it
+    at_boundary: bool = False
 
 
 class CutFailed(Message):

@@ -73,7 +73,7 @@ class Scheduler:
         state.advance(now_s)
         if state.now_s >= self._placement_due_s:
             self._place()
-        self._transfers.plan()
+        self._transfers.plan(has_placed=self._placed_s == state.now_s)
         for job in launching.launch(state):
             self._transfers.forget(job)
         if state.now_s >= self._provisioning_due_s:
@@ -102,7 +102,7 @@ class Scheduler:
         self._is_placing = not self.placement.place()
         if self._is_placing:
             return
-        if is_tick or len(state.jobs) <= FEW_JOBS:
+        if is_tick or len(state.jobs) <= FEW_JOBS or self._transfers.boundaries.waiting:
             self.improve()
         for site in state.sites.values():
             if site.reachable:
@@ -113,7 +113,8 @@ class Scheduler:
         state, shortest_s = self.state, self.state.timing.scheduler_tick_s
         tick_s = state.timing.idle_pilot_s / 2 if state.jobs else 0.0
         for job in state.jobs.values():
-            if (tick_s := min(tick_s, costs.usual_move_s(job) / TICKS_PER_MOVE)) <= shortest_s:
+            leg_s = job.legs.longest_s if job.legs.lengths_s else 0.0
+            if (tick_s := min(tick_s, max(costs.usual_move_s(job), leg_s / 4) / TICKS_PER_MOVE)) <= shortest_s:
                 break
         is_calm = all(site.open and site.config.budget_slot_hours is None for site in state.sites.values() if site.jobs)
         return max(tick_s, shortest_s) if is_calm else shortest_s

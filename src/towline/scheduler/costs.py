@@ -5,6 +5,7 @@ import math
 
 from towline.protocol.deployment import Timing
 from towline.protocol.orders import Profile
+from towline.scheduler import legs
 from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.sites import Link, Site
 
@@ -42,7 +43,7 @@ def ideal_store_s(job: Job, sites: dict[Site, int]) -> float:
 
 def store_s(job: Job, sites: dict[Site, int]) -> float:
     """From asking for a cut until it is stored."""
-    return (job.measured.pause_s or GUESSED_PAUSE_S) + max(job.measured.store_s or 0.0, ideal_store_s(job, sites))
+    return (job.cut_costs.pause_s or GUESSED_PAUSE_S) + max(job.cut_costs.store_s or 0.0, ideal_store_s(job, sites))
 
 
 def outflow_bytes_s(site: Site) -> float:
@@ -63,10 +64,26 @@ def copy_s(job: Job, site: Site) -> float:
 
 def move_s(job: Job, sites: dict[Site, int]) -> float:
     """How long the job stands still in a planned move."""
-    launch_s = max(job.measured.launch_s or 0.0, GUESSED_LAUNCH_S + ideal_store_s(job, sites))
+    launch_s = max(job.cut_costs.launch_s or 0.0, GUESSED_LAUNCH_S + ideal_store_s(job, sites))
     if len(sites) == 1:
         return store_s(job, sites) + copy_s(job, next(iter(sites))) + launch_s
     return store_s(job, sites) + _gather_and_scatter_s(job, sites) + launch_s
+
+
+def _image_pass_s(job: Job, site: Site) -> float:
+    """How much longer an image takes to write or read than the cut that the job is planned with."""
+    return max(job.image_bytes - job.state_bytes, 0.0) / write_bytes_s(job, site, job.spec.ranks)
+
+
+def image_delay_s(job: Job, site: Site) -> float:
+    """How much longer a move takes inside a leg than at a boundary."""
+    more_bytes = max(job.image_bytes - job.measured.boundary.written_bytes, 0.0)
+    return more_bytes * (2 / write_bytes_s(job, site, job.spec.ranks) + 1 / outflow_bytes_s(site))
+
+
+def leg_life_s(job: Job, site: Site, timing: Timing, leg_s: float) -> float:
+    """The time that a pilot must have left for so much of a leg, and for an image in case that takes longer."""
+    return leg_s + margin_s(job, {site: job.spec.ranks}, timing) + 2 * _image_pass_s(job, site)
 
 
 def _gather_and_scatter_s(job: Job, sites: dict[Site, int]) -> float:
@@ -120,7 +137,14 @@ def least_life_s(job: Job, site: Site, timing: Timing) -> float:
     sites = {site: job.spec.ranks}
     if not job.cuts.are_possible:
         return min(1.1 * (job.spec.time_s or math.inf), 0.9 * site.life_s, 86400.0)
-    return min(margin_s(job, sites, timing) + 3 * move_s(job, sites), 0.55 * site.life_s)
+    least_s = min(margin_s(job, sites, timing) + 3 * move_s(job, sites), 0.55 * site.life_s)
+    if job.legs.lengths_s and fits_a_leg(job, site, timing):
+        return max(least_s, leg_life_s(job, site, timing, legs.length_s(job)))
+    return least_s
+
+
+def fits_a_leg(job: Job, site: Site, timing: Timing) -> bool:
+    return leg_life_s(job, site, timing, legs.length_s(job)) < 0.9 * site.life_s
 
 
 def link_loads(job: Job, sites: dict[Site, int]) -> dict[Link, float]:
@@ -182,7 +206,7 @@ def best_interval_s(job: Job, gang: Gang) -> float:
 
 def _interval_s(job: Job, sites: dict[Site, int], surprises_per_s: float) -> float:
     one_store_s = store_s(job, sites)
-    cost_s = (job.measured.pause_s or GUESSED_PAUSE_S) + STORING_SLOWS_BY * one_store_s
+    cost_s = (job.cut_costs.pause_s or GUESSED_PAUSE_S) + STORING_SLOWS_BY * one_store_s
     youngs_s = math.sqrt(2 * cost_s / surprises_per_s)
     return max(min(youngs_s, LONGEST_INTERVAL_S), STORES_PER_INTERVAL * one_store_s)
 

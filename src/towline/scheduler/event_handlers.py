@@ -7,11 +7,11 @@ import msgspec
 
 from towline.protocol.intervals import doubled
 from towline.protocol.site import UNMASKED, PilotNews, cannot_fence
-from towline.scheduler import baselines, costs, events, moves, sick
+from towline.scheduler import baselines, costs, events, legs, moves, sick
 from towline.scheduler.admission import ranks_per_node, refusal
 from towline.scheduler.estimates import blend
-from towline.scheduler.instructions import RefuseJob
-from towline.scheduler.jobs import Cuts, Gang, Job, Measured, Progress, User, Wait
+from towline.scheduler.instructions import PassBoundary, RefuseJob
+from towline.scheduler.jobs import CutCosts, Cuts, Gang, Job, Measured, Progress, User, Wait
 from towline.scheduler.packing import described
 from towline.scheduler.sites import Node, Pilot, Site
 from towline.scheduler.spanning import is_regretted
@@ -95,8 +95,8 @@ class EventHandlers:
             case events.JobFound() if job.gang is None:
                 self._found(job, event)
             case events.JobStarted() if job.phase == "starting":
-                job.measured.launch_s = blend(
-                    job.measured.launch_s, max(event.launch_s, state.now_s - job.stay.placed_s)
+                job.cut_costs.launch_s = blend(
+                    job.cut_costs.launch_s, max(event.launch_s, state.now_s - job.stay.placed_s)
                 )
                 self._started(job, 0.0)
             case events.JobExited():
@@ -104,7 +104,16 @@ class EventHandlers:
             case events.JobStalled():
                 job.progress.stalled = event.stalled
                 state.set_pace(job)
+            case events.JobAtBoundary() if not event.is_waiting:
+                if not job.legs.lengths_s:
+                    legs.note_leg(job, event.ran_s, job.cuts.stored_s, event.unwritten_bytes)
+            case events.JobAtBoundary() if job.phase == "running":
+                self._transfers.boundaries.reached(job, event)
+            case events.JobAtBoundary():
+                state.instructions.append(PassBoundary(job=job.id))
             case events.JobProfiled():
+                if job.legs.lengths_s and job.traits:  # it may have been measured while no rank ran
+                    event.profile.state_bytes = max(event.profile.state_bytes, job.traits.state_bytes)
                 if job.spec.ranks not in job.user.profiles:
                     for sibling in job.user.jobs:
                         sibling.measured.move_s = sibling.measured.margin_s = None
@@ -173,7 +182,7 @@ class EventHandlers:
             wait=Wait(since_s=state.now_s - event.age_s),
             progress=Progress(event.progress_s),
             cuts=Cuts(saved_s=event.progress_s, checkpoint_sites=holders, are_possible=event.uncut_s is None),
-            measured=Measured(size_bytes=event.state_bytes),
+            measured=Measured(image=CutCosts(event.state_bytes)),
         )
         baselines.choose(job)
         user.jobs[job] = None

@@ -87,6 +87,15 @@ class JobStalled(Record):
     stalled: bool
 
 
+class JobAtBoundary(Record):
+    """None of its steps runs. The next one waits briefly for a CutJob or a PassBoundary."""
+
+    job: JobId
+    ran_s: float  # since the last such event, or since the incarnation's start
+    unwritten_bytes: int = 0  # about what a cut would write
+    is_waiting: bool = True  # False: it has gone on. This tells a new leader that the job runs in legs
+
+
 class JobProfiled(Record):
     job: JobId
     profile: Profile
@@ -145,6 +154,7 @@ class CutStored(Record):
     store_s: float = 0.0
     written_bytes: int | None = None  # what this cut added; None: all of it
     request: int | None = None  # of the CutJob that it answers; None: the newest
+    at_boundary: bool = False  # no step ran, so it holds no ranks
 
 
 class CutFound(Record):
@@ -229,6 +239,7 @@ Event = (
     | JobStarted
     | JobExited
     | JobStalled
+    | JobAtBoundary
     | JobProfiled
     | JobStopping
     | JobVacated

@@ -64,6 +64,13 @@ class CutJob(Record):
     urgency: Urgency = Urgency.PERIODIC  # of the write, and of the copy
     request: int = 0  # the answer repeats it
     head_start_s: float = 0.0  # as in TakeCut
+    at_boundary: bool = False  # it answers a JobAtBoundary
+
+
+class PassBoundary(Record):
+    """The job's next step is to start without a cut."""
+
+    job: JobId
 
 
 class CopyCut(Record):
@@ -111,6 +118,7 @@ Instruction = (
     | PrepareJob
     | PlaceJob
     | CutJob
+    | PassBoundary
     | CopyCut
     | CancelCopy
     | UnparkJob

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Literal
@@ -16,6 +17,7 @@ from towline.scheduler.sites import Link, Node, Site
 
 Phase = Literal["waiting", "starting", "running", "stopping"]
 OVERESTIMATE = 3  # users ask for up to about this many times what a job takes
+LEGS_KEPT = 24
 
 
 class Gang:
@@ -74,6 +76,9 @@ class Cut:
     sites: list[Site]  # where it is written
     asked_s: float
     parked: bool = False
+    at_boundary: bool = False
+    size_bytes: float = 0.0  # once it is stored
+    new_bytes: float = 0.0  # of those, what no earlier cut had written
     is_guessed: bool = False  # `progress_s` is a guess, since an earlier leader asked for the cut
     request: int = 0
     spare_bytes: dict[Site, float] = field(default_factory=dict)  # before its copy began to take any
@@ -163,6 +168,7 @@ class Cuts:
     held: Cut | None = None  # the newest, if it is stored and not being copied
     copying: list[Cut] = field(default_factory=list)
     saved_s: float = 0.0  # progress in the newest checkpoint
+    is_saved_at_boundary: bool = False
     checkpoint_sites: list[Site] = field(default_factory=list)
     last_cut_s: float = 0.0
     written_bytes: float = 0.0  # by all its cuts
@@ -196,15 +202,35 @@ class Cuts:
 
 
 @dataclass(eq=False, slots=True)
+class Legs:
+    """The stretches between a job's boundaries. `legs.py` and the planner of transfers keep them."""
+
+    lengths_s: deque[float] = field(default_factory=lambda: deque(maxlen=LEGS_KEPT))
+    longest_s: float = math.inf  # that the next one is expected to take
+    began_s: float = math.inf  # the progress at which the present one began
+    resumed_s: float = 0.0  # and at which the present incarnation did
+    is_at_boundary: bool = False  # and waits to be told whether it is cut
+    will_cut_at_boundary: bool = False  # else its next cut is planned as an image
+
+
+@dataclass(eq=False, slots=True)
+class CutCosts:
+    """Of a job's images, or of its cuts at boundaries."""
+
+    size_bytes: float = 0.0  # of a whole cut
+    written_bytes: float = 0.0  # by the last one
+    pause_s: float | None = None
+    store_s: float | None = None
+    launch_s: float | None = None
+
+
+@dataclass(eq=False, slots=True)
 class Measured:
     """What has been measured of a job. `move_s` and `margin_s` are derived, and cached until the job's next event."""
 
     profile: Profile | None = None
-    size_bytes: float = 0.0  # of a whole cut
-    written_bytes: float = 0.0  # by its last cut
-    pause_s: float | None = None
-    store_s: float | None = None
-    launch_s: float | None = None
+    image: CutCosts = field(default_factory=CutCosts)
+    boundary: CutCosts = field(default_factory=CutCosts)
     computing_share: float | None = None  # of its time, at one site
     slowdowns: dict[frozenset[Site], float] = field(default_factory=dict)  # across the sites that it has spanned
     move_s: float | None = None
@@ -228,6 +254,7 @@ class Job:
     cuts: Cuts
     measured: Measured
     stay: Stay = field(default_factory=Stay)
+    legs: Legs = field(default_factory=Legs)
 
     phase: Phase = "waiting"
     ended: bool = False
@@ -276,14 +303,44 @@ class Job:
         return self.measured.profile or self.user.profiles.get(self.spec.ranks)
 
     @property
+    def cut_costs(self) -> CutCosts:
+        """Of the kind of cut that it is writing, will restart from, or is expected to take next."""
+        cuts, measured = self.cuts, self.measured
+        if not self.legs.lengths_s:
+            return measured.image
+        if cut := cuts.writing or (self.phase != "running" and cuts.stored and cuts.stored[-1]):
+            at_boundary = cut.at_boundary
+        else:
+            at_boundary = self.legs.will_cut_at_boundary if self.phase == "running" else cuts.is_saved_at_boundary
+        return measured.boundary if at_boundary else measured.image
+
+    def plan_cut(self, *, at_boundary: bool) -> None:
+        if at_boundary != self.legs.will_cut_at_boundary:
+            self.legs.will_cut_at_boundary = at_boundary
+            self.measured.move_s = self.measured.margin_s = None
+
+    @property
+    def image_bytes(self) -> float:
+        return self.measured.image.size_bytes or (traits.state_bytes if (traits := self.traits) else 0.0)
+
+    @property
     def state_bytes(self) -> float:
-        return self.measured.size_bytes or (traits.state_bytes if (traits := self.traits) else 0.0)
+        """The size of the cut that `cut_costs` is about."""
+        if self.legs.lengths_s and (costs := self.cut_costs) is self.measured.boundary:
+            return costs.size_bytes
+        return self.measured.image.size_bytes or self.image_bytes
+
+    def copy_bytes(self, sources: list[Site]) -> float:
+        """Its held cut may be of another kind than its next."""
+        held = self.cuts.held
+        return (held and held.sites is sources and held.size_bytes) or self.state_bytes
 
     @property
     def write_bytes(self) -> float:
         """What its next cut is likely to add. The first of an incarnation may have to write everything."""
-        is_first = self.cuts.last_cut_s <= self.stay.started_s
-        return self.state_bytes if is_first else self.measured.written_bytes or self.state_bytes
+        costs = self.cut_costs
+        is_first = self.cuts.last_cut_s <= self.stay.started_s and costs is self.measured.image
+        return self.state_bytes if is_first else costs.written_bytes or self.state_bytes
 
     @property
     def can_store_here(self) -> bool:

@@ -2,7 +2,7 @@
 
 import math
 
-from towline.scheduler import aiming, baselines, costs, queue, reservations
+from towline.scheduler import aiming, baselines, costs, legs, queue, reservations
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job
 from towline.scheduler.placement import MOVES_AT_ONCE, busy_sites
@@ -145,7 +145,7 @@ def improve(state: State) -> None:
     for job in sorted(candidates, key=lambda job: (job.stay.leave_at_s, -job.left_s(now_s))):
         gang = job.gang
         assert gang
-        if not busy.isdisjoint(gang.sites) or not queue.can_move(state, job):
+        if not busy.isdisjoint(gang.sites) or legs.is_inside_leg(job) or not queue.can_move(state, job):
             continue
         kind = (job.shape, *gang.sites) if len(gang.sites) == 1 and not _sparse_pilots(gang) else job
         if kind not in tried and now_s - job.stay.placed_s > PAYBACK * costs.usual_move_s(job):

@@ -92,7 +92,7 @@ class State:
 
     def would_fit(self, job: Job, spare_bytes: dict[Site, float], unwritten_bytes: float = 0.0) -> bool:
         """Whether a running job's cut has room for its copies. If its own site has none, the write fails in time."""
-        cuts, size_bytes = job.cuts, job.measured.size_bytes
+        cuts, size_bytes = job.cuts, job.cut_costs.size_bytes
         changed_bytes = min(size_bytes, cuts.written_bytes - cuts.saved_bytes + unwritten_bytes)
         return self.copies <= sum(
             (job.gang is not None and site is job.gang.main_site)
@@ -104,7 +104,7 @@ class State:
     def can_leave_by_choice(self, job: Job, optional: bool) -> bool:
         """An optional departure is tried, and judged by its real cut. Otherwise that is taken to be like the last."""
         may_try = optional and job.cuts.tries_without_room < TRIES_WITHOUT_ROOM
-        return self.would_fit(job, self.spare_bytes(), 0.0 if may_try else job.measured.written_bytes)
+        return self.would_fit(job, self.spare_bytes(), 0.0 if may_try else job.cut_costs.written_bytes)
 
     def set_pace(self, job: Job) -> None:
         """Notes how fast the job's run time now passes."""

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable, Iterator
 
-from towline.scheduler import costs
+from towline.scheduler import costs, legs
 from towline.scheduler.jobs import Job
 from towline.scheduler.queue import can_move, is_last, turn_s
 from towline.scheduler.spanning import limits
@@ -67,7 +67,7 @@ def _ahead(state: State, jobs: Iterable[Job], most_left_s: float) -> Iterator[Jo
     return (
         job
         for left_s, _, job in sorted(found)
-        if can_move(state, job) and left_s + _worst_loss_s(job, left_s) < most_left_s
+        if not legs.is_inside_leg(job) and can_move(state, job) and left_s + _worst_loss_s(job, left_s) < most_left_s
     )
 
 

@@ -123,6 +123,7 @@ class Checkpoints:
                 size_bytes=report.size_bytes,
                 written_bytes=report.written_bytes,
                 request=request.id,
+                at_boundary=report.at_boundary,
             )
         )
         context.apply(job, events.CutEstimated(report.cut, context.scheduler.cut_progress_s(job.id, report.cut)))

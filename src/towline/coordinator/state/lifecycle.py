@@ -33,6 +33,7 @@ JobPlan = (
     plans.PlaceJob
     | plans.PrepareJob
     | plans.CutJob
+    | plans.PassBoundary
     | plans.CopyCut
     | plans.CancelCopy
     | plans.UnparkJob
@@ -160,6 +161,10 @@ class Lifecycle:
                 self.outcomes.stored_late(job, report)
             case orders.BetweenSteps() if report.waits_for_cut and job.is_live and not incarnation.is_being_cut:
                 self.controls.checkpoint(job)
+            case orders.BetweenSteps() if report.ran_s and job.is_live:
+                boundary = news.JobAtBoundary(job=job.id, ran_s=report.ran_s, is_waiting=report.asks)
+                boundary.unwritten_bytes = report.memory_bytes + report.changed_bytes
+                context.tell(boundary)
             case orders.CutStored():
                 self.checkpoints.stored(job, report)
             case orders.CutFailed() if report.lasting and job.is_live and not job.is_terminating:
@@ -196,6 +201,8 @@ class Lifecycle:
                 context.tell(news.CutFailed(job=job.id, request=plan.request))
             case plans.CutJob():
                 self.checkpoints.ask(job, plan)
+            case plans.PassBoundary() if job.incarnation and job.is_live:
+                context.order(job.incarnation.nodes[0].endpoint.site, orders.StartStep(incarnation=job.incarnation.id))
             case plans.CopyCut():
                 self.checkpoints.copy(job, plan)
             case plans.CancelCopy() if not (job.is_terminating or job.wanted_cut):

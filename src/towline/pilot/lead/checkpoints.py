@@ -5,16 +5,19 @@ import contextlib
 import math
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from towline.host.clock import now_s
 from towline.host.tasks import Wakeup, cancel_all
 from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.cutter import Capture, Cutter
 from towline.pilot.lead.user_events import UserEvents
-from towline.protocol.orders import BetweenSteps, CutFailed, CutStored, Report, TakeCut, Unpark
+from towline.protocol.orders import BetweenSteps, CutFailed, CutStored, Report, StartStep, TakeCut, Unpark
 
 TRIALS_AFTER_S = (10.0, 45.0, 90.0, 240.0)
 TRIAL_AGAIN_S = 60.0
 _BETWEEN_STEPS_PATIENCE_S = 2.0  # all slots stand idle meanwhile
+_SHORTEST_LEG_S, _ANSWERS_PER_LEG = 1.0, 50  # shorter steps are taken together, so that asking costs them little
 
 
 class Checkpoints:
@@ -40,6 +43,8 @@ class Checkpoints:
         self._only_between_steps, self._is_idle = only_between_steps, is_idle
         self._waits_until_s = 0.0  # for how long the newest order waits for a moment between steps
         self._held_starts = 0
+        self._is_asking = False
+        self._leg_began_s, self._answer_s = math.inf, 0.0
         self._is_cutting_between_steps = False
         self._changes, self._report = changes, report
         self._ordered: TakeCut | None = None
@@ -50,7 +55,10 @@ class Checkpoints:
         self._trials_s: list[float] = []
         self.keeps_parked = False  # no process may start meanwhile, since a user's event may be tied to the cut
 
-    def order(self, order: TakeCut | Unpark) -> None:
+    def order(self, order: TakeCut | Unpark | StartStep) -> None:
+        if isinstance(order, StartStep):
+            self._is_asking = False
+            return self._changes.notify()
         self._events.note(order.events)
         if isinstance(order, Unpark):
             self._unparked = max(self._unparked, order.cut)
@@ -58,7 +66,9 @@ class Checkpoints:
             self._report(self._answer)
         elif self._ordered is None or order.cut > self._ordered.cut:
             self._ordered = order
-            self._waits_until_s = math.inf if self._only_between_steps else now_s() + order.boundary_within_s
+            self._waits_until_s = (
+                math.inf if self._only_between_steps or self._is_asking else now_s() + order.boundary_within_s
+            )
             if order.whole:
                 self._cutter.start_afresh()
         self._changes.notify()
@@ -83,6 +93,7 @@ class Checkpoints:
 
     async def serve_orders(self) -> str:
         """Returns only with the reason why the job can never be checkpointed."""
+        self._leg_began_s = now_s()
         while True:
             planned, ordered = self._trials_s, self._ordered
             wake_s = min([*planned[:1], self._waits_until_s if self._waiting() else math.inf])
@@ -117,12 +128,28 @@ class Checkpoints:
         self._changes.notify()
         try:
             boundary.waits_for_cut = self._only_between_steps and not self._waiting()
-            self._report(boundary)
+            is_long = now_s() - self._leg_began_s >= max(_SHORTEST_LEG_S, _ANSWERS_PER_LEG * self._answer_s)
+            if is_long and not self._only_between_steps:
+                await self._ask(replace(boundary, ran_s=now_s() - self._leg_began_s))
+            else:
+                self._report(boundary)
             if boundary.waits_for_cut:
                 await self._changes.until(lambda: self._waiting() or self._answered != answered, self._patience_s)
             await self._changes.until(may_start)
+            if is_long:
+                self._leg_began_s = now_s()
         finally:
             self._held_starts -= 1
+
+    async def _ask(self, boundary: BetweenSteps) -> None:
+        """Gives the scheduler the chance to cut or move the job here. Only the newest report is ever sent again."""
+        asked_s, ordered, self._is_asking = now_s(), self._ordered, True
+        self._report(replace(boundary, asks=True))
+        try:
+            await self._changes.until(lambda: not self._is_asking or self._ordered is not ordered, self._patience_s)
+        finally:
+            self._is_asking, self._answer_s = False, min(now_s() - asked_s, self._patience_s / _ANSWERS_PER_LEG)
+            self._report(boundary)
 
     async def _take_between_steps(self, order: TakeCut) -> None:
         self._is_cutting_between_steps = True
@@ -220,6 +247,7 @@ class Checkpoints:
             pause_s=capture.pause_s,
             store_s=now_s() - started_s,
             left_behind=written.left_behind,
+            at_boundary=self._is_cutting_between_steps,
         )
 
     def _refuse(self, order: TakeCut, error: CannotCut) -> None:

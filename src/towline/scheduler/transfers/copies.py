@@ -175,6 +175,9 @@ class Copies:
         if not (cut and job.gang and job.phase == "running") or job.departure:
             return False
         most_s = self._most_uncopied_s(job, job.gang.main_site)
+        if cut.at_boundary:  # it is mostly output, which has to cross in any case, and would hold up the next move
+            most_s = min(most_s, COPY_TIMES_PER_INTERVAL * cut.new_bytes / costs.outflow_bytes_s(job.gang.main_site))
+            return cut.progress_s - job.cuts.saved_s >= most_s
         uncopied_s, ends_in_s = cut.progress_s - job.cuts.saved_s, job.stay.leave_at_s - self._state.now_s
         is_copied_soon = job.spec.max_uncopied_s is None and uncopied_s + ends_in_s < GRACE * most_s
         return uncopied_s >= most_s and not is_copied_soon

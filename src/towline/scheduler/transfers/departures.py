@@ -7,7 +7,7 @@ from its place in that order on. It does once a link is free, and until then it 
 
 import math
 
-from towline.scheduler import costs
+from towline.scheduler import costs, legs
 from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
@@ -21,6 +21,7 @@ BACKLOG_USE = 0.5  # the least use while jobs wait for slots, since a queue of c
 RESTORES_AT_ONCE = 2  # while so many jobs restore at a site, no job leaves that site early
 STORAGE_USE = 0.6  # the share of the storage's bandwidth for the writes of planned departures
 EARLIEST = 0.6  # a job leaves a pilot at most this share of the pilot's life before its end
+LEAST_IMAGES = 3  # a job begins a leg that will not fit only if it can run for this many times what the image costs
 
 
 class Departures:
@@ -33,18 +34,52 @@ class Departures:
         """A first guess for a job that has just started."""
         assert job.gang
         state = self._state
+        if self._plan_by_legs(job, job.gang):
+            return
         job.stay.leave_at_s = job.gang.deadline_s - costs.margin_s(job, job.gang.sites, state.timing)
         state.next_departure_s = min(state.next_departure_s, job.stay.leave_at_s)
 
+    def _plan_by_legs(self, job: Job, gang: Gang) -> bool:
+        """Returns whether the job should reach a boundary in time. If it is late, it is planned for again."""
+        if not job.legs.lengths_s:
+            return False
+        state, left_s = self._state, legs.left_s(job, self._state.now_s)
+        fits = left_s < math.inf and (job.legs.is_at_boundary or self._fits(job, gang, left_s))
+        job.plan_cut(at_boundary=fits and (job.legs.is_at_boundary or not job.departure))
+        if fits:
+            last_start_s = gang.deadline_s - costs.leg_life_s(job, gang.main_site, state.timing, job.legs.longest_s)
+            job.stay.leave_at_s = max(last_start_s, state.now_s + left_s)
+            state.next_departure_s = min(state.next_departure_s, state.now_s + (left_s or math.inf) + costs.LATENCY_S)
+        return fits
+
+    def _fits(self, job: Job, gang: Gang, leg_s: float) -> bool:
+        state = self._state
+        leg_s = min(leg_s, job.left_s(state.now_s) + legs.FIRST_SPREAD * leg_s) * costs.slowdown(job, gang.sites)
+        return costs.leg_life_s(job, gang.main_site, state.timing, leg_s) <= gang.deadline_s - state.now_s
+
+    def leave_unless_leg_fits(self, job: Job) -> None:
+        """For a job at a boundary. With nowhere to go, it runs on for as long as that is worth an image."""
+        state, gang, leg_s = self._state, job.gang, legs.length_s(job)
+        if gang is None or leg_s == math.inf or self._fits(job, gang, leg_s) or not state.can_count(job):
+            return
+        site = gang.main_site
+        usable_s = gang.deadline_s - state.now_s - costs.leg_life_s(job, site, state.timing, 0.0)
+        is_image_dear = usable_s < LEAST_IMAGES * costs.image_delay_s(job, site)
+        fits_fresh = any(costs.fits_a_leg(job, each, state.timing) for each in job.per_node)
+        if fits_fresh and (is_image_dear or self._has_slots(job, site)):
+            self._leave(job, gang, is_last_chance=False)
+
     def plan(self) -> None:
         state, now_s = self._state, self._state.now_s
+        self._may_leave, state.next_departure_s = {}, math.inf
         gangs = {job: job.gang for job in state.placed if job.gang and job.phase == "running"}
-        gangs = {job: gang for job, gang in gangs.items() if job.cuts.are_possible}
+        gangs = {
+            job: gang for job, gang in gangs.items() if not self._plan_by_legs(job, gang) and job.cuts.are_possible
+        }
         deadlines_s = {job: deadline_s for job, gang in gangs.items() if (deadline_s := gang.deadline_s) < math.inf}
         link_until_s = dict.fromkeys(state.sites.values(), math.inf)
         storage_until_s = link_until_s.copy()
         spare_bytes_s = _spare_bytes_s(state)
-        self._may_leave, state.next_departure_s = {}, math.inf
         for site in link_until_s:
             site.next_leave_s = math.inf
         for job in sorted(deadlines_s, key=lambda job: (deadlines_s[job], job.left_s(now_s)), reverse=True):
@@ -112,7 +147,8 @@ class Departures:
         for pilot in gang.pilots:
             if pilot.deadline_s <= first.deadline_s + (first.deadline_s - state.now_s) / 2:
                 pilot.retiring = True
-        state.depart(job, f"pilot {first.id} at {first.site.name} was about to reach its wall limit")
+        why = "had no time for another leg before" if job.legs.is_at_boundary else "was about to reach"
+        state.depart(job, f"pilot {first.id} at {first.site.name} {why} its wall limit")
         if job.departure:
             job.departure.is_last_chance = is_last_chance
 

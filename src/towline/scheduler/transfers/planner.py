@@ -7,13 +7,14 @@ Estimates decide order and timing. They never decide that an idle link or store 
 """
 
 from towline.protocol.intervals import doubled
-from towline.scheduler import events
+from towline.scheduler import events, legs
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import UnparkJob
 from towline.scheduler.jobs import Cut, Job
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 from towline.scheduler.transfers import rates
+from towline.scheduler.transfers.boundaries import Boundaries
 from towline.scheduler.transfers.copies import Copies
 from towline.scheduler.transfers.departures import Departures
 from towline.scheduler.transfers.writes import Writes
@@ -26,6 +27,7 @@ class Transfers:
         self.copies = Copies(state)
         self.writes = Writes(state, self.copies)
         self.departures = Departures(state, self.copies)
+        self.boundaries = Boundaries(state, self.departures, self.writes)
 
     @property
     def wake_at_s(self) -> float:
@@ -37,8 +39,9 @@ class Transfers:
         self.copies.review()
         self.writes.review()
 
-    def plan(self) -> None:
+    def plan(self, *, has_placed: bool) -> None:
         self.copies.for_restarts()
+        self.boundaries.answer(has_placed)
         self.departures.leave_while_links_are_free()
         self.writes.for_departures()
         self.writes.periodic()
@@ -46,9 +49,10 @@ class Transfers:
 
     def started(self, job: Job, age_s: float) -> None:
         job.cuts.last_cut_s = self._state.now_s - age_s
+        legs.note_start(job)
         self._state.set_pace(job)
-        self.writes.schedule(job)
         self.departures.expect(job)
+        self.writes.schedule(job)
 
     def vacated(self, job: Job) -> None:
         if job.cuts.writing:
@@ -79,10 +83,14 @@ class Transfers:
             return
         # A cut that was not asked for comes from before a failover, at a moment that is not known.
         cut = cuts.writing or Cut(self._guessed_progress_s(job), [], state.now_s, is_guessed=True)
-        job.measured.size_bytes = event.size_bytes or job.measured.size_bytes
-        job.measured.written_bytes = event.size_bytes if event.written_bytes is None else event.written_bytes
-        cut.written_bytes = cuts.written_bytes = cuts.written_bytes + job.measured.written_bytes
-        rates.wrote(state, job, cut, event)
+        cut.at_boundary = event.at_boundary and bool(job.legs.lengths_s)
+        measured = job.measured.boundary if cut.at_boundary else job.measured.image
+        cut.size_bytes = measured.size_bytes = event.size_bytes or measured.size_bytes
+        cut.new_bytes = measured.written_bytes = (
+            event.size_bytes if event.written_bytes is None else event.written_bytes
+        )
+        cut.written_bytes = cuts.written_bytes = cuts.written_bytes + cut.new_bytes
+        rates.wrote(state, job, cut, measured, event)
         self.writes.end(job)
         cuts.failures, cuts.last_cut_s, cuts.replaced = 0, cut.asked_s, None
         cut.number, cut.sites, cuts.held = event.cut, sites or cut.sites, None
@@ -104,7 +112,7 @@ class Transfers:
             if cut.parked:
                 state.instructions.append(UnparkJob(job=job.id))
             else:
-                job.measured.pause_s = blend(job.measured.pause_s, event.pause_s)
+                measured.pause_s = blend(measured.pause_s, event.pause_s)
                 job.progress.base_s -= event.pause_s
             state.set_pace(job)
             self.writes.schedule(job)
@@ -117,7 +125,9 @@ class Transfers:
             job.cuts.held = Cut(progress_s, sites, state.now_s, is_guessed=event.progress_s is None, number=event.cut)
             job.cuts.held.written_bytes = job.cuts.written_bytes = job.cuts.written_bytes + event.size_bytes
             job.cuts.held.was_interrupted = True  # the earlier leader may have begun to copy it
-            job.measured.size_bytes = event.size_bytes or job.measured.size_bytes
+            job.cuts.held.size_bytes = event.size_bytes
+            if not job.legs.lengths_s:  # else its kind is not known
+                job.measured.image.size_bytes = event.size_bytes or job.measured.image.size_bytes
             if job.phase != "running":
                 job.progress.base_s = job.cuts.stored_s
             else:
@@ -132,6 +142,7 @@ class Transfers:
         for cut in [cut for cut in cuts.stored if cut.number <= event.cut]:
             if cut.number == event.cut:
                 rates.copied(state, job, cut, holders)
+                cuts.is_saved_at_boundary = cut.at_boundary
             cuts.saved_s = max(cuts.saved_s, cut.progress_s)
             cuts.saved_bytes = max(cuts.saved_bytes, cut.written_bytes)
             cuts.saved_cut_s = max(cuts.saved_cut_s, cut.asked_s)

@@ -4,7 +4,7 @@ import math
 
 from towline.scheduler import costs, events
 from towline.scheduler.estimates import TELLING_BYTES, blend
-from towline.scheduler.jobs import Cut, Job
+from towline.scheduler.jobs import Cut, CutCosts, Job
 from towline.scheduler.sites import GUESSED_BYTES_S, Site
 from towline.scheduler.state import State
 
@@ -12,8 +12,8 @@ INBOUND_MEMORY_S = 7200.0
 PASSES_PER_MOVE = 3  # of the storage: the write, the copy and the restore
 
 
-def wrote(state: State, job: Job, cut: Cut, event: events.CutStored) -> None:
-    gang, measured = job.gang, job.measured
+def wrote(state: State, job: Job, cut: Cut, measured: CutCosts, event: events.CutStored) -> None:
+    gang = job.gang
     if gang is None or not gang.sites.keys() >= {state.sites.get(name) for name in event.sites}:
         return  # it was written over a link
     is_alone = cut.was_alone and all(len(site.storage.writes) <= 1 for site in gang.sites)
@@ -34,7 +34,7 @@ def copied(state: State, job: Job, cut: Cut, holders: list[Site]) -> None:
         return
     source, target = cut.sites[0], targets[0]
     # A site that holds an earlier checkpoint is sent at least what changed.
-    size_bytes = job.write_bytes if target in job.cuts.checkpoint_sites else job.state_bytes
+    size_bytes = cut.new_bytes if target in job.cuts.checkpoint_sites or cut.at_boundary else cut.size_bytes
     target.storage.inbound_bytes += size_bytes
     if cut.was_interrupted or target not in cut.copy_to[:2]:
         return

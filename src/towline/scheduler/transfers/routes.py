@@ -18,7 +18,7 @@ def route(job: Job, sources: list[Site], targets: list[Site]) -> dict[Link, floa
         for one, other in [(source, holder), *((holder, target) for target in targets[:2])]:
             if one is not other:
                 link = one.links[other]
-                link_bytes[link] = link_bytes.get(link, 0.0) + job.state_bytes / len(sources)
+                link_bytes[link] = link_bytes.get(link, 0.0) + job.copy_bytes(sources) / len(sources)
     return link_bytes
 
 
@@ -60,7 +60,7 @@ def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) 
     partly_at = job.cuts.held.partly_at if job.cuts.held else []  # a paused periodic copy goes on where it was
     next_sites = partly_at if periodic else aiming.next_sites(job)
     is_bound = bool(partly_at if periodic else job.claim)
-    here = job.gang.sites if job.gang else {}
+    here, size_bytes = job.gang.sites if job.gang else {}, job.copy_bytes(sources)
 
     def preference(site: Site) -> tuple[float, ...]:
         storage = site.storage
@@ -77,15 +77,15 @@ def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) 
             -here.get(site, 0),
         )
         links = [source.links[site] for source in sources if source is not site]
-        copy_s = max((link.copy_s(job.state_bytes) for link in links), default=0.0)
-        if all(link.is_short(job.state_bytes) for link in links):
+        copy_s = max((link.copy_s(size_bytes) for link in links), default=0.0)
+        if all(link.is_short(size_bytes) for link in links):
             return (
                 *first,
                 0.0,
                 False,
                 site not in next_sites,
                 False,
-                max((link.copy_s(link.urgent_bytes + job.state_bytes) for link in links), default=0.0),
+                max((link.copy_s(link.urgent_bytes + size_bytes) for link in links), default=0.0),
             )
         is_busy = not all(is_clear(link, periodic) for link in links)
         others = (other for other in state.sites.values() if other not in sources and other is not site)
@@ -105,7 +105,7 @@ def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) 
 
     stored_at = job.cuts.held.sites if job.cuts.held and job.cuts.held.sites is sources else ()
     usable = [site for site in state.sites.values() if site.takes_cuts or (site in stored_at and site.gives_cuts)]
-    roomy = [site for site in usable if site in stored_at or site.has_room(job.state_bytes)]
+    roomy = [site for site in usable if site in stored_at or site.has_room(size_bytes)]
     if len(roomy) >= state.copies:
         usable = roomy
     elif periodic and stored_at:

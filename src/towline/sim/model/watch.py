@@ -52,6 +52,8 @@ class Watch:
         for job in live:
             if run := job.run:
                 is_warned = not run.over and any(p.span and p.span.warned_s is not None for p in run.pilots)
+                next_s = min([math.inf, *job.boundaries_s[run.leg : run.leg + 1]]) - run.progress_s + run.progress_at_s
+                is_warned &= next_s > min(pilot.ends_s for pilot in run.pilots)  # else a boundary comes in time
                 if is_warned and not run.cutting and busy.isdisjoint(world.storage[site] for site in run.sites):
                     yield "store", job
             elif job.held and not job.copying:
