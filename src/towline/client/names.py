@@ -9,6 +9,7 @@ from towline.protocol.api import GetJobs
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.job_names import as_ranges, name_of
 from towline.protocol.jobs import JobStatus
+from towline.protocol.queue_calls import is_alias
 
 NUMBERS = r"\d[\d,-]*"
 
@@ -69,9 +70,9 @@ async def find_jobs(session: Session, names: Sequence[str], *, missing_ok: bool 
     unique = dict.fromkeys(names)
     numbered = sorted(await find([name for name in unique if name.isdecimal()]), key=lambda job: int(job.id))
     found = {job.name: job for job in numbered if job.member is None and job.name.isdecimal()}  # such as 20270106
-    found |= {job.id: job for job in numbered}
+    found |= {word: job for job in numbered for word in (job.alias, job.id)}
     for job in await find([name for name in unique if not name.isdecimal() and name != "last"]):
-        found[name_of(job.name, job.member)] = job
+        found[name_of(job.name, job.member)] = found[name_of(job.alias, job.member)] = job
     for job in await find(["last"] if "last" in unique else []):
         found["last"] = job
     return {name: found[name] for name in unique if name in found}
@@ -79,7 +80,7 @@ async def find_jobs(session: Session, names: Sequence[str], *, missing_ok: bool 
 
 async def find_ids(session: Session, names: Sequence[str]) -> list[JobId]:
     """A request that changes a job names it by its id, since it may be repeated when a name means a newer job."""
-    found = await find_jobs(session, [name for name in names if not name.isdecimal()])
+    found = await find_jobs(session, [name for name in names if not name.isdecimal() or is_alias(name)])
     return list(dict.fromkeys(found[name].id if name in found else name for name in names))
 
 

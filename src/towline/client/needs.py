@@ -9,15 +9,18 @@ from dataclasses import dataclass
 import msgspec
 from blake3 import blake3
 
+from towline.batch.request import Request
 from towline.client.names import NUMBERS
 from towline.client.placeholders import Values, fill
 from towline.protocol.base import JobId, Refusal
-from towline.protocol.jobs import InputFrom, JobSpec, JobStatus
+from towline.protocol.jobs import ENDED, InputFrom, JobSpec, JobStatus
+from towline.protocol.queue_job import Ending
 from towline.store.tree_patterns import Patterns
 
 _PATTERN = r"(?:[^:]|:[\d?*]{1,2}:[\d?*]{1,2})+"  # with the colons of a time of day, as in WRF's names
 _INPUT_FROM = re.compile(rf"(?P<jobs>{NUMBERS}|last|[^:]+(?::{NUMBERS}(?=:))?):(?P<pattern>{_PATTERN})(?::(?P<to>.+))?")
 _FROM = re.compile(r"\{from(:[^{}]*)?\}")
+_ANY: Ending = "any"
 
 
 @dataclass
@@ -30,15 +33,25 @@ class _Taken:
 class Needs:
     """The jobs that one member waits for, and the files that it takes from them."""
 
-    def __init__(self, needs: Sequence[str | int], input_from: Sequence[str], values: Values) -> None:
+    def __init__(
+        self, needs: Sequence[str | int], input_from: Sequence[str], values: Values, request: Request | None = None
+    ) -> None:
         self._values = values
+        self.is_singleton = bool(request and request.is_singleton)
+        self._follows = request.follows if request else {}
         self._taken = [self._read(text) for text in input_from]
         self.words = [*(fill(str(word), values) for word in needs), *(taken.word for taken in self._taken)]
+        self.words += self._follows
 
     @property
     def id(self) -> str:
         """A hash of what the user wrote, which stays the same when a needed job is removed."""
-        return blake3(msgspec.msgpack.encode([self.words, self._taken])).hexdigest(16)
+        endings = [self._follows] * bool(self._follows)
+        return blake3(msgspec.msgpack.encode([self.words, self._taken, *endings])).hexdigest(16)
+
+    @property
+    def has_dependency(self) -> bool:
+        return self.is_singleton or bool(self._follows)
 
     def _read(self, text: str) -> _Taken:
         hidden = _FROM.sub(lambda found: f"\0{(found[1] or '').replace(':', '')}\0", text)  # it is filled in later
@@ -51,9 +64,18 @@ class Needs:
         Patterns([found["pattern"]])
         return _Taken(found["jobs"], found["pattern"], found["to"] or ".")
 
-    def put_into(self, spec: JobSpec, jobs: dict[str, list[JobStatus]]) -> None:
-        """`jobs` has those of each of `words`."""
-        spec.needs = list(dict.fromkeys(job.id for word in self.words for job in jobs[word]))
+    def put_into(self, spec: JobSpec, jobs: dict[str, list[JobStatus]], own: Sequence[JobStatus] = ()) -> None:
+        """`jobs` has those of each of `words`. `own` are all of the user's, if the script `has_dependency`."""
+        if spec.queue:
+            spec.queue.follows = {
+                each.id: ending for word, ending in self._follows.items() for each in _meant(word, jobs[word], own)
+            }
+            namesakes = (
+                each.id for each in own if self.is_singleton and each.name == spec.name and each.state not in ENDED
+            )
+            spec.queue.follows = dict.fromkeys(namesakes, _ANY) | spec.queue.follows
+        named = (job.id for word in self.words for job in jobs[word])
+        spec.needs = list(dict.fromkeys((*named, *(spec.queue.follows if spec.queue else ()))))
         spec.input_from = []
         for taken in self._taken:
             by_directory: dict[str, list[JobId]] = defaultdict(list)
@@ -62,6 +84,11 @@ class Needs:
             spec.input_from += [
                 InputFrom(jobs=ids, pattern=taken.pattern, directory=to) for to, ids in by_directory.items()
             ]
+
+
+def _meant(word: str, named: list[JobStatus], own: Sequence[JobStatus]) -> list[JobStatus]:
+    """To a queue, the id of an array's first member stands for all of them."""
+    return [each for each in own if each.array_id == word] or named
 
 
 def _directory_for(text: str, giver: JobStatus) -> str:

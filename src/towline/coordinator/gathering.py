@@ -18,7 +18,7 @@ from towline.protocol.base import Digest, Refusal
 from towline.protocol.jobs import Stored
 from towline.protocol.snapshot import Snapshot
 from towline.protocol.store import Hold
-from towline.store.api import StoreError
+from towline.store.api import Reader, StoreError
 from towline.store.client import StoreClient
 from towline.store.tree import Tree, put_tree, read_tree
 from towline.store.tree_content import StoredContent
@@ -28,6 +28,14 @@ from towline.store.tree_namespace import Namespace
 _JOBS_AT_ONCE = 8
 _OUTPUTS_AHEAD = 16
 _OUTPUTS_KEPT = 4  # the members of an ensemble all take from the same one
+
+
+async def _files_of(reader: Reader, root: Digest) -> Tree:
+    try:
+        snapshot = msgspec.msgpack.decode(await reader.get_manifest(root), type=Snapshot)
+    except msgspec.DecodeError as error:
+        raise StoreError(f"invalid output: {error}", "invalid") from None
+    return await read_tree(reader, snapshot.files)
 
 
 class Gathering:
@@ -58,7 +66,8 @@ class Gathering:
             self._driver.apply(lambda state: state.gathered(order.job, order.ticket, result))
 
     async def _gather(self, store: StoreClient, order: GatherInputs) -> Stored:
-        join = await asyncio.to_thread(Join, await read_tree(store.reader(order.inputs.sites), order.inputs.root))
+        read = _files_of if order.is_an_output else read_tree
+        join = await asyncio.to_thread(Join, await read(store.reader(order.inputs.sites), order.inputs.root))
         trees = [order.inputs, *(tree for source in order.sources for tree in (source.output, source.inputs))]
         holders = dict.fromkeys(tuple(tree.sites) for tree in trees if tree.sites)
         content = StoredContent([store.reader(sites) for sites in holders])
@@ -77,12 +86,7 @@ class Gathering:
     async def _output(self, store: StoreClient, source: Source) -> Output:
         stored, sites = source.output, source.inputs.sites
         if (output := self._outputs.get(key := (stored.root, source.inputs.root if sites else None))) is None:
-            reader = store.reader(stored.sites)
-            try:
-                snapshot = msgspec.msgpack.decode(await reader.get_manifest(stored.root), type=Snapshot)
-            except msgspec.DecodeError as error:
-                raise StoreError(f"invalid output: {error}", "invalid") from None
-            files = await asyncio.to_thread(Namespace, await read_tree(reader, snapshot.files))
+            files = await asyncio.to_thread(Namespace, await _files_of(store.reader(stored.sites), stored.root))
             # An output is whole without its inputs, which may have been destroyed.
             inputs = await read_tree(store.reader(sites), source.inputs.root) if sites else Tree([])
             output = self._outputs[key] = Output(files, inputs, knows_inputs=bool(sites))

@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from towline.protocol.base import Digest, Endpoint, JobId, Record
+from towline.protocol.queue_job import QueueJob
 from towline.protocol.stops import StopCause
 from towline.protocol.user_events import UserEvent
 from towline.protocol.waits import Wait
@@ -78,6 +79,7 @@ class JobSpec(Record):
     # Its first program runs once and launches steps. Each program stands for one component of a heterogeneous job,
     # and its `ranks` are that component's slots.
     batch: bool = False
+    queue: QueueJob | None = None  # if that program has Slurm's or PBS's directives
     bundle: Digest | None = None  # a tree: the programs and libraries that travel with the job (software.py)
     software_id: str = ""  # a hash of the bundle that stays the same when a submission is repeated
     mpi: Mpi = "mpich"
@@ -228,6 +230,8 @@ class JobStatus(Record):
     goes_on_from: tuple[JobId, float] | None = None
     rerun_of: list[JobId] = []  # the last few jobs of which it is a rerun, directly or not
     input_path: str = ""  # as in `JobSpec`
+    array_id: JobId = ""  # this and the next are as in `QueueJob`
+    alias: str = ""  # it names the job as well as its id does
     events: list[UserEvent] = []  # its newest signals and puts, and all that it has yet to get
 
 

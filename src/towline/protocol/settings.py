@@ -37,6 +37,7 @@ class Submitter(Record):
     # are made true. See queue_variables.py.
     queue_signs: dict[bytes, bytes] = {}
     node_variables: list[str] = []
+    host: str = ""  # the submitter's, for a batch script
     user: bytes = b""  # the submitter's account and its home, if the job has their paths
     home: bytes = b""
     command_dirs: list[bytes] = []  # where the job's own commands lie, if its PATH is the site's

@@ -4,6 +4,7 @@ import msgspec
 from msgspec import field
 
 from towline.protocol.base import Digest, Incarnation, Message, Record, Versioned
+from towline.protocol.queue_calls import ScriptState
 from towline.protocol.steps import AFTER, BEFORE, MAIN
 from towline.protocol.user_events import Sight
 from towline.protocol.versions import decode_versioned
@@ -46,6 +47,7 @@ class Snapshot(Record):
     # The paths in `files` that a process has open or mapped. Earlier releases did not say.
     in_use: list[bytes] | None = None
     looks: Digest | None = None  # its payload is a `Looks`. Only under a user's key
+    script: ScriptState | None = None
 
 
 class _Version1(Versioned):

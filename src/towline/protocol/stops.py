@@ -148,8 +148,8 @@ class NeededJobEnded(Cause, frozen=True):
     outcome: str | None  # None: it was removed
 
     def __str__(self) -> str:
-        how = {None: "was removed", "failed": "failed", "cancelled": "was cancelled"}[self.outcome]
-        return f"it needs job {self.job}, which {how}"
+        how = {None: "was removed", "cancelled": "was cancelled"}.get(self.outcome, self.outcome)
+        return f"it needs job {self.job}{' to fail' * (how == 'completed')}, which {how}"
 
 
 class NeededOutputDestroyed(Cause, frozen=True):

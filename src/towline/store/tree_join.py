@@ -55,6 +55,12 @@ class Output:
         sent = self._sent(entry)
         return sent is not None and sent.mtime_ns == entry.mtime_ns and not self.is_rewritten(entry)
 
+    def has_left_alone(self, entry: Named) -> bool:
+        sent, is_filled = self._own.get(entry.path, (None, False))
+        if isinstance(sent, Symlink):
+            return _looks_the_same(sent, self.files.entries[os.path.join(self.files.directory, entry.path)])
+        return self.is_as_submitted(entry) or (is_filled and self.is_filled_template(entry))
+
     def is_filled_template(self, entry: Named) -> bool:
         """One whose content the job has left alone."""
         return self._sent(entry) is not None and self._own[entry.path][1] and not self.is_rewritten(entry)
@@ -88,17 +94,17 @@ class Join:
         self._removed_templates: dict[bytes, Refusal] = {}  # by path: for a file there that may be one, unfilled
 
     def add(self, giver: str, output: Output, pattern: str, directory: str) -> None:
-        """Raises Refusal, with a reason for the job to fail.
+        """Raises Refusal, with a reason for the job to fail. An empty pattern takes what the job has changed.
 
         A file takes the place of the job's own of that path, unless that is a filled template.
         """
-        patterns, has_matched = Patterns([pattern]), False
+        patterns, has_matched = Patterns([pattern or "."]), not pattern
         top = b"" if directory == "." else os.fsencode(directory) + b"/"
         walk = output.files.walk(patterns.choose, lambda path: self._has_room_for_link(giver, top + path))
         for count, (path, entry) in enumerate(walk):
             if max(count, len(self._joined.entries)) > MAX_ENTRIES:
                 raise Refusal(f"with the output of {giver}, it would have more than {MAX_ENTRIES:,} files")
-            if patterns.choose(path):
+            if patterns.choose(path) and (pattern or not output.has_left_alone(entry)):
                 has_matched = True
                 place = self._behind_shared_link(top + path, output.files, path)
                 if not (os.path.isabs(place) and output.is_as_submitted(entry)):  # the job's own may be newer

@@ -113,7 +113,8 @@ class CommittedStatuses:
 
     def _newest_by_name(self, own: Iterable[JobId]) -> dict[str, JobId]:
         """A name means the caller's newest job that has it, so a member that was run again is found."""
-        return {name_of((status := self._statuses[job]).name, status.member): job for job in own}
+        statuses = map(self._statuses.__getitem__, own)
+        return {name_of(name, job.member): job.id for job in statuses for name in (job.name, job.alias or job.name)}
 
     def _by_name(self, own: Iterable[JobId], names: list[str]) -> list[JobId]:
         newest = self._newest_by_name(own)

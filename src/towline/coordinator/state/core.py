@@ -21,6 +21,7 @@ from towline.coordinator.state.fencing import Fencing
 from towline.coordinator.state.instructions import AnnounceHalt, AnswerSubmission, Batch, Log, Resign
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.pilots import Pilots
+from towline.coordinator.state.queue_calls import QueueCalls
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.rollback import RollbackRecovery
@@ -81,6 +82,7 @@ class Coordinator:
         incarnations = self._lifecycle.incarnations
         self._pilots = Pilots(context, incarnations.pilot_ended, incarnations.missing_pilots, incarnations.sick)
         self._submissions = Submissions(context, replication, self._retention)
+        QueueCalls(context, self._submissions)
         self.views = Views(context, agents, replication, self._lifecycle, self._traffic)
         self._lifecycle.inherit()
         self._fencing = Fencing(context, self._lifecycle)

@@ -1,7 +1,7 @@
 """Jobs that wait for others, and that take files from their outputs.
 
 - A job waits while its spec has `needs` and no `submitted_inputs`. It fails as soon as one of those jobs has ended
-  in any way but completed, so it never starts from partial files.
+  in any way but completed, so it never starts from partial files. Only a batch script can ask for other endings.
 - Once all have completed, a new tree is stored: its own inputs, with the files that it takes. One commit, made when
   that tree is durable at two sites, puts it in the place of the inputs. From then on the job needs no other.
 - Until that commit, the jobs that it needs cannot be removed, so the chunks that the tree names are kept.
@@ -9,7 +9,9 @@
 """
 
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
+from pathlib import PurePath
 
 from msgspec.structs import replace
 
@@ -23,7 +25,7 @@ from towline.protocol import stops, waits
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.job_names import as_ranges
-from towline.protocol.jobs import JobSpec, Stored
+from towline.protocol.jobs import InputFrom, JobSpec, Stored
 from towline.store.api import StoreError
 
 _MOST_REASON_CHARS = 200
@@ -58,8 +60,8 @@ class Dependencies:
         return self._track(job).obstacle if self._waits(job) else None
 
     def refuse_removal(self, job: Job) -> None:
-        """Those that wait for a job which has not completed fail with it, and read nothing of it."""
-        if job.outcome == "completed" and (waiting := self._needed_by.get(job.id)):
+        """Those that waited for another ending fail, and read nothing of it."""
+        if waiting := [name for name in self._needed_by.get(job.id, ()) if self._is_met(name, job)]:
             text = f"job {job.id} cannot be removed yet, since {_jobs(list(waiting))} must first start from it"
             raise Refusal(text, "needed")
 
@@ -74,7 +76,7 @@ class Dependencies:
             self._follow_copy(job, waiting, waiting.copying)
         elif waiting.unfinished or waiting.ticket is not None or context.now_s < waiting.retry_at_s:
             pass
-        elif context.tables.specs[job.id].input_from:
+        elif (spec := context.tables.specs[job.id]).input_from or (spec.queue and spec.queue.follows):
             self._gather(job, waiting)
         else:
             self._release(job, context.tables.specs[job.id].inputs)
@@ -102,12 +104,20 @@ class Dependencies:
             waiting = self._waiting[job.id] = _Waiting(set(needs), waits.AwaitsJobs(_jobs(needs)))
             for name in needs:
                 self._needed_by[name][job.id] = None
-                self._note(waiting, name)
+                self._note(job.id, name)
         return waiting
 
-    def _note(self, waiting: _Waiting, name: JobId) -> None:
-        needed = self._context.tables.jobs.get(name)
-        if needed and needed.outcome == "completed":
+    def _is_met(self, waiter: JobId, needed: Job) -> bool:
+        """To cancel a job ends its chain, which a script that always submits itself would otherwise carry on."""
+        queue = self._context.tables.specs[waiter].queue
+        ending = queue.follows.get(needed.id, "ok") if queue else "ok"
+        if needed.outcome is None or (needed.outcome == "cancelled" and queue and needed.id == queue.submitter):
+            return False
+        return ending == "any" or (ending == "ok") == (needed.outcome == "completed")
+
+    def _note(self, waiter: JobId, name: JobId) -> None:
+        waiting, needed = self._waiting[waiter], self._context.tables.jobs.get(name)
+        if needed and self._is_met(waiter, needed):
             waiting.unfinished.discard(name)
         elif needed is None or needed.outcome:
             waiting.failure = waiting.failure or stops.NeededJobEnded(name, needed.outcome if needed else None)
@@ -115,7 +125,7 @@ class Dependencies:
     def _tell_those_waiting(self, ended: Job) -> None:
         for name in self._needed_by.get(ended.id, ()):
             if ended.id in (waiting := self._waiting[name]).unfinished:
-                self._note(waiting, ended.id)
+                self._note(name, ended.id)
                 if waiting.failure or not waiting.unfinished:
                     self._context.due[name] = None
 
@@ -124,6 +134,7 @@ class Dependencies:
         tables, held = self._context.tables, defaultdict[str, int](int)
         spec = tables.specs[name]
         outputs = [tables.jobs[giver].output for taken in spec.input_from for giver in taken.jobs]
+        outputs += [tables.jobs[giver].output for giver in spec.queue.follows] if spec.queue else []
         for root in filter(None, [*outputs, spec.inputs]):
             for site in self._replication.holders(root):
                 held[site] += 1
@@ -131,8 +142,12 @@ class Dependencies:
 
     def _gather(self, job: Job, waiting: _Waiting) -> None:
         context, replication, spec = self._context, self._replication, self._context.tables.specs[job.id]
-        sources = []
-        for taken in spec.input_from:
+        sources, submitter = [], spec.queue.submitter if spec.queue else ""
+        start = context.tables.jobs[submitter].output if submitter else spec.inputs
+        if start is None or (submitter and replication.is_lost(start)):
+            context.apply(job, CannotRun(stops.NeededOutputDestroyed(submitter)))
+            return
+        for taken in (*spec.input_from, *self._changes_followed(spec)):
             for giver in taken.jobs:
                 if (output := context.tables.jobs[giver].output) is None or replication.is_lost(output):
                     context.apply(job, CannotRun(stops.NeededOutputDestroyed(giver)))
@@ -145,9 +160,24 @@ class Dependencies:
         waiting.ticket = context.new_ticket()
         if not waiting.retry_at_s:
             waiting.obstacle = waits.GatheringInputs(_jobs(spec.needs))
-        context.instruct(
-            GatherInputs(waiting.ticket, job.id, _hold_of(job), replication.stored(spec.inputs), sources, sites)
-        )
+        stored = replication.stored(start)
+        context.instruct(GatherInputs(waiting.ticket, job.id, _hold_of(job), stored, sources, sites, bool(submitter)))
+
+    def _changes_followed(self, spec: JobSpec) -> Iterator[InputFrom]:
+        """Under a queue, a job finds what those before it have done in its directory."""
+        if not spec.queue:
+            return
+        jobs, specs = self._context.tables.jobs, self._context.tables.specs
+        ran = (name for name in spec.queue.follows if jobs[name].incarnations and name != spec.queue.submitter)
+        givers = [name for name in ran if PurePath(specs[name].input_path).is_relative_to(spec.input_path)]
+        passed_on, queues = set[JobId](), [specs[name].queue for name in givers]
+        for queue in queues:  # a job's output has the changes of those that it followed
+            earlier = queue.follows.keys() - passed_on if queue else set()
+            passed_on |= earlier
+            queues += [specs[name].queue for name in earlier if name in specs]
+        for name in (name for name in givers if name not in passed_on):
+            directory = PurePath(specs[name].input_path).relative_to(spec.input_path)
+            yield InputFrom(jobs=[name], pattern="", directory=str(directory))
 
     def _follow_copy(self, job: Job, waiting: _Waiting, copying: Copying) -> None:
         if copying.durable:
@@ -169,7 +199,9 @@ class Dependencies:
         context.tables.specs.put(job.id, replace(spec, inputs=inputs, submitted_inputs=spec.inputs))
         context.garbage_marks += 1
         context.promise(job.id)
-        context.narrate(job, "ready", f"{_jobs(spec.needs)} completed" + ", and gave it files" * bool(spec.input_from))
+        verb = "completed" if all(context.tables.jobs[name].outcome == "completed" for name in spec.needs) else "ended"
+        gave = bool(spec.input_from) or inputs != spec.inputs
+        context.narrate(job, "ready", f"{_jobs(spec.needs)} {verb}" + ", and gave it files" * gave)
         self._forget(job)
 
     def _forget(self, job: Job) -> None:

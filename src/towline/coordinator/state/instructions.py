@@ -72,7 +72,7 @@ class AnnounceHalt:
 class Source:
     job: JobId
     output: Stored
-    pattern: str
+    pattern: str  # empty: what that job has changed
     directory: str
     inputs: Stored
 
@@ -87,6 +87,7 @@ class GatherInputs:
     inputs: Stored
     sources: list[Source]
     sites: list[str]  # to write to, best first
+    is_an_output: bool = False  # `inputs` is another job's output, and no tree
 
 
 @dataclass(slots=True)

@@ -33,6 +33,7 @@ class Exit(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_cut_short: bool = False  # the program was stopped, and these are its files as they stood
     remark: str = ""  # a warning that an earlier release has left
     is_missing: bool = False  # the stores have once said that they have no whole copy
+    calls: list[bytes] = []  # as in `ScriptState`
 
 
 class Loss(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -58,6 +58,8 @@ class JobStatuses:
             saved_s=job.progress_s,
             goes_on_from=job.goes_on_from,
             rerun_of=job.rerun_of,
+            array_id=spec.queue.array_id if spec.queue else "",
+            alias=spec.queue.alias if spec.queue else "",
             input_path=spec.input_path,
             events=job.events,
         )

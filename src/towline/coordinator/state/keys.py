@@ -93,6 +93,8 @@ def _comparable(spec: JobSpec) -> JobSpec:
     # These follow from the software, and older clients do not send them.
     spec.built_with = spec.mpi_version = spec.neighbour_order = ""
     spec.former_content_ids = []
+    if spec.queue:
+        spec.queue = replace(spec.queue, array_id="", follows={} if spec.needs_id else spec.queue.follows)
     if spec.content_id:
         spec.software_id = ""
     if spec.needs_id:

@@ -138,6 +138,7 @@ class Candidate(Record):
     written_bytes: int | None = None  # None: all of it
     pause_s: float = 0.0
     progress_s: float | None = None  # the scheduler's estimate of the run time that it holds
+    calls: list[bytes] = []  # as in `ScriptState`
 
 
 class Checkpoint(Record):
@@ -196,6 +197,7 @@ class Job(Record, omit_defaults=True):
     tries_without_room: int = 0  # incarnations in a row whose work found no room in the stores
     awaited_bytes: int = 0  # the room that it waits for, after too many of those
     events: list[UserEvent] = []  # see `user_events.py`
+    calls_taken: int = 0  # how many of its calls of `sbatch` have become jobs
     has_gone_back: bool = False  # a restart has made it repeat work
     lost_work: LostWork | None = None  # that its newest incarnation was placed to repeat, until it has
     signals: list[int] = []  # these two are from an earlier release. 0 stands for a signal that was given up

@@ -257,6 +257,8 @@ class Submissions:
         jobs, repeats = [], {old: str(tables.meta.next_job + index) for index, old in enumerate(pending.reruns)}
         for index, spec in enumerate(pending.specs):
             job = Job(str(tables.meta.next_job), pending.user, context.unix_s, name, Queued())
+            if spec.queue and spec.member is not None and not spec.queue.array_id:
+                spec = replace(spec, queue=replace(spec.queue, array_id=str(tables.meta.next_job - index)))
             tables.meta.next_job += 1
             tables.specs.put(job.id, _needing(spec, repeats) if repeats and spec.waits else spec)
             where = " and ".join(self._replication.holders(spec.inputs))
@@ -276,6 +278,20 @@ class Submissions:
         self._retention.close_upload(name)
         return jobs
 
+    def add_for(self, caller: Job, key: str, specs: list[JobSpec]) -> list[JobId]:
+        """For jobs that name only the caller's roots, which are durable already."""
+        context, tables, name = self._context, self._context.tables, submission_name(caller.user, f"({key})")
+        jobs = [str(tables.meta.next_job + index) for index in range(len(specs))]
+        tables.meta.next_job += len(jobs)
+        tables.submissions.put(name, Submission(jobs=jobs, level=LEVEL, asked_in=tables.meta.revision))
+        for each, spec in zip(jobs, specs, strict=True):
+            job = Job(each, caller.user, context.unix_s, name, Queued())
+            tables.specs.put(each, spec)
+            context.narrate(job, "submitted", f"submitted by the script of job {caller.id}")
+            introduce(context, self._replication, job)
+            context.promise(each)
+        return jobs
+
     def _answer(self, name: str, answer: list[JobId] | Refusal) -> None:
         pending = self._pending.pop(name)
         for copying in pending.copying + pending.durable:
@@ -290,4 +306,7 @@ def _needing(spec: JobSpec, new_ids: dict[JobId, JobId]) -> JobSpec:
         return [new_ids.get(job, job) for job in jobs]
 
     input_from = [replace(taken, jobs=renamed(taken.jobs)) for taken in spec.input_from]
+    if queue := spec.queue:
+        follows = dict(zip(renamed(list(queue.follows)), queue.follows.values(), strict=True))
+        spec = replace(spec, queue=replace(queue, follows=follows, submitter=renamed([queue.submitter])[0]))
     return replace(spec, needs=renamed(spec.needs), input_from=input_from)

@@ -2,9 +2,11 @@
 
 import os
 import shutil
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+from towline.batch.variables import known_id, script_variables
 from towline.pilot.contracts import RankSetup
 from towline.pilot.fabric.other_mpis import adapted, open_mpis_ranks
 from towline.pilot.software.bundles import read_settings, read_software, read_submitter
@@ -12,7 +14,14 @@ from towline.protocol.base import JobId
 from towline.protocol.deployment import EMBEDDED, Deployment
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.queue_nodes import nodes_of
-from towline.protocol.queue_variables import JOB_IDS, QUEUE_VARIABLE, node_variables, one_rank_a_node, true_variables
+from towline.protocol.queue_variables import (
+    JOB_IDS,
+    QUEUE_VARIABLE,
+    Facts,
+    node_variables,
+    one_rank_a_node,
+    true_variables,
+)
 from towline.protocol.settings import NO_MODULES, Submitter
 from towline.protocol.software import RUN_PATH, FirstSoftware
 
@@ -57,8 +66,10 @@ def build_environment(
     if bundle and (command_dirs := read_submitter(bundle).command_dirs):
         env["PATH"] = ":".join(dict.fromkeys((*env["PATH"].split(":"), *map(os.fsdecode, command_dirs))))
     # Left unset, the number of threads would follow the node, and with it the program's rounding.
-    env["OMP_NUM_THREADS"] = str(spec.cores_per_rank if rank is None else spec.size_at(rank).cores)
+    env["OMP_NUM_THREADS"] = str(_cores_of(spec, rank))
     env |= spec.env
+    for name in spec.queue.unset if spec.queue else ():
+        env.pop(name, None)
     env["PWD"] = str(cwd)
     if bundle and read_submitter(bundle).watches_modules:
         env["PATH"] = _search_path(env["PATH"], f"{RUN_PATH}/{NO_MODULES}")
@@ -88,15 +99,21 @@ def build_environment(
     return _with_queue_variables(env, spec, read_submitter(bundle) if bundle else Submitter(), rank, job)
 
 
+def _cores_of(spec: JobSpec, rank: int | None) -> int:
+    return spec.cores_per_rank if rank is None and not spec.batch else spec.size_at(rank or 0).cores
+
+
 def _with_queue_variables(
     env: dict[str, str], spec: JobSpec, submitter: Submitter, rank: int | None, job: JobId
 ) -> dict[str, str]:
     """What came from the submitter stays. `--env NAME=` leaves one unset, since a program may parse an empty one."""
-    cores, array = spec.cores_per_rank if rank is None else spec.size_at(rank).cores, submitter.array
+    cores, array = _cores_of(spec, rank), submitter.array
     ranks = int(env.get("PMI_SIZE") or sum(program.ranks for program in spec.programs))
     facts = one_rank_a_node(int(env.get("PMI_RANK") or 0), ranks, cores, spec.name, spec.input_path, spec.member, array)
     ours = {os.fsdecode(name): os.fsdecode(value) for name, value in submitter.queue_signs.items()}
-    if spec.batch:
+    if spec.queue:
+        facts, ours = Facts(), script_variables(spec, spec.queue, known_id(spec, job), env, submitter.host, time.time())
+    elif spec.batch:
         nodes = nodes_of(spec)
         facts.nodes, facts.ranks_per_node = len(nodes), len(nodes[0].slots)
         ours = dict.fromkeys(JOB_IDS, job) | node_variables(nodes)

@@ -124,6 +124,10 @@ def give_up_cut(change: Change, event: events.CutGivenUp) -> None:
     change.job.candidates = [each for each in change.job.candidates if each.cut != event.cut]
 
 
+def count_call(change: Change, event: events.CallTaken) -> None:
+    change.job.calls_taken += 1
+
+
 def count_cut(change: Change, event: events.CutCounted) -> None:
     job, incarnation, candidate = change.job, change.incarnation, change.job.candidate(event.cut)
     number = job.checkpoints[-1].number + 1 if job.checkpoints else 1

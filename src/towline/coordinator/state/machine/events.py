@@ -97,6 +97,7 @@ class Exited(Event):
     failure: Failure | None = None
     killed: str = ""
     was_hindered: bool = False  # its nodes had lost a lease or each other
+    calls: list[bytes] = []
 
 
 class Terminated(Event):
@@ -137,6 +138,10 @@ class TerminationWanted(Event):
 
 class TerminationOver(Event):
     unsaved: Unsaved | None = None  # why the wait for its work has been given up
+
+
+class CallTaken(Event):
+    """The next of its calls of `sbatch` has become a job."""
 
 
 class CannotRun(Event):

@@ -96,6 +96,7 @@ _on(events.FormerSignalsCounted, OPEN, ties.drop_former_signals)
 
 _on(events.RanFor, GOING_ON & _HOLDING_SLOTS, bookkeeping.add_run_time)
 _on(events.WorkCredited, OPEN, bookkeeping.credit_work)
+_on(events.CallTaken, OPEN | ENDED, bookkeeping.count_call)
 _on(events.SlowdownMeasured, LIVE, bookkeeping.note_slowdown)
 _on(events.NetworkMeasured, _HOLDING_SLOTS, bookkeeping.note_network)
 _on(events.OutputLackedRoom, _HOLDING_SLOTS, bookkeeping.note_lack_of_room)

@@ -198,7 +198,7 @@ def take_exit(change: Change, event: events.Exited) -> None:
     incarnation.disturbed |= event.was_hindered
     drop_cuts(job)
     _stop(change, stops.ProgramEnded(has_failed=failure is not None))
-    _set_exit(job, Exit(root=event.root, sources=event.sites, at=change.at, failure=failure))
+    _set_exit(job, Exit(root=event.root, sources=event.sites, at=change.at, failure=failure, calls=event.calls))
 
 
 def take_files(change: Change, event: events.Terminated) -> None:

@@ -1,0 +1,22 @@
+/* Stands in for sbatch, scontrol and the like. It becomes the command that pilot/node/queue_desk.py names. */
+#include "shim.h"
+#include <stdio.h>
+#include <string.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+enum { ANSWER_BYTES = 1 << 17 };
+static char data[ANSWER_BYTES + 1], *words[ANSWER_BYTES + 1];
+
+int main(int argc, char **argv) {
+    long bytes = getcwd(data, ANSWER_BYTES) ? (long)strlen(data) : 0;
+    shim_enter();
+    int desk = shim_connect("queue.sock", SOCK_SEQPACKET);
+    bytes = bytes && send(desk, data, bytes, MSG_NOSIGNAL) > 0 ? recv(desk, data, ANSWER_BYTES, 0) : 0;
+    shim_close_fd(desk);
+    shim_leave();
+    for (char *word = data, **next = words; word < data + bytes; word += strlen(word) + 1) *next++ = word;
+    if (*words) execv(*words, words);
+    dprintf(2, "towline: %s has failed: %m\n", argc ? *argv : "");
+    return 1;
+}

@@ -1,0 +1,79 @@
+/* Runs a batch script with the files that its queue would give it, and copies what they gain to the job's own output.
+ * pilot/node/script_start.py gives the arguments. */
+#include <errno.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+enum { DIRECTORY = 1, UMASK, FLAGS, FILES, PROGRAM = FILES + 3 };
+enum { LOOK_MS = 25, LAST_LINES_MS = 1000, UNUSED_FD = 700 };
+
+static _Noreturn void give_up(const char *what) {
+    dprintf(2, "towline: the batch script cannot start: %s: %m\n", what);
+    _exit(1);
+}
+
+static int open_file(char *path, int flags) {
+    for (char *end = path; flags & O_CREAT && (end = strchr(end + 1, '/')); *end = '/') {
+        *end = 0;
+        if (access(path, F_OK)) mkdir(path, 0777);
+    }
+    int fd = open(path, flags | O_CLOEXEC, 0666);
+    if (fd < 0) give_up(path);
+    return fd;
+}
+
+static void copy_news(const int readers[3]) {
+    static char data[1 << 16];
+    struct stat file;
+    for (int to = 1; to < 3; to++) {
+        if (!readers[to] || fstat(readers[to], &file)) continue;
+        off_t at = lseek(readers[to], 0, SEEK_CUR);
+        if (file.st_size < at) at = lseek(readers[to], 0, SEEK_SET);
+        for (long bytes; at < file.st_size && (bytes = read(readers[to], data, sizeof data)) > 0; at += bytes)
+            fwrite(data, 1, bytes, to == 1 ? stdout : stderr);
+    }
+    fflush(stdout);
+}
+
+int main(int argc, char **argv) {
+    int files[] = {0, 1, 2}, readers[3] = {0}, alive[2], status;
+    char **names = argv + FILES;
+    sigset_t all, usual;
+    if (argc <= PROGRAM || chdir(argv[DIRECTORY]) || pipe2(alive, O_CLOEXEC)) give_up(argv[DIRECTORY]);
+    if (*argv[UMASK]) umask(atoi(argv[UMASK]));
+    for (int fd = 0; fd < 3; fd++) {
+        int is_joined = fd == 2 && !strcmp(names[1], names[2]);
+        if (*names[fd]) files[fd] = is_joined ? files[1] : open_file(names[fd], fd ? atoi(argv[FLAGS]) : O_RDONLY);
+        if (*names[fd] && fd && !is_joined) readers[fd] = open_file(names[fd], O_RDONLY);
+    }
+    sigfillset(&all);
+    sigprocmask(SIG_BLOCK, &all, &usual); /* the script may signal its whole group */
+    pid_t script = fork();
+    if (script < 0) give_up("fork");
+    if (!script) {
+        for (int fd = 0; fd < 3; fd++) dup2(files[fd], fd);
+        dup2(alive[1], UNUSED_FD);
+        sigprocmask(SIG_SETMASK, &usual, 0);
+        execvp(argv[PROGRAM], argv + PROGRAM);
+        give_up(argv[PROGRAM]);
+    }
+    close(alive[1]);
+    while (waitpid(script, &status, WNOHANG) != script) {
+        copy_news(readers);
+        poll(0, 0, LOOK_MS);
+    }
+    poll(&(struct pollfd){alive[0], POLLIN}, 1, LAST_LINES_MS); /* for a `tee` in the background */
+    copy_news(readers);
+    if (WIFEXITED(status)) return WEXITSTATUS(status);
+    sigdelset(&all, WTERMSIG(status));
+    sigprocmask(SIG_SETMASK, &all, 0);
+    raise(WTERMSIG(status));
+    return 128 + WTERMSIG(status);
+}

@@ -1,0 +1,125 @@
+"""Reads a job's call of `sbatch` or `qsub` as the job that it submits.
+
+That job has the caller's software, and those of Towline's settings that say where and how it runs.
+"""
+
+import os
+import shlex
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from towline.batch.arrays import parse_array
+from towline.batch.directives import OPTIONS, directives_in, read_directives
+from towline.batch.plan import programs_for, queue_job, widest_step
+from towline.batch.request import Request, take_options
+from towline.batch.shells import command_for, interpreter_of
+from towline.protocol.base import Refusal
+from towline.protocol.jobs import JobSpec, Program
+from towline.protocol.queue_calls import CALLER, SubmitCall
+from towline.protocol.queue_job import Queue
+from towline.protocol.software import RUN_PATH
+
+SCRIPT_FILE = "batch-script"  # in the run directory of such a job
+NEVER_STARTS = "a job that another submits starts only when that one has ended"
+
+
+@dataclass(frozen=True)
+class Caller:
+    spec: JobSpec
+    id: str  # as its script knows it
+    directory: str
+    env: Mapping[str, str]
+    changed: Mapping[str, str | None]  # since the job's start. None: unset
+
+
+def operands_of(queue: Queue, words: Sequence[str]) -> tuple[Request, list[str]]:
+    """What the options alone ask for; and the script, if one is named, with its arguments."""
+    request, rest = Request(queue), list(words)
+    _take(request, rest)
+    if "wait" in request.switches:
+        raise Refusal(f"it would wait for ever, since {NEVER_STARTS}. Run that work with srun or mpiexec")
+    return request, rest
+
+
+def _take(request: Request, words: list[str]) -> None:
+    try:
+        take_options(request, OPTIONS[request.queue], words)
+    except ValueError as error:
+        raise Refusal(f"it has {error}") from None
+
+
+def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alias: str) -> SubmitCall:
+    """`text` is the script's. Raises Refusal."""
+    options, operands = operands_of(queue, words)
+    name, *arguments = operands or ["wrap" if "wrap" in options.switches else "sbatch" if queue == "slurm" else "STDIN"]
+    directives, own = list(directives_in(text)), caller.spec.queue
+    request = read_directives(name, directives, queue, caller.env)
+    _take(request, list(words))
+    lines = [each.text for each in directives if each.mark == "TOWLINE" and not each.why_unread]
+    if new := [line for line in lines if not own or line not in own.own_directives]:
+        raise Refusal(f"{name} has #TOWLINE {new[0]}, and a job can pass on only its own. Put it in the first script")
+    if not (interpreter := interpreter_of(text, (request.shell or caller.env.get("SHELL") or "sh") * (queue == "pbs"))):
+        raise Refusal(f"{name} does not start with a line such as #!/bin/sh")
+    if "\r\n" in text:
+        raise Refusal(f"{name} has Windows line endings, which its interpreter cannot read: run dos2unix on it")
+    try:
+        members, at_once = parse_array(request.array) if request.array else ([], None)
+    except ValueError as error:
+        raise Refusal(str(error)) from None
+    new_queue = queue_job(request, members, caller.directory)
+    new_queue.alias, new_queue.array_id, new_queue.script = alias, alias * bool(members), os.fsencode(text)
+    new_queue.command = os.path.join(caller.directory, name)
+    if own:
+        new_queue.modules_home, new_queue.own_directives = own.modules_home, own.own_directives
+    is_arrays_id = own and own.array_id == caller.id
+    follows = {CALLER if job == caller.id and not is_arrays_id else job: how for job, how in request.follows.items()}
+    new_queue.follows = {CALLER: "any", **follows}
+    env, new_queue.exported, new_queue.unset = _variables(request, caller)
+    argv = [*command_for(interpreter, f"{RUN_PATH}/{SCRIPT_FILE}", new_queue.modules_home), *arguments]
+    script = Program(ranks=1, argv=argv, executable=argv[0], source="site")
+    spec = replace(
+        caller.spec,
+        programs=programs_for(request, script, max(widest_step(text), _slots_for_nodes(request, caller.spec))),
+        batch=True,
+        queue=new_queue,
+        name=request.name or os.path.basename(name),
+        members_at_once=at_once,
+        env=env,
+        time_s=request.time_s,
+        cores_per_rank=1,
+        needs=[],
+        input_from=[],
+        former_content_ids=[],
+        **dict.fromkeys(("content_id", "needs_id"), ""),
+        **dict.fromkeys(("member", "memory_per_rank_bytes", "stdin", "before", "after", "success", "submitted_inputs")),
+    )
+    return SubmitCall(spec=spec, members=members, is_singleton=request.is_singleton)
+
+
+def _slots_for_nodes(request: Request, caller: JobSpec) -> int:
+    """Whole nodes are as large as the caller's."""
+    return (request.part.nodes or 0) * max(caller.programs[0].slots_by_node, default=0)
+
+
+def _variables(request: Request, caller: Caller) -> tuple[dict[str, str], list[str], list[str]]:
+    """The new job's `env`, and its queue's `exported` and `unset`."""
+    own = caller.spec.queue
+    exported, unset = (own.exported, own.unset) if own else ([], [])
+    passed = dict[str, str | None]()
+    if request.exports_all:
+        passed = {**dict.fromkeys(unset), **{name: caller.spec.env.get(name) for name in exported}, **caller.changed}
+    for name, value in request.exports.items():
+        passed[name] = caller.changed.get(name, caller.env.get(name)) if value is None else value
+    lasting = {name: value for name, value in caller.spec.env.items() if name not in exported and name not in passed}
+    given = {name: value for name, value in passed.items() if value is not None}
+    return lasting | given, sorted(given), sorted(passed.keys() - given.keys())
+
+
+def wrapped(request: Request, operands: Sequence[str], words: Sequence[str]) -> str | None:
+    """The script that `sbatch --wrap` or `qsub -- COMMAND` stands for."""
+    if "wrap" in request.switches:
+        return f"#!/bin/sh\n{request.switches['wrap']}\n"
+    is_command = request.queue == "pbs" and operands and words[: -len(operands)][-1:] == ["--"]
+    return f"#!/bin/sh\n{shlex.join(operands)}\n" if is_command else None

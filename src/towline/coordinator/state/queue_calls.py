@@ -1,0 +1,67 @@
+"""Makes the jobs that a job has submitted with `sbatch` or `qsub`. `protocol/queue_calls.py` has the rules."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from towline.coordinator.state.context import Context, Transition
+from towline.coordinator.state.job_states import HAS_EXIT
+from towline.coordinator.state.machine import events
+from towline.coordinator.state.records import Job
+from towline.coordinator.state.submissions import Submissions
+from towline.protocol import stops
+from towline.protocol.base import JobId, Refusal
+from towline.protocol.job_names import as_ranges
+from towline.protocol.queue_calls import CALLER, SubmitCall, unpack
+from towline.protocol.queue_job import Ending
+
+
+class QueueCalls:
+    def __init__(self, context: Context, submissions: Submissions) -> None:
+        self._context, self._submissions = context, submissions
+        context.observers.append(self._follow)
+
+    def _follow(self, job: Job, transition: Transition) -> None:
+        event, before = transition.event, transition.before
+        if isinstance(event, events.CutCounted):
+            self._take(job, next(each.calls for each in transition.candidates if each.cut == event.cut))
+        elif isinstance(event, events.ExitCounted) and isinstance(before, HAS_EXIT) and before.exit:
+            self._take(job, before.exit.calls)
+
+    def _take(self, job: Job, calls: Sequence[bytes]) -> None:
+        for index in range(job.calls_taken, len(calls)):
+            self._submit(job, index, unpack(calls, index))
+            self._context.apply(job, events.CallTaken())
+
+    def _submit(self, job: Job, index: int, call: SubmitCall) -> None:
+        """A job that can never run is made all the same, and fails, so that its user sees why the chain has ended."""
+        context, own, queue = self._context, self._context.tables.specs[job.id], call.spec.queue
+        assert queue
+        follows, unknown = self._followed(job, call)
+        spec = replace(call.spec, inputs=own.inputs, bundle=own.bundle, needs=list(follows))
+        spec.queue = replace(queue, follows=follows, submitter=job.id)
+        specs = [replace(spec, member=member) for member in call.members] or [spec]
+        problem = f"it depends on job {unknown[0][:80]}, which is none of yours" if unknown else ""
+        try:
+            self._submissions.check(job.user, specs)
+        except Refusal as refusal:
+            problem = str(refusal)
+        made = self._submissions.add_for(job, f"call {index + 1} of job {job.id}", specs)
+        context.narrate(job, "called", f"its script has submitted job {as_ranges(made)}, as {queue.alias}")
+        for name in made if problem else ():
+            context.apply(context.tables.jobs[name], events.CannotRun(stops.InputsRefused(problem)))
+
+    def _followed(self, job: Job, call: SubmitCall) -> tuple[dict[JobId, Ending], list[str]]:
+        """Also returns the words that name no job."""
+        tables, asked = self._context.tables, call.spec.queue.follows if call.spec.queue else {}
+        follows, unknown = {job.id: asked[CALLER]}, asked.keys() - {CALLER}
+        for other in tables.jobs.values() if unknown or call.is_singleton else ():
+            if other.user != job.user:
+                continue
+            spec = tables.specs[other.id]
+            if call.is_singleton and spec.name == call.spec.name and not other.outcome:
+                follows.setdefault(other.id, "any")
+            for word in asked.keys() & {other.id, *((spec.queue.alias, spec.queue.array_id) if spec.queue else ())}:
+                follows[other.id] = asked[word]
+                unknown.discard(word)
+        return follows, sorted(unknown)

@@ -1,0 +1,177 @@
+"""The proxy's end of the program that stands in for a queue's commands (native/launcher/queue_command.c).
+
+The stand-in sends its directory, and is told at once which command to become, with no cut in between. So a cut holds
+all of a call or none of it. A call that cannot be honoured fails the job, since the script would go on without it.
+"""
+
+import asyncio
+import contextlib
+import os
+import re
+import socket
+import struct
+import time
+from collections.abc import Callable, Mapping, Sequence
+
+import msgspec
+
+from towline.batch.next_jobs import NEVER_STARTS, SCRIPT_FILE, Caller, next_job, operands_of, wrapped
+from towline.batch.reports import REPORTS, read_options, row_of
+from towline.batch.request import CannotTake
+from towline.batch.slurm import signal_number
+from towline.batch.variables import known_id, user_of
+from towline.host.tasks import Tasks
+from towline.net.sockets import short_path
+from towline.pilot.contracts import NodeContext
+from towline.pilot.fabric.other_mpis import NEEDED_VARIABLES
+from towline.pilot.image import procfs
+from towline.protocol.base import Refusal
+from towline.protocol.queue_calls import MOST_CALLS, MOST_CALLS_BYTES, ScriptState, alias_of, pack, unpack
+from towline.protocol.queue_commands import BROADCAST, SUBMITTERS
+from towline.protocol.queue_job import EarlySignal
+from towline.protocol.queue_variables import QUEUE_VARIABLE
+from towline.protocol.sizes import check_size
+from towline.protocol.software import RUN_PATH
+
+_ANSWER_BYTES = 1 << 17
+_SCRIPT_BYTES = 130_000  # it comes back as one argument, and Linux allows 128 KiB
+_WITH_SCRIPT = "--towline-script"
+_READ_SCRIPT = (
+    f't=$(head -c {_SCRIPT_BYTES + 1} -- "$1" && echo .) && shift && exec "$0" {_WITH_SCRIPT} "${{t%.}}" "$@"'
+)
+_MOST_POLLS = 5
+# Towline or the shell gives each job these anew.
+_NOT_PASSED_ON = re.compile(
+    r"TOWLINE_\w+|LD_PRELOAD|GLIBC_TUNABLES|OPENSSL_ia32cap|GCONV_PATH|LOCPATH|TMPDIR|NUMBA_CACHE_DIR|(OLD)?PWD|SHLVL|_"
+    rf"|NCPUS|HOST|HOSTNAME|{QUEUE_VARIABLE.pattern}|.*\W.*"
+)
+
+
+class QueueDesk:
+    def __init__(self, context: NodeContext) -> None:
+        self._context, self._spec = context, context.launch.spec
+        self.state = ScriptState(id=known_id(self._spec, context.launch.incarnation.job))
+
+    def open(self, tasks: Tasks, first_variables: Callable[[int], Mapping[str, str] | None]) -> None:
+        """`first_variables` takes a pid. It gives those that its script began with, or None if it is a rank's."""
+        if self._spec.queue and self._spec.queue.script:
+            (self._context.run_dir / SCRIPT_FILE).write_bytes(self._spec.queue.script)
+        listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
+        with short_path(self._context.run_dir / "queue.sock") as path:
+            listener.bind(path)
+        listener.listen(socket.SOMAXCONN)
+
+        async def accept() -> None:
+            while True:
+                caller, _ = await asyncio.get_running_loop().sock_accept(listener)
+                tasks.start(self._serve(caller, first_variables))
+
+        tasks.start(accept()).add_done_callback(lambda _: listener.close())
+
+    def frozen(self) -> ScriptState:
+        return msgspec.structs.replace(self.state, signals=[*self.state.signals], calls=[*self.state.calls])
+
+    async def _serve(self, caller: socket.socket, first_variables: Callable[[int], Mapping[str, str] | None]) -> None:
+        loop = asyncio.get_running_loop()
+        with caller, contextlib.suppress(ConnectionError, FileNotFoundError, ProcessLookupError):  # it has been killed
+            directory = os.fsdecode(await loop.sock_recv(caller, _ANSWER_BYTES))
+            pid = struct.unpack("3i", caller.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
+            argv, entries = (os.fsdecode(procfs.read(pid, name)).split("\0")[:-1] for name in ("cmdline", "environ"))
+            env = {name: value for name, _, value in (each.partition("=") for each in entries)}
+            if not (directory and argv):
+                return
+            first = first_variables(pid)
+            try:
+                described = Caller(self._spec, self.state.id, directory, env, _changes(first or env, env))
+                command = self._answer(argv[0], argv[1:], described, is_rank=first is None)
+                if len(answer := os.fsencode("\0".join([*command, ""]))) > _ANSWER_BYTES:
+                    raise Refusal(f"its answer would exceed {_ANSWER_BYTES >> 10} KiB")
+                caller.send(answer)
+            except (Refusal, UnicodeError) as problem:
+                words = " ".join([argv[0], *argv[3 if argv[1:2] == [_WITH_SCRIPT] else 1 :]])
+                self._context.fail(f"a script called `{os.fsencode(words).decode(errors='replace')}`, but {problem}")
+                await loop.sock_recv(caller, 1)  # with no answer it cannot go on, and no cut can hold it
+
+    def _answer(self, name: str, words: list[str], caller: Caller, *, is_rank: bool) -> list[str]:
+        if words in (["--version"], ["-V"]) and name != "qsub":
+            return _printing(f"{name} (Towline's stand-in)\n")
+        if name in REPORTS:
+            return _printing(self._report(name, words, caller.env))
+        if name == "sbcast":
+            return _broadcast(words, self._spec.input_path)
+        if is_rank:
+            raise Refusal("a rank cannot do that. Submit the script with --batch, so that it runs once")
+        return self._submit(name, words, caller) if name in SUBMITTERS else self._cancel(name, words)
+
+    def _report(self, name: str, words: Sequence[str], env: Mapping[str, str]) -> str:
+        state, user = self.state, user_of(env)
+        rows = [row_of(self._spec, state.id, user, state.ran_s, time.time())]
+        submitted = (unpack(state.calls, index).spec for index in range(len(state.calls)))
+        rows += [row_of(spec, spec.queue.alias, user, None, 0.0) for spec in submitted if spec.queue]
+        text, shown = REPORTS[name](words, env, rows)
+        state.polls += any(row is not rows[0] for row in shown)
+        if state.polls > _MOST_POLLS:
+            raise Refusal(f"it keeps asking about a job that it has submitted, and {NEVER_STARTS}")
+        return text
+
+    def _submit(self, name: str, words: list[str], caller: Caller) -> list[str]:
+        """The script is read by the job's own processes, which alone see its files."""
+        queue, state = SUBMITTERS[name], self.state
+        text, words = (words[1], words[2:]) if words[:1] == [_WITH_SCRIPT] and words[1:] else (None, words)
+        options, operands = operands_of(queue, words)
+        if text is None and (text := wrapped(options, operands, words)) is None:
+            return ["/bin/sh", "-c", _READ_SCRIPT, f"{RUN_PATH}/launchers/{name}", *(operands or "-")[:1], *words]
+        if len(os.fsencode(text)) > _SCRIPT_BYTES:
+            raise Refusal(f"a job can submit a script of at most {_SCRIPT_BYTES:,} bytes. Let a short one call it")
+        alias = alias_of(self._context.launch.incarnation.job, len(state.calls))
+        call, size_bytes = next_job(queue, words, text, caller, alias), state.submitted_bytes
+        for _ in range(len(call.members) or 1):
+            size_bytes = check_size(call.spec, size_bytes)
+        calls = [*state.calls, pack(call, state.calls)]
+        if len(calls) > MOST_CALLS or sum(map(len, calls)) > MOST_CALLS_BYTES:
+            raise Refusal(f"the job has submitted as much as one may, in {len(state.calls)} calls. Submit an array")
+        state.calls, state.submitted_bytes, state.polls = calls, size_bytes, 0
+        is_bare = queue == "pbs" or "parsable" in options.switches
+        return _printing("" if "quiet" in options.switches else f"{'Submitted batch job ' * (not is_bare)}{alias}\n")
+
+    def _cancel(self, name: str, words: Sequence[str]) -> list[str]:
+        options, jobs = read_options(words, "-s --signal", "-b --batch,-f --full,-Q --quiet,-v --verbose")
+        if jobs != [self.state.id]:
+            raise Refusal("a job can cancel or signal only itself. For a step, send its launcher a signal with `kill`")
+        if "--signal" not in options:
+            raise Refusal("that ends the job. To let it complete, end the script with `exit 0`")
+        try:
+            number = signal_number(options["--signal"])
+        except CannotTake as error:
+            raise Refusal(f"it {error}") from None
+        is_full, is_batch = "--full" in options, "--batch" in options or name == "qsig"
+        for to_script in (True, False) if is_full else (is_batch,):
+            self.state.signals.append(EarlySignal(number=number, ahead_s=0, to_script=to_script))
+        return _printing("")
+
+
+def _printing(text: str) -> list[str]:
+    return ["/bin/sh", "-c", 'printf %s "$0"', text]
+
+
+def _broadcast(words: Sequence[str], directory: str) -> list[str]:
+    """All nodes share the job's files, so one copy will do. pilot/software/broadcasts.py shows it below /tmp."""
+    plain = [word for word in words if not word.startswith(("--compress", "--send-libs", "-C"))]
+    options, files = read_options(
+        plain, "-F --fanout,-j --jobid,-s --size,-t --timeout,--exclude", "-f --force,-p --preserve,-v --verbose"
+    )
+    if len(files) != 2:
+        raise Refusal("it needs a source and a destination")
+    kept = '[ ! -f "$2" ] || { echo "sbcast: error: $3: File exists" >&2; exit 1; }; ' * ("--force" not in options)
+    copy = f'{kept}mkdir -p "$(dirname -- "$2.")" && exec cp -f{"p" * ("--preserve" in options)} -- "$1" "$2"'
+    place = 'case $2 in "$TOWLINE_SCRATCH"/*|"$0"/*) ;; '
+    place += f'/tmp/*) set -- "$1" "$TOWLINE_SCRATCH/{BROADCAST}$2" "$2";; esac; '
+    return ["/bin/sh", "-c", place + copy, directory, *files, files[1]]
+
+
+def _changes(first: Mapping[str, str], now: Mapping[str, str]) -> dict[str, str | None]:
+    def own_part(value: str | None) -> str | None:
+        return value and ":".join(each for each in value.split(":") if not each.startswith((RUN_PATH, "/dev/fd/")))
+
+    names = (name for name in {*first, *now} if name not in NEEDED_VARIABLES and not _NOT_PASSED_ON.fullmatch(name))
+    return {name: value for name in names if (value := own_part(now.get(name))) != own_part(first.get(name))}

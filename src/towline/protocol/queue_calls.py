@@ -1,0 +1,60 @@
+"""What a batch script has done through the queue's commands. Each cut holds it, so it rolls back with the script.
+
+A call of `sbatch` or `qsub` only adds to this record. The report of each cut, and that of the output, lists all calls
+so far. The commit in which one of those counts makes the jobs of the calls that are new. So each call submits once,
+and a call that is rolled back submits nothing.
+"""
+
+import zlib
+from collections.abc import Sequence
+
+import msgspec
+
+from towline.protocol.base import Record
+from towline.protocol.jobs import JobSpec
+from towline.protocol.queue_job import EarlySignal
+
+CALLER = "caller"  # stands for the calling job in `follows`, since a rerun has another id
+MOST_CALLS, MOST_CALLS_BYTES = 999, 256 << 10  # of one job, when packed
+_FIRST_ALIAS = 10**9
+_MOST_UNPACKED_BYTES = 1 << 20
+
+
+class SubmitCall(Record):
+    spec: JobSpec  # its `needs` are still empty, and its queue's `follows` has ids as the script wrote them
+    members: list[int] = []
+    is_singleton: bool = False
+
+
+class ScriptState(Record, omit_defaults=True):
+    id: str  # the job's, as its script knows it
+    ran_s: float = 0.0
+    is_warned: bool = False  # its `EarlySignal` has come due
+    signals: list[EarlySignal] = []  # that are yet to be sent
+    calls: list[bytes] = []  # see `pack`
+    submitted_bytes: int = 0  # the size of those calls' specs
+    polls: int = 0  # how often it has asked about the jobs that it submitted, since the last call
+
+
+def alias_of(job: str, call: int) -> str:
+    """Job 7's first call prints 1000007001. It is a number, as scripts expect, and far above any id."""
+    return str(_FIRST_ALIAS + 1000 * int(job) + call + 1)
+
+
+def is_alias(word: str) -> bool:
+    return word.isdecimal() and len(word) == len(str(_FIRST_ALIAS))
+
+
+def pack(call: SubmitCall, earlier: Sequence[bytes]) -> bytes:
+    """A script's calls are much alike, so each is compressed against the first."""
+    packer = zlib.compressobj(zdict=_bytes_of(earlier, 0) if earlier else b"")
+    return packer.compress(msgspec.msgpack.encode(call)) + packer.flush()
+
+
+def unpack(calls: Sequence[bytes], index: int) -> SubmitCall:
+    return msgspec.msgpack.decode(_bytes_of(calls, index), type=SubmitCall)
+
+
+def _bytes_of(calls: Sequence[bytes], index: int) -> bytes:
+    unpacker = zlib.decompressobj(zdict=_bytes_of(calls, 0) if index else b"")
+    return unpacker.decompress(calls[index], _MOST_UNPACKED_BYTES)

@@ -1,0 +1,41 @@
+"""What a batch script has asked of Slurm or PBS, besides what any job can ask. The package `batch` fills it in."""
+
+from typing import Literal
+
+from towline.protocol.base import JobId, Record
+
+Queue = Literal["slurm", "pbs"]
+Ending = Literal["ok", "notok", "any"]  # as in the queues' afterok, afternotok and afterany
+
+
+class EarlySignal(Record):
+    """Sent once, when the job's run time comes within `ahead_s` of its estimate."""
+
+    number: int
+    ahead_s: float
+    to_script: bool  # or else to the ranks of the steps that are running
+
+
+class QueueJob(Record, omit_defaults=True):
+    queue: Queue
+    command: str = ""  # the script's path, as `scontrol show job` gives it
+    own_directives: list[str] = []  # the text of each #TOWLINE line
+    variables: dict[str, str] = {}  # those of the queue that the directives settle
+    # The script's files, with Slurm's patterns such as %j. `error` may equal `output`. Empty: there is no such file.
+    output: str = ""
+    error: str = ""
+    input: str = ""
+    appends: bool = False
+    directory: str = ""  # in which the script starts
+    umask: int | None = None
+    modules_home: str = ""  # of the submitter's module system, if the script calls it
+    exported: list[str] = []  # those of `JobSpec.env` that the queue was asked to pass on
+    signal: EarlySignal | None = None
+    array_id: JobId = ""  # that of the array's first member. The coordinator sets it
+    # Those of `JobSpec.needs` that a dependency names. As on a shared file system, the job finds what they changed.
+    follows: dict[JobId, Ending] = {}
+    # The rest is set if another job has submitted this one, with `sbatch` or `qsub`.
+    submitter: JobId = ""  # it is among `follows`, and this job starts from its final directory
+    alias: str = ""  # the id that the call printed, before the job existed
+    script: bytes = b""  # as it was at the call
+    unset: list[str] = []  # variables of the bundle that the caller lacked
