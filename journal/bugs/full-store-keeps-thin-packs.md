@@ -8,7 +8,10 @@ did free some, but only after it had tried these packs, and nothing called for a
 
 **Fix.** A collection first deletes the packs that have nothing left, and then empties the others.
 
-**Open.** With under 4 MiB free and nothing else to delete, such a pack stays. Writing its chunks all the same would pass `quota_bytes` for a moment, which
+**With no room at all,** the server punches holes where the unneeded chunks lie, and counts the blocks that the file then takes. The table stays, so a lost index would take the holes
+for chunks, and drop them once it had hashed them. The file's stamp changes, so the remaining chunks are hashed again.
+
+**Open** for S3, and for file systems without holes, such as NFS before 4.2. Writing the chunks all the same would pass `quota_bytes` for a moment, which
 is promised never to happen, and cannot work on a full disk. Keeping room back for them would turn away jobs that fit today. Neither was tried.
 
-**Test.** `test_a_full_store_empties_a_thin_pack_...` in `tests/store/test_collection.py`, and for what is open `tests/known_issues/test_outages.py`.
+**Tests.** `test_a_full_store_...` in `tests/store/test_collection.py`, and for what is open `tests/known_issues/test_outages.py`.

@@ -91,7 +91,14 @@ class Commits:
     def _judge_verdict(self, root: Digest, holders: list[str]) -> None:
         for site in set(self.history.holders.get(root, ())).difference(holders):
             is_excused = self._world.lost_a_disk or any(site in sites for sites in self._stores.destroyed.values())
+            is_excused = is_excused or self._is_spare(root, site, holders)
             require(is_excused, f"the copy of {root[:6]} at {site} was struck off, though no fault had touched it")
+
+    def _is_spare(self, root: Digest, site: str, holders: list[str]) -> bool:
+        """Whether the site has been full, and enough of the remaining holders lack only what a fault has taken."""
+        stores = self._stores
+        sound = sum(all(each in stores.destroyed.get(c, ()) for c in stores.missing(root, [each])) for each in holders)
+        return sound >= self._world.deployment.copies and any(each.disk.full_until_s for each in stores.servers[site])
 
     def _judge_change(self, old: Job | None, job: Job, epoch_floor: int) -> None:
         if old is None:

@@ -218,6 +218,13 @@ class Disk:
     def read_part(self, name: str, offset: int, size_bytes: int) -> bytes:
         return self.read(name)[offset : offset + size_bytes]
 
+    def hollow_out(self, name: str, ranges: Sequence[tuple[int, int]]) -> int:
+        self._blobs[name] = pack = bytearray(self.read(name))
+        for start, end in ranges:
+            pack[start:end] = bytes(end - start)
+        self._seen_changes = -1
+        return len(pack) - sum(end - start for start, end in ranges)
+
     def free_bytes(self) -> int:
         return 0 if self._kernel.now_s < self.full_until_s else 1 << 40
 

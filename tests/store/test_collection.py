@@ -296,3 +296,8 @@ async def test_lasting_roots_are_marked_once_and_go_when_they_are_no_longer_list
 
 async def test_a_full_store_empties_a_thin_pack_into_the_room_that_the_same_collection_frees(tmp_path):
     assert await chunks_worth_after_a_collection(tmp_path, keeps_second=False) == 1
+
+
+async def test_a_full_store_with_nothing_else_to_delete_frees_the_unneeded_part_of_a_pack(tmp_path):
+    assert await chunks_worth_after_a_collection(tmp_path, keeps_second=True) == 5
+    assert sum(pack.stat().st_blocks * 512 for pack in tmp_path.glob("chunks/*/*")) >> 22 == 5

@@ -111,13 +111,14 @@ class Replication:
         holders = [site for site in holders if self.storage[site].replaced_at_s is None] or holders
         return Stored(root=root, sites=sorted(holders, key=lambda site: not self.storage[site].reachable))
 
-    def is_safe(self, root: Digest) -> bool:
+    def is_safe(self, root: Digest, without: str = "") -> bool:
         """Whether enough sites hold the root, with no sign of trouble at any of them."""
         return self._needed <= sum(
             (storage := self.storage[site]).has_all_servers
             and storage.replaced_at_s is None
             and root not in storage.doubtful
             for site in self.holders(root)
+            if site != without
         )
 
     def is_lost(self, root: Digest) -> bool:

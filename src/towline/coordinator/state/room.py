@@ -7,7 +7,7 @@ Room is made a step at a time, and each step is judged by what the stores report
 that another root shares are never counted as freed. In order:
 
 1. Garbage, such as failed cuts, and uploads that have stood still for `patience_s`.
-2. Copies that are only a cache.
+2. Copies that are only a cache, and then those that enough other sites hold too (`spare_copies.py`).
 3. Cuts that are stuck, and that a newer one has overtaken.
 4. The older checkpoint, while the newest is whole at enough sites and nobody reads the older.
 5. At a full site, its parts of other sites' cuts, and then of an output that is whole elsewhere. They are tried again
@@ -31,6 +31,7 @@ from towline.coordinator.state.machine.events import CopyAimed, CutGivenUp, Olde
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication, Storage
 from towline.coordinator.state.retention import Retention
+from towline.coordinator.state.spare_copies import SpareCopies
 from towline.protocol.base import JobId
 from towline.protocol.transfers import Urgency
 from towline.scheduler import events
@@ -66,6 +67,7 @@ class Room:
         self._retention = retention
         self._context, self._replication, self._lifecycle = context, replication, lifecycle
         self._sites = {site: _SiteRoom() for site in replication.storage}
+        self._spare_copies = SpareCopies(context, replication)
         self._refused: dict[JobId, _Refusal] = {}
         self._tried: dict[JobId, tuple[_Cut, float]] = {}  # the last cut that was ordered although it seemed too large
         self._changed_bytes: dict[JobId, int] = {}  # the most that its recent cuts have had to write
@@ -216,6 +218,7 @@ class Room:
         room, storage = self._sites[site], self._replication.storage[site]
         if not (shortage_bytes or self._replication.awaits_room_at(site)):
             room.acted_at_s, room.is_exhausted, storage.keeps_caches = None, False, True
+            self._spare_copies.leave(site)
             return
         room.is_exhausted &= shortage_bytes > 0
         if room.acted_at_s is None:
@@ -228,7 +231,8 @@ class Room:
             storage.keeps_caches = False
             self._collect_soon(room, storage)
         elif (
-            self._drop_stuck_cuts(site)
+            self._spare_copies.free(site)
+            or self._drop_stuck_cuts(site)
             or self._drop_older_checkpoints(site, max(1, shortage_bytes))
             or (storage.usage.full and self._replication.withdraw_stuck_cuts(site))
             or (storage.usage.full and self._replication.withdraw_stuck_output(site))

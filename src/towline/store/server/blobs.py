@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import NamedTuple, Protocol
 
 from towline.host.disk import sync_directory
+from towline.host.holes import punch_holes
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 from towline.store.pack import MAX_PACK_BYTES, PackFile, hold_of, place_in_name, read_range
@@ -82,6 +83,9 @@ class PackFiles(Protocol):
         """Its size and stamp. Opening a file is what makes NFS fetch them afresh."""
 
     def read_part(self, name: str, offset: int, size_bytes: int) -> Data: ...
+
+    def hollow_out(self, name: str, ranges: Sequence[tuple[int, int]]) -> int | None:
+        """Frees these ranges of a pack in place, where that can be done. Returns the bytes that it then takes."""
 
     def adopt(self, names: Iterable[str]) -> None: ...
 
@@ -218,6 +222,12 @@ class DiskBlobs:
 
     def read_part(self, name: str, offset: int, size_bytes: int) -> Data:
         return read_range(self._path / name, offset, size_bytes, cached=False)
+
+    def hollow_out(self, name: str, ranges: Sequence[tuple[int, int]]) -> int:
+        with (self._path / name).open("r+b", buffering=0) as file:
+            punch_holes(file.fileno(), ranges)
+            os.fsync(file.fileno())
+            return os.fstat(file.fileno()).st_blocks * 512
 
     def write(self, digest: Digest, data: Data) -> tuple[str, str]:
         name = f"{self._run}-{next(self._count) // _FILES_PER_DIRECTORY}/{blob_name(digest)}"

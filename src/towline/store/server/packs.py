@@ -12,6 +12,7 @@ chunks are therefore never said to be absent: the pack is indexed as soon as som
 import asyncio
 import contextlib
 import functools
+import itertools
 import logging
 import secrets
 import sqlite3
@@ -22,7 +23,7 @@ from typing import TYPE_CHECKING
 from towline.protocol.base import Digest
 from towline.protocol.store import DropPack, HandOver, Hold, PackDirectory
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
-from towline.store.pack import MAX_PACK_BYTES, Place, hold_of, read_table
+from towline.store.pack import MAX_PACK_BYTES, Place, hold_of, place_in_name, read_table
 from towline.store.server.blobs import Row
 from towline.store.wire import fit_messages
 
@@ -54,6 +55,7 @@ class Packs:
         self._thinned = store.table.thinned_packs
         self._taking: Counter[str] = Counter()  # packs and directories that are on their way into the index
         self._removing: set[str] = set()
+        self._hollowed: dict[str, int] = {}  # by pack: how many chunks it had then
         self._own_directory, self._own_count = "", 0  # where this server's next pack goes, and how many have gone there
 
     async def open_directory(self, hold: Hold) -> PackDirectory:
@@ -233,7 +235,12 @@ class Packs:
                 is_due = is_short or used_bytes < _NEARLY_EMPTY * size_bytes or any(lasts(row.digest) for row in rows)
                 if rows and is_due and compacted_bytes < _COMPACTED_BYTES_PER_SWEEP:
                     compacted_bytes += used_bytes
-                    freed_bytes -= await self._unpack(rows)
+                    try:
+                        freed_bytes -= await self._unpack(rows)
+                    except StoreError as error:
+                        if error.code != "full":
+                            raise
+                        freed_bytes += await self._hollow_out(pack, size_bytes)
                 if (is_due or not rows) and await self.remove(pack):
                     freed_bytes += size_bytes
         return freed_bytes
@@ -254,6 +261,33 @@ class Packs:
         for group in fit_messages(sizes):
             await store.write_files(await store.read(list(group)), switch)
         return moved_bytes
+
+    async def _hollow_out(self, pack: str, size_bytes: int) -> int:
+        """For a pack whose chunks have no room to move to: frees what lies between them. Returns the bytes freed."""
+        index, sql = self._store.index, f"SELECT blob {_ROWS_OF_PACK}"
+        blobs = await index.change(lambda db: db.execute(sql, (pack,)).fetchall())
+        needed = {place_in_name(blob) for (blob,) in blobs}
+        if self._hollowed.get(pack) == len(needed):
+            return 0
+        places = (await self._off_loop(self._read_table, pack))[0]
+        if pack in self._taking or not needed.issubset(places):  # a damaged row may stand for any of them
+            return 0
+        self._hollowed[pack] = len(needed)
+        runs = (list(run) for is_needed, run in itertools.groupby(sorted(places), needed.__contains__) if not is_needed)
+        ranges = [(run[0].offset, run[-1].offset + run[-1].size) for run in runs]
+        left_bytes = await self._off_loop(self._files.hollow_out, pack, ranges)
+        if not left_bytes or left_bytes >= size_bytes:
+            return 0
+
+        def resize(db: sqlite3.Connection) -> None:
+            if db.execute("DELETE FROM packs WHERE name = ?", (pack,)).rowcount:
+                db.execute("INSERT INTO packs VALUES (?, ?)", (pack, left_bytes))
+
+        del self._hollowed[pack]  # until the index has it
+        await index.change(resize, frees_room=True)
+        self._hollowed[pack] = len(needed)
+        await self._store.sizes([place.digest for place in places if place in needed])  # which hashes and stamps them
+        return size_bytes - left_bytes
 
     async def _clear_directory(self, directory: str) -> None:
         known, handed_over = await self._known(f"{directory}/"), self._opened.get(directory)
@@ -284,6 +318,7 @@ class Packs:
         finally:
             self._removing.discard(pack)
         self._thinned.discard(pack)
+        self._hollowed.pop(pack, None)
         return True
 
 

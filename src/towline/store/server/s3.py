@@ -143,6 +143,9 @@ class S3Blobs:
         """Returns fewer bytes if the object is shorter."""
         return self._get_range(name, offset, size_bytes)[0]
 
+    def hollow_out(self, name: str, ranges: Sequence[tuple[int, int]]) -> None:
+        """An object cannot be changed."""
+
     def _get_range(self, name: str, offset: int, size_bytes: int) -> tuple[bytes, str | None]:
         """With the ETag, or None if S3 says that the object ends before the range."""
         try:  # no range is empty, and even an empty chunk is gone with its pack
