@@ -20,6 +20,23 @@ before it counts, at the disk's speed.
 
 Only reads that pass the page cache count as checks. Before, a client's read did too.
 
+## A cut hashes a fixed part of what it reuses
+
+The rule later became one lease for every root. A checkpoint then cost all that the job had ever written: a cut of 7 KB after 2 GB of output made the two sites read 4 GB,
+and a member with 4 TB would have them read 8 TB for each cut.
+
+Now a site hashes a cut's new chunks, any that it has not hashed for a day, and of the rest the 64 MB that have gone longest unchecked. That is 134 MB for both sites
+(`tests/store/test_bytes_read.py`), whatever the size of the output. A root of up to 64 MB is treated exactly as before, so both auditors and all fault tests stay as they were.
+
+**The trade: damage may cost time, never an answer.** A large checkpoint can now count while one site's copy of an old chunk has been silently damaged for up to a day.
+
+- Every read checks the hash, so a restore takes that chunk from the other site. A file that was deleted, cut or rewritten is still noticed at each cut, by its stamp.
+- If both copies rot within a day, every checkpoint that names the chunk is lost, and the job goes back to an earlier one or to its start. Before, the window was the time between two checkpoints.
+- An output is hashed whole after its sites are asked, so no job completes on damage. Inputs cannot be made again, and a repair follows a sign of damage, so both keep the rule of one lease.
+
+The times of the checks are in the index, since 20 million do not fit in memory, and a restart would otherwise have every running job's output read again. They are written about once a second, and
+losing some only causes reads. A time in the future counts as none.
+
 ## The auditors had nothing to see
 
 Both now excuse only damage that struck less than a lease before the root was written. The simulation passed at once, but a scene written to break the old rule

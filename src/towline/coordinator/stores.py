@@ -74,17 +74,18 @@ class StoreErrands:
         make_durable = functools.partial(
             self._admin.make_durable, order.root, order.site, order.sources, urgency=order.urgency, afresh=order.afresh
         )
-        make_durable = functools.partial(make_durable, most_bytes=order.most_bytes)
+        make_durable = functools.partial(make_durable, most_bytes=order.most_bytes, is_cut=order.is_cut)
         if order.urgent or order.urgency == Urgency.REPAIR:
             return await make_durable(urgent=order.urgent)
-        async with self._turns[order.site, order.urgency]:
-            copy = asyncio.ensure_future(make_durable())
-            try:
-                await asyncio.wait([copy], timeout=TURN_S)
-            except asyncio.CancelledError:
-                copy.cancel()
-                raise
-        return await copy
+        with self._admin.expecting_copy(order.root, order.site, order.sources):
+            async with self._turns[order.site, order.urgency]:
+                copy = asyncio.ensure_future(make_durable())
+                try:
+                    await asyncio.wait([copy], timeout=TURN_S)
+                except asyncio.CancelledError:
+                    copy.cancel()
+                    raise
+            return await copy
 
     async def _announce(self, order: do.AnnounceHalt) -> None:
         """Again and again, since a server may start at any time, on any disk."""

@@ -112,6 +112,13 @@ class Claim(Message):
     # A chunk that was last hashed longer ago than this is read again. With None, the server decides.
     hashed_within_s: Annotated[float, msgspec.Meta(ge=0)] | None = None
     afresh: bool = False  # that holds in S3 too, whose own checks are otherwise trusted
+    leaves_to_copy: bool = False  # it waits until a copy to another site has read them, however long that takes
+
+
+class GetHashAges(Message):
+    """Between a site's servers. -> dict[Digest, float]: the seconds since it hashed each chunk that it has."""
+
+    digests: Digests
 
 
 class Put(Message):
@@ -252,6 +259,9 @@ class MakeDurable(Message):
     urgency: Urgency = Urgency.RESTART
     afresh: bool = False  # no hash from before the request is trusted
     most_bytes: int | None = None  # if the site lacks more than this, only manifests are copied, and it is `too_large`
+    is_cut: bool = False  # most of the hashes of the last day are trusted
+    copied_to: Sites = []  # the other sites that are fetching it meanwhile
+    asked_ago_s: float = 0.0  # when it follows a request with `copied_to`, whose hashes still count
 
 
 class CheckRoot(Message):
@@ -328,7 +338,7 @@ class GetUsage(Message):
 
 
 Request = (
-    Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | Mark
+    Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | GetHashAges | Mark
     | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn
     | MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | SweepRecent | NoteHalt | GetUsage | MirrorRequest
 )  # fmt: skip

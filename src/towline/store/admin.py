@@ -1,12 +1,17 @@
 """What the leading coordinator does with the stores. Every call may be repeated, and raises only StoreError."""
 
 import asyncio
+import contextlib
 import secrets
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from msgspec.structs import replace
+
+from towline.host.clock import now_s
+from towline.host.tasks import Wakeup, first_of
 from towline.net.network import Network
 from towline.protocol.base import Digest, Message
 from towline.protocol.store import (
@@ -33,6 +38,7 @@ from towline.store.hangs import SURELY_HUNG_S, or_elsewhere, unless_hung
 from towline.store.remote import Quiet, Server
 
 _UPKEEP_PATIENCE_S = 4 * SURELY_HUNG_S  # with a hung server
+_NEXT_COPY_S = 0.05  # within this time of a copy's failure, the coordinator tries another site if it has one
 _SHOWN_LAG_S = 2.0  # a server is then called slow even if its site has no better one
 
 
@@ -84,6 +90,8 @@ class StoreAdmin:
         self._records_id = records_id
         self._last_sweeps: dict[str, _LastSweep] = {}
         self._copied: dict[str, set[Digest]] = {}  # by site: roots that may have new chunks, which need marks
+        self._fetching: dict[Digest, list[str]] = {}  # by root: the sites that are asked for it, and are no source
+        self._fetch_ended = Wakeup()
 
     def _leader(self) -> Leader:
         return Leader(
@@ -116,6 +124,36 @@ class StoreAdmin:
                 raise
         return await ask_others()
 
+    @contextlib.contextmanager
+    def expecting_copy(self, root: Digest, site: str, sources: Sequence[str]) -> Iterator[None]:
+        """Meanwhile the sources leave their reading to this copy. Enter it early if `make_durable` must wait."""
+        fetching = [] if site in sources else self._fetching.setdefault(root, [])
+        fetching.append(site)
+        try:
+            yield
+        finally:
+            fetching.remove(site)
+            if self._fetching.get(root) == []:
+                del self._fetching[root]
+                self._fetch_ended.notify()
+
+    async def _confirm(self, site: str, request: MakeDurable, prompt_tries: int) -> Any:
+        """A source that still waits when the copies from it have ended is asked again, and then reads by itself."""
+
+        async def ask_after_copies() -> Any:
+            while request.root in self._fetching:
+                await self._fetch_ended.until(lambda: request.root not in self._fetching)
+                await asyncio.sleep(_NEXT_COPY_S)
+            waited = replace(request, asked_ago_s=now_s() - asked_at_s)
+            return await self._ask_any(site, request.root, waited, int, prompt_tries)
+
+        asked_at_s = now_s()
+        await asyncio.sleep(0)  # a root's sites are asked at the same moment, in any order
+        if site not in request.sources or request.root not in self._fetching:
+            return await self._ask_any(site, request.root, request, int, prompt_tries)
+        patient = replace(request, copied_to=sorted(set(self._fetching[request.root])))
+        return await first_of(self._ask_any(site, request.root, patient, int, prompt_tries), ask_after_copies)
+
     async def make_durable(
         self,
         root: Digest,
@@ -126,6 +164,7 @@ class StoreAdmin:
         urgency: Urgency = Urgency.RESTART,
         afresh: bool = False,
         most_bytes: int | None = None,
+        is_cut: bool = False,
     ) -> int:
         """Returns, with their size in bytes, once all that `root` reaches is hash-checked and fsynced at `site`.
 
@@ -134,14 +173,15 @@ class StoreAdmin:
         It fails at a site whose servers are all hung: at once if a job waits and another site could stand in.
         """
         request = MakeDurable(leader=self._leader(), root=root, sources=list(sources), urgency=urgency, afresh=afresh)
-        request.most_bytes = most_bytes
+        request.most_bytes, request.is_cut = most_bytes, is_cut
         deployment, servers = self._fleet.network.deployment, self._fleet.servers(site)
         has_spare_site = len(self._fleet.search_order()) > deployment.copies
         prompt_tries = len(servers) - (site in sources or not has_spare_site) if urgent else 0
         is_pressing = has_spare_site and (urgent or afresh or urgency <= Urgency.MOVE)
         patience_s = 0.0 if is_pressing else max(SURELY_HUNG_S, deployment.timing.lease_s)
         try:
-            return int(await unless_hung(self._ask_any(site, root, request, int, prompt_tries), servers, patience_s))
+            with self.expecting_copy(root, site, sources):
+                return int(await unless_hung(self._confirm(site, request, prompt_tries), servers, patience_s))
         finally:
             self._copied.setdefault(site, set()).add(root)
 

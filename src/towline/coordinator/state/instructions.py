@@ -37,6 +37,7 @@ class MakeDurable:
     urgency: Urgency = Urgency.PERIODIC
     afresh: bool = False  # every chunk is to be hashed again
     most_bytes: int | None = None  # that the site could find room for
+    is_cut: bool = False
 
 
 @dataclass(slots=True)

@@ -371,7 +371,7 @@ class Replication:
                 ticket = copying.flying[site] = context.new_ticket()
                 self._tickets[ticket], copying.tried_s[site] = (copying, site), context.now_s
                 sources = list(dict.fromkeys(copying.sources + copying.done))
-                how = copying.urgent, copying.urgency, copying.afresh, self._most_bytes(copying, site)
+                how = copying.urgent, copying.urgency, copying.afresh, self._most_bytes(copying, site), copying.is_cut
                 context.instruct(MakeDurable(ticket, copying.root, site, sources, *how))
         self._judge(copying)
 

@@ -28,7 +28,7 @@ from towline.store.server.chunk_table import ChunkTable
 from towline.store.server.collection import Collector
 from towline.store.server.fence import SET_ASIDE, halt_id
 from towline.store.server.index import Change
-from towline.store.server.inspection import TRUSTED_S, Finding, Inspector
+from towline.store.server.inspection import TRUSTED_FOR_CUTS_S, TRUSTED_S, Finding, Inspector
 from towline.store.server.medium import Medium
 from towline.store.server.packs import Packs
 from towline.store.server.room import Room
@@ -49,10 +49,10 @@ class ChunkStore:
         self.index = self.table.index
         self.room = Room(self.index, blobs, quota_bytes)
         self.medium = Medium(blobs, self.table)
-        self.inspector = Inspector(blobs)
+        self.verifier = Verifier()
+        self.inspector = Inspector(blobs, self.verifier.is_awaited)
         self.packs = Packs(self)
         self.collector = Collector(self.index, self.table.delete_garbage, self.packs.sweep)
-        self._verifier = Verifier()
         self._unreadable = self.table.unreadable
         self.is_sure = False
         self.why_unsure = "it is still checking its disk"
@@ -114,8 +114,14 @@ class ChunkStore:
                 await self.table.restamp(restamped)
 
     def note_copied(self, findings: Sequence[Finding]) -> None:
-        """These chunks were hashed for a copy to another site, so a check that is under way need not read them."""
-        self._verifier.note_hashed([finding.row.digest for finding in findings if finding.hashed_at])
+        """These chunks were read for a copy to another site, so a check that is under way need not wait any longer."""
+        self.verifier.note_hashed([finding.row.digest for finding in findings])
+
+    async def hash_ages_s(self, digests: Sequence[Digest]) -> dict[Digest, float]:
+        """For the chunks that have rows. The age is infinite if no check is known."""
+        ages_s = {row.digest: self.inspector.hash_age_s(row) for row in await self.table.places(digests)}
+        forgotten = [digest for digest, age_s in ages_s.items() if age_s == math.inf]
+        return ages_s | await self.table.off_loop(self.table.recorded_hash_ages_s, forgotten)
 
     async def read(
         self, digests: Sequence[Digest], *, cached: bool = True, unchecked: bool = False
@@ -137,12 +143,17 @@ class ChunkStore:
         return {finding.row.digest: finding.data for finding in findings if finding.data is not None}
 
     async def sizes(
-        self, digests: Sequence[Digest], hashed_within_s: float = math.inf, *, afresh: bool = False
+        self,
+        digests: Sequence[Digest],
+        hashed_within_s: float = math.inf,
+        *,
+        afresh: bool = False,
+        leaves_to_copy: bool = False,
     ) -> dict[Digest, int]:
         """Returns the sizes of the chunks that are here and look whole. Ask `doubt` about the others.
 
         With `hashed_within_s`, it reads and hashes each that it has not hashed for that long. Where the storage
-        checks itself, that also takes `afresh`.
+        checks itself, that also takes `afresh`. `leaves_to_copy` is as in `Claim`.
         """
         sizes: dict[Digest, int] = {}
         unhashed: set[Digest] = set()
@@ -150,9 +161,13 @@ class ChunkStore:
 
         async def check(batch: Sequence[Digest], *, may_defer: bool = False) -> None:
             stamps: dict[str, str] = {}
+            ages_s: dict[Digest, float] = {}
+            if TRUSTED_FOR_CUTS_S <= hashed_within_s < math.inf:
+                ages_s = await self.table.off_loop(self.table.recorded_hash_ages_s, batch)
 
             def look(row: Row) -> Finding | None:
                 is_trusted = self.inspector.is_trusted(row, since_s, afresh=afresh)
+                is_trusted |= ages_s.get(row.digest, math.inf) < hashed_within_s
                 if may_defer and not is_trusted:
                     unhashed.add(row.digest)
                     return None
@@ -164,16 +179,17 @@ class ChunkStore:
         living = [digest for digest in digests if digest not in self.table.dying]
         await for_each(batches(living, _ROWS_AT_ONCE), lambda batch: check(batch, may_defer=True), 4)
         if unhashed:
-            left = await self._verifier.run([digest for digest in living if digest in unhashed], check)
+            in_order = [digest for digest in living if digest in unhashed]
+            left = await self.verifier.run(in_order, check, leaves_to_copy=leaves_to_copy)
             await for_each(batches(left, _ROWS_AT_ONCE), check, 4)
         return sizes
 
     async def claim(
-        self, digests: Sequence[Digest], hold: Hold | None, hashed_within_s: float = TRUSTED_S, *, afresh: bool = False
+        self, digests: Sequence[Digest], hold: Hold | None, hashed_within_s: float = TRUSTED_S, **how: bool
     ) -> dict[Digest, int]:
         """Like `sizes`, and those chunks then stay as if they had just been written."""
         self.collector.touch(digests, hold)
-        sizes = await self.sizes(digests, hashed_within_s, afresh=afresh)
+        sizes = await self.sizes(digests, hashed_within_s, **how)
         if hold is None or not sizes:
             return sizes
         self.collector.touch(list(sizes), hold)

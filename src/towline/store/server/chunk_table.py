@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import itertools
 import sqlite3
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -15,7 +16,8 @@ from typing import Any, TypeVar
 
 from msgspec.structs import astuple
 
-from towline.host.tasks import for_each
+from towline.host.clock import now_s
+from towline.host.tasks import batches, for_each
 from towline.host.threads import ThreadPool
 from towline.protocol.base import Digest
 from towline.protocol.store import Hold
@@ -24,6 +26,7 @@ from towline.store.server.blobs import Blobs, Row, as_store_error
 from towline.store.server.index import INDEX_FILE, Change, Index
 from towline.store.server.inspection import Finding
 
+ROWS_PER_COMMIT = 512  # in work that may be long, since every write waits for the commit before its own
 _DISK_THREADS = 24
 _HOLD = "INSERT OR IGNORE INTO held VALUES (?, ?, ?, ?)"
 _INSERT = "INSERT OR IGNORE INTO chunks VALUES (?, ?, ?, ?, ?)"
@@ -125,6 +128,19 @@ class ChunkTable:
         await self.index.change(
             lambda db: db.executemany(sql, [(row.stamp, row.digest, row.blob) for row in rows]).rowcount
         )
+
+    async def note_hashed(self, hashed: Sequence[tuple[Row, float]]) -> None:
+        """Records when these copies were hashed, so that a restart does not make the next cut read them all."""
+        sql = "REPLACE INTO hashed SELECT rowid, ? FROM chunks WHERE digest = ? AND blob = ?"
+        booted_at = time.time() - now_s()
+        for batch in batches([(int(booted_at + at_s), row.digest, row.blob) for row, at_s in hashed], ROWS_PER_COMMIT):
+            await self.index.change(lambda db: db.executemany(sql, batch).rowcount)  # noqa: B023
+
+    def recorded_hash_ages_s(self, digests: Sequence[Digest]) -> dict[Digest, float]:
+        """Blocks. A time in the future, as after the clock was set back, says nothing."""
+        sql = "SELECT digest, at FROM chunks JOIN hashed ON chunk = chunks.rowid WHERE digest IN ({})"
+        rows, now = self.index.query_each(sql, digests), time.time()
+        return {digest: now - at for digest, at in rows if isinstance(at, int) and at <= now}
 
     async def replace(self, rows: Sequence[Row], old: dict[Digest, Row]) -> list[Row]:
         """Switches to new copies, and deletes the old. Returns the rows whose old copy has gone meanwhile."""

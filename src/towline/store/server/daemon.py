@@ -88,6 +88,7 @@ async def _watch(store: ChunkStore, requests: Requests) -> None:
         with contextlib.suppress(StoreError):
             store.index.check_present()
             await requests.sender.note_totals()
+            await store.table.note_hashed(store.inspector.take_unrecorded())
 
 
 async def _serve_store(network: Network, config: StoreConfig, *, suspect: bool) -> None:

@@ -31,7 +31,7 @@ from towline.host.threads import ThreadPool
 from towline.protocol.versions import check_version
 from towline.store.api import StoreError
 
-INDEX_VERSION = 2
+INDEX_VERSION = 3
 INDEX_FILE, MIRROR_FILE = "index.sqlite", "mirror.sqlite"  # in the server's `path`
 _FULL_VACUUM = 1
 
@@ -63,6 +63,10 @@ _MIGRATIONS = [
         BEGIN UPDATE totals SET size_bytes = size_bytes + {_own_size("new")} - {_own_size("old")}; END;
     CREATE TRIGGER pack_added AFTER INSERT ON packs BEGIN UPDATE totals SET size_bytes = size_bytes + new.size; END;
     CREATE TRIGGER pack_removed AFTER DELETE ON packs BEGIN UPDATE totals SET size_bytes = size_bytes - old.size; END;
+    """,
+    """
+    CREATE TABLE hashed (chunk INTEGER PRIMARY KEY, at);
+    CREATE TRIGGER unhashed AFTER DELETE ON chunks BEGIN DELETE FROM hashed WHERE chunk = old.rowid; END;
     """,
 ]
 _TOTALS = "SELECT CAST(total(size_bytes) AS INTEGER), CAST(total(chunks) AS INTEGER) FROM totals"
@@ -135,6 +139,7 @@ def _prepare(db: sqlite3.Connection, path: Path) -> None:
     db.execute("SELECT digest, size, blob, stamp, data FROM chunks LIMIT 0")
     db.execute("SELECT name, epoch, cut, digest FROM held LIMIT 0")
     db.execute("SELECT key, value, checksum, size_bytes, chunks FROM checked_facts, totals LIMIT 0")
+    db.execute("SELECT chunk, at FROM hashed LIMIT 0")
     db.execute("EXPLAIN INSERT INTO chunks VALUES (0, 0, 0, 0, 0)")
     db.execute("EXPLAIN DELETE FROM chunks")
     db.execute("EXPLAIN UPDATE chunks SET blob = 0")

@@ -3,14 +3,18 @@
 import contextlib
 import errno
 import math
-from collections.abc import Iterable
+from collections import deque
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from towline.host.clock import now_s
+from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data, digest_of
 from towline.store.server.blobs import Blobs, Row
 
-TRUSTED_S = 6 * 3600.0  # no older hash check is ever relied on
+TRUSTED_S = 6 * 3600.0  # no older hash check is relied on, nor one from before the server started
+TRUSTED_FOR_CUTS_S = 24 * 3600.0  # but a cut relies on the checks of a day, which the index records
+_MOST_UNRECORDED = 1 << 16
 _MOST_REMEMBERED = 1 << 19  # copies; it forgets the older half when it knows twice as many
 
 
@@ -28,13 +32,23 @@ class Finding(NamedTuple):
 
 
 class Inspector:
-    def __init__(self, blobs: Blobs) -> None:
-        self._blobs = blobs
+    def __init__(self, blobs: Blobs, is_awaited: Callable[[Digest], bool]) -> None:
+        """`is_awaited` tells whether a confirmation needs the chunk hashed."""
+        self._blobs, self._is_awaited = blobs, is_awaited
+        self._unrecorded = deque[tuple[Row, float]](maxlen=_MOST_UNRECORDED)
         self._hashed_at_s = dict[int, float](), dict[int, float]()  # the newer half, and the older
 
     def is_trusted(self, row: Row, hashed_since_s: float, *, afresh: bool) -> bool:
         """Whether the copy may be relied on without being read, so long as its stamp has not changed."""
         return not row.blob or (self._blobs.checks_itself and not afresh) or self._last_hashed_s(row) >= hashed_since_s
+
+    def hash_age_s(self, row: Row) -> float:
+        """Infinite if it remembers no check, and 0 for a copy that needs none."""
+        return 0.0 if self.is_trusted(row, math.inf, afresh=False) else now_s() - self._last_hashed_s(row)
+
+    def take_unrecorded(self) -> list[tuple[Row, float]]:
+        """The checks since the last call, with their times."""
+        return [self._unrecorded.popleft() for _ in range(len(self._unrecorded))]
 
     def _last_hashed_s(self, row: Row) -> float:
         key, (newer, older) = hash((row.blob, row.stamp)), self._hashed_at_s
@@ -43,7 +57,9 @@ class Inspector:
     def note_hashed(self, rows: Iterable[Row], at_s: float) -> None:
         if len(self._hashed_at_s[0]) > _MOST_REMEMBERED:
             self._hashed_at_s = {}, self._hashed_at_s[0]
-        self._hashed_at_s[0].update({hash((row.blob, row.stamp)): at_s for row in rows if row.blob})
+        hashed = [(row, at_s) for row in rows if row.blob]
+        self._hashed_at_s[0].update({hash((row.blob, row.stamp)): at_s for row, _ in hashed})
+        self._unrecorded.extend(hashed)
 
     def read(self, row: Row, *, cached: bool = True) -> Finding:
         """Only the second try is believed: a cache may hold a wrong page, or a stale "no such file"."""
@@ -69,8 +85,8 @@ class Inspector:
         return finding
 
     def read_unchecked(self, row: Row) -> Finding:
-        """For a reader that hashes it anyway. The first read does hash it, which spares `check` a read of its own."""
-        if row.blob and self._last_hashed_s(row) > -math.inf:
+        """For a reader that hashes it anyway. It is hashed here too where that spares `check` a read of its own."""
+        if row.blob and self._last_hashed_s(row) > -math.inf and not self._is_awaited(row.digest):
             with contextlib.suppress(OSError):
                 if len(data := self._blobs.read(row.blob)) == row.size:
                     return Finding(row, data)

@@ -28,6 +28,7 @@ from towline.protocol.store import (
     DropPack,
     FindBlobs,
     Get,
+    GetHashAges,
     GetThrough,
     GetUsage,
     HandOver,
@@ -76,7 +77,7 @@ _WRITERS: set[Role] = {"user", "admin", "proxy", "coordinator"}
 _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((Get, GetThrough, GetUsage), _READERS),
     ((Put, Claim), _WRITERS),
-    ((Claim, Offer, Pull, Reserve, Mark), {"store"}),
+    ((Claim, Offer, Pull, Reserve, GetHashAges, Mark), {"store"}),
     ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn), {"proxy"}),
     ((WarmUp,), {"proxy", "store"}),
     ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, Sweep, SweepRecent, NoteHalt), {"coordinator"}),
@@ -204,10 +205,13 @@ class Requests:
         match request:
             case Claim():
                 within_s = self._hashed_within_s(peer, request)
-                sizes = await self._store.claim(request.digests, request.hold, within_s, afresh=request.afresh)
+                how = {"afresh": request.afresh, "leaves_to_copy": request.leaves_to_copy}
+                sizes = await self._store.claim(request.digests, request.hold, within_s, **how)
                 self._forward(sizes, request)
                 doubts = filter(self._store.doubt, request.digests if request.with_doubts else ())
                 return dict.fromkeys(doubts, IN_DOUBT) | sizes
+            case GetHashAges():
+                return await self._store.hash_ages_s(request.digests)
             case Put():
                 with self._noting_growth(request.hold):
                     await self._own_packs.write(chunks, request.hold)

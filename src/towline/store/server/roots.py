@@ -1,29 +1,35 @@
 """Work on all that a root reaches, which one server does for its whole site.
 
-A site confirms a root only if each of its chunks has been hashed there since a lease before the site was asked, or for
-an output since it was asked. So a chunk that has been damaged silently is not reused in one checkpoint after another.
+A site confirms a root only if it has hashed each of the root's chunks lately:
+
+- For an output, since the site was asked.
+- For inputs or a repair, since a lease before that.
+- For a cut, within a day. Its new chunks and the 64 MB that have gone longest unchecked are treated like inputs, so
+  silent damage is not reused in one checkpoint after another. journal/reused-chunks.md has the trade.
 """
 
 import contextlib
 import functools
 import logging
 import math
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 
 from towline.host.clock import now_s
 from towline.host.tasks import batches, for_each, together
 from towline.protocol.base import Digest
-from towline.protocol.store import MAX_DIGESTS, Claim, MakeDurable, Mark, Marked, MarkRoots, Pull
+from towline.protocol.store import MAX_DIGESTS, Claim, GetHashAges, MakeDurable, Mark, Marked, MarkRoots, Pull
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 from towline.store.fleet import MAX_PROMPT_DIGESTS, Fleet
 from towline.store.manifest import Manifest, load_manifest
 from towline.store.remote import Server
-from towline.store.server.inspection import TRUSTED_S
+from towline.store.server.inspection import TRUSTED_FOR_CUTS_S, TRUSTED_S
 
 _MANIFESTS_AT_ONCE = 32
 _BATCHES_AT_ONCE = 4  # of manifests; each takes several round trips to another site, and a commit
 _ROOTS_AT_ONCE = 128
 _MAX_COPY_ROUNDS = 5
+RECHECKED_BYTES = 64_000_000  # of the chunks that a cut reuses
+_LEAST_LEFT_BYTES = MAX_CHUNK_BYTES  # less is read sooner than another site could be asked whether it will fetch them
 
 Manifests = dict[Digest, Manifest | StoreError]  # without their payloads
 Get = Callable[[Digest], Awaitable[Data]]
@@ -95,10 +101,14 @@ class Roots:
 
         await for_each(batches(digests, MAX_DIGESTS), spread, 2)
 
-    async def _bring_here(self, digests: Sequence[Digest], request: MakeDurable, hashed_since_s: float) -> int:
+    async def _bring_here(
+        self, digests: Sequence[Digest], request: MakeDurable, hashed_since_s: float, trusted: Collection[Digest] = ()
+    ) -> int:
         """Ends with a round that finds nothing missing, because a server may lose its disk during a long copy."""
+        others = [digest for digest in digests if digest not in trusted]
         for _ in range(_MAX_COPY_ROUNDS):
-            sizes = await self._sizes_here(digests, hashed_since_s, request.afresh)
+            sizes = await self._sizes_here(others, hashed_since_s, request.afresh)
+            sizes |= await self._sizes_here(list(trusted), hashed_since_s - TRUSTED_FOR_CUTS_S)
             if not (missing := [digest for digest in digests if digest not in sizes]):
                 return sum(sizes.values())
             await self._pull(missing, request, patient=len(digests) > MAX_PROMPT_DIGESTS)
@@ -120,19 +130,67 @@ class Roots:
                 "too_large",
             )
 
+    async def _hash_ages_s(self, digests: Sequence[Digest]) -> dict[Digest, float]:
+        ages_s: dict[Digest, float] = {}
+
+        async def ask(server: Server) -> None:
+            with contextlib.suppress(StoreError):  # its chunks then count as never hashed
+                for batch in batches(digests, MAX_DIGESTS):
+                    found = await server.promptly(server.call(GetHashAges(digests=list(batch)), dict[Digest, float]))
+                    ages_s.update((each, min(age_s, ages_s.get(each, age_s))) for each, age_s in found.items())
+
+        await together(map(ask, self._fleet.responsive(self._site)))
+        return ages_s
+
+    async def _trusted(self, sizes: dict[Digest, int]) -> dict[Digest, None]:
+        """The chunks of a cut that need not be hashed again."""
+        if sum(sizes.values()) <= RECHECKED_BYTES:
+            return {}
+        ages_s, room_bytes = await self._hash_ages_s(list(sizes)), RECHECKED_BYTES
+        trusted = dict.fromkeys(digest for digest in sizes if ages_s.get(digest, math.inf) < TRUSTED_FOR_CUTS_S)
+        for digest in sorted(trusted, key=ages_s.__getitem__, reverse=True):
+            if room_bytes <= 0:
+                break
+            room_bytes -= sizes[digest]
+            del trusted[digest]
+        return trusted
+
+    async def _hash_beside_copies(self, digests: Sequence[Digest], request: MakeDurable, since_s: float) -> None:
+        """What another site is about to fetch is hashed as it is sent, which spares a read (`verifier.py`)."""
+        fleet = self._fleet
+        far = [each for site in fleet.search_order() if site in request.copied_to for each in fleet.responsive(site)]
+
+        async def leave_to_copy(server: Server, left: list[Digest]) -> None:
+            claim = Claim(digests=left, hashed_within_s=now_s() - since_s, afresh=request.afresh, leaves_to_copy=True)
+            with contextlib.suppress(StoreError):
+                await server.promptly(server.call(claim, dict))
+
+        async def hash_all(batch: Sequence[Digest]) -> None:
+            there, _ = await fleet.locate(batch, far)
+            left = [digest for digest in batch if digest not in there]
+            waits = [leave_to_copy(server, left) for server in fleet.responsive(self._site) if left]
+            await together([self._sizes_here(list(there), since_s, request.afresh), *waits])
+
+        await for_each(batches(digests if far else [], MAX_DIGESTS), hash_all, _BATCHES_AT_ONCE)
+
     async def _confirm(self, digests: Sequence[Digest], request: MakeDurable, asked_at_s: float) -> int:
         """What is here already is hashed while the rest is on its way."""
         here = await self._sizes_here(digests, -math.inf)
         since_s = asked_at_s - (0.0 if request.afresh else self._fleet.network.deployment.timing.lease_s)
+        trusted = await self._trusted(here) if request.is_cut and not request.afresh else {}
+        due = [digest for digest in digests if digest in here and digest not in trusted]
         if missing := [digest for digest in digests if digest not in here]:
             await self._refuse_if_too_large(missing, request)
             pulling = self._pull(missing, request, patient=len(digests) > MAX_PROMPT_DIGESTS)
-            await together([pulling, self._sizes_here(list(here), since_s, request.afresh)])
-        return await self._bring_here(digests, request, since_s)
+            await together([pulling, self._sizes_here(due, since_s, request.afresh)])
+        elif sum(map(here.__getitem__, due)) >= _LEAST_LEFT_BYTES:
+            await self._hash_beside_copies(due, request, since_s)
+        return await self._bring_here(digests, request, since_s, trusted)
 
     async def make_durable(self, request: MakeDurable) -> int:
         """Manifests come first, so that a collection meanwhile can see which chunks they need."""
-        root, sites, asked_at_s = request.root, self._fleet.search_order(request.sources), now_s()
+        root, sites = request.root, self._fleet.search_order(request.sources)
+        asked_at_s = now_s() - request.asked_ago_s
 
         async def bring(level: Sequence[Digest]) -> Get:
             await self._bring_here(level, request, asked_at_s - TRUSTED_S)

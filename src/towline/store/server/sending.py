@@ -50,12 +50,17 @@ class Sender:
     async def answer(self, peer: Identity, request: Get) -> Sending:
         if request.in_parts:
             return await self._in_parts(peer, request)
-        if peer.site != self._site and (fresh := self.fresh.take(request.digests)):
+        if fresh := self._take_fresh(peer, request.digests):
             return await self.of_chunks(peer, fresh, request.urgency)
         found = await self._store.read(request.digests[:MAX_CHUNKS], unchecked=request.unchecked)
         if not found:
             self._raise_doubt(request.digests)
         return await self.of_chunks(peer, list(found.values()), request.urgency)
+
+    def _take_fresh(self, peer: Identity, digests: Sequence[Digest]) -> list[Data]:
+        """Nothing if the chunk must be read from the disk anyway."""
+        is_wanted = peer.site != self._site and not any(map(self._store.verifier.is_awaited, digests[:1]))
+        return self.fresh.take(digests) if is_wanted else []
 
     async def of_chunks(self, peer: Identity, chunks: Sequence[Data], urgency: Urgency | None) -> Sending:
         return Sending(await self._await_turn(peer, sum(map(len, chunks)), urgency), chunks)
@@ -77,9 +82,7 @@ class Sender:
             return [finding.data for finding in found if finding.data is not None]
 
         parts: list[Callable[[], Sequence[Data]]] = [
-            fresh.copy
-            if peer.site != self._site and (fresh := self.fresh.take(group))
-            else functools.partial(read, group)
+            fresh.copy if (fresh := self._take_fresh(peer, group)) else functools.partial(read, group)
             for group in fit_parts(sizes)
         ]
         return Sending(await self._await_turn(peer, sum(sizes.values()), request.urgency), (), parts, findings)

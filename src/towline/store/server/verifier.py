@@ -1,10 +1,11 @@
 """Hashes the chunks that a site is asked to confirm, except any that a copy to another site is about to read.
 
-A cut's two sites are asked at the same moment. If the first went ahead by itself, its disk would be read twice.
+A cut's two sites are asked at the same moment. If the first went ahead by itself, its disk would be read twice. So it
+leaves to the copy what the second site lacks, until the coordinator says that the copy has ended (`StoreAdmin`).
+Sites that copy from each other must not wait for each other, so they only pause while a copy is reading.
 """
 
 import asyncio
-import contextlib
 import math
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -15,14 +16,14 @@ from towline.protocol.base import Digest
 
 _READERS = 6  # for one request; twice as many in all, which leaves threads for other work
 _CHUNKS_AT_ONCE = 4
-_COPY_PAUSE_S = 0.2  # a copy that has read none of them for this long is not waited for
+_COPY_PAUSE_S = 0.2  # after a copy that is not waited for has read one of them
 
 
 @dataclass(eq=False)
 class _Work:
     pending: dict[Digest, None]
     left_to_copies: list[Digest]
-    helped_at_s: float = -math.inf
+    resumes_at_s: float
 
 
 class Verifier:
@@ -31,26 +32,30 @@ class Verifier:
         self._under_way: list[_Work] = []
         self._finished = Wakeup()
 
+    def is_awaited(self, digest: Digest) -> bool:
+        """Any thread may ask."""
+        return any(digest in work.pending for work in list(self._under_way))
+
     def note_hashed(self, digests: Sequence[Digest]) -> None:
         """A copy has read them."""
         for work in self._under_way:
             for digest in filter(work.pending.__contains__, digests):
                 del work.pending[digest]
                 work.left_to_copies.append(digest)
-                work.helped_at_s = now_s()
+                work.resumes_at_s = max(work.resumes_at_s, now_s() + _COPY_PAUSE_S)
                 if not work.pending:
                     self._finished.notify()
 
-    async def run(self, digests: list[Digest], verify: Callable[[Sequence[Digest]], Awaitable[None]]) -> list[Digest]:
+    async def run(
+        self, digests: list[Digest], verify: Callable[[Sequence[Digest]], Awaitable[None]], *, leaves_to_copy: bool
+    ) -> list[Digest]:
         """Calls `verify` on the chunks, and returns the ones that it skipped because a copy has hashed them."""
-        work = _Work(dict.fromkeys(digests), [])
+        work = _Work(dict.fromkeys(digests), [], math.inf if leaves_to_copy else -math.inf)
 
         async def read() -> None:
             while work.pending:
-                if (wait_s := work.helped_at_s + _COPY_PAUSE_S - now_s()) > 0:
-                    with contextlib.suppress(TimeoutError):
-                        async with asyncio.timeout(wait_s):
-                            await self._finished.wait()
+                if (wait_s := work.resumes_at_s - now_s()) > 0:
+                    await self._finished.until(lambda: not work.pending, None if leaves_to_copy else wait_s)
                     continue
                 async with self._readers:  # from the end, since a copy begins at the start
                     await verify([work.pending.popitem()[0] for _ in range(min(_CHUNKS_AT_ONCE, len(work.pending)))])

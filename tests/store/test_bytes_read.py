@@ -1,0 +1,99 @@
+"""How much of their disks the stores read to count a cut or an output."""
+
+import asyncio
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from tests.store.steps import CUT, assert_readable, failure, write
+from tests.store.test_copies import flip_a_bit
+from tests.support.stores import Stores
+from towline.protocol.deployment import LinkConfig
+from towline.store.api import MAX_CHUNK_BYTES
+from towline.store.server.roots import RECHECKED_BYTES
+
+LEASE_S = 1.0
+
+
+async def bytes_read(stores, root, **how):
+    """By each site, while both confirm the root. The count leaves out sockets."""
+
+    def counts():
+        ids = ([each.pid for key, each in stores.processes.items() if key[:2] == ("store", site)] for site in "ab")
+        return [sum(int(Path(f"/proc/{pid}/io").read_text().split()[1]) for pid in pids) for pids in ids]
+
+    before = counts()
+    await asyncio.gather(*(stores.leader.make_durable(root, site, ["a"], **how) for site in "ab"))
+    return [new - old for new, old in zip(counts(), before, strict=True)]
+
+
+@pytest.mark.parametrize(
+    ("bytes_s", "how"), [(12e6, "is_cut"), (60e6, "is_cut"), (250e6, "is_cut"), (None, "is_cut"), (60e6, "afresh")]
+)
+async def test_the_source_reads_a_root_once_at_any_rate(tmp_path, bytes_s, how):
+    stores = Stores(tmp_path, lease_s=60, direct=how == "is_cut")
+    stores.home.deployment.links = [LinkConfig(between=("a", "b"), rtt_ms=1.0, bytes_s=bytes_s)]
+    async with stores:
+        stores.leader = stores.admin()
+        root, _ = await write(stores.client("a"), "a", sizes=(sizes := [MAX_CHUNK_BYTES] * 16))
+        at_source, at_target = await bytes_read(stores, root, **{how: True})
+        # The first messages of an output may leave before the source has heard that they are to be hashed again.
+        assert 1.0 <= at_source / sum(sizes) < (1.05 if how == "is_cut" else 1.5) and at_target < 0.05 * sum(sizes)
+
+
+async def test_a_source_reads_by_itself_once_the_copy_has_failed(tmp_path):
+    stores = Stores(tmp_path, servers=1, direct=True)
+    stores.home.deployment.sites["b"].stores[0].quota_bytes = 3 * MAX_CHUNK_BYTES
+    async with stores:
+        admin, (root, _) = stores.admin(), await write(stores.client("a"), "a", sizes=[MAX_CHUNK_BYTES] * 8)
+        first, second = (admin.make_durable(root, site, ["a"], is_cut=True) for site in "ab")
+        size_bytes, error = await asyncio.gather(first, failure(second))
+        assert size_bytes > 8 * MAX_CHUNK_BYTES and error.code == "full"
+
+
+@pytest.fixture
+async def history(tmp_path):
+    """A small cut that reuses two and a half times as much as is hashed again."""
+    async with Stores(tmp_path, servers=1, lease_s=LEASE_S) as stores:
+        stores.leader, client = stores.admin(), stores.client("a")
+        stores.chunks = {}
+        for _ in range(40):  # one at a time, so that each is a file
+            old, chunks = await write(client, "a", sizes=[MAX_CHUNK_BYTES])
+            stores.chunks |= chunks
+            await stores.leader.make_durable(old, "b", ["a"])
+        writer = client.writer("a", CUT)
+        stores.root = await writer.put_manifest(bytes(7000), stores.chunks)
+        await writer.sync()
+        await asyncio.sleep(2.5 * LEASE_S)  # the checks grow old, and are recorded
+        yield stores
+
+
+async def test_a_cut_hashes_a_fixed_part_of_what_it_reuses_and_all_that_is_a_day_old(history):
+    async def assert_only_a_part_is_read():
+        counts = await bytes_read(history, history.root, is_cut=True)
+        assert min(counts) >= RECHECKED_BYTES and sum(counts) < 140e6
+
+    await assert_only_a_part_is_read()
+    history.kill("b", 0)
+    await history.start("b", 0)
+    await assert_only_a_part_is_read()
+    for step_s in (-25 * 3600, 3600):  # the second is as if the clock had been set back
+        history.kill("b", 0)
+        with closing(sqlite3.connect(history.path("b", 0) / "index.sqlite")) as db, db:
+            db.execute("UPDATE hashed SET at = strftime('%s') + ?", [step_s])
+        await history.start("b", 0)
+        assert (await bytes_read(history, history.root, is_cut=True))[1] >= 40 * MAX_CHUNK_BYTES
+    await asyncio.sleep(1.1 * LEASE_S)
+    for how in ({}, {"afresh": True}):  # inputs or a repair, and an output
+        assert min(await bytes_read(history, history.root, **how)) >= 40 * MAX_CHUNK_BYTES
+
+
+async def test_cuts_take_turns_through_what_they_reuse_and_so_repair_all_of_it(history):
+    for blob in history.blobs("b"):
+        flip_a_bit(blob, silently=True)
+    for _ in range(3):
+        await history.leader.make_durable(history.root, "b", ["a"], is_cut=True)
+    history.kill("a", 0)
+    await assert_readable(history.client("b"), history.chunks)
