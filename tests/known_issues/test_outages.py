@@ -98,24 +98,9 @@ def test_a_job_leaves_a_long_silent_site_as_soon_as_its_checkpoint_is_back_withi
     return len(scene.record(job).incarnations) > 1
 
 
-@known_issue("third-copy-is-never-freed")
-def test_a_full_site_gives_up_its_copy_of_inputs_that_two_other_sites_hold():
-    scene = Scene("abc", compute="b")
-    scene.submit(steps=10_000)
-    inputs = scene.users[0].specs[0].inputs
-    first = scene.checker.holders()[inputs]
-    [third] = set("abc").difference(first)
-    scene.ask(api.BeginUpload(key="again"))
-    scene.ask(api.Submit(key="again", specs=scene.users[0].specs, uploaded_to=third))
-    scene.wait(5)
-    assert len(scene.checker.holders()[inputs]) == 3
-    scene.faults.strike("storage_full", third, 200)
-    scene.wait(150)
-    return not scene.stores.is_whole(inputs, third)
-
-
 @known_issue("full-store-keeps-thin-packs")
-def test_a_full_store_with_nothing_else_to_delete_frees_the_unneeded_part_of_a_pack(tmp_path):
+def test_a_full_store_that_can_make_no_holes_frees_the_unneeded_part_of_a_pack(tmp_path, monkeypatch):
+    monkeypatch.setattr("towline.store.server.blobs.punch_holes", lambda *_: None)
     return asyncio.run(chunks_worth_after_a_collection(tmp_path, keeps_second=True)) == 5
 
 
