@@ -45,7 +45,8 @@ static inline int fail_with(int error) {
 
 /* What a parked process tells the proxy that /proc cannot. Mirrored in layout.py. */
 extern struct report {
-    long scratch[3]; /* the first release's proxy put results here, and in the next */
+    long scratch[2]; /* the first release's proxy put results here, and in the next two */
+    struct thread *threads; /* those that are parked */
     long collect_signals; /* a function that the proxy may have a parked process call */
     long rank, resume, brk, vdso, registers_used, pending_signals, channel, excluded_count;
     unsigned char hidden_fds[MAX_HIDDEN_FD / 8];
@@ -156,6 +157,8 @@ _Noreturn void return_through(ucontext_t *frame, struct xsave_layout layout);
 
 /* signals.c */
 void set_up_signals(void);
+void set_up_crashes(void);
+void on_crash(int signal, siginfo_t *info, void *frame);
 int host_signal(int signal);
 int program_signal(int signal);
 const sigset_t *host_signals(const sigset_t *set, sigset_t *copy);

@@ -121,6 +121,7 @@ static void lead(struct thread *self) {
     if (gather()) {
         collect_pending_signals(self);
         long channel = report.channel = SYS(socket, AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC);
+        report.threads = parked_threads;
         report.brk = SYS(brk);
         report.collect_signals = (long)collect_signals_again;
         note_process_settings();

@@ -172,6 +172,7 @@ __attribute__((constructor)) static void set_up(int argc, char **argv, char **en
     set_up_resuming();
     set_up_signals();
     set_up_cpuid(variable(env, "TOWLINE_CPUID_MASK="));
+    set_up_crashes();
     set_up_parking();
     if (files_start) files_start(argc, argv, env);
     set_up_software(argc, argv, env);

@@ -159,10 +159,7 @@ static void deliver(int signal, siginfo_t *info, void *frame) {
     if (holding_handlers) return put_off(signal, info, frame, action);
     if (signal == SIGSEGV && cpuid_masked) {
         if (emulate_cpuid(info, frame)) return;
-        if (action->sa_handler == SIG_DFL || action->sa_handler == SIG_IGN) {
-            NEXT(sigaction)(SIGSEGV, &(struct sigaction){0}, 0);
-            return (void)raise(SIGSEGV);
-        }
+        if (action->sa_handler == SIG_DFL || action->sa_handler == SIG_IGN) return on_crash(signal, info, frame);
     }
     interrupt_call(frame, action->sa_flags);
     if (merge_copies(signal, info)) return;
@@ -189,6 +186,7 @@ EXPORT int sigaction(int signal, const struct sigaction *wanted, struct sigactio
     }
     if (NEXT(sigaction)(host_signal(signal), wanted ? &action : 0, old)) return -1;
     if (old && (old->sa_sigaction == deliver || signal == SIG_PARK)) *old = before;
+    if (old && old->sa_sigaction == on_crash) *old = (struct sigaction){0};
     return 0;
 }
 

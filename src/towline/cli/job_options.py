@@ -61,6 +61,7 @@ _OPTIONS = [
     click.option("--stdin", metavar="FILE", help="Standard input for rank 0."),
     click.option("--before", metavar="COMMAND", help="A shell command, run once before the ranks start."),
     click.option("--after", metavar="COMMAND", help="A shell command, run once after they have all succeeded."),
+    click.option("--fail-if-stuck", metavar="D", help="Fail the job once it has made no progress for this long."),
     click.option("--linger", metavar="D", help="How long background processes are waited for. 0: kill them."),
     click.option("--success-text", metavar="TEXT", help="The job fails unless it prints these whole words..."),
     click.option("--success-file", metavar="GLOB", help="...or writes them to this file."),

@@ -17,7 +17,11 @@ _SECTIONS = {
     "Running jobs": {"launch": ["run", "submit"], "jobs": ["wait", "logs", "cancel", "rerun", "remove"]},
     "Steering them": {"control": ["checkpoint", "hold", "release", "priority", "put"]},
     "Their files": {"files": ["fetch", "ls", "cat"]},
-    "Looking at them": {"inspect": ["status", "history", "why", "sites", "pilots", "web"], "accounts": ["usage"]},
+    "Looking at them": {
+        "inspect": ["status", "history", "why", "sites", "pilots", "web"],
+        "stacks": ["stacks"],
+        "accounts": ["usage"],
+    },
     "Running a deployment": {
         "deploy": ["init", "export", "add-user", "revoke", "up", "down", "drain", "accept-loss", "completion"],
         "doctor": ["doctor"],

@@ -24,6 +24,7 @@ from towline.protocol import api
 from towline.protocol.base import JobId, Message, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import ENDED, JobSpec, JobStatus, StoryLine
+from towline.protocol.stacks import Stack
 from towline.protocol.timeline import Timeline
 from towline.protocol.waits import is_saving_smoothly
 from towline.store.tree import Progress
@@ -212,6 +213,10 @@ class Client:
         """Returns once the jobs have ended."""
         for _ in self._iterate(following.steps(self._session)):
             pass
+
+    def stacks(self, job: JobId) -> list[Stack]:
+        """Where each process of a running job is. Ranks with the same stack share one entry."""
+        return self._run(looking.read_stacks(self._session, job))
 
     def ls(self, job: JobId, path: str = ".", on_note: looking.Tell = lambda _: None) -> list[looking.FileStatus]:
         """Lists a directory of the job, or a single file. For a running job, the listing shows its present state.

@@ -26,6 +26,7 @@ _PARSERS: dict[str, Callable[[str], object]] = {
     "array": parse_array,
     "time": parse_duration,
     "max_time": parse_duration,
+    "fail_if_stuck": parse_duration,
     "checkpoint_every": parse_duration,
     "max_uncopied": parse_duration,
     "linger": parse_duration,
@@ -197,6 +198,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     stdin_from: str = "."  # where a relative `stdin` is looked for besides `input`; `load` sets it
     before: str | None = None
     after: str | None = None
+    fail_if_stuck: str | None = None
     linger: str | None = None
     success_text: str | None = None
     success_file: str | None = None

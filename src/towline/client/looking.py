@@ -16,11 +16,13 @@ from towline.protocol.base import Endpoint, Incarnation, JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
 from towline.protocol.looking import MAX_LISTED, MAX_READ_BYTES, FilePiece, Holding, Listed, ListFiles, ReadFile
 from towline.protocol.looks import GetLooks, Look, Looks
+from towline.protocol.stacks import NO_STACKS, GetStacks, Stack
 from towline.store.api import Reader
 from towline.store.tree import Directory, File, Symlink, read_tree
 from towline.store.tree_content import StoredContent
 from towline.store.tree_namespace import Named, Namespace
 
+_ANSWERS = ("no_such_file", "changed", NO_STACKS)  # refusals that do not mean that the incarnation has gone
 _ANSWER_S, _POLL_S = 30.0, 0.5
 _OVERLAP_BYTES = 256  # read again each time, to notice a file that has been written anew
 _IS_NO_LINE = re.compile(rb"[\0\r]")  # binary data or a progress bar, for whose line end it is no use waiting
@@ -115,7 +117,10 @@ class Live:
         answer: Looks | None = await self._ask(GetLooks(incarnation=self._incarnation), Looks | None)
         return answer.looks if answer else None
 
-    async def _ask(self, request: ListFiles | ReadFile | GetLooks, reply: Any) -> Any:
+    async def stacks(self) -> list[Stack]:
+        return list(await self._ask(GetStacks(incarnation=self._incarnation), list[Stack]))
+
+    async def _ask(self, request: ListFiles | ReadFile | GetLooks | GetStacks, reply: Any) -> Any:
         if self._lead is None or self._job.state in ENDED:
             raise Gone
         try:
@@ -123,11 +128,20 @@ class Live:
                 self._channel = self._channel or Channel(await self._session.network.dial(self._lead, role="proxy"))
                 return await self._channel.call(request, reply)
         except (OSError, Refusal) as error:
-            raise error if isinstance(error, Refusal) and error.code in ("no_such_file", "changed") else Gone from None
+            raise error if isinstance(error, Refusal) and error.code in _ANSWERS else Gone from None
 
     def close(self) -> None:
         if self._channel:
             self._channel.close()
+
+
+async def read_stacks(session: Session, name: JobId) -> list[Stack]:
+    job = await session.job(name)
+    with contextlib.closing(Live(session, job)) as live, contextlib.suppress(Gone):
+        return await live.stacks()
+    if job.lead and job.state not in ENDED:
+        raise Refusal(f"not all nodes of job {job.id} have answered. See `towline status {job.id}`, and try again")
+    raise Refusal(f"job {job.id} has no processes, since its state is {job.state}")
 
 
 async def list_files(session: Session, name: JobId, path: bytes, tell: Tell) -> list[FileStatus]:

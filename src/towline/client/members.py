@@ -202,6 +202,7 @@ def _member(
         any_vendor=job.vendors == "any" if job.vendors else not (before or after) and resolver.suits_any_vendor(),
         allows_raw_calls=job.raw_calls == "allow",
         max_time_s=parse_duration(job.max_time) if job.max_time else None,
+        fail_if_stuck_s=parse_duration(job.fail_if_stuck) if job.fail_if_stuck else None,
         linger_s=parse_duration(job.linger) if job.linger else None,
         max_slowdown=job.max_slowdown,
         max_uncopied_s=parse_duration(job.max_uncopied) if job.max_uncopied else None,

@@ -10,6 +10,7 @@ from typing import Literal
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, Record
 from towline.protocol.causes import Failure as Failure
 from towline.protocol.snapshot import Follow
+from towline.protocol.stacks import GetStacks
 from towline.protocol.steps import Step
 from towline.protocol.transfers import Urgency
 
@@ -131,6 +132,18 @@ class ListLooks(Message):
     """-> list[Look], of those that the node has recorded. See looks.py."""
 
     after: int  # how many the lead has
+
+
+class CheckProgress(Message):
+    """-> Progress since the last such call, or None if the node cannot tell."""
+
+
+Activity = Literal["works", "awaits messages", "blocked"]  # blocked: outside MPI, in a wait that has no time limit
+
+
+class Progress(Record):
+    ranks: set[Activity] = set()
+    scripts: set[Activity] = set()  # and all else that is no rank
 
 
 class Measure(Message):
@@ -287,7 +300,7 @@ class EndCut(Message):
 
 EventRequest = SignalRanks | PlaceFiles | CheckHandlers
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
-_AboutUse = Measure | ListLooks | AwaitLines
+_AboutUse = CheckProgress | GetStacks | Measure | ListLooks | AwaitLines
 _AboutEnding = AreLeftoversIdle | EndIdleTools | StopWaiting | Search | ListEarlyLines | ListReads
 AboutStep = Begin | Collect | Feed | SignalStep | Kill | Forget
 Request = Prepare | Resume | AboutStep | Watch | _AboutUse | _AboutEnding | EventRequest | CatchUp | Follow | CutStep

@@ -143,6 +143,13 @@ class Lingering(Message):
     names: str
 
 
+class Stuck(Message):
+    """From the lead: all of the job's processes have long only waited for each other, or they no longer do."""
+
+    incarnation: Incarnation
+    is_stuck: bool
+
+
 class Noted(Message):
     """From any proxy: all that its node has to tell the job's owner. Each text goes into the job's history once."""
 
@@ -270,6 +277,6 @@ class Gone(Message):
     incarnation: Incarnation
 
 
-_AboutRunning = Accepted | Started | Stalled | Lingering | Noted | Profile | Carried | Reached
+_AboutRunning = Accepted | Started | Stalled | Lingering | Stuck | Noted | Profile | Carried | Reached
 _AboutCuts = BetweenSteps | CutStored | CutFailed
 Report = _AboutRunning | _AboutCuts | Exited | Terminated | EventsTaken | Broken | Gone

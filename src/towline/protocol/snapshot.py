@@ -40,6 +40,7 @@ class Snapshot(Record):
     step: int = MAIN  # the planned step that had begun last
     steps_begun: int = 0  # as in `Position`
     sights: list[Sight] = []  # likewise: those that the job had come past
+    stuck_s: float = 0.0  # for how long the job has made no progress
     lingered_s: float = 0.0  # for how long that step's background processes have been waited for
     killed: list[str] = []  # the names of the background processes that were killed at the ends of launched steps
     # Of the signals that an earlier release has listed in the job's record, how many the processes have had.

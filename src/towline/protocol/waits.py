@@ -183,6 +183,10 @@ class Lingering(Cause, frozen=True):
     names: str
 
 
+class Stuck(Cause, frozen=True):
+    words = "it seems stuck: all its ranks wait, and no message moves. `towline stacks` shows where"
+
+
 class AwaitsHandler(Cause, frozen=True):
     words = "{what} waits until the ranks have a handler for it, since a restart has set them back"
     what: str
@@ -239,6 +243,7 @@ Wait = (
     | StoppingRanks
     | Restarting
     | Lingering
+    | Stuck
     | AwaitsHandler
     | AwaitsCatchUp
     | EventAwaitsCheckpoint

@@ -44,6 +44,7 @@ class Active:
     ordered_s: float = -inf  # when its orders were last sent. Minus infinity: they have changed since
     fences: Fences = field(default_factory=dict)
     stall: Stall | None = None
+    is_stuck: bool = False
     lingering: str = ""  # the background processes that it waits for, which is not run time
     has_exited: bool = False  # its output is only on its nodes
     silent_site: str | None = None

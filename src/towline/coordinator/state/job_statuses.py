@@ -102,6 +102,8 @@ class JobStatuses:
             return "running", waits.NothingCanCount(trouble)
         if job.held_by and not active.cut_problem:
             return "paused", waits.SavingForHold(job.held_by)
+        if active.is_stuck and not active.lingering:
+            return "running", waits.Stuck()
         if active.lingering:
             return "running", waits.Lingering(active.lingering)
         if active.cut_problem:

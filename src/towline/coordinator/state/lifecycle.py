@@ -147,6 +147,8 @@ class Lifecycle:
             case orders.Stalled():
                 self.incarnations.stalled(job, report.cause)
                 self.outcomes.stalled(job, report.cause)
+            case orders.Stuck() if active := self.incarnations.active.get(job.id):
+                active.is_stuck = report.is_stuck
             case orders.Lingering() if active := self.incarnations.active.get(job.id):
                 active.lingering = report.names
                 context.touch(job.id)

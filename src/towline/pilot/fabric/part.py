@@ -257,6 +257,9 @@ class Fabric:
     def has_ended_mpi(self, process: int) -> bool:
         return self._mailboxes[self._step.rank_of(process)].phase > Phase.IN_MPI
 
+    def mailboxes(self) -> dict[int, Mailbox]:
+        return {self._step.id_of(rank): mailbox for rank, mailbox in self._mailboxes.items()}
+
     def unreachable(self) -> list[int]:
         """The nodes that have acknowledged none of the messages waiting for them, for over a second."""
         return self._routing.unreachable if self._routing else []

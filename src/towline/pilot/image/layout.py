@@ -26,6 +26,8 @@ USER_SPACE_END = 0x7FFF_FFFF_F000
 VDSO_CALLS = ("clock_gettime", "gettimeofday", "time", "getcpu", "clock_getres", "getrandom")
 
 REPORT = struct.Struct("24x9q8192s")  # struct report, up to its table of excluded ranges
+FIRST_THREAD = struct.Struct("16xQ")  # likewise
+THREAD = struct.Struct("Q12xiQ")  # of struct thread: the next one, whether it is the main one, and its signal's frame
 RANGE = struct.Struct("2q")
 MAX_EXCLUDED = 2048
 HANDOVER = struct.Struct(f"{len(VDSO_CALLS) + 2}q")

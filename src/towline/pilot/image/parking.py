@@ -13,7 +13,7 @@ import ctypes
 import os
 import socket
 import struct
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -53,30 +53,57 @@ async def park_all(run_dir: Path, rank_parent_pid: int, accounted_for: Callable[
     """`accounted_for` must confirm that every rank is among the parents in `children`, or known to have ended."""
     if not os.path.exists("/proc/thread-self/children"):
         raise CannotCut("this node's kernel lacks CONFIG_CHECKPOINT_RESTORE. Keep the job off its site", lasting=True)
-    parked = Parked()
-    path = run_dir / layout.SOCKET_NAME
     started_s, retry_s = now_s(), _FIRST_RETRY_S
+    with _gathering(run_dir) as (listener, parked):
+        while True:
+            _accept_all(listener, parked)
+            running = _find_running(rank_parent_pid, parked)
+            # Twice, because what ends while the rank parent's children are listed can hide another.
+            if not running and accounted_for(parked) and not _find_running(rank_parent_pid, parked):
+                return parked
+            _give_up_on(running, parked, now_s() - started_s)
+            await _signal(listener, parked, running, retry_s)
+            retry_s = min(retry_s * 1.3, _LAST_RETRY_S)
+
+
+async def park_those_that_can(run_dir: Path, members: Collection[int], within_s: float) -> Parked:
+    """For a look at the processes, which is wanted most when one of them hangs."""
+    with _gathering(run_dir) as (listener, parked):
+        while (running := _ready_to_park(members, parked)) and now_s() - parked.since_s < within_s:
+            await _signal(listener, parked, running, _LAST_RETRY_S)
+        return parked
+
+
+def _ready_to_park(members: Collection[int], parked: Parked) -> list[int]:
+    ready = []
+    for pid in (pid for pid in members if pid not in parked.remotes):
+        with contextlib.suppress(OSError):
+            found = procfs.stat(pid)
+            if not found.ended and (found.parent in parked.remotes or found.parent not in members):
+                ready.append(pid)
+    return ready
+
+
+@contextlib.contextmanager
+def _gathering(run_dir: Path) -> Iterator[tuple[socket.socket, Parked]]:
+    parked, path = Parked(), run_dir / layout.SOCKET_NAME
     with socket.socket(socket.AF_UNIX) as listener:
         try:
             listener.bind(bytes(path))
             listener.listen(socket.SOMAXCONN)
             listener.setblocking(False)
-            while True:
-                _accept_all(listener, parked)
-                running = _find_running(rank_parent_pid, parked)
-                # Twice, because what ends while the rank parent's children are listed can hide another.
-                if not running and accounted_for(parked) and not _find_running(rank_parent_pid, parked):
-                    return parked
-                _give_up_on(running, parked, now_s() - started_s)
-                for pid in running:
-                    _sigqueue(pid, layout.PARK_SIGNAL, ctypes.c_ulong(_call_of(pid)))
-                await _accept_until_parked(listener, parked, running, retry_s)
-                retry_s = min(retry_s * 1.3, _LAST_RETRY_S)
+            yield listener, parked
         except BaseException:
             parked.release()
             raise
         finally:
             path.unlink(missing_ok=True)
+
+
+async def _signal(listener: socket.socket, parked: Parked, running: list[int], wait_s: float) -> None:
+    for pid in running:
+        _sigqueue(pid, layout.PARK_SIGNAL, ctypes.c_ulong(_call_of(pid)))
+    await _accept_until_parked(listener, parked, running, wait_s)
 
 
 async def _accept_until_parked(listener: socket.socket, parked: Parked, running: list[int], limit_s: float) -> None:

@@ -95,6 +95,9 @@ class RemoteProcess:
             finally:
                 self.call(Call.MUNMAP, address, size_bytes)
 
+    def fileno(self) -> int:
+        return self._channel.fileno()
+
     def dismiss(self) -> None:
         """Hangs up, which releases a parked process. Does not block."""
         self._dismissed = True

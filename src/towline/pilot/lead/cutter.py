@@ -43,6 +43,7 @@ class Capture:
     final: bool
     pause_s: float
     lingered_s: float
+    stuck_s: float
     position: Position
     times: Stopwatch
 
@@ -146,7 +147,9 @@ class Cutter:
         if not stay_parked:
             await self._gang.ask_all(gang.Thaw(attempt=attempt))
             self._note_thaw()
-        return Capture(attempt, own.steps.current, launched, final, pause_s, own.lingered_s, position, times)
+        return Capture(
+            attempt, own.steps.current, launched, final, pause_s, own.lingered_s, own.stuck_s, position, times
+        )
 
     async def store(
         self,
@@ -204,6 +207,7 @@ class Cutter:
             step=capture.step,
             steps_begun=capture.position.steps,
             sights=capture.position.sights,
+            stuck_s=capture.stuck_s,
             lingered_s=0.0 if capture.final else capture.lingered_s,
             killed=sorted(self._gang.own.killed),
             former_signals=self._gang.own.former_signals,

@@ -20,6 +20,7 @@ from towline.pilot.lead.launched_steps import LaunchedSteps, Surroundings
 from towline.pilot.lead.linger import awaited_names, limit_wait, listed
 from towline.pilot.lead.position import PositionReporter
 from towline.pilot.lead.profile import profile_of
+from towline.pilot.lead.stuck import stacks_of, watch_progress
 from towline.pilot.lead.success import check_success
 from towline.pilot.lead.user_events import UserEvents
 from towline.pilot.node.incarnation import NodeIncarnation
@@ -43,6 +44,7 @@ from towline.protocol.orders import (
 )
 from towline.protocol.snapshot import Follow, Printed
 from towline.protocol.spawned import root_rank_of
+from towline.protocol.stacks import Stack
 from towline.protocol.steps import MAIN, Step, planned_steps
 from towline.protocol.store import FINAL_CUT, FINAL_CUT_AGAIN
 from towline.protocol.user_events import Position
@@ -222,6 +224,7 @@ class Lead:
         self._connected_by_s = now_s() + _CONNECTING_S
         self._report(Started(incarnation=self._incarnation, launch_s=now_s() - self._launched_s))
         self._while_running.start(self._serve_cuts())
+        self._while_running.start(self._watch_progress())
         self._while_running.start(self._events.watch_handlers())
         if self._lost_position:
             self._while_running.start(self.position.await_position(self._lost_position))
@@ -274,6 +277,9 @@ class Lead:
                 self._fail(await limit_wait(self._gang, awaited, self._report))
             await self._changes.until(lambda: has_ended() or self._must_terminate or awaited())
         return has_ended()
+
+    async def _watch_progress(self) -> None:
+        self._fail(await watch_progress(self._gang, self._stall, self._report))
 
     async def _serve_cuts(self) -> None:
         self._fail(Failure(text=await self._checkpoints.serve_orders()))
@@ -334,6 +340,9 @@ class Lead:
             usages = await self._gang.ask_all(gang.Measure(), gang.Usage)
             self._report(profile_of(self._incarnation, self._spec.ranks, usages, now_s() - started_s))
             gap_s = min(2 * gap_s, LAST_PROFILE_S)
+
+    async def stacks(self) -> list[Stack]:
+        return await stacks_of(self._gang)
 
     async def looks(self) -> Looks | None:
         return await self._cutter.looks.gather() if self._has_begun else Looks(looks=[])

@@ -43,6 +43,7 @@ from towline.protocol.gang import NodeState
 from towline.protocol.looks import decode_looks
 from towline.protocol.orders import Broken, Launch, Noted, Report
 from towline.protocol.snapshot import Follow, Snapshot, decode_snapshot
+from towline.protocol.stacks import GetStacks
 from towline.protocol.steps import MAIN, Step, planned_steps
 from towline.protocol.transfers import Urgency
 from towline.protocol.user_events import Sight
@@ -73,7 +74,7 @@ class NodeIncarnation:
         self.is_restored = self._has_resumed = False
         self.launched = b""  # the lead's records of the steps that had been launched at the checkpoint
         self.former_signals = 0  # as in `Snapshot`
-        self.lingered_s = 0.0  # likewise
+        self.lingered_s = self.stuck_s = 0.0  # likewise
         self.steps_begun = 0  # likewise
         self.sights: list[Sight] = []  # likewise
         self.killed: set[str] = set()  # likewise
@@ -225,6 +226,10 @@ class NodeIncarnation:
             case gang.Measure():
                 traffic = msgspec.structs.asdict(self.steps.traffic())
                 return msgspec.convert(traffic | {"resident_bytes": self.resident_bytes()}, gang.Usage)
+            case gang.CheckProgress():
+                return await self._rank_processes.diagnosis.progress()
+            case GetStacks():
+                return await self._rank_processes.diagnosis.stacks()
             case gang.ListLooks(after=after):
                 return self.context.looks[after:]
             case gang.Search(text=text):
@@ -291,6 +296,7 @@ class NodeIncarnation:
         if snapshot and (images := snapshot.parts.get(IMAGES) or snapshot.parts.get(HELPERS)):
             if IMAGES in snapshot.parts:
                 self.is_restored, self.lingered_s, self.steps.current = True, snapshot.lingered_s, snapshot.step
+                self.stuck_s = snapshot.stuck_s
                 self.steps_begun, self.sights = snapshot.steps_begun, snapshot.sights
             with self.files.all_readable():
                 await self._rank_processes.load(self.steps.running(), images)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import errno
 import itertools
 import logging
@@ -29,6 +30,7 @@ from towline.pilot.image.leftovers import (
 from towline.pilot.image.limits import lowered
 from towline.pilot.image.pids import rank_of
 from towline.pilot.node.cores import CoreClaim
+from towline.pilot.node.diagnosis import Diagnosis
 from towline.pilot.node.environment import build_environment, find_executable, of_the_site
 from towline.pilot.node.memory_use import use_above
 from towline.pilot.node.mpi_start import ModelMarks
@@ -96,6 +98,7 @@ class RankProcesses:
         self._statuses: dict[int, asyncio.Future[int]] = {}
         self._changes = Wakeup()
         self._tasks = Tasks(lambda error: context.break_off(f"the job's processes could not be served: {error!r}"))
+        self.diagnosis = Diagnosis(context, self.processes, steps, self._tasks)
         self._spawn_listener = spawn_server.listen(context.run_dir)
         self._tasks.start(spawn_server.serve(self._spawn_listener, self._take_spawn))
         self.model_marks = None
@@ -317,7 +320,8 @@ class RankProcesses:
 
     async def park(self) -> None:
         if not self._parked:
-            await self.processes.park()
+            async with self.diagnosis.parking():
+                await self.processes.park()
             self._parked = True
 
     async def come_to_rest(self) -> None:
@@ -395,7 +399,8 @@ class RankProcesses:
             )
 
         await self._changes.until(found)
-        return found()[0]
+        ending = found()[0]
+        return dataclasses.replace(ending, crash=await self.diagnosis.crash_of(ending))
 
     def _ending(self, rank: int) -> Ending:
         each, status = self._steps.of(rank), self._statuses[rank].result()
@@ -473,6 +478,7 @@ class RankProcesses:
 
     async def _close(self) -> None:
         await self._tasks.close()
+        await self.diagnosis.close()
         self._spawn_listener.close()
         if self.model_marks:
             self.model_marks.close()

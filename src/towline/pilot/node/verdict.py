@@ -20,6 +20,7 @@ class Ending:
     abort_code: int | None = None
     unfinished: str | None = None  # how it left MPI, if it did not finalize
     lowered_limits: tuple[str, ...] = ()  # the node's hard limits that are below the submitter's, as commands
+    crash: str = ""  # where it, or a process whose end it has passed on, met the fault
 
     @property
     def clean(self) -> bool:
@@ -67,6 +68,8 @@ def judge(ending: Ending, *, warned: bool, oom_killed: bool, stderr: str) -> Fai
         return Loss(f"{text} while its pilot was ending", NodeUnavailable)
     elif killed:
         return Loss(text, NodeFault)
+    if ending.crash:
+        text += f": {ending.crash}"
     if ending.lowered_limits:
         text += f" (its node allows less than the submitter had: {', '.join(ending.lowered_limits)})"
     status = ending.shell_status if ending.abort_code is None else ending.abort_code % 256

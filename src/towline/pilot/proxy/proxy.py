@@ -25,6 +25,7 @@ from towline.protocol.orders import Broken, EarlyLaunch, Gone, Launch, Report, S
 from towline.protocol.pilot import Checked, Join, NodeOrders, NodeReports, Release, Warned
 from towline.protocol.site import Ailment, NodeInfo
 from towline.protocol.snapshot import Follow
+from towline.protocol.stacks import GetStacks
 
 log = logging.getLogger(__name__)
 
@@ -202,11 +203,11 @@ class Proxy:
         elif link.peer.role == "agent":
             await lifeline.hold(link, self._instance)
         elif link.peer.is_person:
-            await Channel(link, Follow | ListFiles | ReadFile | GetLooks, self._show).wait_closed()
+            await Channel(link, Follow | ListFiles | ReadFile | GetLooks | GetStacks, self._show).wait_closed()
         else:
             link.close()
 
-    async def _show(self, channel: Channel, request: Follow | ListFiles | ReadFile | GetLooks) -> object:
+    async def _show(self, channel: Channel, request: Follow | ListFiles | ReadFile | GetLooks | GetStacks) -> object:
         hosted = self._hosted.get(request.incarnation)
         if (
             not hosted
@@ -217,6 +218,8 @@ class Proxy:
             raise Refusal(f"job {request.incarnation.job} is not led from here", "not_here")
         if isinstance(request, Follow):
             return await hosted.lead.follow(request)
+        if isinstance(request, GetStacks):
+            return await hosted.lead.stacks()
         if isinstance(request, GetLooks):
             return await hosted.lead.looks()
         if not (files := getattr(hosted.on_node, "files", None)):

@@ -1,0 +1,46 @@
+/* Rank 1 does as its argument says, while the others wait for it. */
+#include <mpi.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+static const char *mode;
+static int is(const char *name) { return !strcmp(mode, name); }
+
+static void *compute(void *seconds) {
+    volatile double sum = 0;
+    for (time_t end = time(0) + (long)seconds; time(0) < end;) sum += 1;
+    return 0;
+}
+
+__attribute__((noinline)) void go_wrong(long seconds) {
+    static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+    struct sigaction action;
+    pthread_t thread;
+    MPI_Request request;
+    int flag = 0, word;
+    if (is("thread")) pthread_create(&thread, 0, compute, (void *)1000000);
+    if (is("receive") || is("thread")) MPI_Recv(&word, 1, MPI_INT, 0, 7, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (is("poll")) MPI_Irecv(&word, 1, MPI_INT, 0, 7, MPI_COMM_WORLD, &request);
+    while (is("poll") && !flag) MPI_Test(&request, &flag, MPI_STATUS_IGNORE);
+    while (is("lock")) pthread_mutex_lock(&lock);
+    if (is("compute")) compute((void *)seconds);
+    if (is("sleep")) sleep(seconds);
+    if (is("stop")) raise(SIGSTOP);
+    if (is("fault") && !sigaction(SIGSEGV, 0, &action) && action.sa_handler == SIG_DFL) *(volatile int *)8 = 1;
+    if (is("abort")) abort();
+}
+
+int main(int argc, char **argv) {
+    int rank, provided;
+    mode = argv[1];
+    MPI_Init_thread(&argc, &argv, MPI_THREAD_FUNNELED, &provided);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 1) go_wrong(argc > 2 ? atol(argv[2]) : 0);
+    MPI_Barrier(MPI_COMM_WORLD);
+    return MPI_Finalize();
+}
