@@ -6,6 +6,7 @@ A proxy and an agent keep an incarnation's newest reports, and send them again a
 
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, PilotId, Record
 from towline.protocol.causes import Breakage, CutProblem, Failure, Node, Stall
+from towline.protocol.delivery import DeliveryTerms
 from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.steps import MAIN
@@ -44,6 +45,7 @@ class Launch(Message):
     early: str = ""  # the name of the EarlyLaunch whose work it takes over
     events: list[UserEvent] = []  # those that are tied to `resume`, which the ranks get before they go on
     lost_position: Position | None = None  # that of work which it repeats. `Reached` says when it is there again
+    delivery: DeliveryTerms | None = None
     submitted_at: float = 0.0
     placed_at: float = 0.0  # the time that filled templates get, on every node
     is_fenced: bool = False  # the deployment has other users, whose data its processes must not be able to read
@@ -79,6 +81,7 @@ class TakeCut(Message):
     head_start_s: float = 0.0  # for a move: the ranks first run on for so long, while their present state is copied
     boundary_within_s: float = 0.0  # it waits so long for a boundary between steps, and then holds the next one's start
     events: list[UserEvent] = []  # as in `Unpark`, since it too ends a cut that has left the ranks parked
+    delivery: DeliveryTerms | None = None
 
 
 class Unpark(Message):
@@ -188,6 +191,15 @@ class BetweenSteps(Message):
     changed_bytes: int = 0  # of those files
 
 
+class OutputPiledUp(Message):
+    """From the lead: since that cut, the job has written a batch of files that are to be delivered."""
+
+    incarnation: Incarnation
+    after_cut: int
+    size_bytes: int = 0
+    ranks_wait: bool = False  # they are parked until the next cut
+
+
 class CutStored(Message):
     """From the lead: every part of the cut is synced at one of `sites`. It does not count yet."""
 
@@ -278,5 +290,5 @@ class Gone(Message):
 
 
 _AboutRunning = Accepted | Started | Stalled | Lingering | Stuck | Noted | Profile | Carried | Reached
-_AboutCuts = BetweenSteps | CutStored | CutFailed
+_AboutCuts = BetweenSteps | OutputPiledUp | CutStored | CutFailed
 Report = _AboutRunning | _AboutCuts | Exited | Terminated | EventsTaken | Broken | Gone

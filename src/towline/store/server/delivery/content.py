@@ -1,0 +1,86 @@
+"""A counted snapshot's files, as a delivery reads them."""
+
+import asyncio
+import contextlib
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable, Sequence
+
+import msgspec
+from blake3 import blake3
+
+from towline.host.tasks import cancel_all
+from towline.protocol.jobs import Stored
+from towline.protocol.snapshot import decode_snapshot
+from towline.store.api import Data, Reader, StoreError
+from towline.store.in_place import PIECE_BYTES, Piece, digest_in, is_in_place
+from towline.store.tree import Extent, File, Tree, cut_extent, read_tree
+from towline.store.tree_content import extents_within
+
+_CHUNKS_KEPT = 8  # neighbouring small files share one
+
+Parts = list[tuple[int, memoryview]]  # a piece's data, each with its offset in the file. Holes lie between
+
+
+def mark_of(size_bytes: int, extents: Sequence[Extent]) -> bytes:
+    """Files with the same mark have the same content."""
+    plain = [(each.offset, each.length, digest_in(each.chunk), each.chunk_offset) for each in extents]
+    return blake3(msgspec.msgpack.encode((size_bytes, plain))).digest(16)
+
+
+def hash_piece(parts: Parts, number: int, size_bytes: int) -> bytes:
+    hasher, at = blake3(), number * PIECE_BYTES
+    for offset, data in parts:
+        hasher.update(bytes(offset - at)).update(data)
+        at = offset + len(data)
+    return hasher.update(bytes(min(size_bytes, (number + 1) * PIECE_BYTES) - at)).digest()
+
+
+class CountedFiles:
+    def __init__(self, roots: Sequence[Stored], reader_for: Callable[[Sequence[str]], Reader]) -> None:
+        self._roots, self._reader = roots, reader_for(roots[0].sites)
+        self._chunks: OrderedDict[str, asyncio.Future[Data]] = OrderedDict()
+        self._named: asyncio.Future[dict[bytes, set[Piece]]] | None = None
+
+    async def read_listing(self, root: Stored) -> tuple[Tree, list[bytes]]:
+        """The tree, and the paths in it that are open."""
+        snapshot = decode_snapshot("the checkpoint", await self._reader.get_manifest(root.root))
+        return await read_tree(self._reader, snapshot.files), snapshot.in_use or []
+
+    async def read_piece(self, file: File, number: int) -> Parts:
+        extents = extents_within(file, number * PIECE_BYTES, (number + 1) * PIECE_BYTES)
+        return [(each.offset, cut_extent(memoryview(await self._get(each.chunk)), each)) for each in extents]
+
+    async def _get(self, chunk: str) -> Data:
+        self._chunks[chunk] = getting = self._chunks.pop(chunk, None) or asyncio.ensure_future(self._reader.get(chunk))
+        if len(self._chunks) > _CHUNKS_KEPT:
+            self._chunks.popitem(last=False)
+        return await asyncio.shield(getting)
+
+    async def named_in_place(self) -> dict[bytes, set[Piece]]:
+        """By real path: the pieces of plain files that any of the roots names."""
+        self._named = self._named or asyncio.ensure_future(self._find_named())
+        return await asyncio.shield(self._named)
+
+    async def _find_named(self) -> dict[bytes, set[Piece]]:
+        named: dict[bytes, set[Piece]] = defaultdict(set)
+
+        def add(tree: Tree) -> None:
+            for file in (*tree.entries, *(each.file for each in tree.nameless)):
+                for extent in file.extents if isinstance(file, File) else ():
+                    if is_in_place(extent.chunk):
+                        named[(piece := Piece.at(extent.chunk)).path].add(piece)
+
+        for root in self._roots:
+            try:
+                snapshot = decode_snapshot("the checkpoint", await self._reader.get_manifest(root.root))
+                await asyncio.to_thread(add, await read_tree(self._reader, snapshot.files))
+                for piece in map(Piece.at, snapshot.hidden_pieces):
+                    named[piece.path].add(piece)
+            except StoreError as error:
+                if error.code != "lost" or root is self._roots[0]:  # an older one may have been collected by now
+                    raise
+        return dict(named)
+
+    async def close(self) -> None:
+        with contextlib.suppress(StoreError):
+            await cancel_all([*self._chunks.values(), *filter(None, [self._named])])

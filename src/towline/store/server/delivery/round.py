@@ -1,0 +1,250 @@
+"""Brings one directory up to date with one checkpoint or output. A file that cannot be written holds up no other."""
+
+import asyncio
+import errno
+import os
+import stat
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from towline.host.tasks import for_each
+from towline.protocol.delivery import Delivered, DeliveredFile, Round
+from towline.store.api import StoreError
+from towline.store.in_place import Piece, count_pieces, data_ranges, digest_in, extents_in_place, is_in_place
+from towline.store.server.delivery.content import CountedFiles, Parts, hash_piece, mark_of
+from towline.store.server.delivery.destination import Destination, draft_name, in_the_way
+from towline.store.server.delivery.ledger import Entry, Stamp, has_stamp
+from towline.store.server.site_files import closing, in_thread, shown
+from towline.store.tree import File, Tree
+from towline.store.tree_namespace import Namespace
+from towline.store.tree_out import write_all
+from towline.store.tree_patterns import Patterns
+
+_FILES_AT_ONCE, _PIECES_AT_ONCE = 8, 8
+_BATCH_FILES, _BATCH_BYTES = 512, 256 << 20  # these share one sync of the ledger
+_FULL = (errno.ENOSPC, errno.EDQUOT)
+
+Offer = list[tuple[bytes, DeliveredFile]]  # each with its path below the directory
+
+
+@dataclass(slots=True)
+class _Match:
+    path: bytes  # as the job names it, perhaps through links
+    file: File
+    mark: bytes
+    is_open: bool
+
+    @property
+    def stamp(self) -> Stamp:
+        return self.file.size_bytes, self.file.mtime_ns
+
+
+def _matches(tree: Tree, in_use: list[bytes], patterns: Patterns) -> list[_Match]:
+    files = Namespace(tree)
+    held = {id(files.entries.get(files.resolve(os.path.join(files.directory, path)))) for path in in_use}
+    return [
+        _Match(path, file, mark_of(file.size_bytes, file.extents), id(file) in held)
+        for path, file in files.walk(lambda _: False, lambda _: False)
+        if isinstance(file, File) and patterns.choose(path)
+    ]
+
+
+def _batches(matches: list[_Match]) -> Iterator[list[_Match]]:
+    batch, size_bytes = list[_Match](), 0
+    for match in matches:
+        batch.append(match)
+        size_bytes += match.file.size_bytes
+        if len(batch) == _BATCH_FILES or size_bytes >= _BATCH_BYTES or match is matches[-1]:
+            yield batch
+            batch, size_bytes = [], 0
+
+
+class DeliveryRound:
+    def __init__(self, order: Round, destination: Destination, counted: CountedFiles, room: asyncio.Semaphore) -> None:
+        """`room` bounds the pieces that are in memory."""
+        self._order, self._destination, self._counted, self._room = order, destination, counted, room
+        self._entries = destination.ledger.entries
+        self._problems: dict[bytes, str] = {}
+        self._unnamed: dict[bytes, Entry] = {}  # the entries whose drafts have yet to get their names
+        self._no_room: OSError | None = None
+        self._result = Delivered()
+
+    async def deliver(self) -> tuple[Delivered, Offer]:
+        destination, patterns = self._destination, Patterns(self._order.target.patterns)
+        tree, in_use = await self._counted.read_listing(self._order.roots[0])
+        matches = await asyncio.to_thread(_matches, tree, in_use, patterns)
+        await self._install(await in_thread(destination.unfinished))
+        for batch in _batches(await asyncio.to_thread(lambda: list(filter(self._is_due, matches)))):
+            await self._deliver_batch(batch)
+        await self.delete_unneeded_pieces()
+        if self._problems:
+            (path, problem), more = min(self._problems.items()), len(self._problems) - 1
+            others = f" and {more:,} more file{'s' * (more > 1)}" if more else ""
+            self._result.problem = f"{shown(self._place_of(path))}{others} at {self._order.target.site}: {problem}"
+        return self._result, await asyncio.to_thread(self._offer, matches)
+
+    async def delete_unneeded_pieces(self) -> None:
+        if kept := await in_thread(self._destination.kept_pieces):
+            needed = {piece.digest for pieces in (await self._counted.named_in_place()).values() for piece in pieces}
+            await in_thread(self._destination.delete_pieces, kept - needed)
+
+    def _place_of(self, path: bytes) -> bytes:
+        return self._destination.real + b"/" + path
+
+    def _delivered(self, match: _Match) -> Entry | None:
+        """The entry which shows that this very content has been delivered."""
+        entry = self._entries.get(match.path)
+        return entry if entry and match.mark in entry.marks and match.path not in self._unnamed else None
+
+    def _is_due(self, match: _Match) -> bool:
+        entry = self._delivered(match)
+        return not match.is_open and not (entry and (entry.stamp, entry.mode) == (match.stamp, match.file.mode))
+
+    def _note_problem(self, path: bytes, error: OSError | StoreError) -> None:
+        """Only a failure that concerns this one file is noted. Any other ends the round."""
+        if isinstance(error, StoreError) and error.code != "moved":
+            raise error
+        self._problems[path] = (error.strerror if isinstance(error, OSError) else None) or str(error)
+        if isinstance(error, OSError) and error.errno in _FULL:
+            self._no_room = error
+
+    async def _deliver_batch(self, batch: list[_Match]) -> None:
+        destination, drafted, present = self._destination, list[Entry](), list[Entry]()
+
+        async def prepare(match: _Match) -> None:
+            try:
+                earlier, entry = await self._look_at(match)
+                if entry:
+                    present.append(entry)
+                elif (waiting := self._unnamed.get(match.path)) and waiting.marks[0] == match.mark:
+                    return
+                else:
+                    drafted.append(await self._write_draft(match, earlier))
+                self._problems.pop(match.path, None)
+            except (OSError, StoreError) as error:
+                self._note_problem(match.path, error)
+
+        await for_each(batch, prepare, _FILES_AT_ONCE)
+        if drafted or present:
+            await in_thread(destination.enter, drafted + present)
+        for entry in drafted + present:
+            if outdated := self._unnamed.pop(entry.path, None):
+                await in_thread(destination.discard_draft, draft_name(outdated.path, outdated.marks[0]))
+        for entry in present:
+            await in_thread(destination.update_attributes, entry)
+        await self._install(drafted)
+
+    async def _look_at(self, match: _Match) -> tuple[Stamp | None, Entry | None]:
+        """Gives the stamp of the job's own version, if one lies there, and an entry if nothing has to be written."""
+        destination, path = self._destination, match.path
+        status, old, earlier = await in_thread(destination.status_of, path), self._entries.get(path), None
+        if status and old and old.is_own:
+            stamps = [old.earlier] if path in self._unnamed else [old.stamp, old.earlier]
+            if await in_thread(lambda: destination.is_own(path, status, *stamps)):
+                earlier = next(stamp for stamp in stamps if has_stamp(status, stamp))
+        if old and path not in self._unnamed:
+            # A cut may have packed the same bytes into other chunks.
+            is_same = match.mark in old.marks or (old.stamp == match.stamp and await self._copy(match) == old.pieces)
+            if is_same:
+                return earlier, self._entry(match, old.pieces, old.is_own, earlier)
+        is_plausible = not status or status.st_size == match.file.size_bytes
+        if not old and is_plausible and (pieces := self._pieces_if_from_here(match)):
+            return None, self._entry(match, pieces, False, None)
+        if status and not earlier:
+            return None, self._entry(match, await self._require_equal(match, status), False, None)
+        return earlier, None
+
+    def _pieces_if_from_here(self, match: _Match) -> bytes:
+        """For a file whose content is that of its own place, as when an earlier job has delivered it there."""
+        file = match.file
+        pieces = bytes.fromhex("".join(digest_in(extent.chunk) for extent in file.extents))
+        return pieces if file.extents == extents_in_place(self._copy_of(match, pieces), [(0, file.size_bytes)]) else b""
+
+    async def _require_equal(self, match: _Match, status: os.stat_result) -> bytes:
+        """Gives the pieces of a file that the job has not delivered, if it is just what the job would write."""
+        destination, (path, file), pieces = self._destination, (match.path, match.file), list[bytes]()
+        if not stat.S_ISREG(status.st_mode) or status.st_size != file.size_bytes:
+            raise in_the_way()
+        for number in range(count_pieces(file.size_bytes)):
+            async with self._room:
+                parts = await self._counted.read_piece(file, number)
+                pieces.append(await in_thread(hash_piece, parts, number, file.size_bytes))
+                if pieces[-1].hex() != await in_thread(destination.digest_of_piece, path, number):
+                    raise in_the_way()
+        await in_thread(destination.share, path)
+        now = await in_thread(destination.status_of, path)
+        if not now or (now.st_ino, now.st_mtime_ns) != (status.st_ino, status.st_mtime_ns):
+            raise in_the_way()
+        return b"".join(pieces)
+
+    async def _write_draft(self, match: _Match, earlier: Stamp | None) -> Entry:
+        if self._no_room:
+            raise self._no_room
+        destination, name = self._destination, draft_name(match.path, match.mark)
+        try:
+            with closing(await in_thread(destination.begin_draft, name)) as fd:
+                entry = self._entry(match, await self._copy(match, fd), True, earlier)
+                await in_thread(destination.finish_draft, fd, entry)
+                return entry
+        except BaseException:
+            await in_thread(destination.discard_draft, name)
+            raise
+
+    async def _copy(self, match: _Match, fd: int | None = None) -> bytes:
+        """Gives the digests of the file's pieces, and writes the content to `fd` if there is one."""
+        file = match.file
+        pieces = [b""] * count_pieces(file.size_bytes)
+
+        def write(parts: Parts, number: int) -> None:
+            pieces[number] = hash_piece(parts, number, file.size_bytes)
+            if fd is not None:
+                for offset, data in parts:
+                    write_all(fd, data, offset)
+
+        async def copy(number: int) -> None:
+            async with self._room:
+                await in_thread(write, await self._counted.read_piece(file, number), number)
+
+        await for_each(range(len(pieces)), copy, _PIECES_AT_ONCE)
+        return b"".join(pieces)
+
+    def _copy_of(self, match: _Match, pieces: bytes) -> DeliveredFile:
+        file, site, place = match.file, self._order.target.site, self._place_of(match.path)
+        return DeliveredFile(path=file.path, site=site, place=place, size_bytes=file.size_bytes, pieces=pieces)
+
+    def _entry(self, match: _Match, pieces: bytes, is_own: bool, earlier: Stamp | None) -> Entry:
+        in_place = extents_in_place(self._copy_of(match, pieces), data_ranges(match.file))
+        marks = match.mark, mark_of(match.file.size_bytes, in_place)
+        return Entry(match.path, match.stamp, match.file.mode, pieces, marks, is_own, earlier)
+
+    async def _install(self, entries: list[Entry]) -> None:
+        async def install(entry: Entry) -> None:
+            named = await self._counted.named_in_place() if entry.earlier else {}
+            try:
+                await in_thread(self._destination.install, entry, named.get(self._place_of(entry.path), set()))
+            except OSError as error:
+                self._unnamed[entry.path] = entry
+                self._note_problem(entry.path, error)
+            else:
+                self._result.written_files += 1
+                self._result.written_bytes += entry.stamp[0]
+
+        await for_each(entries, install, _FILES_AT_ONCE)
+        await in_thread(self._destination.sync)
+
+    def _offer(self, matches: list[_Match]) -> Offer:
+        offer, dropped = list[tuple[bytes, DeliveredFile]](), set[bytes]()
+        for match in matches:
+            extents = match.file.extents
+            if match.is_open or not (entry := self._delivered(match)):
+                offer.append((match.path, DeliveredFile(path=match.file.path)))
+            elif match.mark == entry.marks[1] and all(_names_copy(each.chunk, match.path) for each in extents):
+                dropped.add(match.file.path)
+            else:
+                offer.append((match.path, self._copy_of(match, entry.pieces)))
+        return [each for each in offer if each[1].path not in dropped]
+
+
+def _names_copy(chunk: str, path: bytes) -> bool:
+    """Whether it is a piece of the file that was delivered under this path, here or to another of the destinations."""
+    return is_in_place(chunk) and Piece.at(chunk).path.endswith(b"/" + path)

@@ -1,0 +1,114 @@
+"""Takes a job's rounds one at a time and in order, and remembers which files the newest of them let the job drop."""
+
+import asyncio
+import contextlib
+import itertools
+from collections import OrderedDict
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from towline.protocol.base import Digest, Refusal
+from towline.protocol.delivery import Delivered, DeliveredFile, ListDelivered, Round, roots_for
+from towline.protocol.transfers import Urgency
+from towline.store.api import Reader, StoreError
+from towline.store.client import NearestReader
+from towline.store.fleet import Fleet
+from towline.store.in_place import Piece
+from towline.store.server.delivery.content import CountedFiles
+from towline.store.server.delivery.destination import Destination
+from towline.store.server.delivery.round import DeliveryRound, Offer
+from towline.store.server.in_place_reads import read_checked
+from towline.store.server.site_files import in_thread
+from towline.store.tree_patterns import Patterns
+
+_PIECES_IN_MEMORY = 32  # for all rounds, and as many for reads
+_ROUNDS_AT_ONCE = 16
+_JOBS_REMEMBERED = 10_000
+_OFFERS_KEPT = 2  # a cut may name the checkpoint before the one that has just been delivered
+_PAGE_BYTES = 8 << 20
+
+
+@dataclass
+class _Job:
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    newest: tuple[int, int] = (0, 0)  # the term and the ticket
+    offers: dict[str, dict[Digest, Offer]] = field(default_factory=dict)  # by directory, and by root
+
+
+class DeliveryService:
+    def __init__(self, fleet: Fleet) -> None:
+        self._fleet, self._site = fleet, fleet.network.identity.site
+        self._jobs: OrderedDict[str, _Job] = OrderedDict()  # by owner
+        self._rounds = asyncio.Semaphore(_ROUNDS_AT_ONCE)
+        self._pieces, self._chunks, self._reads = (asyncio.Semaphore(_PIECES_IN_MEMORY) for _ in range(3))
+
+    async def read(self, address: str) -> bytes:
+        async with self._reads:
+            roots = roots_for(self._fleet.network.deployment, self._site, "")
+            return await in_thread(read_checked, Piece.at(address), roots)
+
+    async def deliver(self, term: int, order: Round) -> Delivered:
+        """The round goes on if the caller goes, so that a new leader does not begin a large file again."""
+        result = await asyncio.shield(self._fleet.background.start(self._take_turn(term, order)))
+        if isinstance(result, StoreError):
+            raise result
+        return result
+
+    async def _take_turn(self, term: int, order: Round) -> Delivered | StoreError:
+        target = order.target
+        self._jobs[target.owner] = job = self._jobs.pop(target.owner, None) or _Job()
+        if len(self._jobs) > _JOBS_REMEMBERED and not next(iter(self._jobs.values())).turn.locked():
+            self._jobs.popitem(last=False)
+        job.newest = max(job.newest, (term, order.ticket))
+        async with job.turn, self._rounds:
+            if job.newest > (term, order.ticket):
+                return StoreError("a later round of the delivery has been ordered")
+            try:
+                return await self._carry_out(order, job.offers.setdefault(target.directory, {}))
+            except OSError as error:
+                return StoreError(f"{target.directory} at {self._site}: {error.strerror or error}", "denied")
+            except Refusal as refusal:
+                return StoreError(str(refusal), "invalid")
+            except StoreError as error:
+                return error
+
+    async def _carry_out(self, order: Round, offers: dict[Digest, Offer]) -> Delivered:
+        target, counted = order.target, CountedFiles(order.roots, self._reader_for)
+        roots = roots_for(self._fleet.network.deployment, self._site, target.user)
+        with contextlib.ExitStack() as descriptors:
+            destination = await in_thread(Destination, target, roots, descriptors)
+            if (newest := destination.ledger.newest_job) > int(target.job):
+                raise OSError(f"Job {newest}, a later rerun, has taken the directory over")
+            delivery = DeliveryRound(order, destination, counted, self._pieces)
+            try:
+                if order.closes:
+                    offers.clear()
+                    await delivery.delete_unneeded_pieces()
+                    await in_thread(destination.clear_up)
+                    return Delivered()
+                result, offer = await delivery.deliver()
+            finally:
+                await counted.close()
+        offers.pop(order.roots[0].root, None)
+        offers[order.roots[0].root] = offer
+        for root in list(offers)[:-_OFFERS_KEPT]:
+            del offers[root]
+        return result
+
+    def _reader_for(self, sites: Sequence[str]) -> Reader:
+        return NearestReader(self._fleet, sites, self._chunks, Urgency.PERIODIC, lambda: None)
+
+    def list_delivered(self, request: ListDelivered) -> list[DeliveredFile]:
+        job = self._jobs.get(request.target.owner) or _Job()
+        if (offer := job.offers.get(request.target.directory, {}).get(request.root)) is None:
+            raise StoreError("it has restarted since that delivery")
+        try:
+            taken = Patterns(request.taken)
+        except Refusal as refusal:
+            raise StoreError(str(refusal), "invalid") from None
+        page, size_bytes = [], 0
+        for path, file in itertools.islice(offer, max(0, request.first), None):
+            page.append(DeliveredFile(path=file.path) if taken and taken.choose(path) else file)
+            if (size_bytes := size_bytes + len(file.path) + len(file.place) + len(file.pieces)) > _PAGE_BYTES:
+                break
+        return page
