@@ -5,7 +5,7 @@ A crash in C gave no frames, where Debian's `mpiexec` prints them.
 
 ## Telling that a job is stuck
 
-The lead asks every node each 2 s (`pilot/lead/stuck.py`, `pilot/node/progress.py`). While a node's count of exchanges moves, the answer costs one word for each rank. Otherwise the node reads `/proc` for each thread.
+The lead asks every node each 2 s, or each 15 s while ranks work and no limit is set (`pilot/lead/stuck.py`, `pilot/node/progress.py`). While a node's count of exchanges moves, the answer costs one word for each rank. Otherwise the node reads `/proc` for each thread.
 
 | Sign of a hang, by reasoning | Why not, or why |
 |---|---|

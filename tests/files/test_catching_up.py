@@ -22,7 +22,9 @@ class Nodes:
         self.job, self.files_at, self.nodes = job, {}, range(len(job.spaces))
         deployment = SimpleNamespace(timing=Timing(patience_s=patience_s))
         context = SimpleNamespace(home=SimpleNamespace(deployment=deployment))
-        self.own = SimpleNamespace(context=context, lingered_s=0.0, steps_begun=1, steps=SimpleNamespace(current=1))
+        self.own = SimpleNamespace(
+            context=context, lingered_s=0.0, stuck_s=0.0, steps_begun=1, steps=SimpleNamespace(current=1)
+        )
         self.own.sights = []
         self.own.parts = lambda final: {}
         self.launch = job.spaces[0]._context.launch

@@ -16,7 +16,7 @@ from towline.protocol.orders import Report, Stuck
 from towline.protocol.stacks import GetStacks, Stack, in_a_sentence, merged
 
 SAID_AFTER_S = 60.0
-_LOOK_S = 2.0
+_LOOK_S, _LOOK_WHILE_WORKING_S = 2.0, 15.0
 _STACKS_IN_A_REASON = 3
 
 
@@ -39,14 +39,15 @@ async def watch_progress(nodes: Gang, is_stalled: Callable[[], object], report: 
     while not limit_s or own.stuck_s < limit_s:
         answers = await nodes.ask_all(CheckProgress(), Progress | None)
         gap_s, looked_s = min(now_s() - looked_s, 2 * _LOOK_S), now_s()
-        if any(each and "works" in each.ranks for each in answers):
+        if is_working := any(each and "works" in each.ranks for each in answers):
             own.stuck_s = 0.0
         elif all(answers) and not is_stalled():
             own.stuck_s = own.stuck_s + gap_s if is_stuck(answers) else 0.0
         if was_said != (own.stuck_s >= min(SAID_AFTER_S, (limit_s or 2 * SAID_AFTER_S) / 2)):
             was_said = not was_said
             report(Stuck(incarnation=nodes.launch.incarnation, is_stuck=was_said))
-        await asyncio.sleep(_LOOK_S if not limit_s or own.stuck_s < limit_s else 0)
+        if not limit_s or own.stuck_s < limit_s:
+            await asyncio.sleep(_LOOK_WHILE_WORKING_S if is_working and not limit_s else _LOOK_S)
     return Failure(text=f"it made no progress for {limit_s:g} s (--fail-if-stuck){await _where(nodes)}")
 
 
