@@ -93,6 +93,15 @@ void shim_before_exit(void);
 
 /* Runs `hook` in a restored process, after memory and descriptors are back and before the program goes on. */
 void shim_on_restore(void (*hook)(void));
+/* Once all threads are parked, each layer is quiesced, in the order in which they gave their hooks. `quiesce` does not
+ * wait: it returns the nanoseconds after which it is to be called again. That ends when the proxy gives the cut up.
+ * The layers are resumed in the opposite order, also in a restored process, before the hooks for that. */
+enum { SHIM_QUIESCED = -1 };
+struct cut_hooks {
+    long (*quiesce)(void);
+    void (*resume)(void);
+};
+void shim_on_cut(const struct cut_hooks *hooks);
 /* Leaves a mapping out of images: it comes back as private zeros, for a hook to map over. Length 0 undoes it. */
 void shim_exclude(void *start, size_t length);
 /* Moves `fd` to a high number, close-on-exec, and returns that. Such descriptors are in no image. */

@@ -7,7 +7,7 @@ TIERS = {
     "upgrade": ("upgrade/",),
     "lab": (
         *("cli/", "end_to_end/", "fabric/", "fence/", "install/", "known_issues/", "lab/", "other_mpis/", "pilot/"),
-        *("promises/", "web/", "coordinator/etcd/", "coordinator/test_daemon", "net/test_watchdog"),
+        *("network/", "promises/", "web/", "coordinator/etcd/", "coordinator/test_daemon", "net/test_watchdog"),
         *("site/test_slurm", "site/test_ec2", "site/test_doctor", "store/test_disk_errors"),
         *("image/", "site/test_bad_nodes", "site/test_nodes", "files/test_slow_gateway", "store/test_silence"),
     ),

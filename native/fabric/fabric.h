@@ -37,6 +37,10 @@ int64_t now_ns(void); /* after a restore, it continues from its value at the cut
 /* The pool and the transport are used only between these two, which do not nest. No cut falls between them. */
 void fabric_enter(void);
 void fabric_leave(void);
+extern void (*after_fabric_leave)(void); /* if set, the next fabric_leave calls it once */
+/* The program's signal handlers wait until fabric_leave, or `release_handlers`. */
+void hold_handlers_until_leave(void);
+void release_handlers(void);
 /* Makes fabric_enter also exclude other threads. Call this before a second thread can use MPI. */
 void fabric_expect_threads(void);
 

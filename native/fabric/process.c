@@ -5,7 +5,10 @@
 #include <time.h>
 
 enum { SPINS_PER_YIELD = 64 };
-static bool has_threads, is_locked;
+static bool has_threads;
+static __thread int turns_held; /* more than one if a signal handler calls MPI, as some do on their way out */
+static __thread bool holds_handlers;
+void (*after_fabric_leave)(void);
 static _Atomic unsigned next_turn, current_turn;
 
 bool is_alone(void) { return atoi(getenv("TOWLINE_ALONE") ?: "0"); }
@@ -34,21 +37,32 @@ void fabric_expect_threads(void) { has_threads = true; }
 
 /* The lock is fair, since a thread that polls would starve one that sends. A thread waits where it can be parked. */
 void fabric_enter(void) {
-    if (has_threads) {
+    if (has_threads && !turns_held++) {
         unsigned mine = next_turn++;
         for (unsigned spins = 1; current_turn != mine; spins++) {
             __builtin_ia32_pause();
             if (spins % SPINS_PER_YIELD == 0) SYS(sched_yield);
         }
-        is_locked = true;
     }
     shim_enter();
 }
 
+void hold_handlers_until_leave(void) {
+    if (!holds_handlers) shim_hold_handlers();
+    holds_handlers = true;
+}
+
+void release_handlers(void) {
+    if (!holds_handlers) return;
+    holds_handlers = false;
+    shim_release_handlers();
+}
+
 void fabric_leave(void) {
-    if (is_locked) {
-        is_locked = false;
-        atomic_store_explicit(&current_turn, current_turn + 1, memory_order_release);
-    }
+    void (*next)(void) = after_fabric_leave;
+    after_fabric_leave = NULL;
+    if (turns_held && !--turns_held) atomic_store_explicit(&current_turn, current_turn + 1, memory_order_release);
     shim_leave();
+    release_handlers();
+    if (next) next();
 }

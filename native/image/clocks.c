@@ -180,6 +180,13 @@ void resume_clocks(const long *entries) {
     install_relays(entries);
 }
 
+long host_vdso_start(void) {
+    if (!host_vdso[0]) return restores ? 0 : report.vdso;
+    long start = host_vdso[0] & -4096L;
+    while (memcmp((void *)start, ELFMAG, SELFMAG)) start -= 4096;
+    return start;
+}
+
 void set_up_clocks(void) {
     char *vdso = (char *)(report.vdso = getauxval(AT_SYSINFO_EHDR));
     if (!vdso) return;

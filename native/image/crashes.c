@@ -7,6 +7,7 @@
 static const struct sockaddr_un proxy = {AF_UNIX, RUN_DIR "/crash.sock"};
 
 void on_crash(int signal, siginfo_t *info, void *frame) {
+    if (is_in_half()) return take_signal_in_half(signal, info, frame);
     struct thread self = {.frame = frame, .is_main = 1};
     long news[] = {signal, (long)&self};
     block_signals();

@@ -1,6 +1,7 @@
 /* What the files of libtowline-image.so share among themselves. */
 #ifndef TOWLINE_IMAGE_INTERNAL_H
 #define TOWLINE_IMAGE_INTERNAL_H
+#include "half.h"
 #include "layout.h"
 #include "shim.h"
 #include "syscall.h"
@@ -79,8 +80,30 @@ int tgkill(pid_t pid, pid_t tid, int signal);
 extern TLS volatile int no_cut_depth, cut_deferred;
 extern volatile int restores;
 void map_page(void);
-void run_hooks(void);
 const char *variable(char *const *env, const char *prefix);
+
+/* hooks.c */
+void run_hooks(void); /* after a restore */
+void quiesce_layers(long channel);
+void resume_layers(void);
+
+/* half.c */
+#define FAULT_SIGNALS (BIT(SIGSYS) | BIT(SIGSEGV) | BIT(SIGBUS) | BIT(SIGILL) | BIT(SIGFPE))
+extern TLS volatile int may_block_faults; /* set it wherever the thread's mask may change */
+/* Every signal handler asks this before it touches a thread's variable, and if so leaves the signal to the next. */
+int is_in_half(void);
+void take_signal_in_half(int signal, siginfo_t *info, void *frame);
+/* libc's sigaction, but it keeps the handlers that a half needs, and hides them. */
+int set_kernels_action(int signal, const struct sigaction *action, struct sigaction *old);
+
+/* half_calls.c */
+enum { HALF_MAPPINGS = 1, HALF_DESCRIPTORS = 2 };
+extern const char *half_memory_dir;
+long make_call_for_half(long number, long arguments[6]);
+void hold_half_record(void);
+void release_half_record(void);
+void exclude_half(int is_excluded);
+void forget_half(int what_exists); /* and frees that */
 
 /* text.c */
 char *put_decimal(char *out, unsigned long number); /* returns the end of the text */
@@ -163,6 +186,7 @@ int host_signal(int signal);
 int program_signal(int signal);
 const sigset_t *host_signals(const sigset_t *set, sigset_t *copy);
 void allow_parking(int how);
+void put_off(int signal, siginfo_t *info, ucontext_t *frame); /* until shim_release_handlers */
 int send_signal(int host_pid, int signal);
 int starts_untraced_program(void);
 void set_shield_for_go(sighandler_t handler);
@@ -232,6 +256,7 @@ extern int rank_has_moved;
 void set_up_clocks(void);
 void resume_clocks(const long *host_vdso);
 void resume_deadline(void);
+long host_vdso_start(void);
 long clock_offset_ns(clockid_t clock); /* the program's clock minus this host's */
 long program_ns(clockid_t clock); /* these two make a system call, and never park */
 long kernel_ns(clockid_t clock);

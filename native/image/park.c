@@ -128,7 +128,9 @@ static void lead(struct thread *self) {
         note_process_clocks();
         if (SYS(connect, channel, &proxy, sizeof proxy) == 0) {
             SYS(sendto, channel, &(long){(long)&report}, sizeof(long), MSG_NOSIGNAL);
+            quiesce_layers(channel);
             serve(channel);
+            resume_layers();
         }
         SYS(close, channel);
     } else {
@@ -162,6 +164,7 @@ static void park(struct thread *self, const siginfo_t *info) {
 }
 
 static void on_park(int signal, siginfo_t *info, void *frame) {
+    if (is_in_half()) return take_signal_in_half(signal, info, frame);
     if (finish_return(frame)) return;
     struct thread self = {.frame = frame};
     int error = errno;

@@ -69,6 +69,7 @@ static void finish_process(void) {
     load_pids(); /* again, now that all of the rank's threads are in it */
     note_rank_cores();
     resume_interval_timers();
+    resume_layers();
     run_hooks();
     release_threads();
 }

@@ -6,13 +6,11 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
-enum { FIRST_HIDDEN_FD = 900, MAX_HOOKS = 8, FIRST_NAP_NS = 2000000, LONGEST_NAP_NS = 128000000 };
+enum { FIRST_HIDDEN_FD = 900, FIRST_NAP_NS = 2000000, LONGEST_NAP_NS = 128000000 };
 struct report report;
 TLS volatile int no_cut_depth, cut_deferred;
 volatile int restores;
 static struct node_page *page;
-static void (*hooks[MAX_HOOKS])(void);
-static _Atomic int hook_count;
 static int world;
 static char world_dir[48] = RUN_DIR;
 
@@ -41,16 +39,6 @@ void shim_enter(void) {
 
 void shim_leave(void) {
     if (--no_cut_depth == 0 && cut_deferred) SYS(tgkill, SYS(getpid), SYS(gettid), SIG_PARK);
-}
-
-void shim_on_restore(void (*hook)(void)) {
-    int slot = hook_count++;
-    if (slot >= MAX_HOOKS) abort();
-    hooks[slot] = hook;
-}
-
-void run_hooks(void) {
-    for (int i = 0; i < hook_count; i++) hooks[i]();
 }
 
 /* If the table is full the mapping stays unlisted, and the proxy refuses the cut when it meets it. */

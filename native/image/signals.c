@@ -30,6 +30,7 @@ int program_signal(int signal) {
 
 const sigset_t *host_signals(const sigset_t *set, sigset_t *copy) {
     if (!set || !shim_active()) return set;
+    may_block_faults = 1;
     unsigned long from = set->__val[0], to = from & (BIT(FIRST_STAND_IN) - 1);
     for (int i = 0; i < SHIELDED_COUNT; i++)
         if (from & BIT(SHIELDED[i])) to ^= BIT(SHIELDED[i]) | BIT(FIRST_STAND_IN + i);
@@ -80,14 +81,18 @@ void shim_release_handlers(void) {
     if (handler_waits) handler_waits = 0, restore_signals(mask_before_waiting);
 }
 
-/* Makes the signal pending again, and returns to the thread with all signals blocked. */
-static void put_off(int signal, siginfo_t *info, ucontext_t *frame, struct sigaction *action) {
+/* Makes the signal pending again, and returns to the thread with all signals blocked but those of a fault. */
+void put_off(int signal, siginfo_t *info, ucontext_t *frame) {
+    struct sigaction *action = &program_actions[program_signal(signal)];
     int error = errno;
     block_signals();
     if (action->sa_flags & SA_RESETHAND) sigaction(program_signal(signal), action, 0);
     SYS(rt_tgsigqueueinfo, SYS(getpid), SYS(gettid), signal, info);
-    if (!handler_waits) mask_before_waiting = frame->uc_sigmask.__val[0], handler_waits = 1;
-    frame->uc_sigmask.__val[0] = -1, errno = error;
+    /* Of two signals that come at once, the handler that runs last has the thread's own mask. */
+    if (!handler_waits || !(frame->uc_sigmask.__val[0] & BIT(SIG_PARK))) mask_before_waiting = frame->uc_sigmask.__val[0];
+    handler_waits = 1;
+    frame->uc_sigmask.__val[0] |= ~FAULT_SIGNALS | BIT(signal);
+    errno = error;
 }
 
 /* Linux merges a signal with one that is pending, but queues the stand-ins. It never merges a timer's. */
@@ -145,7 +150,9 @@ static void run_handler(int signal, siginfo_t *info, ucontext_t *frame) {
     to_program_info(info);
     apply_flags(signal, action);
     allow_parking(SIG_UNBLOCK);
+    may_block_faults = 1;
     handler(program_signal(signal), info, frame);
+    may_block_faults = 1;
     allow_parking(SIG_BLOCK);
     outer_registers_used = outer;
     if (seen == restores) return;
@@ -156,7 +163,9 @@ static void run_handler(int signal, siginfo_t *info, ucontext_t *frame) {
 /* Every handler of the program runs below this one. */
 static void deliver(int signal, siginfo_t *info, void *frame) {
     struct sigaction *action = &program_actions[program_signal(signal)];
-    if (holding_handlers) return put_off(signal, info, frame, action);
+    if (is_in_half()) return take_signal_in_half(signal, info, frame);
+    int is_fault = FAULT_SIGNALS & BIT(signal) && info->si_code > 0; /* which would only come again */
+    if (holding_handlers && !is_fault) return put_off(signal, info, frame);
     if (signal == SIGSEGV && cpuid_masked) {
         if (emulate_cpuid(info, frame)) return;
         if (action->sa_handler == SIG_DFL || action->sa_handler == SIG_IGN) return on_crash(signal, info, frame);
@@ -184,7 +193,7 @@ EXPORT int sigaction(int signal, const struct sigaction *wanted, struct sigactio
         if (!no_cut_depth) program_actions[signal] = action;
         action.sa_handler = SIG_IGN; /* this signal's default, which is not its stand-in's */
     }
-    if (NEXT(sigaction)(host_signal(signal), wanted ? &action : 0, old)) return -1;
+    if (set_kernels_action(host_signal(signal), wanted ? &action : 0, old)) return -1;
     if (old && (old->sa_sigaction == deliver || signal == SIG_PARK)) *old = before;
     if (old && old->sa_sigaction == on_crash) *old = (struct sigaction){0};
     return 0;

@@ -28,7 +28,10 @@ static void free_robust_mutexes(void) {
     }
 }
 
+EXPORT void fabric_before_exit(void) __attribute__((weak));
+
 void shim_before_exit(void) {
+    if (fabric_before_exit) fabric_before_exit();
     if (has_other_cached_tid()) free_robust_mutexes();
 }
 

@@ -38,6 +38,7 @@ _MAKERS = PartMakers(
     files=parts.Workspace,
     merge_files=parts.merge,
     fabric=parts.Fabric,
+    network_directory=lambda name: None,
     rank_processes=RankProcesses,
 )
 

@@ -16,6 +16,7 @@ from towline.host.clock import now_s
 from towline.net.link import Link
 from towline.pilot.contracts import CannotCut, NodeContext, Stdio
 from towline.pilot.fabric import Fabric
+from towline.pilot.fabric.network.directory import NetworkDirectory
 from towline.pilot.image import Processes
 from towline.pilot.node.environment import build_environment
 from towline.pilot.page import NodePage
@@ -114,18 +115,20 @@ class Mesh:
 
     _epochs = itertools.count(1)
 
-    def __init__(self, path, spec, layout, store=None, saved=None, own_cores=False, level=LEVEL):
+    def __init__(self, path, spec, layout, store=None, saved=None, own_cores=False, level=LEVEL, network="tcp"):
         self.path, self.spec, self.layout, self.store, self.saved = path, spec, layout, store, saved
-        self.own_cores, self.level = own_cores, level
+        self.own_cores, self.level, self.network = own_cores, level, network
         self.sites = [site for site, _ in layout]
         self.listeners, self.relays, self.tasks, self.troubles = {}, [], [], []
         self.dialled = defaultdict(list)
+        self.notes = []
         self.refusing = False
         self.silence_s = 10.0
         self.contexts, self.fabrics, self.rank_processes = [], [], []
 
     async def __aenter__(self):
         self._memory = Path(tempfile.mkdtemp(dir="/dev/shm"))
+        self.network_dir = NetworkDirectory(self._memory.name) if self.network != "tcp" else None
         try:
             await self._start()
         except BaseException:
@@ -139,7 +142,7 @@ class Mesh:
         self._output.mkdir()
         (work := self.path / "work").mkdir(exist_ok=True)
         nodes = [
-            Assignment(pilot="p", node=0, endpoint=Endpoint(site, "127.0.0.1:1"), ranks=ranks)
+            Assignment(pilot="p", node=0, endpoint=Endpoint(site, "127.0.0.1:1"), ranks=ranks, network=self.network)
             for site, ranks in self.layout
         ]
         launch = Launch(incarnation=Incarnation("1", epoch), user="ada", spec=self.spec, nodes=nodes, input_sites=[])
@@ -162,6 +165,9 @@ class Mesh:
                 reader=self.store,
                 fail=self.troubles.append,
                 break_off=self.troubles.append,
+                network_dir=self.network_dir and self.network_dir.path,
+                blame_provider=self.troubles.append,
+                note=self.notes.append,
             )
             self.contexts.append(context)
             self.fabrics.append(Fabric(context, *planned_steps(self.spec)))
@@ -201,6 +207,8 @@ class Mesh:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
         shutil.rmtree(self._memory)
+        if self.network_dir:
+            self.network_dir.close()
 
     def printed(self, rank, stream="out"):
         return (self._output / f"{rank}.{stream}").read_text()
@@ -209,6 +217,13 @@ class Mesh:
         """The calling end of each socket between two ranks."""
         held = (fabric._direct._sockets for fabric in self.fabrics if fabric._direct)
         return [sock for sockets in held for (rank, peer), sock in sockets.items() if rank < peer]
+
+    def network_files(self):
+        """By rank."""
+        return {rank: file for each in self.fabrics if each._network for rank, file in each._network.files.items()}
+
+    def provider_bytes(self):
+        return sum(fabric.profile().provider_bytes for fabric in self.fabrics)
 
     def node_of(self, rank):
         return next(index for index, (_, ranks) in enumerate(self.layout) if rank in ranks)

@@ -41,7 +41,7 @@ static int look_up_name(struct fid_av *av, fi_addr_t address, void *name, size_t
 static int close_endpoint(fid_t endpoint) {
     for (bool closed = false; !closed;) {
         fabric_enter();
-        closed = !messages_copied();
+        closed = !messages_copied() && network_has_finished();
         if (closed)
             transport_close();
         else

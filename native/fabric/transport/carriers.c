@@ -8,7 +8,7 @@
 #include <sys/socket.h>
 
 enum { PAUSES_BEFORE_SLEEP = 1000, DOORBELL_BUFFER_BYTES = 1 << 20 };
-static const struct carrier *const CARRIERS[] = {&router_carrier, &node_carrier, &socket_carrier};
+static const struct carrier *const CARRIERS[] = {&router_carrier, &node_carrier, &socket_carrier, &network_carrier};
 enum { CARRIER_COUNT = sizeof CARRIERS / sizeof *CARRIERS };
 
 struct node *node;
@@ -45,6 +45,7 @@ static void join_node(void) {
     lay_routes();
     placement_load();
     parcels_reset();
+    network_expect();
     may_have_saved = true;
 }
 

@@ -1,4 +1,4 @@
-/* Each ordered pair of processes has a byte stream, which one of three carriers moves. Nothing of a carrier outlives an
+/* Each ordered pair of processes has a byte stream, which one of four carriers moves. Nothing of a carrier outlives an
  * incarnation: at a cut the proxy saves the bytes in flight, and a restored process reads them before anything else. */
 #ifndef TOWLINE_FABRIC_CARRIERS_H
 #define TOWLINE_FABRIC_CARRIERS_H
@@ -27,6 +27,7 @@ extern const struct carrier node_carrier; /* rings.c: a shared ring to a process
 extern const struct carrier router_carrier; /* rings.c: a ring to this node's router, and one back */
 extern const struct carrier
     socket_carrier; /* sockets.c: a socket to a rank at this site, which the proxy has connected */
+extern const struct carrier network_carrier; /* network.c: the site's libfabric provider, to a rank at this site */
 
 /* carriers.c */
 struct parcel_ring {
@@ -41,6 +42,7 @@ extern struct route {
     uint64_t consumed; /* a copy of the peer's ring counter, whose cache line is too busy to read often */
     int socket; /* 0 if there is none, and -1 if it has broken */
     bool reads_socket, may_have_spill;
+    struct pair *pair; /* network.c's, once the proxies have introduced the two */
     struct parcel_ring parcels_in, parcels_out;
 } * routes;
 extern struct node *node;
@@ -75,6 +77,17 @@ void sockets_may_have_spills(void);
 bool socket_is_offered(int peer);
 void socket_take(int peer, uint64_t epoch);
 void socket_follows(int peer, uint64_t epoch);
+void socket_is_left(int peer); /* the peer's stream has moved on to the network */
+
+/* network.c */
+void network_expect(void); /* the next poll opens the port, if the proxy has chosen a provider */
+bool network_is_open(void);
+/* Lets the provider make progress, and delivers nothing. True if a packet has come. */
+bool network_stand_by(void);
+/* As for sockets. */
+bool network_is_offered(int peer);
+void network_take(int peer, uint64_t epoch);
+void network_follows(int peer, uint64_t epoch);
 
 /* parcels.c */
 enum { SAVED_AS_PARCEL = 1 }; /* the stamp of a record in a saved file that is a parcel, and no part of a stream */

@@ -25,6 +25,7 @@ enum kind {
     STAMP,
     WRITE,
     READ,
+    NETWORK_FOLLOWS,
     /* never sent: */ REGION,
     WHOLE
 };

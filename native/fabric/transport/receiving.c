@@ -205,6 +205,7 @@ static bool is_sound(int index, const struct frame *frame, const struct op *op) 
     case DATA: return is_answer && (op->kind == DATA || op->kind == READ) && frame->length <= op->size - op->moved;
     case CREDIT: return !frame->length && frame->tag <= MAX_MESSAGE_BYTES && frame->data <= MAX_MESSAGE_BYTES;
     case SOCKET_FOLLOWS:
+    case NETWORK_FOLLOWS:
     case STAMP: return !frame->length;
     case WRITE: return frame->length && frame->length <= frame->size;
     case READ: return !frame->length && frame->size;
@@ -224,6 +225,7 @@ static void frame_begins(int index) {
         writes_confirmed(index, frame->size);
         break;
     case SOCKET_FOLLOWS: socket_follows(index, frame->data); break;
+    case NETWORK_FOLLOWS: network_follows(index, frame->data); break;
     case STAMP:
         if (files_await) files_await((struct files_stamp){frame->tag, frame->data, frame->size, frame->ticket});
         break;

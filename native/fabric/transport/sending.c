@@ -45,11 +45,10 @@ static bool start_control_frame(int index) {
         peer->out = (struct cursor){{stamp.epoch, stamp.node, stamp.changes, stamp.batches, .kind = STAMP}};
         return true;
     }
-    if (socket_is_offered(index)) {
-        peer->out = (struct cursor){{.kind = SOCKET_FOLLOWS, .data = node->epoch}};
-        return true;
-    }
-    return false;
+    bool is_to_network = network_is_offered(index);
+    if (!is_to_network && !socket_is_offered(index)) return false;
+    peer->out = (struct cursor){{.kind = is_to_network ? NETWORK_FOLLOWS : SOCKET_FOLLOWS, .data = node->epoch}};
+    return true;
 }
 
 static bool start_frame(int index) {
@@ -102,6 +101,7 @@ static void end_frame(int index) {
     struct peer *peer = &peers[index];
     struct op *op = peer->out.op;
     if (peer->out.frame.kind == SOCKET_FOLLOWS) socket_take(index, peer->out.frame.data);
+    if (peer->out.frame.kind == NETWORK_FOLLOWS) network_take(index, peer->out.frame.data);
     if (!op || op->kind == OFFER || op->kind == READ) return; /* the ticket keeps the op until the answer comes */
     op->moved += peer->out.frame.length;
     if (op->moved < op->size) return push(&peer->sends, op); /* at the back: smaller messages pass */

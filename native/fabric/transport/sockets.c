@@ -7,6 +7,7 @@
 enum { STAGING_BYTES = 16 << 10 };
 static struct pollfd polled[MAX_SOCKETS]; /* the sockets to which streams have moved */
 static int polled_peers[MAX_SOCKETS], polled_count, adopted_count;
+static bool may_poll_in_vain;
 
 static void sockets_reset(void) { polled_count = adopted_count = 0; }
 
@@ -37,7 +38,7 @@ void socket_adopt(int peer, int fd) {
     start_reading(peer);
 }
 
-bool socket_is_offered(int peer) { return routes[peer].socket && routes[peer].carrier != &socket_carrier; }
+bool socket_is_offered(int peer) { return routes[peer].socket && routes[peer].carrier == &router_carrier; }
 
 /* A mark from an earlier incarnation means nothing. */
 void socket_take(int peer, uint64_t epoch) {
@@ -48,6 +49,20 @@ void socket_follows(int peer, uint64_t epoch) {
     if (epoch != node->epoch || routes[peer].reads_socket) return;
     routes[peer].reads_socket = true;
     start_reading(peer);
+}
+
+void socket_is_left(int peer) {
+    routes[peer].reads_socket = false;
+    may_poll_in_vain = true;
+}
+
+static void stop_polling_in_vain(void) {
+    may_poll_in_vain = false;
+    for (int i = polled_count; i--;) {
+        if (routes[polled_peers[i]].reads_socket) continue;
+        polled[i] = polled[--polled_count];
+        polled_peers[i] = polled_peers[polled_count];
+    }
 }
 
 static size_t socket_write(int peer, const struct iovec pieces[2]) {
@@ -82,6 +97,7 @@ static bool socket_read(int peer) {
 
 static bool sockets_read(int awaited_peer) {
     bool any = false;
+    if (may_poll_in_vain) stop_polling_in_vain();
     if (!polled_count) return false;
     for (int i = 0; i < polled_count; i++) any |= replay_spill(polled_peers[i]);
     if (awaited_peer == NO_PEER) return any;

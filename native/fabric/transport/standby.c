@@ -1,5 +1,6 @@
 /* A program may watch its window with plain reads, or compute for long, while another rank waits to access it. So while
- * a process has a region open, a thread of Towline's polls whenever the program has not for a while. */
+ * a process has a region open, a thread of Towline's polls whenever the program has not for a while. It does the same
+ * for a libfabric provider, which neither connects nor finishes a send unless it is polled. */
 #include "messages.h"
 #include <pthread.h>
 #include <signal.h>
@@ -13,10 +14,10 @@ static bool is_standing_by;
 static bool serve(bool *has_moved) {
     shim_await_lease();
     fabric_enter();
-    is_standing_by = regions_open && own->phase == IN_MPI;
-    *has_moved = is_standing_by && progress_on_standby();
-    if (is_standing_by && on_standby_poll) on_standby_poll();
-    bool goes_on = is_standing_by;
+    bool serves_regions = regions_open && own->phase == IN_MPI;
+    *has_moved = serves_regions ? progress_on_standby() : network_stand_by();
+    if (serves_regions && on_standby_poll) on_standby_poll();
+    bool goes_on = is_standing_by = serves_regions || network_is_open();
     fabric_leave();
     return goes_on;
 }

@@ -32,6 +32,10 @@ void transport_close(void);
 bool transport_was_opened(void);
 bool is_remote(int peer);
 
+/* network.c */
+/* What a provider still has is lost when its process ends. So poll until this is true, before `transport_close`. */
+bool network_has_finished(void);
+
 /* spawned.c */
 /* Ends the process if the job can have no such id. */
 int peer_of(int id);
@@ -64,7 +68,8 @@ void accesses_restart_count(void);
 bool accesses_have_delivered(void);
 
 /* standby.c */
-/* Has a thread poll in the program's place while a region is open. Not between fabric_enter and fabric_leave. */
+/* Has a thread poll in the program's place while a region or the network is open.
+ * Not between fabric_enter and fabric_leave. */
 void start_standing_by(void);
 /* If set, that thread calls it after each poll. */
 extern void (*on_standby_poll)(void);

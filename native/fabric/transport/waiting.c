@@ -5,6 +5,7 @@
 
 enum { POLLS_PER_LOOK = 16, LOOKS_PER_YIELD_ON_OWN_CORE = 16, YIELDS_OF_A_SPIN = 1024 };
 enum { SHORTEST_NAP_NS = 2000000, LONGEST_NAP_NS = 50000000, SHORTEST_RETRY_NS = 20000, LONGEST_RETRY_NS = 2000000 };
+enum { LONGEST_NETWORK_NAP_NS = 500000 }; /* nobody rings when a packet comes */
 
 /* Between two polls that are nearer than this the program is taken to wait, and otherwise to compute. */
 enum { LONGEST_POLLING_GAP_NS = 20000 };
@@ -109,6 +110,8 @@ static void idle(void) {
     if (idle_ns <= spin_ns() || threads > 1) {
         if (node->own_cores && thread.empty_polls % (POLLS_PER_LOOK * LOOKS_PER_YIELD_ON_OWN_CORE)) return;
         SYS(sched_yield);
+    } else if (network_is_open()) {
+        sleep_for(MIN(MAX(idle_ns / 16, SHORTEST_RETRY_NS), LONGEST_NETWORK_NAP_NS));
     } else if (messages_are_held_up()) { /* nobody rings when a ring has room again */
         sleep_for(MIN(MAX(idle_ns / 4, SHORTEST_RETRY_NS), LONGEST_RETRY_NS));
     } else {

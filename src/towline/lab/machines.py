@@ -20,7 +20,7 @@ from towline.lab import linux
 from towline.lab.layout import Files, Plan
 from towline.lab.network import Port, Wan
 from towline.lab.view import View, software_paths
-from towline.pilot.directories import MEMORY_PATH
+from towline.pilot.directories import MEMORY_PATH, NETWORKS
 from towline.protocol.identity import Identity
 from towline.protocol.lab import SITE_FILES_VARIABLE
 
@@ -82,7 +82,10 @@ class Machines:
         self._shown_to_all = {
             Path("/etc/hosts"): self.files.hosts,
             MEMORY_PATH / f"towline-{os.getuid()}" / "cores": Path(plan.core_locks),
+            MEMORY_PATH / f"towline-{os.getuid()}" / NETWORKS: self.files.lab / NETWORKS,
         }
+        (self.files.lab / NETWORKS).mkdir(exist_ok=True)
+        linux.mount("tmpfs", self.files.lab / NETWORKS)  # through it the `shm` provider joins a site's nodes
         self._children: dict[int, tuple[subprocess.Popen[bytes], OnExit | None]] = {}
         self.by_name: dict[str, Machine] = {}
         self.on_daemon_started: Callable[[Machine, int], None] = lambda machine, pid: None

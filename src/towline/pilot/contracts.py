@@ -71,6 +71,8 @@ class NodeContext:
     fence: NoFence = field(default_factory=NoFence)  # whatever a path of the job's leads to is reached through it
     avoid_site: Callable[[str], None] | None = None  # this site cannot run the job, so it goes on at another
     note: Callable[[str], None] = lambda text: None  # for the job's history: its result may differ from a plain run's
+    network_dir: Path | None = None  # if its ranks use a libfabric provider: where that keeps its shared memory
+    blame_provider: Callable[[str], None] = lambda text: None  # like `break_off`, and the site then avoids it
     looks: list[Look] = field(default_factory=list)  # what this node has seen of the submitter's machine. It only grows
 
 

@@ -21,6 +21,7 @@ from towline.host.removal import remove_tree as remove_tree
 from towline.protocol.base import Refusal
 
 MEMORY_PATH = Path("/dev/shm")
+NETWORKS = "networks"  # in the account's directory there: see fabric/network/directory.py
 CACHE_NAME = "cache"
 _NOWHERE = Path("/dev/null")  # nothing can be made in it
 _OF_A_SICK_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO, errno.ESTALE, errno.ENOTCONN, errno.ESHUTDOWN)

@@ -159,6 +159,8 @@ class Usage(Record):
     waited_s: float
     pairs: list[tuple[int, int, int]]
     resident_bytes: int
+    cross_node_bytes: int = 0  # this and the next are as in `Traffic`
+    provider_bytes: int = 0
 
 
 class Search(Message):

@@ -12,11 +12,13 @@ from pathlib import Path
 
 import msgspec
 
+from towline.host.tasks import together
 from towline.net.sockets import short_path
 from towline.pilot.contracts import Frozen, NodeContext, RankSetup
 from towline.pilot.fabric import addresses, environment, in_flight, parcel_rings, placement
 from towline.pilot.fabric.direct import DirectSockets
 from towline.pilot.fabric.launched import LaunchedWorld
+from towline.pilot.fabric.network.links import NetworkLinks
 from towline.pilot.fabric.router.control import Routes
 from towline.pilot.fabric.router.node_file import MAX_PLANES, RINGS, Limits, Mailbox, NodeFile, Phase, pack_record
 from towline.pilot.fabric.routing import Routing
@@ -40,6 +42,8 @@ class Traffic(Record):
 
     sent_bytes: int = 0
     cross_site_bytes: int = 0
+    cross_node_bytes: int = 0  # with those that cross between sites
+    provider_bytes: int = 0  # of those, over a libfabric provider
     exchanges: int = 0  # by the rank that waited least: times that it waited for a message after sending one
     waited_s: float = 0.0  # by that rank, blocked or polling. It computed for the rest, so it sets the pace
     pairs: list[tuple[int, int, int]] = []  # the heaviest (slot, slot, bytes)
@@ -119,6 +123,7 @@ class Fabric:
         self._reports: socket.socket | None = None
         self._routing: Routing | None = None
         self._direct: DirectSockets | None = None
+        self._network: NetworkLinks | None = None
         self._parcels: parcel_rings.ParcelRings | None = None
 
     async def start(self, saved: Sequence[Digest] | None) -> None:
@@ -162,6 +167,9 @@ class Fabric:
             self._routing = Routing(context, routes)
         if near := others - self._far:
             self._direct = DirectSockets(context, dict(self._mailboxes), self._node_of, near)
+        networks = [node.network for node in context.launch.nodes]
+        if context.network_dir and (alike := {node for node in near if networks[node] == networks[context.node]}):
+            self._network = NetworkLinks(context, self._step.number, dict(self._mailboxes), self._node_of, alike)
 
     def _make_mailboxes(self, ring_bytes: int, planes: int, sending_planes: int) -> None:
         context, ranks = self._context, len(self._node_of)
@@ -206,8 +214,11 @@ class Fabric:
                 match self._reports.recv(64).split():
                     case [process, b"abort", code] if self._step.includes(int(process)) and not self.aborted.done():
                         self.aborted.set_result((int(process), int(code)))
-                    case [b"talks"] if self._direct:
-                        self._direct.look_now()
+                    case [b"talks"] | [b"network"] | [_, b"finishes", _]:
+                        if self._direct:
+                            self._direct.look_now()
+                        if self._network:
+                            self._network.look_now()
                     case [process, b"lost", peer]:
                         rank = self._step.rank_of(int(process))
                         self._context.break_off(f"the connection between ranks {rank} and {int(peer)} has broken")
@@ -279,6 +290,8 @@ class Fabric:
         return Traffic(
             sent_bytes=sum(sent for _, _, sent in pairs),
             cross_site_bytes=sum(sent for _, peer, sent in pairs if self._node_of[peer] in self._far),
+            cross_node_bytes=sum(sent for _, peer, sent in pairs if self._node_of[peer] in self._others),
+            provider_bytes=self._network.sent_bytes() if self._network else 0,
             exchanges=busiest.exchanges,
             waited_s=busiest.waited_s,
             pairs=[(slots[rank], slots[peer], sent) for rank, peer, sent in heaviest],
@@ -293,31 +306,34 @@ class Fabric:
         return "aborted" not in statuses
 
     async def settle(self) -> None:
-        await asyncio.gather(*(carrier.settle() for carrier in (self._routing, self._direct) if carrier))
+        await together(carrier.settle() for carrier in (self._routing, self._direct, self._network) if carrier)
 
     async def freeze(self) -> Frozen:
         held = await self._routing.held(list(self._mailboxes)) if self._routing else {}
+        drained = await self._network.freeze() if self._network else {}
         spilled = self._direct.freeze() if self._direct else {}
         parcels = self._parcels.unread() if self._parcels else {}
         records = {}
         for rank, mailbox in self._mailboxes.items():
-            # Oldest first: a stream goes from the saved file to a ring, and from the router's ring to a socket.
+            # Oldest first: a stream goes from the saved file to a ring, and from there to a socket and the network.
             saved = in_flight.saved_path(self._context.run_dir, rank)
             pieces = [saved.read_bytes() if saved.exists() else b"", held.get(rank, b""), spilled.get(rank, b"")]
             pieces += (pack_record(*record) for ring in mailbox.from_node for record in ring.records(consume=False))
-            records[rank] = b"".join([*pieces, parcels.get(rank, b"")])
+            records[rank] = b"".join([*pieces, drained.get(rank, b""), parcels.get(rank, b"")])
         return in_flight.InFlight(records, self._mailboxes, self._spawn_counts)
 
     def thaw(self) -> None:
         if self._direct:
             self._direct.thaw()
+        if self._network:
+            self._network.thaw()
 
     async def close(self) -> None:
         if self._reports:
             asyncio.get_running_loop().remove_reader(self._reports)
             self._reports.close()
-        carriers = [carrier for carrier in (self._routing, self._direct) if carrier]
-        self._reports = self._routing = self._direct = None
+        carriers = [carrier for carrier in (self._routing, self._direct, self._network) if carrier]
+        self._reports = self._routing = self._direct = self._network = None
         await asyncio.gather(*(carrier.close() for carrier in carriers))
         if self._world:
             self._world.close()

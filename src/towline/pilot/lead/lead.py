@@ -18,6 +18,7 @@ from towline.pilot.lead.cutter import Cutter
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.launched_steps import LaunchedSteps, Surroundings
 from towline.pilot.lead.linger import awaited_names, limit_wait, listed
+from towline.pilot.lead.networks import carried_by, has_provider
 from towline.pilot.lead.position import PositionReporter
 from towline.pilot.lead.profile import profile_of
 from towline.pilot.lead.stuck import stacks_of, watch_progress
@@ -148,6 +149,9 @@ class Lead:
         await self._while_running.close()
         await self._events.finish()
         stored = await self._store_output()
+        if stored and has_provider(self._gang.launch):  # a node that has just been lost must not hold up the report
+            with contextlib.suppress(TimeoutError, Refusal):
+                self._report_network(await asyncio.wait_for(self._gang.ask_all(gang.Measure(), gang.Usage), 0.5))
         root, sites = (stored.root, stored.sites) if stored else (None, [])
         if terminated:  # a failure since the order may have been caused by the kill
             return self._report(Terminated(incarnation=self._incarnation, root=root, sites=sites))
@@ -339,7 +343,12 @@ class Lead:
             await asyncio.sleep(gap_s)
             usages = await self._gang.ask_all(gang.Measure(), gang.Usage)
             self._report(profile_of(self._incarnation, self._spec.ranks, usages, now_s() - started_s))
+            self._report_network(usages)
             gap_s = min(2 * gap_s, LAST_PROFILE_S)
+
+    def _report_network(self, usages: Sequence[gang.Usage]) -> None:
+        if has_provider(self._gang.launch) and any(usage.cross_node_bytes for usage in usages):
+            self._report(carried_by(self._gang.launch, usages))
 
     async def stacks(self) -> list[Stack]:
         return await stacks_of(self._gang)

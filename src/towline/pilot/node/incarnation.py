@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import functools
 import logging
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
@@ -16,6 +17,7 @@ from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.contracts import NodeContext, Part
 from towline.pilot.fabric import Fabric
+from towline.pilot.fabric.network.directory import incarnation_id
 from towline.pilot.image.records import LacksFile, NodeIsBusy
 from towline.pilot.node import saved_steps
 from towline.pilot.node.arrivals import Arrivals
@@ -35,12 +37,14 @@ from towline.protocol.causes import (
     Failure,
     FileLacking,
     NetworkFault,
+    Node,
     NodeBreakage,
     NodeFault,
     NodeUnavailable,
 )
 from towline.protocol.gang import NodeState
 from towline.protocol.looks import decode_looks
+from towline.protocol.networks import TCP
 from towline.protocol.orders import Broken, Launch, Noted, Report
 from towline.protocol.snapshot import Follow, Snapshot, decode_snapshot
 from towline.protocol.stacks import GetStacks
@@ -65,7 +69,7 @@ class NodeIncarnation:
         self._killing, self._cleanup = contextlib.AsyncExitStack(), contextlib.AsyncExitStack()
         self._tasks = Tasks(self.crash)
         self._changes = Wakeup()
-        self._name = launch.nodes[node].name
+        self._name, self._network = launch.nodes[node].name, launch.nodes[node].network
         self._state = NodeState()
         self._broken = self.has_had_trouble = False
         self._notes: list[str] = []
@@ -113,6 +117,8 @@ class NodeIncarnation:
             software_reader=self._source,
             avoid_site=lambda reason: self.break_off(reason, FileLacking),
             note=self._note,
+            network_dir=self._hold_network_directory(),
+            blame_provider=lambda why: self.break_off(why, functools.partial(NetworkFault, provider=self._network)),
             fence=makers.fence(node_resources.home, launch, node),
         )
         self._cleanup.callback(self.context.fence.close)
@@ -125,6 +131,12 @@ class NodeIncarnation:
         path = self.makers.make_directory(parent)
         self._cleanup.push_async_callback(asyncio.to_thread, self.makers.remove_directory, path)
         return path
+
+    def _hold_network_directory(self) -> Path | None:
+        if self._network == TCP or not (directory := self.makers.network_directory(incarnation_id(self._launch).hex)):
+            return None
+        self._cleanup.push_async_callback(asyncio.to_thread, directory.close)
+        return directory.path
 
     def resume_as(self, launch: Launch, *, awaits_copy: bool) -> None:
         """Gives the checkpoint to start from, or none. With `awaits_copy`, it reads only what has reached this site."""
@@ -160,7 +172,7 @@ class NodeIncarnation:
         self.context.page.lease_until(self._lease_until_s)
         self._changes.notify()
 
-    def break_off(self, reason: str, kind: type[NodeBreakage] = NodeUnavailable) -> None:
+    def break_off(self, reason: str, kind: Callable[[str, Node], NodeBreakage] = NodeUnavailable) -> None:
         """From here on this node helps with no cut and no exit."""
         if not self._broken:
             self._broken = self.has_had_trouble = True
@@ -312,7 +324,7 @@ class NodeIncarnation:
 
     async def _open_rank_processes(self) -> None:
         bundle = await self._unpack_bundle()
-        await self.context.fence.build(self.context.run_dir, self.context.data_dir, bundle)
+        await self.context.fence.build(self.context.run_dir, self.context.data_dir, bundle, self.context.network_dir)
         self._rank_processes = self.steps.processes = self.makers.rank_processes(
             self.context, self.files, self.steps.table, self._output, self._claim, bundle
         )

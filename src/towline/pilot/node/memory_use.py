@@ -17,6 +17,9 @@ _KCMP_VM = 1
 # In smaps: the name of a writable mapping of shared memory, and the process's share of it.
 _SHARED_MEMORY = re.compile(rb" rw.s \w+ \S+ \d+ +(/(?:dev/zero|dev/shm/|memfd:|SYSV).*)(?:\n.*)*?\nPss: +(\d+)")
 
+# The end of a mapping of a provider's, which native/image/half_calls.c marks. A job must fit its limit on any network.
+_OF_A_PROVIDER = re.compile(rb"\nAnonymous: +(\d+).*(?:\n(?!VmFlags).*)*\nVmFlags:.* dc .*dd ")
+
 
 async def use_above(limit_bytes: int, pids: Sequence[int], context: NodeContext) -> int:
     """What the processes use if that is over the limit, or else 0. The exact count is slow, so it comes last.
@@ -24,7 +27,7 @@ async def use_above(limit_bytes: int, pids: Sequence[int], context: NodeContext)
     Shares shift while they are being added up if a process forks or ends, so the count is made more than once.
     """
     used_bytes = sum(map(own_bytes, pids))
-    if len(pids) == 1 and used_bytes > limit_bytes:
+    if len(pids) == 1 and used_bytes > limit_bytes and not context.network_dir:
         return used_bytes
     used_bytes += sum(map(_shared_bytes, pids))
     for _ in range(_EXACT_COUNTS):
@@ -44,7 +47,10 @@ def _shared_bytes(pid: int) -> int:
 
 def _bytes_counted_once(pids: Sequence[int], context: NodeContext) -> int:
     """After fork, processes share pages. After vfork they share all their memory, and each shows it as its own."""
-    total_bytes, towlines = 0, os.fsencode(os.path.realpath(context.run_dir))
+    total_bytes, towlines = (
+        0,
+        tuple(os.fsencode(os.path.realpath(each)) for each in (context.run_dir, context.network_dir) if each),
+    )
     for pid in pids:
         with contextlib.suppress(OSError):  # it may exit at any moment
             if (parent := procfs.stat(pid).parent) in pids and procfs.shares(pid, parent, _KCMP_VM):
@@ -52,6 +58,8 @@ def _bytes_counted_once(pids: Sequence[int], context: NodeContext) -> int:
             shares = procfs.table(pid, "smaps_rollup")
             share_kb = shares.get(b"Pss_Anon", shares.get(b"Pss", b"0"))  # older kernels have only the latter
             total_bytes += min(int(share_kb.split()[0]) << 10, own_bytes(pid))
+            if context.network_dir:
+                total_bytes -= sum(int(own_kb) << 10 for own_kb in _OF_A_PROVIDER.findall(procfs.read_smaps(pid)))
             if context.launch.level >= Since.CHARGED_SHARED_MEMORY:
                 mappings = _SHARED_MEMORY.findall(procfs.read_smaps(pid))
                 total_bytes += sum(int(share_kb) << 10 for name, share_kb in mappings if not name.startswith(towlines))

@@ -10,6 +10,7 @@ from towline.host.home import Home
 from towline.pilot.contracts import NodeContext
 from towline.pilot.directories import remove_tree
 from towline.pilot.fabric import Fabric
+from towline.pilot.fabric.network.directory import NetworkDirectory
 from towline.pilot.fence import NoFence, fence_for
 from towline.pilot.files import Workspace, merge
 from towline.pilot.node.cores import CoreClaim
@@ -34,6 +35,7 @@ class PartMakers:
     missing_cpu_flags: Callable[[Sequence[str]], Sequence[str]] = missing_flags
     claim_cores: Callable[[int, int], CoreClaim] = CoreClaim
     fence: Callable[[Home, Launch, int], NoFence] = fence_for
+    network_directory: Callable[[str], NetworkDirectory | None] = NetworkDirectory
     page: Callable[[Path, int], NodePage] = NodePage
     output: Callable[[Path, Reader, Callable[[str], None]], Output] = Output
     files: Callable[[NodeContext], Workspace] = Workspace

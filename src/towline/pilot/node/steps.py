@@ -277,6 +277,8 @@ def _sum_of(traffics: Sequence[Traffic]) -> Traffic:
     return Traffic(
         sent_bytes=sum(each.sent_bytes for each in traffics),
         cross_site_bytes=sum(each.cross_site_bytes for each in traffics),
+        cross_node_bytes=sum(each.cross_node_bytes for each in traffics),
+        provider_bytes=sum(each.provider_bytes for each in traffics),
         exchanges=sum(each.exchanges for each in traffics),
         waited_s=sum(each.waited_s for each in traffics),
         pairs=[pair for each in traffics for pair in each.pairs],

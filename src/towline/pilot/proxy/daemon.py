@@ -29,6 +29,7 @@ from towline.net.network import Network
 from towline.net.sockets import UNIX, join_address, split_address
 from towline.pilot.access_times import keep_renewing
 from towline.pilot.directories import MEMORY_PATH, NodeDirectories
+from towline.pilot.fabric.network.choice import choose_network
 from towline.pilot.fence import why_no_fence
 from towline.pilot.node.health import Health, MachineChecks
 from towline.pilot.node.peer_connections import PeerConnections
@@ -99,6 +100,7 @@ async def serve(args: argparse.Namespace) -> None:
     network = Network(home, Identity("proxy", "node", args.site))
     async with contextlib.AsyncExitStack() as stack:
         trial_fence = asyncio.ensure_future(why_no_fence())
+        choice = asyncio.ensure_future(choose_network(site.network))
         parents = [MEMORY_PATH, home.resolve(os.path.expandvars(site.node_path))]
         directories = NodeDirectories(parents, may_be_sick=not isinstance(site.provider, LocalConfig))
         stack.callback(directories.remove)
@@ -135,6 +137,7 @@ async def serve(args: argparse.Namespace) -> None:
         if is_chosen_here and (faster := address_faster_than(split_address(address)[0])):
             info.fast_address = stack.enter_context(await network.listen(join_address(faster, 0), proxy.answer)).address
         info.why_no_fence = await trial_fence
+        info.network, info.why_network, info.network_spans_pilots = await choice
         await proxy.run(info)
 
 

@@ -1,0 +1,95 @@
+"""The file `network.RANK`. Mirrors native/fabric/transport/network.h, which explains the fields."""
+
+import ctypes
+import enum
+import fcntl
+import mmap
+import os
+import secrets
+import struct
+from ctypes import c_int64, c_uint64
+from pathlib import Path
+
+from towline.pilot.fabric.network.port import NAME_BYTES, PROBLEM_BYTES
+from towline.pilot.fabric.network.providers import MAX_LINKS
+from towline.protocol.base import Record
+
+PACKET = struct.Struct("<3Q3I2H")
+_LOCK = struct.Struct("hhqqi4x")
+_Name = ctypes.c_ubyte * NAME_BYTES
+
+
+class PortState(enum.IntEnum):
+    UNUSED, OPENING, OPEN, FAILED = range(4)
+
+
+class Link(ctypes.Structure):
+    _fields_ = (
+        *((name, c_uint64) for name in ("peer", "secret", "greets", "has_gone")),
+        ("name", _Name),
+        *((name, c_uint64) for name in ("sent_bytes", "sent", "confirmed", "refused", "is_proven")),
+    )
+
+    @property
+    def is_unconfirmed(self) -> bool:
+        return bool(self.confirmed < self.sent and not self.has_gone)
+
+
+class Shared(ctypes.Structure):
+    _fields_ = (
+        *((name, c_uint64) for name in ("secret", "orders", "link_count")),
+        *((name, c_int64) for name in ("hand_over", "handed_over")),
+        *((name, c_uint64) for name in ("state", "calls", "is_finishing")),
+        ("name", _Name),
+        ("problem", ctypes.c_char * PROBLEM_BYTES),
+        ("links", Link * MAX_LINKS),
+    )
+
+
+class Contact(Record):
+    """All that another rank needs to send to a rank's port."""
+
+    name: bytes
+    secret: int
+
+
+class RankFile:
+    def __init__(self, run_dir: Path, rank: int, command: bytes) -> None:
+        self._path, self.drained = run_dir / f"network.{rank}", run_dir / f"drained.{rank}"
+        with open(os.open(self._path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600), "r+b") as file:
+            file.write(bytes(Shared(secret=secrets.randbits(64))) + command)
+            file.flush()
+            self.shared = Shared.from_buffer(mmap.mmap(file.fileno(), 0))
+        self.links: dict[int, Link] = {}  # by peer
+
+    @property
+    def contact(self) -> Contact:
+        return Contact(name=bytes(self.shared.name), secret=self.shared.secret)
+
+    @property
+    def problem(self) -> str:
+        return str(self.shared.problem.decode(errors="replace"))
+
+    def link_to(self, peer: int, contact: Contact, *, greets: bool) -> None:
+        link = self.links.get(peer) or self.shared.links[len(self.links)]
+        link.peer, link.secret, link.name = peer, contact.secret, _Name.from_buffer_copy(contact.name)
+        link.greets |= greets
+        self.links[peer] = link
+        self.shared.link_count = len(self.links)
+        self.give_orders()
+
+    def give_orders(self) -> None:
+        self.shared.orders += 1
+
+    def holder(self) -> int | None:
+        """The process that has the port. None before it begins to open that, and after its end."""
+        fd = os.open(self._path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+        try:
+            kind, *_, pid = _LOCK.unpack(fcntl.fcntl(fd, fcntl.F_GETLK, _LOCK.pack(fcntl.F_RDLCK, 0, 0, 0, 0)))
+        finally:
+            os.close(fd)
+        return None if kind == fcntl.F_UNLCK else int(pid)
+
+    def read_drained(self) -> bytes:
+        with open(os.open(self.drained, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK), "rb") as file:
+            return file.read()

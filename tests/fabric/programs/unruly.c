@@ -1,0 +1,118 @@
+/* What a program may do to its own process between messages, none of which may disturb a provider inside it. */
+#include "check.h"
+#include <fcntl.h>
+#include <fenv.h>
+#include <pthread.h>
+#include <signal.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+
+enum { WORDS = 40000 };
+static __thread volatile long own_mark;
+static volatile long ticks;
+
+static void swap_with_neighbours(int times) {
+    static uint64_t out[WORDS], in[WORDS], number;
+    while (times--) {
+        int count = ++number % 5 ? 3 : WORDS;
+        out[0] = out[count - 1] = mix(number + me);
+        MPI_Sendrecv(out, count, MPI_UINT64_T, right, 0, in, count, MPI_UINT64_T, left, 0, WORLD, MPI_STATUS_IGNORE);
+        CHECK(in[0] == mix(number + left) && in[count - 1] == in[0]);
+    }
+}
+
+static void on_tick(int signal) {
+    CHECK(own_mark == 42 && getpid() > 0);
+    ticks++;
+}
+
+static void signals(void) {
+    own_mark = 42;
+    signal(SIGALRM, on_tick);
+    setitimer(ITIMER_REAL, &(struct itimerval){{0, 200}, {0, 200}}, NULL);
+    timer_t second; /* so that two signals often come at once */
+    signal(SIGPROF, on_tick);
+    timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = SIGPROF}, &second);
+    timer_settime(second, 0, &(struct itimerspec){{0, 300000}, {0, 300000}}, NULL);
+    feclearexcept(FE_ALL_EXCEPT);
+    feenableexcept(FE_INVALID | FE_DIVBYZERO);
+    sighandler_t before = SIG_DFL, turns[] = {on_tick, SIG_IGN, SIG_DFL};
+    for (int turn = 0; go_on(); turn++) {
+        CHECK(signal(SIGSYS, turns[turn % 3]) == before && signal(SIGSEGV, turns[turn % 3]) == before);
+        if ((before = turns[turn % 3]) != SIG_DFL) raise(SIGSYS);
+        sigset_t all, old, now;
+        sigfillset(&all);
+        swap_with_neighbours(50);
+        pthread_sigmask(SIG_SETMASK, &all, &old);
+        swap_with_neighbours(5);
+        pthread_sigmask(SIG_SETMASK, &old, &now);
+        CHECK(sigismember(&now, SIGSYS) && !sigismember(&old, SIGALRM) && !sigismember(&old, SIGPROF));
+        CHECK(fegetexcept() == (FE_INVALID | FE_DIVBYZERO));
+    }
+    CHECK(ticks);
+    signal(SIGALRM, SIG_IGN), signal(SIGPROF, SIG_IGN);
+}
+
+static int lowest_free_descriptor(void) {
+    int fd = dup(0);
+    close(fd);
+    return fd;
+}
+
+static int maps_port(void) {
+    char line[1000];
+    FILE *maps = fopen("/proc/self/maps", "r");
+    while (fgets(line, sizeof line, maps))
+        if (strstr(line, "towline-port")) return 1;
+    return 0;
+}
+
+static void children(void) {
+    while (go_on()) {
+        int status, child = fork();
+        if (!child) usleep(20000), exit(maps_port());
+        closefrom(3);
+        swap_with_neighbours(20);
+        CHECK(lowest_free_descriptor() == 3 && !system("exit 0"));
+        CHECK(waitpid(child, &status, 0) == child && !status);
+    }
+}
+
+static void *swap_in_thread(void *unused) { return swap_with_neighbours(20), NULL; }
+
+static void threads(void) {
+    pthread_attr_t small;
+    pthread_attr_init(&small);
+    pthread_attr_setstacksize(&small, 256 << 10);
+    for (pthread_t thread; go_on(); pthread_join(thread, NULL)) CHECK(!pthread_create(&thread, &small, swap_in_thread, NULL));
+}
+
+/* The sender calls MPI no more until its message has been received. */
+static void silent_sender(void) {
+    static char bytes[3 << 20];
+    for (int turn = 0; go_on(); turn++) {
+        char name[32];
+        sprintf(name, "received-%d", turn);
+        if (me == 0) MPI_Send(bytes, sizeof bytes, MPI_CHAR, 1, 0, WORLD);
+        if (me == 1) MPI_Recv(bytes, sizeof bytes, MPI_CHAR, 0, 0, WORLD, MPI_STATUS_IGNORE), close(creat(name, 0600));
+        while (access(name, F_OK)) usleep(1000);
+    }
+}
+
+static void crashes(void) {
+    while (go_on()) swap_with_neighbours(20);
+    if (me == 1) *(volatile int *)0 = 0;
+    swap_with_neighbours(20);
+}
+
+int main(int argc, char **argv) {
+    join(MPI_THREAD_SERIALIZED);
+#define CASE(name) \
+    if (!strcmp(argv[1], #name)) name()
+    CASE(signals);
+    CASE(children);
+    CASE(threads);
+    CASE(silent_sender);
+    CASE(crashes);
+    MPI_Finalize();
+}

@@ -1,0 +1,168 @@
+"""Real ranks on libfabric's providers, through cuts, moves and the faults of a provider."""
+
+import asyncio
+import os
+import signal
+
+import pytest
+
+from tests.network import campaign
+from tests.network.campaign import until_carried
+from tests.network.stale_sender import send_as_rank_0
+from tests.support.memory_store import MemoryStore
+from tests.support.mesh import Mesh, spec_of, until
+from towline.pilot.contracts import CannotCut
+from towline.pilot.fabric.network import links, watch
+from towline.pilot.fabric.network.rank_file import RankFile
+from towline.pilot.node.memory_use import use_above
+
+pytestmark = pytest.mark.usefixtures("on_loopback")
+PROVIDERS = ["shm", "tcp;ofi_rxm"]
+APART = [("a", [0]), ("a", [1])]
+
+
+@pytest.fixture
+def quick_looks(monkeypatch):
+    monkeypatch.setattr(links, "_LONGEST_LOOK_S", 0.1)
+
+
+@pytest.fixture
+def on_shm(tmp_path, programs, stop):
+    def start(name, *arguments, saved=None, store=None, network="shm"):
+        spec = spec_of(2, programs / name, *arguments, env=stop)
+        return Mesh(tmp_path, spec, APART, store or MemoryStore(), saved, network=network)
+
+    return start
+
+
+@pytest.mark.parametrize("seed", range(len(campaign.COMMANDS)))
+async def test_a_short_campaign(tmp_path, programs, seed):
+    counts = await campaign.run(tmp_path, programs, 10, seed)
+    assert counts["cuts"] == 10 > counts["cuts on tcp"]
+
+
+@pytest.mark.parametrize("network", PROVIDERS)
+async def test_what_a_cut_has_drained_arrives_once_here_and_once_after_a_move(on_shm, network, monkeypatch):
+    store, drained, read = MemoryStore(), [], RankFile.read_drained
+    monkeypatch.setattr(RankFile, "read_drained", lambda self: drained.append(read(self)) or drained[-1])
+    async with on_shm("chatter", store=store, network=network) as mesh:
+        while sum(map(len, drained[-2:])) < 100_000:
+            await until_carried(mesh)
+            saved = await mesh.cut()
+        await mesh.rounds(2)
+        await mesh.finish()
+    async with on_shm("chatter", store=store, saved=saved, network="tcp") as mesh:
+        await mesh.finish()
+
+
+@pytest.mark.parametrize("network", PROVIDERS)
+async def test_a_stale_senders_packets_are_never_delivered(on_shm, network):
+    async with on_shm("chatter", network=network) as mesh:
+        await send_as_rank_0(mesh, secret_off_by=0, epoch_off_by=1)
+        await send_as_rank_0(mesh, secret_off_by=1, epoch_off_by=0)
+        await mesh.rounds(10)
+        await send_as_rank_0(mesh, secret_off_by=0, epoch_off_by=0)  # which shows that the others did arrive
+        await until(lambda: mesh.printed(1, "err"))
+
+
+@pytest.mark.parametrize("network", PROVIDERS)
+@pytest.mark.parametrize("case", ["threads", "silent_sender"])
+async def test_a_program_need_not_call_mpi_from_one_thread_or_often(on_shm, case, network):
+    async with on_shm("unruly", case, network=network) as mesh:
+        await until_carried(mesh)
+        await mesh.rounds(5)
+        await mesh.cut()
+        await mesh.finish()
+
+
+async def test_packets_that_come_twice_or_out_of_order_are_put_right(on_shm, fault):
+    fault.write_text("shuffle")
+    async with on_shm("chatter") as mesh:
+        for _ in range(5):
+            await until_carried(mesh)
+            await mesh.rounds(10)
+            await mesh.cut()
+        await mesh.finish()
+
+
+async def test_nothing_of_a_provider_reaches_the_program_its_image_or_its_memory_limit(on_shm, fault):
+    fault.write_text("liberties")
+    async with on_shm("unruly", "signals", store=(store := MemoryStore())) as mesh:
+        await until_carried(mesh)
+        saved, pid = await mesh.cut(), mesh.rank_processes[0].pids()[0]
+        assert 0 < await use_above(1, [pid], mesh.contexts[0]) < 64 << 20
+        assert not [
+            fd
+            for fd in map(int, os.listdir(f"/proc/{pid}/fd"))
+            if os.readlink(f"/proc/{pid}/fd/{fd}") == "/dev/null" and 2 < fd < 900
+        ]
+        assert b"device state 42" in memory_of(pid)
+    async with on_shm("unruly", "signals", store=store, saved=saved, network="tcp") as mesh:
+        await mesh.rounds(2)
+        assert b"device state 42" not in memory_of(mesh.rank_processes[0].pids()[0])
+        await mesh.finish()
+
+
+def memory_of(pid):
+    with open(f"/proc/{pid}/maps") as maps, open(f"/proc/{pid}/mem", "rb") as memory:
+        spans = [[int(edge, 16) for edge in line.split()[0].split("-")] for line in maps if " rw-p " in line]
+        return b"".join(os.pread(memory.fileno(), end - start, start) for start, end in spans)
+
+
+@pytest.mark.parametrize(("kind", "why"), [("lose", "its check"), ("lose large", "its check"), ("refuse", "fi_fabric")])
+async def test_a_pair_that_fails_its_check_stays_on_tcp(on_shm, fault, quick_looks, kind, why):
+    fault.write_text(kind)
+    async with on_shm("chatter") as mesh:
+        await until(lambda: mesh.check_health() or mesh.notes)
+        await mesh.cut()
+        await mesh.finish()
+        assert why in mesh.notes[0] and not mesh.provider_bytes()
+
+
+@pytest.mark.parametrize(
+    ("kind", "why"), [("lose", "gets nothing"), ("crash", "crashed"), ("abort", "crashed"), ("hang", "does not return")]
+)
+async def test_a_provider_that_fails_later_is_blamed_and_no_cut_counts(on_shm, fault, quick_looks, kind, why):
+    async with on_shm("chatter") as mesh:
+        await until_carried(mesh)
+        fault.write_text(kind)
+        await until(lambda: mesh.troubles)
+        assert "the provider shm has failed" in mesh.troubles[0] and why in mesh.troubles[0]
+        assert all(each.pids() for each in mesh.rank_processes)
+        if kind == "lose":
+            with pytest.raises(CannotCut, match="did not drain"):
+                await mesh._cut_once(give_up=False)
+
+
+async def test_a_peer_that_is_stopped_or_crashes_is_not_the_providers_fault(on_shm, quick_looks, stop, monkeypatch):
+    looks, look = [], watch.Watch.look
+    monkeypatch.setattr(watch.Watch, "look", lambda self: looks.append(self) or look(self))
+
+    async def many_looks():
+        enough = len(looks) + 2 * 2 * watch.LOOKS_IN_VAIN
+        await until(lambda: len(looks) > enough)
+
+    async with on_shm("unruly", "crashes", network="tcp;ofi_rxm") as mesh:
+        await until_carried(mesh)
+        os.kill(pid := mesh.rank_processes[1].pids()[1], signal.SIGSTOP)
+        await many_looks()
+        os.kill(pid, signal.SIGCONT)
+        await mesh.rounds(2)
+        open(stop["STOP"], "w").close()
+        assert await mesh.status(1) == -signal.SIGSEGV
+        await many_looks()
+        assert not mesh.troubles
+
+
+async def test_a_rank_ends_although_its_peer_has_gone_without_confirming(tmp_path, programs, stop):
+    """Ranks leave MPI_Finalize at different times, so in some of these runs a question finds nobody."""
+    layout = [("a", [rank]) for rank in range(4)]
+    for network in PROVIDERS * 2:
+        (tmp_path / "stop").unlink(missing_ok=True)
+        async with Mesh(tmp_path, spec_of(4, programs / "chatter", env=stop), layout, network=network) as mesh:
+            await until_carried(mesh)
+            await asyncio.wait_for(mesh.finish(), 30)
+            assert not any(
+                link.is_unconfirmed for file in mesh.network_files().values() for link in file.links.values()
+            )
+            assert not list(mesh.network_dir.path.iterdir())
