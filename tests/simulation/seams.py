@@ -24,6 +24,7 @@ from towline.coordinator.state.machine import actions, table
 from towline.host import ballast, disk, sqlite
 from towline.host.threads import ThreadPool
 from towline.net import lifeline
+from towline.pilot.fabric import addresses
 from towline.protocol.store import BULK_BYTES
 from towline.store import fleet, pack, wire, writer
 from towline.store.server import daemon, index, requests
@@ -67,6 +68,7 @@ _STAND_INS: list[tuple[object, object]] = [
     (wire.Wire, Wire),
     # The disks
     (disk.sync_directory, _nothing),
+    (addresses.write, _nothing),
     (daemon.open_store, stores.open_store),
     (fleet.Fleet, stores.SparingFleet),
     (requests.Requests, stores.WatchedRequests),
