@@ -49,7 +49,7 @@ class FrozenImages(Frozen):
 
 
 class RankProcesses:
-    """Also its own `processes`."""
+    """Also its own `processes` and `diagnosis`."""
 
     left_behind: list[str] = []
     in_use: set[bytes] = set()
@@ -57,7 +57,7 @@ class RankProcesses:
     def __init__(self, context: NodeContext, files: Workspace, steps: StepTable, output: Output, *_: object) -> None:
         self._context, self._spec, self._world = context, context.launch.spec, cast(Place, context.home).world
         self._hosted = output.hosted = hosted = tenant_of(context)
-        self.processes = self
+        self.processes = self.diagnosis = self
         self._statuses: dict[int, asyncio.Future[int]] = {}
         self._unreleased = False
         self._page_table: dict[bytes, Digest] = {}
@@ -108,6 +108,9 @@ class RankProcesses:
 
     def stderr_tail(self, rank: int) -> str:
         return ""
+
+    async def progress(self) -> None:
+        """It cannot tell."""
 
     def leftover_names(self) -> list[str]:
         return []
