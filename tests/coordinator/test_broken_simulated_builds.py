@@ -37,6 +37,7 @@ from towline.store.server.chunk_table import ChunkTable
 from towline.store.server.collection import Collector
 from towline.store.server.fence import Fence
 from towline.store.server.inspection import Inspector
+from towline.store.server.marking import Marker
 from towline.store.server.packs import Packs
 from towline.store.server.roots import Roots
 
@@ -364,7 +365,7 @@ BROKEN_BUILDS = {
         "served job",
     ),
     "sweeps what a hold has": (
-        edited(Collector, "sweep", "row[1] not in held and ", ""),
+        edited(Collector, "_delete_garbage", "keys[~is_held]", "keys"),
         random_faults,
         "collected|refused",
     ),
@@ -379,9 +380,7 @@ BROKEN_BUILDS = {
         "collected",
     ),
     "sweeps while a manifest is out of reach": (
-        edited(
-            Roots, "mark", "{root: _reach(root, manifests)", "blind.clear() or {root: (_reach(root, manifests)[0], [])"
-        ),
+        edited(Marker, "mark", "obstacle = next(", "obstacle = gaps.clear() and next("),
         the_servers_with_a_root_are_down,
         "collected",
     ),

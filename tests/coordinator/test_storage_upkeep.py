@@ -56,7 +56,7 @@ def test_an_output_that_no_site_can_find_keeps_what_it_may_name_and_says_so():
     job = scene.submit(ranks=4, steps=2)
     scene.settle()
     output = scene.record(job).output
-    scene.destroy(output)
+    scene.destroy(output, with_its_names=True)
     scene.until(lambda: f"towline remove {job}" in problem(scene, "a"), limit_s=1000, step_s=5)
     scene.submit(steps=30)
     scene.settle()
@@ -311,7 +311,7 @@ def test_nobody_is_advised_to_remove_a_whole_output_whose_inputs_are_lost():
     scene = Scene("ab", compute="b")
     job = scene.submit(ranks=4, steps=2)
     scene.settle()
-    scene.destroy(scene.users[0].specs[0].inputs)
+    scene.destroy(scene.users[0].specs[0].inputs, with_its_names=True)
     scene.until(lambda: "older data is not deleted" in problem(scene, "a"), limit_s=1000, step_s=5)
     assert f"job {job}, whose output is whole" in problem(scene, "a") and "towline remove" not in problem(scene, "a")
 

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from tests.simulation.breach import require
 from towline.protocol.store import (
     BeginCollection,
+    CheckRoots,
     Claim,
     HandOver,
     MakeDurable,
@@ -13,12 +14,11 @@ from towline.protocol.store import (
     Put,
     Request,
     Sweep,
-    SweepRecent,
 )
 
 
 def _standings(request: Request) -> Iterator[tuple[str, int]]:
-    if isinstance(request, MakeDurable | BeginCollection | MarkRoots | Sweep | SweepRecent):
+    if isinstance(request, MakeDurable | BeginCollection | MarkRoots | Sweep | CheckRoots):
         yield "term", request.leader.term
     elif isinstance(request, Claim | Put | OpenPacks | HandOver) and request.hold and request.hold.epoch:
         yield f"job {request.hold.name}'s epoch", request.hold.epoch

@@ -13,7 +13,7 @@ from tests.simulation.links import Network, Place, pause
 from towline.protocol.base import Digest
 from towline.protocol.deployment import StoreConfig
 from towline.protocol.identity import Identity
-from towline.protocol.store import HandOver, MakeDurable, MarkRoots, OpenPacks, Put, Request, Sweep, SweepRecent
+from towline.protocol.store import CheckRoots, HandOver, MakeDurable, MarkRoots, OpenPacks, Put, Request, Sweep
 from towline.store.fleet import Fleet
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.daemon import keep_serving
@@ -49,9 +49,9 @@ class WatchedRequests(Requests):
         world, server, draw = self._world, self._server, self._world.kernel.random
         if isinstance(request, MakeDurable):  # the chunks are too small to take any time themselves
             await pause(server.host, draw.expovariate(1 / world.copy_s))
-        elif isinstance(request, MarkRoots):
+        elif isinstance(request, MarkRoots) and request.helper is None:  # once in each collection
             await pause(server.host, draw.expovariate(draw.choice(world.marking_rates)))
-        if isinstance(request, MakeDurable | Put | OpenPacks | HandOver | MarkRoots | Sweep | SweepRecent):
+        if isinstance(request, MakeDurable | Put | OpenPacks | HandOver | MarkRoots | Sweep | CheckRoots):
             world.faults.tempt(server.host, 0.3)
         staleness = server.fencing.arrived(request)
         answer = await super()._answer(peer, request, chunks)

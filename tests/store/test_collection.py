@@ -12,7 +12,7 @@ from tests.support.stores import Stores
 from towline.net.credentials import issue
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import Stored
-from towline.protocol.store import BeginCollection, Claim, Hold, Keep, Leader, Pull, Put
+from towline.protocol.store import BeginCollection, Claim, Hold, Keep, Leader, MarkRoots, Pull, Put, RootsChange, Sweep
 from towline.store.api import digest_of
 from towline.store.client import StoreClient
 from towline.store.fleet import Fleet
@@ -158,16 +158,19 @@ async def test_a_chunk_can_be_written_again_while_its_old_file_is_slow_to_go(tmp
     await store.close()
 
 
-async def test_a_sweep_that_is_sent_twice_does_not_expose_a_lasting_chunk_to_the_next(tmp_path):
-    store, chunk = ChunkStore(tmp_path, DiskBlobs(tmp_path / "chunks"), None), {digest_of(b"input"): b"input"}
-    await store.write(chunk, None)
-    collection = store.collector.begin()
-    collection.keep.update(chunk), collection.lasting.update(chunk)
-    await store.collector.sweep(collection, [])
-    await store.collector.sweep(collection, [])  # which had passed the check of its ticket before the first ended
-    await store.collector.sweep(store.collector.begin(), [], only_recent=True)
-    assert await store.read(list(chunk)) == chunk
-    await store.close()
+async def test_a_sweep_deletes_nothing_unless_it_follows_its_own_marks(site):
+    admin, (root, chunks) = site.admin(), await write(site.client("a"), "a")
+    leader, nothing = admin._leader(), RootsChange(id="1", base="", added=b"", removed=b"")
+    for server in admin._fleet.servers("a"):
+        old, ticket = [await server.call(BeginCollection(leader=leader), str) for _ in range(2)]
+        sweep = Sweep(leader=leader, ticket=ticket, holds=[])
+        await failure(server.call(sweep, int))
+        roots = [Stored(root=root, sites=["a"])]
+        await server.call(MarkRoots(leader=leader, ticket=ticket, lasting=nothing, roots=roots), object)
+        await failure(server.call(MarkRoots(leader=leader, ticket=old, lasting=nothing, roots=[]), object))
+        await asyncio.gather(server.call(sweep, int), server.call(sweep, int), return_exceptions=True)
+    await admin.collect("a", keeping(roots), audit=False)
+    await assert_readable(site.client("a"), chunks)
 
 
 async def spanning_cut(stores, cut, chunks):

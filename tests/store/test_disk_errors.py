@@ -281,8 +281,8 @@ async def test_no_statement_has_more_variables_than_an_old_sqlite_takes(tmp_path
     store, chunks = await opened(tmp_path), {digest_of(data): data for data in map(os.urandom, [10] * 1100)}
     store.index._reader.setlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER, 999)
     await store.write(chunks, None)
-    assert sorted(await store.table.indexed(list(chunks))) == sorted(chunks)
-    assert await store.collector.sweep(store.collector.begin(), [], only_recent=True) == 11_000
+    assert sorted(await store.sizes(list(chunks))) == sorted(chunks)
+    assert await store.collector.sweep(store.collector.begin(), []) == 11_000
     await store.close()
 
 

@@ -177,7 +177,7 @@ async def test_a_collection_asks_nothing_of_a_bucket_for_each_chunk(endpoint, tm
     await reconcile(store)  # which hashes each adopted chunk, once
     requests.clear()
     await reconcile(store)
-    assert len(await store.table.indexed(list(chunks))) == len(chunks) and len(requests) == 1
+    assert len(await store.table.places(list(chunks))) == len(chunks) and len(requests) == 1
     await store.close()
 
 

@@ -17,7 +17,7 @@ async def chunks_worth_after_a_collection(path, *, keeps_second):
         for chunks in (first, second):
             await packs.write(chunks, None)
         collection = store.collector.begin()
-        collection.keep.update([needed := next(iter(first)), *(second if keeps_second else ())])
+        collection.touched.update([needed := next(iter(first)), *(second if keeps_second else ())])
         await store.collector.sweep(collection, [])
         assert await store.read([needed]) == {needed: first[needed]}
         return store.room.stored_bytes // MAX_CHUNK_BYTES

@@ -115,7 +115,9 @@ class Scene(World):
     def servers_with(self, chunk):
         return [server for each in self.stores.servers.values() for server in each if chunk in server.disk.chunks]
 
-    def destroy(self, root):
+    def destroy(self, root, *, with_its_names=False):
+        for server in (each for servers in self.stores.servers.values() for each in servers if with_its_names):
+            server.disk.database.execute("DELETE FROM names WHERE manifest = ?", [root])
         for server in self.servers_with(root):
             self.stores.destroy(server, [root])
             server.stop(0.001)  # it keeps what was just written in memory too

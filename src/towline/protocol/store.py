@@ -220,15 +220,38 @@ class Reserve(Message):
     size_bytes: _Number
 
 
-class Mark(Message):
-    """Between a site's servers. -> list[Digest]: the chunks that the server has, and this collection will keep."""
+class Names(msgspec.Struct, array_like=True, frozen=True):
+    """What a manifest names."""
+
+    keys: bytes  # of its chunks. See `store/server/keys.py`
+    manifests: bytes  # whole hashes, end to end
+
+
+class GetNames(Message):
+    """Between servers. -> dict[Digest, Names], of those that it has read. The rest may not have fitted the reply."""
+
+    manifests: Digests
+
+
+class KeyPage(Record):
+    keys: bytes  # of the chunks that the server has and can read, in order
+    last: str  # for the next request; empty on the last page
+    doubts: bytes  # the keys of chunks that it may have
+    is_sure: bool  # that it has no others
+
+
+class ListKeys(Message):
+    """Between a site's servers. -> KeyPage."""
+
+    after: str
+
+
+class GiveUp(Message):
+    """Between a site's servers. -> None. This collection may delete those of the chunks that `keeper` finds whole."""
 
     ticket: str
-    digests: Digests
-    lasting: bool = False  # they need no further marks until the next whole sweep
-    with_doubts: bool = False  # the answer also lists the chunks that it cannot read, each after a "?"
-    missed_roots: Digests = []  # roots that must be kept, with a manifest that no site has
-    surplus: Digests = []  # marked already, but a server before this one in the list has a whole copy too
+    keys: bytes
+    keeper: int
 
 
 class RecordsId(msgspec.Struct, frozen=True):
@@ -274,42 +297,48 @@ class CheckRoot(Message):
 class BeginCollection(Message):
     """-> str: a ticket. From now on the server notes what is used.
 
-    If SweepRecent may follow, the ticket ends in a slash and the first part of the ticket of the last sweep.
+    A ticket is `RANDOM/LIST/LOSSES`: the id of its list of lasting roots, and a word that changes whenever the server
+    restarts or finds a chunk damaged, absent or unreadable.
     """
 
     leader: Leader
     audit: bool = True  # it first compares its index with its disk
 
 
+class RootsChange(Record):
+    """Makes the list `id` from the list `base`, or from none. Roots are whole hashes, end to end."""
+
+    id: str
+    base: str
+    added: bytes
+    removed: bytes
+
+
 class MarkRoots(Message):
-    """-> Marked. One server walks the roots, and marks what they reach at each server that has a ticket."""
+    """-> Marked. The server works out what the roots reach."""
 
     leader: Leader
-    tickets: dict[int, str]
-    roots: list[Stored]
-    lasting: list[Digest] = []
-    audit: bool = False  # it also takes the marks off second copies within the site
+    ticket: str
+    lasting: RootsChange
+    roots: list[Stored]  # all the others
+    helper: int | None = None  # a server of the site that has done so already
 
 
 class Marked(Record):
-    servers: list[int]  # the servers that took every mark, and so may sweep
-    incomplete: list[Digest]
-    unread: list[Digest]  # roots with a manifest that no site has
-    doubtful: list[Digest] = []
-    whole: list[Digest] = []
-    obstacle: str | None = None
+    unread: list[Digest]  # roots with a manifest that cannot be read
+    obstacle: str | None = None  # why it may not sweep
+
+
+class CheckRoots(Message):
+    """-> Collected, with only the verdicts on the roots. It follows MarkRoots at every server that has a ticket."""
+
+    leader: Leader
+    tickets: dict[int, str]
+    audit: bool = False  # second copies within the site are given up
 
 
 class Sweep(Message):
     """-> int: the bytes freed."""
-
-    leader: Leader
-    ticket: str
-    holds: list[Hold]
-
-
-class SweepRecent(Message):
-    """-> int, as Sweep. It leaves alone what has been marked as lasting."""
 
     leader: Leader
     ticket: str
@@ -338,7 +367,7 @@ class GetUsage(Message):
 
 
 Request = (
-    Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | GetHashAges | Mark
+    Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | GetHashAges | GetNames | ListKeys | GiveUp
     | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn
-    | MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | SweepRecent | NoteHalt | GetUsage | MirrorRequest
+    | MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep | NoteHalt | GetUsage | MirrorRequest
 )  # fmt: skip

@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
+import functools
 import secrets
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from towline.protocol.base import Digest, Message
 from towline.protocol.store import (
     BeginCollection,
     CheckRoot,
+    CheckRoots,
     Collected,
     GetUsage,
     Halt,
@@ -27,14 +29,15 @@ from towline.protocol.store import (
     MarkRoots,
     NoteHalt,
     RecordsId,
+    RootsChange,
     Sweep,
-    SweepRecent,
     Usage,
 )
 from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
 from towline.store.hangs import SURELY_HUNG_S, or_elsewhere, unless_hung
+from towline.store.manifest import pack_digests
 from towline.store.remote import Quiet, Server
 
 _UPKEEP_PATIENCE_S = 4 * SURELY_HUNG_S  # with a hung server
@@ -42,7 +45,9 @@ _NEXT_COPY_S = 0.05  # within this time of a copy's failure, the coordinator tri
 _SHOWN_LAG_S = 2.0  # a server is then called slow even if its site has no better one
 
 
-async def _ask_all(servers: Iterable[Server], request: Callable[[Server], Message], reply: Any) -> dict[Server, Any]:
+async def _ask_all(
+    servers: Iterable[Server], request: Callable[[Server], Message], reply: Any, *, needs_one: bool = True
+) -> dict[Server, Any]:
     """Returns the answers of the servers in reach.
 
     A refusal from any server is raised, since those that accepted may have forgotten a newer term.
@@ -61,22 +66,18 @@ async def _ask_all(servers: Iterable[Server], request: Callable[[Server], Messag
     for error in errors:
         if error.code not in ("unreachable", "full"):
             raise error
-    if errors and not answers:
+    if errors and needs_one and not answers:
         raise errors[0]
     return answers
 
 
 @dataclass
-class _LastSweep:
-    """What the servers of a site remember, so that the next collection there can build on it."""
+class _Remembered:
+    """What the next collection at a site builds on."""
 
-    tickets: dict[Server, str]
-    lasting: set[Digest]  # the roots whose chunks a sweep of the recent ones would never free
-    whole: set[Digest]  # the lasting roots that need no further marks
-
-    def is_followed_by(self, tickets: dict[Server, str]) -> bool:
-        claimed = {server: ticket.partition("/")[2] for server, ticket in tickets.items()}
-        return claimed == {server: ticket.partition("/")[0] for server, ticket in self.tickets.items()}
+    lasting_id: str = ""
+    lasting: dict[Digest, None] = field(default_factory=dict)
+    losses: dict[Server, str] = field(default_factory=dict)  # from the tickets of the last check, if it left no doubt
 
 
 class StoreAdmin:
@@ -88,8 +89,7 @@ class StoreAdmin:
         self._term, self._token = term, secrets.token_hex(8)
         self._revision, self._first_revision = revision, revision()
         self._records_id = records_id
-        self._last_sweeps: dict[str, _LastSweep] = {}
-        self._copied: dict[str, set[Digest]] = {}  # by site: roots that may have new chunks, which need marks
+        self._remembered: dict[str, _Remembered] = defaultdict(_Remembered)
         self._fetching: dict[Digest, list[str]] = {}  # by root: the sites that are asked for it, and are no source
         self._fetch_ended = Wakeup()
 
@@ -179,11 +179,8 @@ class StoreAdmin:
         prompt_tries = len(servers) - (site in sources or not has_spare_site) if urgent else 0
         is_pressing = has_spare_site and (urgent or afresh or urgency <= Urgency.MOVE)
         patience_s = 0.0 if is_pressing else max(SURELY_HUNG_S, deployment.timing.lease_s)
-        try:
-            with self.expecting_copy(root, site, sources):
-                return int(await unless_hung(self._confirm(site, request, prompt_tries), servers, patience_s))
-        finally:
-            self._copied.setdefault(site, set()).add(root)
+        with self.expecting_copy(root, site, sources):
+            return int(await unless_hung(self._confirm(site, request, prompt_tries), servers, patience_s))
 
     async def is_whole(self, root: Digest, site: str) -> bool:
         return bool(await self._ask_any(site, root, CheckRoot(leader=self._leader(), root=root), bool))
@@ -193,41 +190,54 @@ class StoreAdmin:
 
         `keep` is called once the servers have begun to note what is used. It must give the state at that time or
         later: whatever it then misses was started too late to have touched anything unnoticed.
-        Without `audit`, no disk is listed, and a lasting root that has been found whole is not looked at again.
+        Without `audit`, no disk is listed, and the roots are checked only if a server may have lost something.
         """
-        servers = self._fleet.responsive(site) or self._fleet.servers(site)
-        last = self._last_sweeps.pop(site, None)
+        servers, remembered = self._fleet.responsive(site) or self._fleet.servers(site), self._remembered[site]
         tickets = await _ask_all(servers, lambda _: BeginCollection(leader=self._leader(), audit=audit), str)
-        kept = await keep()
-        copied, lasting = self._copied.pop(site, set()), set(kept.lasting)
-        if last and (audit or not last.is_followed_by(tickets) or last.lasting - {each.root for each in kept.roots}):
-            last = None
-        settled = (last.whole & lasting) - copied if last else set()
-        request = MarkRoots(
-            leader=self._leader(),
-            tickets={server.index: ticket for server, ticket in tickets.items()},
-            roots=[stored for stored in kept.roots if stored.root not in settled],
-            lasting=[root for root in kept.lasting if root not in settled],
-            audit=audit,
-        )
-        marked: Marked = await self._ask_any(site, secrets.token_hex(4), request, Marked)
+        marks = await self._mark(site, tickets, kept := await keep())
+        losses, result = {server: tickets[server].split("/")[2] for server in marks}, Collected()
+        if audit or losses != remembered.losses:
+            remembered.losses, marked = {}, {server.index: tickets[server] for server in marks}
+            request = CheckRoots(leader=self._leader(), tickets=marked, audit=audit)
+            result = await self._ask_in_turn(list(marks), request, Collected, 0)
 
-        def sweep(server: Server) -> Sweep | SweepRecent:
-            return (SweepRecent if last else Sweep)(leader=self._leader(), ticket=tickets[server], holds=kept.holds)
+        def sweep(server: Server) -> Sweep:
+            return Sweep(leader=self._leader(), ticket=tickets[server], holds=kept.holds)
 
-        freed = await _ask_all((server for server in tickets if server.index in marked.servers), sweep, int)
-        if len(freed) == len(tickets):
-            whole = settled | lasting.intersection(marked.whole)
-            self._last_sweeps[site] = _LastSweep(tickets, lasting | (last.lasting if last else set()), whole)
-        return Collected(
-            freed_bytes=sum(freed.values()),
-            incomplete=marked.incomplete,
-            doubtful=marked.doubtful,
-            whole=marked.whole,
-            missed=marked.unread,
-            obstacle=marked.obstacle,
-            partial=len(freed) < len(self._fleet.servers(site)),
-        )
+        freed = await _ask_all((server for server, marked in marks.items() if not marked.obstacle), sweep, int)
+        result.freed_bytes, result.partial = sum(freed.values()), len(freed) < len(self._fleet.servers(site))
+        result.missed = list(dict.fromkeys(root for marked in marks.values() for root in marked.unread))
+        result.obstacle = next((marked.obstacle for marked in marks.values() if marked.obstacle), None)
+        remembered.losses = {} if result.doubtful or result.partial else losses
+        return result
+
+    async def _mark(self, site: str, tickets: dict[Server, str], kept: Keep) -> dict[Server, Marked]:
+        """One server goes first, and the others learn from it. Returns the answers of those in reach."""
+        remembered, lasting, new_id = self._remembered[site], dict.fromkeys(kept.lasting), secrets.token_hex(8)
+        passing, marks = [stored for stored in kept.roots if stored.root not in lasting], dict[Server, Marked]()
+        bases = {"": {}, remembered.lasting_id: remembered.lasting}
+        remembered.lasting_id, remembered.lasting = new_id, lasting
+
+        @functools.cache
+        def change_from(base: str) -> RootsChange:
+            added = pack_digests(root for root in lasting if root not in bases[base])
+            removed = pack_digests(root for root in bases[base] if root not in lasting)
+            return RootsChange(id=new_id, base=base, added=added, removed=removed)
+
+        def request(server: Server) -> MarkRoots:
+            change = change_from(base if (base := tickets[server].split("/")[1]) in bases else "")
+            helper = next((each.index for each in marks), None)
+            return MarkRoots(
+                leader=self._leader(), ticket=tickets[server], lasting=change, roots=passing, helper=helper
+            )
+
+        first, *others = sorted(tickets, key=lambda server: (self._fleet.is_slow_or_hung(server), server.index))
+        try:
+            marks |= await _ask_all([first], request, Marked)
+        except StoreError as error:
+            if not others or error.code not in ("unreachable", "full"):
+                raise
+        return marks | await _ask_all(others, request, Marked, needs_one=not marks)
 
     async def usage(self, site: str, spanned: list[str] | None = None) -> Usage:
         return await site_usage(self._fleet, site, GetUsage(leader=self._leader(), spanned=spanned))

@@ -31,11 +31,11 @@ class Manifest:
     manifests: list[Digest]
 
 
-def _pack(digests: Iterable[Digest]) -> bytes:
+def pack_digests(digests: Iterable[Digest]) -> bytes:
     return bytes.fromhex("".join(dict.fromkeys(digests)))
 
 
-def _unpack(packed: bytes) -> list[Digest]:
+def unpack_digests(packed: bytes) -> list[Digest]:
     if len(packed) % _DIGEST_BYTES:
         raise StoreError("invalid manifest: a digest is cut short", "invalid")
     return packed.hex(" ", _DIGEST_BYTES).split()
@@ -57,7 +57,7 @@ def _decode(data: Data) -> _Stored:
 
 def _encode(payload: bytes, chunks: Iterable[Digest], manifests: Iterable[Digest]) -> bytes:
     stored = (chunk for chunk in chunks if not is_in_place(chunk))
-    return msgspec.msgpack.encode(_Stored(MANIFEST_VERSION, payload, _pack(stored), _pack(manifests)))
+    return msgspec.msgpack.encode(_Stored(MANIFEST_VERSION, payload, pack_digests(stored), pack_digests(manifests)))
 
 
 def digest_of_list(manifests: Iterable[Digest]) -> Digest:
@@ -79,9 +79,9 @@ async def save_manifest(
 
 async def load_manifest(get: Callable[[Digest], Awaitable[Data]], digest: Digest) -> Manifest:
     stored = _decode(await get(digest))
-    pieces = _unpack(stored.pieces)
+    pieces = unpack_digests(stored.pieces)
     if len(pieces) > MAX_PIECES:
         raise StoreError(f"invalid manifest: it has {len(pieces):,} pieces", "invalid")
     if pieces:
         stored = _decode(b"".join([await get(piece) for piece in pieces]))
-    return Manifest(stored.payload, pieces + _unpack(stored.chunks), _unpack(stored.manifests))
+    return Manifest(stored.payload, pieces + unpack_digests(stored.chunks), unpack_digests(stored.manifests))

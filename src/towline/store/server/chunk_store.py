@@ -6,7 +6,7 @@ A chunk is in the index only after its bytes are fsynced. Deleting needs proof:
 - A copy whose file is absent loses its row. Nothing is unlinked, and `reconcile` takes the file back if it returns.
 - A copy that cannot be read is `unreadable`. It stays, and gives way only to a whole copy of the same chunk.
 
-The server says that it lacks a chunk only if it `is_sure`: its index is checked, and covers all that is on the disk.
+The server says that it lacks a chunk only if its index is checked, and it `is_sure` that the index covers the disk.
 Every claim and write tells `collection.py` first.
 """
 
@@ -52,9 +52,10 @@ class ChunkStore:
         self.verifier = Verifier()
         self.inspector = Inspector(blobs, self.verifier.is_awaited)
         self.packs = Packs(self)
-        self.collector = Collector(self.index, self.table.delete_garbage, self.packs.sweep)
+        self.collector = Collector(self.table, self.packs.sweep)
         self._unreadable = self.table.unreadable
         self.is_sure = False
+        self.is_index_unchecked = False  # a large one is checked while the server works
         self.why_unsure = "it is still checking its disk"
         self.has_seen_damage = suspect
 
@@ -69,7 +70,7 @@ class ChunkStore:
             return f"it has yet to index {self.packs.unindexed[digest]}"
         if halt_id(self.index):
             return SET_ASIDE
-        return None if self.is_sure else self.why_unsure
+        return None if self.is_sure and not self.is_index_unchecked else self.why_unsure
 
     # Reading and checking
 
@@ -96,6 +97,7 @@ class ChunkStore:
                 if not self._unreadable:
                     log.warning("a chunk cannot be read, and is kept: %s", finding.error)
                 self._unreadable[finding.row.digest] = finding
+                self.collector.note_lost()
             else:
                 self._unreadable.pop(finding.row.digest, None)
         hashed = [each for each in findings if each.is_whole and each.hashed_at]
@@ -110,6 +112,7 @@ class ChunkStore:
                 self.collector.note_lost()
                 log.warning("dropping damaged or missing copies", extra={"count": len(gone), "first": gone[0].digest})
                 await self.table.delete(gone, damaged)
+                self.collector.note_lost()  # again, since a check may have seen their rows meanwhile
             if restamped:
                 await self.table.restamp(restamped)
 

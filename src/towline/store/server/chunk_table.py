@@ -7,6 +7,7 @@ chunk and the deletion it is `dying`, and reads as absent.
 import asyncio
 import contextlib
 import itertools
+import re
 import sqlite3
 import time
 from collections import Counter
@@ -25,14 +26,25 @@ from towline.store.api import StoreError
 from towline.store.server.blobs import Blobs, Row, as_store_error
 from towline.store.server.index import INDEX_FILE, Change, Index
 from towline.store.server.inspection import Finding
+from towline.store.server.keys import KEY_DIGITS, Keys, distinct, packed, unpack_keys
 
 ROWS_PER_COMMIT = 512  # in work that may be long, since every write waits for the commit before its own
+KEYS_PER_PAGE = 1 << 15
+KEYS_OF_ROWS = f"group_concat(substr(digest, 1, {KEY_DIGITS}), ' ')"  # SQL, for `parse_keys`
 _DISK_THREADS = 24
 _HOLD = "INSERT OR IGNORE INTO held VALUES (?, ?, ?, ?)"
 _INSERT = "INSERT OR IGNORE INTO chunks VALUES (?, ?, ?, ?, ?)"
 _REPLACE = "UPDATE chunks SET blob = ?, stamp = ?, data = ? WHERE digest = ? AND blob IS ?"
 
 T = TypeVar("T")
+
+
+def parse_keys(text: str | None) -> Keys:
+    """A damaged row may hold anything, and then has no key."""
+    with contextlib.suppress(ValueError):
+        if (data := bytes.fromhex(text or "")).hex(" ", KEY_DIGITS // 2) == text:
+            return unpack_keys(data)
+    return unpack_keys(*map(bytes.fromhex, re.findall(f"[0-9a-f]{{{KEY_DIGITS}}}", text or "")))
 
 
 class ChunkTable:
@@ -92,10 +104,25 @@ class ChunkTable:
         """The rows without their data."""
         return list(itertools.starmap(Row, await self.off_loop(self._select, "digest, size, blob, stamp", digests)))
 
-    async def indexed(self, digests: Sequence[Digest]) -> list[Digest]:
-        """The chunks that were here and readable when last looked at. Only the index is asked."""
-        found = (row[0] for row in await self.off_loop(self._select, "digest", digests))
-        return [digest for digest in found if digest not in self.dying and digest not in self.unreadable]
+    async def keys_after(self, after: str) -> tuple[Keys, str]:
+        """A page of all the chunks' keys, in order, and where the next begins. That is empty after the last."""
+        page = f"SELECT digest FROM chunks WHERE digest > ? AND digest < 'g' ORDER BY digest LIMIT {KEYS_PER_PAGE}"
+
+        def read() -> tuple[Keys, str]:
+            self.index.check_present()
+            [(text, count)] = self.index.query(f"SELECT {KEYS_OF_ROWS}, count(*) FROM ({page})", (after,), slow=True)
+            keys = distinct(parse_keys(text))
+            return keys, f"{keys[-1]:016x}g" if count == KEYS_PER_PAGE and len(keys) else ""
+
+        return await self.off_loop(read)
+
+    async def with_keys(self, keys: Keys) -> list[tuple[int, Row]]:
+        """The rows of up to ROWS_PER_COMMIT keys, each after its number, and without stamp or data."""
+        sql = f"""WITH keys (key) AS (VALUES {",".join(["(?)"] * len(keys))})
+            SELECT chunks.rowid, digest, size, blob
+            FROM keys CROSS JOIN chunks ON digest > key AND digest < key || 'g'"""
+        rows = await self.off_loop(lambda: self.index.query(sql, packed(keys).hex(" ", 8).split(), slow=True))
+        return [(number, Row(digest, size, blob)) for number, digest, size, blob in rows]
 
     async def digests_after(self, digest: str, count: int) -> list[Digest]:
         sql = "SELECT digest FROM chunks WHERE digest > ? ORDER BY digest LIMIT ?"
@@ -170,10 +197,6 @@ class ChunkTable:
 
         self.thinned_packs.update(row.pack for row in rows if row.pack)
         await for_each([row for row in rows if row.owns_blob and not row.pack], delete, 4)
-
-    async def delete_garbage(self, rows: Sequence[tuple[Digest, int, str | None]]) -> int:
-        garbage = [Row(*row) for row in rows]
-        return await self.delete(garbage, garbage, unread=True)
 
     async def delete(self, rows: Sequence[Row], with_files: Sequence[Row], *, unread: bool = False) -> int:
         """Returns the bytes freed. `unread`: the rows were listed without their data."""

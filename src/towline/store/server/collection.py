@@ -1,74 +1,74 @@
 """One server's part in a collection: which of its chunks may go.
 
-A chunk is deleted only if no root was marked as reaching it, no listed hold has it, and nothing has touched it since
-the collection began.
+A chunk is deleted only if no listed root reaches it (`reach.py`), no listed hold has it, and nothing has touched it
+since the collection began.
 
 A root with a manifest that no site can find may have named anything. So all the chunks that were here when it was
 first missed stay for as long as it must be kept. A row keeps its number, so one for each such root says which.
 Files that come back get new rows, although they may be far older, so the numbers are then taken afresh.
 
-Most roots last: inputs, and the outputs of ended jobs. What they reach is marked once, and a sweep of the recent
-chunks then leaves it alone. The recent chunks are known only in memory, so after a restart a whole sweep comes first.
+A sweep looks only at the suspects: chunks that are new, that a root has ceased to reach, or that the last sweep had to
+spare. Those are known only in memory, so after a restart, and at each audit, every chunk's key is a suspect.
 """
 
 import asyncio
 import contextlib
+import functools
+import itertools
 import logging
 import secrets
 import sqlite3
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import Any
 
 from msgspec.structs import astuple
 
-from towline.host.tasks import batches
 from towline.protocol.base import Digest
 from towline.protocol.store import Hold
 from towline.store.api import StoreError
-from towline.store.server.index import Index
+from towline.store.server.chunk_table import KEYS_OF_ROWS, ROWS_PER_COMMIT, ChunkTable, parse_keys
+from towline.store.server.keys import KEY_DIGITS, Keys, are_among, distinct, pack_keys, packed, unpack_keys
+from towline.store.server.names import NameTable
+from towline.store.server.reach import CountsLost, Reach
 
-_PAGE_ROWS = 4096
-_OF_HOLD = "FROM held WHERE name = ? AND epoch = ? AND cut = ?"
-_ROWS = "SELECT rowid, digest, size, blob FROM chunks"
+_OF_HOLD = "FROM held WHERE name = ?1 AND epoch = ?2 AND cut = ?3"
+_IS_TYPED = "typeof(name) || typeof(epoch) || typeof(cut) = 'textintegerinteger'"
+_HELD_PER_COMMIT = 8 * ROWS_PER_COMMIT  # these rows lie side by side
 _MISSED = "missed/"  # and a root: the highest row number when it was first missed
 
-Delete = Callable[[Sequence[tuple[Digest, int, str | None]]], Awaitable[int]]
-SweepPacks = Callable[[Callable[[Hold], bool], Callable[[Digest], bool]], Awaitable[int]]
+SweepPacks = Callable[[Callable[[Hold], bool], Callable[[Sequence[Digest]], bool]], Awaitable[int]]
 log = logging.getLogger(__name__)
 
 
 @dataclass
 class Collection:
-    ticket: str  # `ID`, or `ID/ID` with that of the last one, if this may build on it
-    keep: set[Digest] = field(default_factory=set)  # reached from a root, or touched since it began
-    touched: set[Digest] = field(default_factory=set)
-    lasting: set[Digest] = field(default_factory=set)  # here, and reached from a lasting root
+    ticket: str  # see `BeginCollection`
+    is_marked: bool = False  # all that the listed roots reach has been counted
+    holders: dict[Digest, set[str]] = field(default_factory=dict)  # of the roots that do not last
+    touched: set[Digest] = field(default_factory=set)  # since it began
     holds: set[Hold | None] = field(default_factory=set)  # used since it began, so perhaps too new to be listed
     missed_roots: set[Digest] = field(default_factory=set)
-
-    def give_up(self, surplus: Iterable[Digest]) -> None:
-        """Another server of the site keeps these. Whoever has touched one relies on this server's copy."""
-        unused = set(surplus) - self.touched
-        self.keep -= unused
-        self.lasting -= unused
+    surplus: set[Digest] = field(default_factory=set)  # needed, but another server of the site keeps them
 
 
 class Collector:
-    def __init__(self, index: Index, delete: Delete, sweep_packs: SweepPacks) -> None:
-        self._index, self._delete, self._sweep_packs = index, delete, sweep_packs
+    def __init__(self, table: ChunkTable, sweep_packs: SweepPacks) -> None:
+        self._table, self._index, self._sweep_packs = table, table.index, sweep_packs
+        self.names = NameTable(table.index)
+        self.lasting, self.passing = Reach(self.names), Reach(self.names)  # as in `Keep`
+        self.lasting_id = ""
         self._current: Collection | None = None
-        self._recent: set[Digest] = set()
-        self._last_swept = ""  # the ID of the collection since which `_recent` is complete
-        self._has_lost_chunks = False
+        self._turn = asyncio.Lock()
+        self._suspects: list[bytes] = []  # keys
+        self._suspects_all = True
+        self._losses = secrets.token_hex(4)  # changes with each
 
     def note_added(self, digests: Iterable[Digest]) -> None:
-        """Only for new rows: a lasting chunk that is written again must not become a recent one."""
-        self._recent.update(digests)
+        self._suspects.append(pack_keys(digests))
 
     def note_lost(self) -> None:
-        """A lasting chunk that is lost and written again needs a new mark."""
-        self._has_lost_chunks = True
+        """Has the next collection check which roots are whole."""
+        self._losses = secrets.token_hex(4)
 
     @contextlib.asynccontextmanager
     async def adopting(self) -> AsyncIterator[None]:
@@ -85,15 +85,13 @@ class Collector:
 
     def touch(self, digests: Sequence[Digest], hold: Hold | None) -> None:
         if self._current:
-            self._current.keep.update(digests)
             self._current.touched.update(digests)
             self._current.holds.add(hold)
 
-    def begin(self) -> Collection:
+    def begin(self, *, audit: bool = False) -> Collection:
         """Begins a collection, which ends any earlier collection."""
-        builds_on = f"/{self._last_swept}" if self._last_swept and not self._has_lost_chunks else ""
-        self._current = Collection(secrets.token_hex(8) + builds_on)
-        self._last_swept, self._has_lost_chunks = "", False
+        self._suspects_all |= audit
+        self._current = Collection(f"{secrets.token_hex(8)}/{self.lasting_id}/{self._losses}")
         return self._current
 
     def find(self, ticket: str) -> Collection:
@@ -101,7 +99,51 @@ class Collector:
             raise StoreError("it has restarted or begun another collection")
         return self._current
 
-    async def sweep(self, collection: Collection, holds: Sequence[Hold], *, only_recent: bool = False) -> int:
+    @contextlib.asynccontextmanager
+    async def turn(self, ticket: str) -> AsyncIterator[Collection]:
+        """For each step that changes the counts or relies on them. A request may come twice, or late."""
+        async with self._turn:
+            yield self.find(ticket)
+
+    async def release(self) -> bool:
+        """Makes suspects of what the removed roots reached. False if all roots must be resolved again."""
+        try:
+            released = [*await self.lasting.release(), *await self.passing.release()]
+        except CountsLost:
+            self.count_afresh()
+            return False
+        await self._forget_names(released)
+        return True
+
+    async def _forget_names(self, manifests: Iterable[Digest]) -> None:
+        lasting, passing = self.lasting.uses, self.passing.uses
+        await self.names.forget([each for each in manifests if each not in lasting and each not in passing])
+
+    def count_afresh(self) -> None:
+        lasting, passing = self.lasting.roots, self.passing.roots
+        self.lasting, self.passing, self._suspects_all = Reach(self.names), Reach(self.names), True
+        self.lasting.change(lasting, ())
+        self.passing.change(passing, ())
+
+    def _not_needed(self, keys: Keys) -> Keys:
+        return self.passing.keys.not_named(self.lasting.keys.not_named(keys))
+
+    def needed_among(self, digests: Sequence[Digest]) -> list[Digest]:
+        """Blocks."""
+        keys = unpack_keys(pack_keys(digests))
+        return list(itertools.compress(digests, ~are_among(keys, distinct(self._not_needed(keys)))))
+
+    def _any_lasts(self, digests: Sequence[Digest]) -> bool:
+        keys = parse_keys(" ".join(str(digest)[:KEY_DIGITS] for digest in digests))
+        return len(self.lasting.keys.not_named(keys)) < len(keys)
+
+    async def sweep_marked(self, ticket: str, holds: Sequence[Hold]) -> int:
+        async with self.turn(ticket) as collection:
+            if not collection.is_marked:
+                raise StoreError("it does not know all that must be kept")
+            return await self.sweep(collection, holds)
+
+    async def sweep(self, collection: Collection, holds: Sequence[Hold]) -> int:
         """Returns the bytes freed."""
         first_cuts = {(hold.name, hold.epoch): hold.cut for hold in sorted(holds, key=lambda hold: -hold.cut)}
 
@@ -109,40 +151,84 @@ class Collector:
             is_listed = hold.cut >= first_cuts.get((hold.name, hold.epoch), hold.cut + 1)
             return not is_listed and hold not in collection.holds and self._current is collection
 
-        def read_holds(db: sqlite3.Connection) -> tuple[list[Hold], set[Digest]]:
-            db.execute("DELETE FROM held WHERE typeof(name) || typeof(epoch) || typeof(cut) != 'textintegerinteger'")
-            known = [Hold(*row) for row in db.execute("SELECT DISTINCT name, epoch, cut FROM held")]
+        def read_holds() -> tuple[dict[Hold, int], Keys]:
+            sql = f"SELECT name, epoch, cut, count(*) FROM held GROUP BY name, epoch, cut HAVING {_IS_TYPED}"
+            known = {Hold(*row[:3]): row[3] for row in self._index.query(sql, slow=True)}
             live = (astuple(hold) for hold in known if not has_ended(hold))
-            return known, {row[0] for hold in live for row in db.execute(f"SELECT digest {_OF_HOLD}", hold)}
+            texts = (self._index.query(f"SELECT {KEYS_OF_ROWS} {_OF_HOLD}", hold, slow=True)[0][0] for hold in live)
+            return known, distinct(unpack_keys(*(packed(parse_keys(text)) for text in texts)))
 
         try:
-            known, held = await self._index.change(read_holds)  # in line, so that it sees every earlier write
+            await self._index.change(lambda _: None)  # so that every earlier write is seen
         except StoreError as error:
-            if error.code != "full":
+            if error.code != "full":  # it needs no room, but may have shared a commit
                 raise
-            known, held = await self._index.change(read_holds)  # it needs no room, but may have shared a commit
-        spared_to = await self._spare_for(collection.missed_roots)
-        freed_bytes = 0
-        async for rows in self._recent_pages() if only_recent else self._all_pages():
-            if self._current is not collection:
-                return freed_bytes
-            # Never a lasting one, not even for a moment: a request that was sent again makes two sweeps overlap.
-            self._recent.update(row[1] for row in rows if row[1] not in collection.lasting)
-            garbage = [
-                row[1:] for row in rows if row[0] > spared_to and row[1] not in held and row[1] not in collection.keep
-            ]
-            self._recent.difference_update(row[0] for row in garbage)
-            if garbage:
-                log.debug("collecting what no root or hold needs", extra={"digests": [row[0] for row in garbage]})
-                freed_bytes += await self._delete(garbage)
+        known, held = await asyncio.to_thread(read_holds)
+        freed_bytes = await self._delete_garbage(collection, held, await self._spare_for(collection.missed_roots))
         if self._current is collection:
-            self._recent -= collection.lasting
-            freed_bytes += await self._sweep_packs(has_ended, lambda digest: digest not in self._recent)
+            freed_bytes += await self._sweep_packs(has_ended, self._any_lasts)
+        await self._end_holds(known, has_ended)
         if self._current is collection:
-            ended = [astuple(hold) for hold in known if has_ended(hold)]
-            self._current, self._last_swept = None, collection.ticket.partition("/")[0]
-            await self._index.change(lambda db: db.executemany(f"DELETE {_OF_HOLD}", ended).rowcount, frees_room=True)
+            self._current = None
         return freed_bytes
+
+    async def _gather_suspects(self) -> Keys:
+        """Returns those that no root reaches, which are then the first item of `_suspects`."""
+        if self._suspects_all:
+            await self._forget_names(await self.names.listed())
+            keys, after = await self._table.keys_after("")
+            self._suspects.append(packed(keys))
+            while after:
+                keys, after = await self._table.keys_after(after)
+                self._suspects.append(packed(await asyncio.to_thread(self._not_needed, keys)))
+            self._suspects_all = False
+
+        def sift(parts: list[bytes]) -> Keys:
+            freed = self.lasting.keys.take_freed(), self.passing.keys.take_freed()
+            return self._not_needed(distinct(unpack_keys(*parts, *freed)))
+
+        keys = await asyncio.to_thread(sift, taken := self._suspects[:])
+        self._suspects[: len(taken)] = [packed(keys)]
+        return keys
+
+    async def _delete_garbage(self, collection: Collection, held: Keys, spared_to: int) -> int:
+        suspects, surplus = await self._gather_suspects(), distinct(unpack_keys(pack_keys(collection.surplus)))
+        freed_bytes, spared = 0, list[bytes]()
+        for keys in (suspects, surplus):
+            is_held = await asyncio.to_thread(are_among, keys, held)
+            spared.append(packed(keys[is_held]))
+            loose = keys[~is_held]
+            for at in range(0, len(loose), ROWS_PER_COMMIT):
+                rows = await self._table.with_keys(loose[at : at + ROWS_PER_COMMIT])
+                if self._current is not collection:
+                    return freed_bytes
+                garbage = [row for number, row in rows if number > spared_to and row.digest not in collection.touched]
+                garbage = [row for row in garbage if keys is suspects or row.digest in collection.surplus]
+                if len(garbage) < len(rows):
+                    spared.append(pack_keys(row.digest for _, row in rows))
+                if garbage:
+                    log.debug("collecting what nothing needs", extra={"digests": [row.digest for row in garbage]})
+                    freed_bytes += await self._table.delete(garbage, garbage, unread=True)
+        self._suspects[0] = b"".join(spared)
+        return freed_bytes
+
+    async def _end_holds(self, counts: dict[Hold, int], has_ended: Callable[[Hold], bool]) -> None:
+        """Each step is judged as it takes its place in line, since a hold may be used again."""
+        sql = f"DELETE {_OF_HOLD} AND digest IN (SELECT digest {_OF_HOLD} LIMIT ?4)"
+
+        def delete(step: list[tuple[object, ...]], db: sqlite3.Connection) -> None:
+            db.executemany(sql, step)
+
+        while counts:
+            step, room = list[tuple[object, ...]](), _HELD_PER_COMMIT
+            while counts and room:
+                hold, count = counts.popitem()
+                if has_ended(hold):
+                    step.append((*astuple(hold), share := min(count, room)))
+                    counts.update({hold: count - share} if count > share else {})
+                    room -= share
+            if step:
+                await self._index.change(functools.partial(delete, step), frees_room=True)
 
     async def _spare_for(self, missed_roots: Iterable[Digest]) -> int:
         """Returns the highest row number that one of these roots may have named."""
@@ -152,13 +238,3 @@ class Collector:
             [(highest,)] = await asyncio.to_thread(index.query, "SELECT coalesce(max(rowid), 0) FROM chunks")
             await asyncio.gather(*(index.put_fact(key, highest, frees_room=True) for key in new))
         return max((index.facts[key] for key in keys), default=0)
-
-    async def _all_pages(self) -> AsyncIterator[list[Any]]:
-        after, sql = 0, f"{_ROWS} WHERE rowid > ? ORDER BY rowid LIMIT {_PAGE_ROWS}"
-        while rows := await asyncio.to_thread(self._index.query, sql, (after,)):
-            after = max(after + 1, rows[-1][0])
-            yield rows
-
-    async def _recent_pages(self) -> AsyncIterator[list[Any]]:
-        for batch in batches(sorted(self._recent, key=str), _PAGE_ROWS):
-            yield await asyncio.to_thread(self._index.query_each, _ROWS + " WHERE digest IN ({})", batch)

@@ -9,6 +9,7 @@ from pathlib import Path
 from towline.host.disk import replace_file, sync_directory
 from towline.host.home import Home
 from towline.host.sqlite import close_to_others
+from towline.host.tasks import Wakeup, together
 from towline.net.network import Network
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import StoreConfig
@@ -69,12 +70,25 @@ def open_store(home: Home, config: StoreConfig, name: str, suspect: bool) -> Chu
 
 
 async def make_sure(store: ChunkStore) -> None:
-    """Goes on trying, since until then the server cannot say that it lacks a chunk, and collects nothing."""
-    while not store.is_sure and not store.index.broken:
+    """Goes on trying, since until then the server cannot say that it lacks a chunk.
+
+    It collects as soon as its index covers its disk. Checking an index of millions of chunks takes much longer.
+    """
+
+    async def check() -> None:
+        await store.index.check()
+        store.is_index_unchecked = False
+        checked.notify()
+
+    async def cover_disk() -> None:
+        await checked.until(lambda: not store.is_index_unchecked, _FIRST_CHECK_S / 4)
+        await salvage(store.index)
+        await reconcile(store, verify=False)
+
+    store.is_index_unchecked, checked = True, Wakeup()
+    while (store.is_index_unchecked or not store.is_sure) and not store.index.broken:
         try:
-            await store.index.check()
-            await salvage(store.index)
-            await reconcile(store, verify=False)
+            await together([check(), cover_disk()])
         except StoreError as error:
             log.warning("the disk cannot be checked yet: %s", error)
             store.why_unsure = f"its disk cannot be checked: {error}"

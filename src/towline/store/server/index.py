@@ -65,6 +65,7 @@ _MIGRATIONS = [
     CREATE TRIGGER pack_removed AFTER DELETE ON packs BEGIN UPDATE totals SET size_bytes = size_bytes - old.size; END;
     """,
     """
+    CREATE TABLE names (manifest TEXT PRIMARY KEY, keys BLOB, manifests BLOB, checksum BLOB);
     CREATE TABLE hashed (chunk INTEGER PRIMARY KEY, at);
     CREATE TRIGGER unhashed AFTER DELETE ON chunks BEGIN DELETE FROM hashed WHERE chunk = old.rowid; END;
     """,
@@ -139,7 +140,7 @@ def _prepare(db: sqlite3.Connection, path: Path) -> None:
     db.execute("SELECT digest, size, blob, stamp, data FROM chunks LIMIT 0")
     db.execute("SELECT name, epoch, cut, digest FROM held LIMIT 0")
     db.execute("SELECT key, value, checksum, size_bytes, chunks FROM checked_facts, totals LIMIT 0")
-    db.execute("SELECT chunk, at FROM hashed LIMIT 0")
+    db.execute("SELECT chunk, at, manifest, keys, manifests, checksum FROM hashed, names LIMIT 0")
     db.execute("EXPLAIN INSERT INTO chunks VALUES (0, 0, 0, 0, 0)")
     db.execute("EXPLAIN DELETE FROM chunks")
     db.execute("EXPLAIN UPDATE chunks SET blob = 0")
@@ -176,6 +177,7 @@ class Index:
         self._before_commit = before_commit
         self._reader, self._scanner = connect(path), connect(path)
         self._reading, self._scanning = threading.Lock(), threading.Lock()
+        self._checker, self._checking = connect(path), threading.Lock()
         self._thread = ThreadPool(1, "index")
         self._waiting: list[tuple[Change[Any], asyncio.Future[Any]]] = []  # bounded by the requests in progress
         self._ballast, self._waiting_frees_room = Ballast(path), False
@@ -231,6 +233,11 @@ class Index:
     def query(self, sql: str, values: Sequence[object] = (), *, slow: bool = False) -> list[Any]:
         """Blocks. A `slow` query holds up no ordinary one."""
         db, lock = (self._scanner, self._scanning) if slow else (self._reader, self._reading)
+        return self._query(db, lock, sql, values)
+
+    def _query(
+        self, db: sqlite3.Connection, lock: threading.Lock, sql: str, values: Sequence[object] = ()
+    ) -> list[Any]:
         try:
             with lock:
                 return db.execute(sql, values).fetchall()
@@ -244,10 +251,11 @@ class Index:
 
     async def check(self) -> None:
         """Reads the whole file, while it goes on serving."""
-        if await asyncio.to_thread(self.query, "PRAGMA integrity_check(1)", slow=True) != [("ok",)]:
+        query = functools.partial(self._query, self._checker, self._checking)
+        if await asyncio.to_thread(query, "PRAGMA integrity_check(1)") != [("ok",)]:
             self.broken = True
         self.check_present()
-        if any(miscount := (await asyncio.to_thread(self.query, _MISCOUNT, slow=True))[0]):
+        if any(miscount := (await asyncio.to_thread(query, _MISCOUNT))[0]):
             correction = "UPDATE totals SET size_bytes = size_bytes + ?, chunks = chunks + ?"
             await self.change(lambda db: db.execute(correction, miscount).rowcount)
 
@@ -322,7 +330,9 @@ class Index:
             await self._committer
         self._thread.shutdown()
         self._scanner.interrupt()
-        with self._scanning, self._reading:
+        self._checker.interrupt()
+        with self._checking, self._scanning, self._reading:
+            self._checker.close()
             self._scanner.close()
             self._reader.close()
         self._writer.close()

@@ -38,8 +38,8 @@ _NEARLY_EMPTY, _WASTEFUL = 0.125, 0.7
 _COMPACTED_BYTES_PER_SWEEP = 4 << 30
 _OWN_PACKS_PER_DIRECTORY = 4096
 _ROOM_PER_ALLOWANCE = 16  # a node may have two packs under way, and each may pass its allowance by a chunk
-_ROWS_OF_PACK = "FROM chunks WHERE blob > ?1 || '@' AND blob < ?1 || 'A'"  # A follows @
-_ANY_ROW = f"SELECT 1 {_ROWS_OF_PACK} LIMIT 1"
+ROWS_OF_PACK = "FROM chunks WHERE blob > ?1 || '@' AND blob < ?1 || 'A'"  # A follows @
+_ANY_ROW = f"SELECT 1 {ROWS_OF_PACK} LIMIT 1"
 
 log = logging.getLogger(__name__)
 
@@ -168,7 +168,7 @@ class Packs:
 
     async def _known(self, directory: str = "") -> dict[str, int]:
         sql = "SELECT name, size FROM packs WHERE name >= ?1 AND name < ?1 || '~'"
-        rows = await self._off_loop(self._store.index.query, sql, (directory,))
+        rows = await self._off_loop(lambda: self._store.index.query(sql, (directory,), slow=not directory))
         return {name: size for name, size in rows if isinstance(name, str) and isinstance(size, int)}
 
     async def note_listing(self, names: Iterable[str]) -> None:
@@ -176,7 +176,6 @@ class Packs:
         known, index = await self._known(), self._store.index
         unknown = [name for name in names if name not in known and hold_of(name)]
         self._unknown.update(name.partition("/")[0] for name in unknown)
-        self._thinned.update(known)
         is_new, unindexed = COVERS_DISK not in index.facts, dict[Digest, str]()
         for pack in unknown:
             directory, _, file = pack.partition("/")
@@ -194,6 +193,14 @@ class Packs:
         if is_new:
             await index.note(COVERS_DISK, 1)
 
+    async def find_thin(self, *, only_empty: bool) -> None:
+        """Finds the packs that were thinned before the server started. Unless `only_empty`, that reads every row."""
+        rows = ROWS_OF_PACK.replace("?1", "name")
+        is_thin = f"NOT EXISTS (SELECT 1 {rows})"
+        is_thin = is_thin if only_empty else f"(SELECT total(chunks.size) {rows}) < {_WASTEFUL} * packs.size"
+        query = functools.partial(self._store.index.query, f"SELECT name FROM packs WHERE {is_thin}", slow=True)
+        self._thinned.update(name for (name,) in await self._off_loop(query) if isinstance(name, str))
+
     async def take_in(self, digests: Sequence[Digest]) -> None:
         """Indexes the unknown packs that have any of these chunks. After an error, they stay `unindexed`."""
         for pack in sorted({self.unindexed[digest] for digest in digests if digest in self.unindexed}):
@@ -207,7 +214,7 @@ class Packs:
         names, sql = [(pack,) for pack in packs], "DELETE FROM packs WHERE name = ?"
         await self._store.index.change(lambda db: db.executemany(sql, names).rowcount, frees_room=True)
 
-    async def sweep(self, has_ended: Callable[[Hold], bool], lasts: Callable[[Digest], bool]) -> int:
+    async def sweep(self, has_ended: Callable[[Hold], bool], any_lasts: Callable[[Sequence[Digest]], bool]) -> int:
         """After the chunks have been swept. Returns the bytes freed."""
 
         def is_over(name: str) -> bool:
@@ -226,13 +233,14 @@ class Packs:
             with _logged_failure(pack):
                 self._thinned.discard(pack)
                 size_bytes = (await self._known(pack)).get(pack, 0)
-                sql = f"SELECT digest, size, blob, stamp {_ROWS_OF_PACK}"
+                sql = f"SELECT digest, size, blob, stamp {ROWS_OF_PACK}"
                 rows = [Row(*row) for row in await self._off_loop(self._store.index.query, sql, (pack,))]
                 used_bytes = sum(row.size for row in rows if isinstance(row.size, int))
                 if not size_bytes or used_bytes >= _WASTEFUL * size_bytes:
                     continue
                 self._thinned.add(pack)  # until it has gone
-                is_due = is_short or used_bytes < _NEARLY_EMPTY * size_bytes or any(lasts(row.digest) for row in rows)
+                is_due = is_short or used_bytes < _NEARLY_EMPTY * size_bytes
+                is_due = is_due or await self._off_loop(any_lasts, [row.digest for row in rows])
                 if rows and is_due and compacted_bytes < _COMPACTED_BYTES_PER_SWEEP:
                     compacted_bytes += used_bytes
                     try:
@@ -241,9 +249,16 @@ class Packs:
                         if error.code != "full":
                             raise
                         freed_bytes += await self._hollow_out(pack, size_bytes)
-                if (is_due or not rows) and await self.remove(pack):
+                if (is_due or not rows) and not await self._has_hidden_rows(pack) and await self.remove(pack):
                     freed_bytes += size_bytes
         return freed_bytes
+
+    async def _has_hidden_rows(self, pack: str) -> bool:
+        """An index that has yet to be checked may find a row by its hash, and not by its pack."""
+        if not self._store.is_index_unchecked:
+            return False
+        places = (await self._off_loop(self._read_table, pack))[0]
+        return any(row.pack == pack for row in await self._store.table.places([place.digest for place in places]))
 
     async def _unpack(self, rows: list[Row]) -> int:
         """Gives these chunks files of their own: written, synced, read back, and then switched. Returns the bytes."""
@@ -264,10 +279,10 @@ class Packs:
 
     async def _hollow_out(self, pack: str, size_bytes: int) -> int:
         """For a pack whose chunks have no room to move to: frees what lies between them. Returns the bytes freed."""
-        index, sql = self._store.index, f"SELECT blob {_ROWS_OF_PACK}"
+        index, sql = self._store.index, f"SELECT blob {ROWS_OF_PACK}"
         blobs = await index.change(lambda db: db.execute(sql, (pack,)).fetchall())
         needed = {place_in_name(blob) for (blob,) in blobs}
-        if self._hollowed.get(pack) == len(needed):
+        if self._hollowed.get(pack) == len(needed) or self._store.is_index_unchecked:
             return 0
         places = (await self._off_loop(self._read_table, pack))[0]
         if pack in self._taking or not needed.issubset(places):  # a damaged row may stand for any of them

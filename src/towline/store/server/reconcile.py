@@ -1,5 +1,6 @@
 """Brings a server's index into line with its disk or bucket."""
 
+import functools
 import itertools
 
 from towline.host.tasks import batches
@@ -7,10 +8,14 @@ from towline.protocol.base import Digest
 from towline.store.api import StoreError
 from towline.store.server.blobs import Row, digest_in_name
 from towline.store.server.chunk_store import ChunkStore
-from towline.store.server.packs import COVERS_DISK
+from towline.store.server.packs import COVERS_DISK, ROWS_OF_PACK
 
 _ADOPTED_AT_ONCE = 4096
 _RETRIED_AT_ONCE = 16
+_STAMPS_OF_PACKS = "SELECT DISTINCT substr(blob, 1, instr(blob, '@') - 1), stamp FROM chunks WHERE instr(blob, '@')"
+_IN_NO_PACK = (
+    "(blob >= '' AND blob < 'p-') OR (blob >= 'p.' AND blob < x'')"  # two ranges, so that no other row is read
+)
 
 
 async def reconcile(store: ChunkStore, *, verify: bool = True) -> None:
@@ -20,7 +25,7 @@ async def reconcile(store: ChunkStore, *, verify: bool = True) -> None:
     """
     table = store.table
     with table.watching_files() as busy:
-        strays, changed, pack_names, unlisted = await table.off_loop(_compare, store)
+        strays, changed, pack_names, unlisted = await table.off_loop(_compare, store, verify)
         strays = [row for row in strays if row.digest not in busy]
     with table.changing_files([row.digest for row in strays]):
         for batch in batches(strays, _ADOPTED_AT_ONCE):
@@ -30,12 +35,13 @@ async def reconcile(store: ChunkStore, *, verify: bool = True) -> None:
     if unlisted and COVERS_DISK not in store.index.facts:  # a new index knows nothing of what lies there
         raise StoreError(f"the folder chunks/{unlisted[0]} cannot be listed")
     await store.packs.note_listing(pack_names)
+    await store.packs.find_thin(only_empty=not verify)
     store.is_sure = True
     if verify:
         await store.sizes([*changed, *(row.digest for row in strays)])
 
 
-def _compare(store: ChunkStore) -> tuple[list[Row], list[Digest], list[str], list[str]]:
+def _compare(store: ChunkStore, verify: bool) -> tuple[list[Row], list[Digest], list[str], list[str]]:
     """Blocks. Returns the files that have no row, the chunks whose files differ from their rows, and the packs.
 
     Last come the folders that cannot be listed. Their chunks count as differing, so each of those is looked at.
@@ -43,17 +49,21 @@ def _compare(store: ChunkStore) -> tuple[list[Row], list[Digest], list[str], lis
     listed = store.blobs.listing()
     unlisted = [name for name in listed if name.endswith("/")]
     pack_names = [name for name in listed if name.startswith("p-")]
-    sql = "SELECT digest, size, blob, stamp FROM chunks WHERE blob NOT NULL"
-    changed = []
-    for row in itertools.starmap(Row, store.index.query(sql, slow=True)):
-        found = listed.pop(row.blob, None) if row.blob and row.owns_blob else None
-        if row.pack and row.owns_blob and row.pack in listed:
-            found = row.size, listed[row.pack][1]
-        if found != (row.size, row.stamp):
+    query, changed = functools.partial(store.index.query, slow=True), []
+    for pack, stamp in query(_STAMPS_OF_PACKS) if verify else ():
+        if pack not in listed or listed[pack][1] != stamp:
+            changed += [row[0] for row in query(f"SELECT digest {ROWS_OF_PACK} AND stamp IS ?2", (pack, stamp))]
+    others = "NOT instr(blob, '@') OR substr(blob, -64) != digest" if verify else _IN_NO_PACK
+    for row in itertools.starmap(Row, query(f"SELECT digest, size, blob, stamp FROM chunks WHERE {others}")):
+        if (listed.pop(row.blob, None) if row.blob and row.owns_blob else None) != (row.size, row.stamp):
             changed.append(row.digest)
     # With no stamp, each is hashed before it is relied on.
     readable = ((digest_in_name(name), size, name) for name, (size, stamp) in listed.items() if stamp)
-    return [Row(digest, size, name) for digest, size, name in readable if digest], changed, pack_names, unlisted
+    strays = [Row(digest, size, name) for digest, size, name in readable if digest]
+    # An index that has yet to be checked may find a row by its hash, and not by its file.
+    sql = "SELECT blob FROM chunks WHERE digest IN ({})"
+    known = {row[0] for row in store.index.query_each(sql, [row.digest for row in strays])}
+    return [row for row in strays if row.blob not in known], changed, pack_names, unlisted
 
 
 async def retry_unreadable(store: ChunkStore) -> None:

@@ -23,18 +23,21 @@ from towline.protocol.store import (
     IN_DOUBT,
     BeginCollection,
     CheckRoot,
+    CheckRoots,
     Claim,
     DiskAge,
     DropPack,
     FindBlobs,
     Get,
     GetHashAges,
+    GetNames,
     GetThrough,
     GetUsage,
+    GiveUp,
     HandOver,
     Hold,
+    ListKeys,
     MakeDurable,
-    Mark,
     MarkRoots,
     NoteHalt,
     Offer,
@@ -44,7 +47,6 @@ from towline.protocol.store import (
     Request,
     Reserve,
     Sweep,
-    SweepRecent,
     Usage,
     WarmUp,
     WatchTurn,
@@ -55,12 +57,14 @@ from towline.store.connections import IDLE_S
 from towline.store.fleet import Fleet
 from towline.store.remote import Server
 from towline.store.server.arrivals import Arrivals
+from towline.store.server.census import Census
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.copying import Puller
 from towline.store.server.fence import FOREIGN, SET_ASIDE, Fence, halt_id
 from towline.store.server.fetching import Fetcher
 from towline.store.server.forwarding import Forwarder
 from towline.store.server.inspection import TRUSTED_S
+from towline.store.server.marking import Marker
 from towline.store.server.mirror import MirrorFile
 from towline.store.server.own_packs import OwnPacks
 from towline.store.server.pacing import Pacer
@@ -77,10 +81,10 @@ _WRITERS: set[Role] = {"user", "admin", "proxy", "coordinator"}
 _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((Get, GetThrough, GetUsage), _READERS),
     ((Put, Claim), _WRITERS),
-    ((Claim, Offer, Pull, Reserve, GetHashAges, Mark), {"store"}),
+    ((Claim, Offer, Pull, Reserve, GetHashAges, GetNames, ListKeys, GiveUp), {"store"}),
     ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn), {"proxy"}),
     ((WarmUp,), {"proxy", "store"}),
-    ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, Sweep, SweepRecent, NoteHalt), {"coordinator"}),
+    ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, CheckRoots, Sweep, NoteHalt), {"coordinator"}),
     ((ReadMirror, UpdateMirror, RefillMirror), {"coordinator"}),
 ]
 
@@ -113,7 +117,8 @@ class Requests:
         self._arrivals = Arrivals(fleet.network.deployment.timing.lease_s)
         fetcher = Fetcher(fleet, store, self._own_packs, self._pacer)
         self._puller = Puller(fleet, store, self._site, fetcher, self._arrivals)
-        self._roots = Roots(fleet, self._site)
+        self._roots = Roots(fleet, self._site, store.collector.names)
+        self._marker, self._census = Marker(fleet, store, self._site, self._roots), Census(fleet, store, self._site)
         self._forwarders = {to: Forwarder(fleet, to) for to in fleet.search_order() if to != self._site}
         self.sender = Sender(store, self._site, self._pacer)
         self._new_disk_identity = secrets.token_hex(8)
@@ -194,13 +199,13 @@ class Requests:
             window.leave(rank[0], now_s() - began_s if size_bytes > MAX_CHUNK_BYTES // 4 else None)
 
     async def _answer(self, peer: Identity, request: Request, chunks: Chunks) -> object:
-        if isinstance(request, MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | SweepRecent):
+        if isinstance(request, MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep):
             await self._fence.admit_leader(request.leader)
         if isinstance(request, Claim | Put | OpenPacks | HandOver) and request.hold:
             await self._fence.admit_hold(request.hold)
             if not request.hold.epoch:  # an upload is in use even while it brings nothing new
                 self._arrivals.note(request.hold.name)
-        if isinstance(request, Claim | Get | Mark | Pull) and self._store.packs.unindexed:
+        if isinstance(request, Claim | Get | Pull) and self._store.packs.unindexed:
             await self._store.packs.take_in(request.digests)
         match request:
             case Claim():
@@ -262,15 +267,21 @@ class Requests:
                     raise StoreError(self._store.why_unsure)
                 if request.audit:
                     await reconcile(self._store)
-                return self._store.collector.begin().ticket
+                return self._store.collector.begin(audit=request.audit).ticket
             case MarkRoots():
-                return await self._roots.mark(request)
-            case Mark():
-                return await self._mark(request)
-            case Sweep() | SweepRecent():
+                return await self._marker.mark(request)
+            case GetNames():
+                return await self._marker.names(request.manifests)
+            case CheckRoots():
+                return await uninterrupted(self._census.check(request))
+            case ListKeys():
+                return await self._census.page(request.after)
+            case GiveUp():
+                await self._census.give_up(request)
+                return None
+            case Sweep():
                 await asyncio.gather(*map(self._fence.learn_epoch, request.holds))
-                collection, recent = self._store.collector.find(request.ticket), isinstance(request, SweepRecent)
-                return await uninterrupted(self._store.collector.sweep(collection, request.holds, only_recent=recent))
+                return await uninterrupted(self._store.collector.sweep_marked(request.ticket, request.holds))
             case ReadMirror():
                 page, fence = cast(MirrorPage, await self.mirror.answer(request)), self._fence
                 page.records_id, page.had_other_authority = fence.records_id, fence.had_other_authority
@@ -320,16 +331,6 @@ class Requests:
         for site in request.copy_to:
             if request.hold and site in self._forwarders:
                 self._forwarders[site].add(sizes, request.hold, request.urgency)
-
-    async def _mark(self, request: Mark) -> list[str]:
-        present = await self._store.table.indexed(request.digests)
-        unreadable = [digest for digest in request.digests if digest in self._store.table.unreadable]
-        collection = self._store.collector.find(request.ticket)
-        collection.keep.update(present, unreadable)
-        collection.give_up(request.surplus)
-        collection.lasting.update([*present, *unreadable] if request.lasting else ())
-        collection.missed_roots.update(request.missed_roots)
-        return [*present, *(f"?{digest}" for digest in unreadable if request.with_doubts)]
 
     async def _usage(self) -> Usage:
         leader, store, facts = self._fence.leader, self._store, self._store.index.facts

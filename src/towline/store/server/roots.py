@@ -8,32 +8,31 @@ A site confirms a root only if it has hashed each of the root's chunks lately:
   silent damage is not reused in one checkpoint after another. journal/reused-chunks.md has the trade.
 """
 
+import asyncio
 import contextlib
 import functools
-import logging
 import math
 from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 
 from towline.host.clock import now_s
 from towline.host.tasks import batches, for_each, together
 from towline.protocol.base import Digest
-from towline.protocol.store import MAX_DIGESTS, Claim, GetHashAges, MakeDurable, Mark, Marked, MarkRoots, Pull
+from towline.protocol.store import MAX_DIGESTS, Claim, GetHashAges, MakeDurable, Pull
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 from towline.store.fleet import MAX_PROMPT_DIGESTS, Fleet
 from towline.store.manifest import Manifest, load_manifest
 from towline.store.remote import Server
 from towline.store.server.inspection import TRUSTED_FOR_CUTS_S, TRUSTED_S
+from towline.store.server.names import NameTable, names_in
 
 _MANIFESTS_AT_ONCE = 32
 _BATCHES_AT_ONCE = 4  # of manifests; each takes several round trips to another site, and a commit
-_ROOTS_AT_ONCE = 128
 _MAX_COPY_ROUNDS = 5
 RECHECKED_BYTES = 64_000_000  # of the chunks that a cut reuses
 _LEAST_LEFT_BYTES = MAX_CHUNK_BYTES  # less is read sooner than another site could be asked whether it will fetch them
 
 Manifests = dict[Digest, Manifest | StoreError]  # without their payloads
 Get = Callable[[Digest], Awaitable[Data]]
-log = logging.getLogger(__name__)
 
 
 async def _walk(roots: Iterable[Digest], prepare: Callable[[Sequence[Digest]], Awaitable[Get]]) -> Manifests:
@@ -79,8 +78,8 @@ def _side_by_side(digests: Iterable[Digest], manifests: Manifests) -> list[Diges
 
 
 class Roots:
-    def __init__(self, fleet: Fleet, site: str) -> None:
-        self._fleet, self._site = fleet, site
+    def __init__(self, fleet: Fleet, site: str, names: NameTable) -> None:
+        self._fleet, self._site, self._names = fleet, site, names
 
     async def _sizes_here(
         self, digests: Sequence[Digest], hashed_since_s: float, afresh: bool = False
@@ -194,18 +193,26 @@ class Roots:
 
         async def bring(level: Sequence[Digest]) -> Get:
             await self._bring_here(level, request, asked_at_s - TRUSTED_S)
-            return await self._read_here(level, sites)
+            return await self.read_here(level, sites)
 
         digests, gaps = _reach(root, manifests := await _walk([root], bring))
         if gaps:
             raise gaps[0]
+        if request.afresh:
+            self._fleet.background.start(self._remember(manifests))
         return await self._confirm(_side_by_side(digests, manifests), request, asked_at_s)
 
+    async def _remember(self, manifests: Manifests) -> None:
+        """An output stays listed even if it is destroyed, and a collection must then know what it named."""
+        read = [(digest, each) for digest, each in manifests.items() if isinstance(each, Manifest)]
+        with contextlib.suppress(StoreError):
+            await self._names.store(await asyncio.to_thread(lambda: {digest: names_in(each) for digest, each in read}))
+
     async def is_whole(self, root: Digest) -> bool:
-        digests, gaps = _reach(root, await _walk([root], lambda level: self._read_here(level, [])))
+        digests, gaps = _reach(root, await _walk([root], lambda level: self.read_here(level, [])))
         return not gaps and len(await self._sizes_here(list(digests), now_s() - TRUSTED_S)) == len(digests)
 
-    async def _read_here(self, digests: Sequence[Digest], elsewhere: Sequence[str]) -> Get:
+    async def read_here(self, digests: Sequence[Digest], elsewhere: Sequence[str]) -> Get:
         """Reads manifests from the site's servers, in few requests. What the site lacks is looked for `elsewhere`."""
         searched = self._fleet.server_list.addresses
         found, errors = await self._fleet.get_many(digests, self._site)
@@ -220,95 +227,11 @@ class Roots:
 
         return get
 
-    async def mark(self, request: MarkRoots) -> Marked:
-        """An error is no verdict: a root is `incomplete` only if every server of the site is sure to lack a part."""
-        fleet, lasting = self._fleet, set(request.lasting)
-        servers = dict.fromkeys(server for server in fleet.servers(self._site) if server.index in request.tickets)
-        holders: dict[Digest, set[str]] = {}
-        for stored in request.roots:
-            holders.setdefault(stored.root, set()).update(stored.sites)
-        marked = Marked(servers=[], incomplete=[], unread=[])
-        blind: list[StoreError] = []
-        doubled: dict[Digest, set[Server]] = {}  # with the servers that have each
-
-        async def mark_all(digests: Iterable[Digest], is_lasting: bool, missed: Sequence[Digest] = ()) -> set[Digest]:
-            """Returns the chunks that are at the site, and adds the unreadable ones to `doubts`."""
-            present: dict[Digest, Server] = {}
-
-            async def mark_at(server: Server) -> None:
-                ticket = request.tickets[server.index]
-                try:
-                    for batch in batches(listed, MAX_DIGESTS):
-                        mark = Mark(ticket=ticket, digests=list(batch), lasting=is_lasting, with_doubts=True)
-                        for digest in await server.call(mark, list[str]):
-                            if digest.startswith("?"):
-                                doubts.add(digest.removeprefix("?"))
-                            elif (other := present.setdefault(digest, server)) is not server:
-                                doubled.setdefault(digest, {other}).add(server)
-                    for batch in batches(missed, MAX_DIGESTS):
-                        await server.call(Mark(ticket=ticket, digests=[], missed_roots=list(batch)), list)
-                except StoreError:
-                    servers.pop(server, None)
-
-            listed = list(digests)
-            await for_each(list(servers), mark_at, len(servers))
-            return set(present)
-
-        def kind(root: Digest) -> tuple[bool, bool]:
-            return self._is_only_cached(holders[root]), root in lasting
-
-        for is_cached, is_lasting in dict.fromkeys(map(kind, holders)):
-            elsewhere = [] if is_cached else fleet.search_order()
-            for roots in batches([root for root in holders if kind(root) == (is_cached, is_lasting)], _ROOTS_AT_ONCE):
-                manifests = await _walk(roots, lambda level: self._read_here(level, elsewhere))  # noqa: B023
-                if is_cached and any(_is_blinding(each) for each in manifests.values()):
-                    manifests = await _walk(roots, lambda level: self._read_here(level, fleet.search_order()))
-                blind += [each for each in manifests.values() if isinstance(each, StoreError) and _is_blinding(each)]
-                reaches = {root: _reach(root, manifests) for root in roots}
-                missed = [] if is_cached else [root for root, (_, gaps) in reaches.items() if gaps]
-                doubts: set[Digest] = set()
-                present = await mark_all({d: None for each, _ in reaches.values() for d in each}, is_lasting, missed)
-                all_answered = len(servers) == len(fleet.servers(self._site)) == len(request.tickets)
-                all_answered &= not any(server.disagreement for server in servers)
-                marked.unread += missed
-                for root, (digests, gaps) in reaches.items():
-                    if not (absent := digests.keys() - present) and not gaps:
-                        marked.whole.append(root)
-                    elif self._site in holders[root]:
-                        (marked.incomplete if all_answered and absent - doubts else marked.doubtful).append(root)
-        if blind:
-            marked.obstacle = str(blind[0])
-            log.warning("nothing is deleted while a manifest cannot be read: %s", blind[0])
-        if request.audit and not blind and len(servers) == len(fleet.servers(self._site)):
-            with contextlib.suppress(StoreError):  # it only saves room
-                await _unmark_second_copies(doubled, request.tickets)
-        marked.servers = [] if blind else [server.index for server in servers]
-        return marked
-
-    def _is_only_cached(self, holders: set[str]) -> bool:
-        """Whether this site has the root only as a cache. It then keeps only what the manifests that are here reach.
-
-        Until a root has all its copies, any site may hold the only copy of a part of it.
-        """
-        return self._site not in holders and len(holders) >= self._fleet.network.deployment.copies
-
-
-async def _unmark_second_copies(doubled: dict[Digest, set[Server]], tickets: dict[int, str]) -> None:
-    """A repair makes them while a server is away. The copy that stays is hashed first.
-
-    It is the one at the first server in the list, so no two collections can each give up the other's copy.
-    """
-    groups: dict[frozenset[Server], list[Digest]] = {}
-    for digest, holders in doubled.items():
-        groups.setdefault(frozenset(holders), []).append(digest)
-    for servers, digests in groups.items():
-        first, *others = sorted(servers, key=lambda server: server.index)
-        for batch in batches(digests, MAX_DIGESTS):
-            whole = await first.call(Claim(digests=list(batch), hashed_within_s=0.0, afresh=True), dict[Digest, int])
-            for server in others:
-                await server.call(Mark(ticket=tickets[server.index], digests=[], surplus=list(whole)), list)
-
-
-def _is_blinding(manifest: Manifest | StoreError) -> bool:
-    """Whether it may well exist, and name anything: it is out of reach, or a newer release wrote it."""
-    return isinstance(manifest, StoreError) and manifest.code not in ("lost", "invalid")
+    async def surely_absent(self, digests: Sequence[Digest]) -> set[Digest]:
+        """Those that every server of the site says that it lacks."""
+        absent, servers = set[Digest](), self._fleet.responsive(self._site)
+        for batch in batches(digests if servers == self._fleet.servers(self._site) else [], MAX_PROMPT_DIGESTS):
+            found, errors = await self._fleet.locate(batch, servers)
+            if not errors and not any(server.disagreement for server in servers):
+                absent.update(digest for digest in batch if digest not in found)
+        return absent
