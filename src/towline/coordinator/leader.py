@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any, TypeVar
 
 from towline.coordinator.control.api import Deposed, Term
+from towline.coordinator.delivering import Delivering
 from towline.coordinator.gathering import Gathering
 from towline.coordinator.metrics import COMMIT_SECONDS, EVENTS
 from towline.coordinator.state import instructions as do
@@ -46,6 +47,7 @@ class Leader:
         admin = StoreAdmin(network, term.number, lambda: self._revision, lambda: self._records_id)
         self._stores = StoreErrands(admin, self)
         self._gathering = Gathering(network, self)
+        self._delivering = Delivering(network, admin, self)
         self._has_rivals = len(network.deployment.coordinators) > 1  # else the lock on its disk keeps others out
         self._silent_until_s = began_s + FIRST_SILENCE_S * self._has_rivals
         self._confirmed_s = -math.inf if self._has_rivals else math.inf  # when the last confirmation was asked for
@@ -73,6 +75,7 @@ class Leader:
                     future.set_exception(not_leader())
             for channel in self.agents.values():
                 channel.close("this coordinator no longer leads")
+            await self._delivering.close()
             await self._stores.close()
             await self._gathering.close()
 
@@ -252,6 +255,8 @@ class Leader:
             case do.Log(kind, text, job, epoch):
                 EVENTS.labels(kind).inc()
                 log.info("%s", text, extra={"kind": kind, "job": job, "epoch": epoch} if job else {"kind": kind})
+            case do.DeliverFiles() | do.SlimOutput():
+                self._delivering.carry_out(instruction)
             case do.GatherInputs():
                 self._gathering.carry_out(instruction)
             case _:

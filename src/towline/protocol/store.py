@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 
 from towline.protocol.base import Digest, Incarnation, Message, Record
+from towline.protocol.delivery import ListDelivered, ReadInPlace, Round
 from towline.protocol.jobs import Stored
 from towline.protocol.mirror import MirrorRequest
 from towline.protocol.transfers import Urgency
@@ -287,6 +288,13 @@ class MakeDurable(Message):
     asked_ago_s: float = 0.0  # when it follows a request with `copied_to`, whose hashes still count
 
 
+class Deliver(Message):
+    """-> Delivered, once each file that could be written is synced and hash-checked at its place."""
+
+    leader: Leader
+    round: Round
+
+
 class CheckRoot(Message):
     """-> bool: whether all that `root` reaches is at the server's site."""
 
@@ -368,6 +376,6 @@ class GetUsage(Message):
 
 Request = (
     Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | GetHashAges | GetNames | ListKeys | GiveUp
-    | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn
+    | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn | Deliver | ListDelivered | ReadInPlace
     | MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep | NoteHalt | GetUsage | MirrorRequest
 )  # fmt: skip

@@ -15,11 +15,13 @@ from towline.host.clock import now_s
 from towline.host.tasks import Wakeup, first_of
 from towline.net.network import Network
 from towline.protocol.base import Digest, Message
+from towline.protocol.delivery import Delivered, Round
 from towline.protocol.store import (
     BeginCollection,
     CheckRoot,
     CheckRoots,
     Collected,
+    Deliver,
     GetUsage,
     Halt,
     Keep,
@@ -35,6 +37,7 @@ from towline.protocol.store import (
 )
 from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
+from towline.store.deliveries import deliverer_of
 from towline.store.fleet import Fleet
 from towline.store.hangs import SURELY_HUNG_S, or_elsewhere, unless_hung
 from towline.store.manifest import pack_digests
@@ -181,6 +184,11 @@ class StoreAdmin:
         patience_s = 0.0 if is_pressing else max(SURELY_HUNG_S, deployment.timing.lease_s)
         with self.expecting_copy(root, site, sources):
             return int(await unless_hung(self._confirm(site, request, prompt_tries), servers, patience_s))
+
+    async def deliver(self, order: Round) -> Delivered:
+        server = deliverer_of(self._fleet, order.target)
+        result: Delivered = await server.call(Deliver(leader=self._leader(), round=order), Delivered)
+        return result
 
     async def is_whole(self, root: Digest, site: str) -> bool:
         return bool(await self._ask_any(site, root, CheckRoot(leader=self._leader(), root=root), bool))

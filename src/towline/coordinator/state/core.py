@@ -78,6 +78,7 @@ class Coordinator:
         self._retention = Retention(context, agents, replication)
         self._maintenance = StoreMaintenance(context, replication)
         self._lifecycle = Lifecycle(context, agents, replication, self._retention, self._maintenance)
+        self.deliveries = self._lifecycle.deliveries
         self._room = Room(context, replication, self._retention, self._lifecycle)
         incarnations = self._lifecycle.incarnations
         self._pilots = Pilots(context, incarnations.pilot_ended, incarnations.missing_pilots, incarnations.sick)

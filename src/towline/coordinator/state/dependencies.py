@@ -59,6 +59,11 @@ class Dependencies:
     def obstacle(self, job: Job) -> waits.Obstacle | None:
         return self._track(job).obstacle if self._waits(job) else None
 
+    def taken_from(self, job: Job) -> list[str]:
+        """The patterns by which waiting jobs take its files."""
+        specs = (self._context.tables.specs[name] for name in self._needed_by.get(job.id, ()))
+        return sorted({taken.pattern for spec in specs for taken in spec.input_from if job.id in taken.jobs})
+
     def refuse_removal(self, job: Job) -> None:
         """Those that waited for another ending fail, and read nothing of it."""
         if waiting := [name for name in self._needed_by.get(job.id, ()) if self._is_met(name, job)]:
@@ -117,6 +122,8 @@ class Dependencies:
 
     def _note(self, waiter: JobId, name: JobId) -> None:
         waiting, needed = self._waiting[waiter], self._context.tables.jobs.get(name)
+        if needed and needed.awaits_delivery(self._context.tables.specs[name]):
+            return
         if needed and self._is_met(waiter, needed):
             waiting.unfinished.discard(name)
         elif needed is None or needed.outcome:

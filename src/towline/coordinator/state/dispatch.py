@@ -1,5 +1,7 @@
 """Turns the orders that `machine/actions.py` names into messages, with what the leader knows of the stores."""
 
+from collections.abc import Callable
+
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.early_launches import EarlyLaunches
 from towline.coordinator.state.launches import launch_of
@@ -7,12 +9,14 @@ from towline.coordinator.state.machine.actions import Order
 from towline.coordinator.state.records import IncarnationRecord, Job
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.tied_events import awaited_signal, due_events
+from towline.protocol.delivery import DeliveryTerms
 from towline.protocol.orders import AwaitHandlers, Launch, LeadOrder, Stop, TakeCut, Terminate, Unpark
 
 
 class Dispatch:
     def __init__(self, context: Context, replication: Replication, early: EarlyLaunches) -> None:
         self._context, self._replication, self._early = context, replication, early
+        self.delivery_terms: Callable[[Job], DeliveryTerms | None] = lambda job: None
 
     def send(self, job: Job, incarnation: IncarnationRecord, orders: list[Order]) -> None:
         for order in orders:
@@ -40,7 +44,7 @@ class Dispatch:
         launch.resume = self._replication.stored(incarnation.resume) if incarnation.resume else None
         launch.repeats = sum(each.resumed_from == job.incarnations[-1].resumed_from for each in job.incarnations[:-1])
         launch.early, launch.placed_at = incarnation.early, incarnation.placed_at
-        launch.events = due_events(job)
+        launch.events, launch.delivery = due_events(job), self.delivery_terms(job)
         launch.lost_position = job.lost_work.position if job.lost_work else None
         return launch
 
@@ -60,4 +64,5 @@ class Dispatch:
             urgency=incarnation.urgency,
             head_start_s=incarnation.head_start_s,
             events=due_events(job),
+            delivery=self.delivery_terms(job),
         )

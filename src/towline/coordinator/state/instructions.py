@@ -8,6 +8,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 
 from towline.protocol.base import Digest, JobId, Refusal
+from towline.protocol.delivery import Round, Target
 from towline.protocol.jobs import JobStatus, Stored
 from towline.protocol.orders import Order
 from towline.protocol.site import ReleasePilot, RequestPilot
@@ -92,6 +93,28 @@ class GatherInputs:
 
 
 @dataclass(slots=True)
+class DeliverFiles:
+    """Answered by `Deliveries.delivered`."""
+
+    ticket: int
+    job: JobId
+    rounds: list[Round]
+
+
+@dataclass(slots=True)
+class SlimOutput:
+    """Stores the output again, with its delivered files named by their places. Answered by `Deliveries.slimmed`."""
+
+    ticket: int
+    job: JobId
+    hold: str
+    output: Stored
+    targets: list[Target]
+    taken: list[str]  # as in `DeliveryTerms`
+    sites: list[str]  # to write to, best first
+
+
+@dataclass(slots=True)
 class AnswerSubmission:
     ticket: int
     answer: list[JobId] | Refusal
@@ -114,7 +137,7 @@ class Log:
 
 Instruction = (
     SendOrders | MakeDurable | CallOff | ProbeStorage | Collect | AnnounceHalt | GatherInputs | AnswerSubmission
-    | Resign | Log
+    | DeliverFiles | SlimOutput | Resign | Log
 )  # fmt: skip
 
 

@@ -68,8 +68,13 @@ class JobStatuses:
         if isinstance(ended := job.state, states.Ended):
             status.reason, status.ended_at, status.exit_status = str(ended) or None, ended.at, ended.exit_status
             status.work_lost = job.work_lost
+            if job.awaits_delivery(spec):
+                status.reason, status.ended_at, status.exit_status, status.saving = str(cause), None, None, True
+            elif problem := job.delivery.problem:
+                words = f"not all of its files have been delivered, and `fetch` gives the rest: {problem}"
+                status.reason = f"{status.reason}\n({words})" if status.reason else words
             if ended.output:
-                status.snapshot, status.partial = stored(ended.output), state != "completed"
+                status.snapshot, status.partial = stored(ended.output), ended.outcome != "completed"
         else:
             status.reason = str(cause) if cause else None
             status.saving, status.held = job.wanted_cut > 0 or job.is_terminating, job.held_by is not None
@@ -98,7 +103,12 @@ class JobStatuses:
         if hindrance := self._incarnations.hindrance(job):
             return "paused", hindrance
         active = self._incarnations.active[job.id]
-        if trouble := self._storage_trouble(job, active.sites):
+        if self._lifecycle.pace.holds_ranks(job):
+            return "paused", waits.AwaitsDelivery(job.delivery.problem)
+        trouble = self._storage_trouble(job, active.sites)
+        if job.delivery.problem and not job.held_by and (trouble is None or trouble.lacks_room):
+            return "running", waits.NotDelivered(job.delivery.problem)
+        if trouble:
             return "running", waits.NothingCanCount(trouble)
         if job.held_by and not active.cut_problem:
             return "paused", waits.SavingForHold(job.held_by)
@@ -126,7 +136,10 @@ class JobStatuses:
             state.cause, self._incarnations.hindrance(job) or self._checkpoints.trouble(job)
         )
 
-    def _ended(self, _: Job, state: states.Ended) -> Shown:
+    def _ended(self, job: Job, state: states.Ended) -> Shown:
+        if job.awaits_delivery(self._context.tables.specs[job.id]):
+            problem = job.delivery.problem if job.delivery.root == state.output else None
+            return ("paused", waits.NotDelivered(problem, job.id)) if problem else ("running", waits.Delivering())
         return state.outcome, state.cause
 
     def _storage_trouble(self, job: Job, sites: list[str]) -> StorageTrouble | None:

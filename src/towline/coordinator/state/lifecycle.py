@@ -7,6 +7,8 @@ from towline.coordinator.state.baselines import command_of
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context, Transition
 from towline.coordinator.state.controls import Controls
+from towline.coordinator.state.deliveries import Deliveries
+from towline.coordinator.state.delivery_pace import DeliveryPace
 from towline.coordinator.state.dependencies import Dependencies
 from towline.coordinator.state.incarnations import Incarnations
 from towline.coordinator.state.job_states import Ended, Terminating
@@ -95,6 +97,8 @@ class Lifecycle:
         self.checkpoints = checkpoints = Checkpoints(context, replication, incarnations)
         self.outcomes = outcomes = Outcomes(context, replication, data, incarnations)
         self.dependencies = Dependencies(context, replication, retention)
+        self.deliveries = Deliveries(context, replication, retention, self.dependencies)
+        self.pace = DeliveryPace(context, replication, incarnations, checkpoints, self.dependencies, self.deliveries)
         self.terminations = Terminations(context, incarnations, checkpoints, outcomes)
         self.controls = Controls(context, incarnations, checkpoints)
         self.user_events = UserEvents(context, replication, retention, incarnations, checkpoints)
@@ -112,6 +116,8 @@ class Lifecycle:
             Duty.AWAIT_LAST_WORK: self.terminations.await_last_work,
             Duty.CHECK_LAUNCH_DATA: data.check,
             Duty.TIE_USER_EVENTS: self.user_events.advance,
+            Duty.DELIVER_FILES: self.deliveries.advance,
+            Duty.PACE_OUTPUT: self.pace.advance,
             Duty.FOLLOW_DEPENDENCIES: self.dependencies.advance,
         }
         context.observers.append(self._announce_end)
@@ -122,7 +128,7 @@ class Lifecycle:
         for job in jobs:
             if job.outcome is None:
                 introduce(context, self._replication, job, context.inherited_age_s(job.submitted_at))
-            if job.outcome is None or job.exit:
+            if job.outcome is None or job.exit or self.deliveries.is_due(job):
                 context.due[job.id] = None
         for job in jobs:
             if job.incarnation and job.holds_slots:
@@ -167,6 +173,8 @@ class Lifecycle:
                 boundary = news.JobAtBoundary(job=job.id, ran_s=report.ran_s, is_waiting=report.asks)
                 boundary.unwritten_bytes = report.memory_bytes + report.changed_bytes
                 context.tell(boundary)
+            case orders.OutputPiledUp():
+                self.pace.note(job, report)
             case orders.CutStored():
                 self.checkpoints.stored(job, report)
             case orders.CutFailed() if report.lasting and job.is_live and not job.is_terminating:
@@ -199,7 +207,9 @@ class Lifecycle:
                 self._place(job, plan)
             case plans.PrepareJob():
                 self.incarnations.early.prepare(job, plan)
-            case plans.CutJob() if self.user_events.holds_ranks(job) and not plan.stay_parked:
+            case plans.CutJob() if not plan.stay_parked and (
+                self.user_events.holds_ranks(job) or self.pace.holds_ranks(job)
+            ):
                 context.tell(news.CutFailed(job=job.id, request=plan.request))
             case plans.CutJob():
                 self.checkpoints.ask(job, plan)
@@ -237,6 +247,7 @@ class Lifecycle:
                     self._act(job)
                 else:
                     self.outcomes.forget(name)
+                    self.deliveries.forget(name)
                     self.obstacles.throttles.forget(name)
 
     def _act(self, job: Job) -> None:
@@ -251,6 +262,7 @@ class Lifecycle:
         self.incarnations.early.advance(job)
         self.obstacles.announce(job)
         awaits_time = job.holds_slots or job.candidates or job.exit or (job.wanted_cut and job.outcome is None)
+        awaits_time = awaits_time or self.deliveries.awaits_time(job)
         if awaits_time or self.obstacles.may_clear(job) or job.id in self.incarnations.early:
             self._busy[job.id] = None
         else:

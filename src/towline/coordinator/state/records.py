@@ -1,5 +1,9 @@
 """What the coordinator stores. Fields that end in `_at` are Unix times, on which no promise depends."""
 
+from typing import Literal
+
+import msgspec
+
 from towline.coordinator.state.job_states import HAS_EXIT, Ended, Exit, Outcome, Ranks, Stage, State, Terminating
 from towline.protocol.base import Digest, Incarnation, JobId, Record
 from towline.protocol.causes import NodeFault
@@ -154,6 +158,17 @@ class LostWork(Record):
     position: Position
 
 
+class DeliveryRecord(msgspec.Struct, frozen=True, omit_defaults=True):
+    """See `deliveries.py`. From the stage "shown" on, users see that the job has ended."""
+
+    stage: Literal["open", "slim", "shown", "given up"] = "open"
+    root: Digest | None = None  # of the last round
+    problem: str | None = None  # why that round has not delivered everything
+
+
+NOTHING_DELIVERED = DeliveryRecord()
+
+
 class Job(Record, omit_defaults=True):
     """Only `machine/` changes it, and the records inside it."""
 
@@ -198,6 +213,7 @@ class Job(Record, omit_defaults=True):
     awaited_bytes: int = 0  # the room that it waits for, after too many of those
     events: list[UserEvent] = []  # see `user_events.py`
     calls_taken: int = 0  # how many of its calls of `sbatch` have become jobs
+    delivery: DeliveryRecord = NOTHING_DELIVERED
     has_gone_back: bool = False  # a restart has made it repeat work
     lost_work: LostWork | None = None  # that its newest incarnation was placed to repeat, until it has
     signals: list[int] = []  # these two are from an earlier release. 0 stands for a signal that was given up
@@ -265,6 +281,10 @@ class Job(Record, omit_defaults=True):
         """Ranks may run before the report of their start has come. Stopped ones may yet report a cut or an exit."""
         has_run = self.incarnation is not None and self.incarnation.started_at is not None
         return bool(self.is_live or (self.holds_slots and has_run) or self.exit or self.candidates)
+
+    def awaits_delivery(self, spec: JobSpec) -> bool:
+        """Whether it has ended, but is not yet shown so."""
+        return bool(spec.deliveries and self.outcome) and self.delivery.stage in ("open", "slim")
 
     def candidate(self, cut: int) -> Candidate:
         return next(each for each in self.candidates if each.cut == cut)

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from towline.coordinator.state.admission import check_key, check_specs
+from towline.coordinator.state.admission import check_deliveries, check_key, check_specs
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import AnswerSubmission
 from towline.coordinator.state.job_states import Queued
@@ -69,6 +69,7 @@ class Submissions:
     def check(self, user: str, specs: list[JobSpec]) -> None:
         context = self._context
         check_specs(specs, context.deployment)
+        check_deliveries(specs, user, context.deployment, is_fenced=context.tables.meta.fenced_from_job > 0)
         shapes = {(*s.sizes, *s.sites): s for s in specs}
         for spec in shapes.values():
             shape = describe("", user, spec)

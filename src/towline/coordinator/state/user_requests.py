@@ -126,6 +126,8 @@ class UserRequests:
         return None
 
     def _cancel(self, who: Identity, job: Job) -> None:
+        if self.context.apply(job, events.DeliveryGivenUp()):
+            self.context.promise(job.id)
         self.context.apply(job, events.TerminationWanted("cancelled", Cancelled(who.name)))
 
     def _is_new(self, who: Identity, once: str) -> bool:
@@ -184,7 +186,8 @@ class UserRequests:
     def _ended(self, who: Identity, ids: list[JobId], verb: str, *, or_stuck: bool = False) -> list[Job]:
         jobs = self._named(who, ids)
         for job in jobs:
-            if job.outcome is None and not (or_stuck and self.lifecycle.terminations.awaits_only_a_copy(job)):
+            is_open = job.outcome is None or job.awaits_delivery(self.context.tables.specs[job.id])
+            if is_open and not (or_stuck and self.lifecycle.terminations.awaits_only_a_copy(job)):
                 raise Refusal(f"job {job.id} has not ended, so it cannot be {verb}; cancel it first", "not_ended")
         return jobs
 
@@ -207,6 +210,8 @@ class UserRequests:
             if not job.kept:
                 why = "has completed" if job.outcome == "completed" else "has no checkpoint"
                 raise Refusal(f"job {job.id} {why}, so it can only be run again from the start", "no_checkpoint")
+        for job in jobs:  # the rerun delivers to the same places
+            self.context.apply(job, events.DeliveryGivenUp())
         forerunners = jobs if request.from_checkpoint else ()
         reruns = [job.id for job in jobs]
         return self.submissions.submit(who.name, request.key, specs, None, forerunners, once=request.key, reruns=reruns)

@@ -16,6 +16,7 @@ from towline.host.clock import now_s
 from towline.host.tasks import uninterrupted
 from towline.net.link import Link
 from towline.protocol.base import Digest
+from towline.protocol.delivery import ListDelivered, ReadInPlace
 from towline.protocol.identity import Identity, Role
 from towline.protocol.mirror import MirrorPage, ReadMirror, RefillMirror, UpdateMirror
 from towline.protocol.store import (
@@ -25,6 +26,7 @@ from towline.protocol.store import (
     CheckRoot,
     CheckRoots,
     Claim,
+    Deliver,
     DiskAge,
     DropPack,
     FindBlobs,
@@ -60,6 +62,7 @@ from towline.store.server.arrivals import Arrivals
 from towline.store.server.census import Census
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.copying import Puller
+from towline.store.server.delivery.service import DeliveryService
 from towline.store.server.fence import FOREIGN, SET_ASIDE, Fence, halt_id
 from towline.store.server.fetching import Fetcher
 from towline.store.server.forwarding import Forwarder
@@ -79,7 +82,9 @@ _PUT_DELAY_S = 0.15
 _READERS: set[Role] = set(get_args(Role)) - {"gateway"}
 _WRITERS: set[Role] = {"user", "admin", "proxy", "coordinator"}
 _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
-    ((Get, GetThrough, GetUsage), _READERS),
+    ((Get, GetThrough, GetUsage, ReadInPlace), _READERS),
+    ((Deliver,), {"coordinator"}),
+    ((ListDelivered,), {"coordinator", "proxy"}),
     ((Put, Claim), _WRITERS),
     ((Claim, Offer, Pull, Reserve, GetHashAges, GetNames, ListKeys, GiveUp), {"store"}),
     ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn), {"proxy"}),
@@ -117,6 +122,7 @@ class Requests:
         self._arrivals = Arrivals(fleet.network.deployment.timing.lease_s)
         fetcher = Fetcher(fleet, store, self._own_packs, self._pacer)
         self._puller = Puller(fleet, store, self._site, fetcher, self._arrivals)
+        self._deliveries = DeliveryService(fleet)
         self._roots = Roots(fleet, self._site, store.collector.names)
         self._marker, self._census = Marker(fleet, store, self._site, self._roots), Census(fleet, store, self._site)
         self._forwarders = {to: Forwarder(fleet, to) for to in fleet.search_order() if to != self._site}
@@ -199,7 +205,7 @@ class Requests:
             window.leave(rank[0], now_s() - began_s if size_bytes > MAX_CHUNK_BYTES // 4 else None)
 
     async def _answer(self, peer: Identity, request: Request, chunks: Chunks) -> object:
-        if isinstance(request, MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep):
+        if isinstance(request, Deliver | MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep):
             await self._fence.admit_leader(request.leader)
         if isinstance(request, Claim | Put | OpenPacks | HandOver) and request.hold:
             await self._fence.admit_hold(request.hold)
@@ -260,6 +266,12 @@ class Requests:
                 return self._pacer.reserve(request.site, request.size_bytes)
             case MakeDurable():
                 return await self._roots.make_durable(request)
+            case Deliver():
+                return await self._deliveries.deliver(request.leader.term, request.round)
+            case ListDelivered():
+                return self._deliveries.list_delivered(request)
+            case ReadInPlace():
+                return await self.sender.of_chunks(peer, [await self._deliveries.read(request.address)], None)
             case CheckRoot():
                 return await self._roots.is_whole(request.root)
             case BeginCollection():

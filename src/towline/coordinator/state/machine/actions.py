@@ -45,6 +45,8 @@ class Duty(Enum):
     CHECK_LAUNCH_DATA = auto()
     TIE_USER_EVENTS = auto()
     FOLLOW_DEPENDENCIES = auto()
+    DELIVER_FILES = auto()
+    PACE_OUTPUT = auto()
 
 
 class Actions(NamedTuple):
@@ -64,6 +66,8 @@ _WHEN = {
     Duty.AWAIT_LAST_WORK: stages(Terminating),
     Duty.CHECK_LAUNCH_DATA: stages(Queued, Terminating) & GONE,
     Duty.TIE_USER_EVENTS: STAGES,
+    Duty.DELIVER_FILES: STAGES,
+    Duty.PACE_OUTPUT: STAGES,
     Duty.FOLLOW_DEPENDENCIES: stages(Queued) | ENDED,
 }
 _DUTIES = {stage: tuple(duty for duty, where in _WHEN.items() if stage in where) for stage in STAGES}

@@ -315,6 +315,30 @@ class FormerSignalsCounted(Event):
     count: int
 
 
+# Deliveries
+
+
+class FilesDelivered(Event):
+    """A round has ended at all destinations."""
+
+    root: Digest
+    problem: str | None
+    files: int
+    size_bytes: int
+
+
+class OutputSlimmed(Event):
+    root: Digest | None  # None: the output stays as it is
+
+
+class DeliveryOver(Event):
+    """The job's end may be shown."""
+
+
+class DeliveryGivenUp(Event):
+    """The files that have not been delivered stay in the stores."""
+
+
 # Measurements
 
 

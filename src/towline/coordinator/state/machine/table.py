@@ -16,7 +16,7 @@ from towline.coordinator.state.job_states import (
     Terminating,
     stages,
 )
-from towline.coordinator.state.machine import bookkeeping, events, ties, transitions
+from towline.coordinator.state.machine import bookkeeping, delivered, events, ties, transitions
 from towline.coordinator.state.machine.change import Change, Line
 from towline.coordinator.state.records import Job
 from towline.protocol.jobs import JobSpec
@@ -93,6 +93,11 @@ _on(events.WentBack, GOING_ON & GONE, ties.go_back)
 _on(events.CaughtUp, GOING_ON & LIVE, ties.catch_up)
 _on(events.LostWorkWaived, GOING_ON, ties.waive_lost_work)
 _on(events.FormerSignalsCounted, OPEN, ties.drop_former_signals)
+
+_on(events.FilesDelivered, STAGES, delivered.note_round)
+_on(events.OutputSlimmed, ENDED, delivered.slim_output)
+_on(events.DeliveryOver, ENDED, delivered.show_end)
+_on(events.DeliveryGivenUp, ENDED, delivered.give_up)
 
 _on(events.RanFor, GOING_ON & _HOLDING_SLOTS, bookkeeping.add_run_time)
 _on(events.WorkCredited, OPEN, bookkeeping.credit_work)

@@ -1,0 +1,204 @@
+"""Has each job's newest counted files delivered. `protocol/delivery.py` has the steps.
+
+A job that has ended is shown as ended only once its last files have been delivered, or if it has not completed, once
+that has been tried. For a completed job, two steps lie between:
+
+1. Its output is replaced by one that names the delivered files by their places, so that their chunks can go.
+2. The destinations clear their lists up.
+
+Both only save room, so they are given up after `patience_s`. Every step may be repeated, as it is by a new leader.
+"""
+
+from dataclasses import dataclass
+
+from towline.coordinator.state.context import Context, Stopwatch
+from towline.coordinator.state.dependencies import Dependencies
+from towline.coordinator.state.instructions import DeliverFiles, SlimOutput
+from towline.coordinator.state.machine import events
+from towline.coordinator.state.records import Job
+from towline.coordinator.state.replication import Copying, Replication
+from towline.coordinator.state.retention import Retention
+from towline.protocol.base import Digest, JobId
+from towline.protocol.delivery import Delivered, Round, Target, owner_of, targets_of
+from towline.protocol.jobs import Stored
+from towline.store.api import StoreError
+
+_MOST_PROBLEM_CHARS = 1000
+
+Slimmed = Stored | StoreError | None  # None: there is nothing to drop
+
+
+@dataclass
+class _Progress:
+    """What only this leader knows."""
+
+    finishing: Stopwatch
+    ticket: int | None = None  # of the instruction that is under way
+    begun: Digest | None = None  # the root of the newest round
+    done: Digest | None = None  # and of the newest that has ended, perhaps with a problem
+    has_written: bool = False  # in that round
+    retry_at_s: float = 0.0
+    retry_gap_s: float = 0.0
+    taken: list[str] | None = None  # what the slim output spares
+    copying: Copying | None = None  # of the slim output
+
+
+def _newest_root(job: Job) -> Digest | None:
+    return job.output or (job.kept[-1].root if job.kept else None)
+
+
+def _hold_of(job: JobId) -> str:
+    return f"output of {job}"
+
+
+class Deliveries:
+    def __init__(
+        self, context: Context, replication: Replication, retention: Retention, dependencies: Dependencies
+    ) -> None:
+        self._context, self._replication, self._retention = context, replication, retention
+        self._dependencies = dependencies
+        self._progress: dict[JobId, _Progress] = {}
+
+    def is_due(self, job: Job) -> bool:
+        """Whether an ended job has anything left to deliver."""
+        spec, record = self._context.tables.specs[job.id], job.delivery
+        if not spec.deliveries or not job.outcome or record.stage == "given up":
+            return False
+        is_behind = job.outcome != "completed" and (record.problem is not None or record.root != _newest_root(job))
+        return job.awaits_delivery(spec) or is_behind
+
+    def awaits_time(self, job: Job) -> bool:
+        return self.is_due(job) or (job.outcome is None and job.delivery.problem is not None)
+
+    def is_behind(self, job: Job) -> bool:
+        """Whether a cut would find nothing new to drop, since a round is under way or has achieved nothing."""
+        progress = self._progress.get(job.id)
+        return bool(progress and (progress.ticket or (job.delivery.problem and not progress.has_written)))
+
+    def owner(self, job: Job) -> str:
+        return owner_of(job.origin, self._context.tables.specs[job.id].member)
+
+    def droppable(self, job: Job) -> Digest | None:
+        """None while a round for work that has been lost may yet replace files."""
+        progress = self._progress.get(job.id)
+        return progress.done if progress and progress.begun in [each.root for each in job.kept] else None
+
+    def advance(self, job: Job) -> None:
+        context, root = self._context, _newest_root(job)
+        if not context.tables.specs[job.id].deliveries:
+            return
+        if job.outcome and not self.is_due(job):
+            return self.forget(job.id)
+        if root is None:
+            context.apply(job, events.DeliveryOver())
+            return
+        progress = self._progress[job.id] = self._progress.get(job.id) or _Progress(Stopwatch(context))
+        is_delivered = job.delivery.stage == "slim" or (progress.done == root and job.delivery.problem is None)
+        is_overdue = progress.finishing.look(holds=is_delivered and bool(job.outcome)) > context.timing.patience_s
+        if job.outcome == "completed" and is_overdue and is_delivered:
+            self._skip_step(job, progress)
+        elif progress.copying:
+            self._follow_copy(job, progress, progress.copying)
+        elif progress.ticket or (context.now_s < progress.retry_at_s and progress.begun == root):
+            return
+        elif not is_delivered or job.delivery.stage == "slim":
+            self._begin_round(job, progress, root)
+        elif job.outcome == "completed":
+            self._slim(job, progress, root)
+
+    def _targets(self, job: Job) -> list[Target]:
+        return targets_of(self._context.tables.specs[job.id].deliveries, self.owner(job), job.id, job.user)
+
+    def _begin_round(self, job: Job, progress: _Progress, root: Digest) -> None:
+        roots = list(map(self._replication.stored, dict.fromkeys([root, *(each.root for each in job.kept)])))
+        progress.ticket = ticket = self._context.new_ticket()
+        progress.begun, closes = root, job.delivery.stage == "slim"
+        rounds = [Round(target=target, ticket=ticket, roots=roots, closes=closes) for target in self._targets(job)]
+        self._context.instruct(DeliverFiles(ticket, job.id, rounds))
+
+    def _answered(self, name: JobId, ticket: int) -> _Progress | None:
+        progress = self._progress.get(name)
+        if progress is None or progress.ticket != ticket or name not in self._context.tables.jobs:
+            return None
+        progress.ticket = None
+        self._context.touch(name)
+        return progress
+
+    def _retry_later(self, progress: _Progress) -> None:
+        timing = self._context.timing
+        progress.retry_gap_s = min(max(2 * progress.retry_gap_s, timing.copy_retry_s), timing.lease_s)
+        progress.retry_at_s = self._context.now_s + progress.retry_gap_s
+
+    def delivered(self, name: JobId, ticket: int, results: list[Delivered]) -> None:
+        if (progress := self._answered(name, ticket)) is None:
+            return
+        context, job = self._context, self._context.tables.jobs[name]
+        problem = "; ".join(each.problem for each in results if each.problem)[:_MOST_PROBLEM_CHARS] or None
+        if problem:
+            self._retry_later(progress)
+        else:
+            progress.retry_at_s = progress.retry_gap_s = 0.0
+        if job.delivery.stage == "slim":
+            if not problem:
+                self._end(job)
+            return
+        assert progress.begun
+        files, size_bytes = sum(each.written_files for each in results), sum(each.written_bytes for each in results)
+        progress.done, progress.has_written = progress.begun, files > 0
+        context.apply(job, events.FilesDelivered(progress.begun, problem, files, size_bytes))
+        if job.outcome in ("failed", "cancelled") and progress.done == _newest_root(job):
+            self._end(job)
+
+    def _end(self, job: Job) -> None:
+        if self._context.apply(job, events.DeliveryOver()):
+            self._context.promise(job.id)
+
+    def _slim(self, job: Job, progress: _Progress, root: Digest) -> None:
+        stored, storage, hold = self._replication.stored(root), self._replication.storage, _hold_of(job.id)
+        sites = list(dict.fromkeys([*stored.sites, *storage]))
+        sites.sort(key=lambda site: not storage[site].reachable or storage[site].usage.full)
+        self._retention.open_upload(hold, hold)
+        progress.ticket, progress.taken = self._context.new_ticket(), self._dependencies.taken_from(job)
+        self._context.instruct(
+            SlimOutput(progress.ticket, job.id, hold, stored, self._targets(job), progress.taken, sites)
+        )
+
+    def slimmed(self, name: JobId, ticket: int, result: Slimmed) -> None:
+        if (progress := self._answered(name, ticket)) is None:
+            return
+        context, job = self._context, self._context.tables.jobs[name]
+        if isinstance(result, Stored):
+            assert job.output
+            sites = list(dict.fromkeys([*self._replication.holders(job.output), *result.sites]))
+            progress.copying = self._replication.begin(result.root, sites, sites, lambda: context.touch(name))
+        elif result is None:
+            context.apply(job, events.OutputSlimmed(None))
+        else:
+            progress.done = None  # a server that has restarted learns only from another round what it has delivered
+            self._retry_later(progress)
+
+    def _follow_copy(self, job: Job, progress: _Progress, copying: Copying) -> None:
+        if copying.durable and progress.taken == self._dependencies.taken_from(job):
+            self._replication.record(copying)
+            self._context.apply(job, events.OutputSlimmed(copying.root))
+            self._context.promise(job.id)
+        if copying.durable or copying.lost:
+            self._end_copy(job.id, progress)
+
+    def _skip_step(self, job: Job, progress: _Progress) -> None:
+        self._end_copy(job.id, progress)
+        progress.ticket = None
+        progress.finishing.reset()
+        if not self._context.apply(job, events.OutputSlimmed(None)):
+            self._end(job)
+
+    def _end_copy(self, name: JobId, progress: _Progress) -> None:
+        if progress.copying:
+            self._replication.end(progress.copying)
+        progress.copying = None
+        self._retention.close_upload(_hold_of(name))
+        self._context.garbage_marks += 1
+
+    def forget(self, name: JobId) -> None:
+        if progress := self._progress.pop(name, None):
+            self._end_copy(name, progress)

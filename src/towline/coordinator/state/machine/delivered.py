@@ -1,0 +1,40 @@
+"""The rules for how far a job's files have been delivered. `../deliveries.py` has the steps."""
+
+from msgspec.structs import replace
+
+from towline.coordinator.state.machine import events
+from towline.coordinator.state.machine.change import Change
+
+
+def note_round(change: Change, event: events.FilesDelivered) -> None:
+    job, before = change.job, change.job.delivery
+    job.delivery = replace(before, root=event.root, problem=event.problem)
+    if event.files:
+        text = f"{event.files:,} file{'s' * (event.files > 1)} of {event.size_bytes / 1e6:,.1f} MB"
+        change.narrate("delivered", text, {"files": event.files, "size_bytes": event.size_bytes})
+    if event.problem and not before.problem:
+        change.narrate("not delivered", event.problem)
+    if job.delivery == before and not event.files:
+        change.ignore()
+
+
+def slim_output(change: Change, event: events.OutputSlimmed) -> None:
+    job = change.job
+    if job.delivery.stage != "open" or job.outcome != "completed":
+        return change.ignore()
+    job.delivery, job.state = replace(job.delivery, stage="slim"), replace(job.state, output=event.root or job.output)
+
+
+def show_end(change: Change, _: events.DeliveryOver) -> None:
+    if not change.job.awaits_delivery(change.spec):
+        return change.ignore()
+    change.job.delivery = replace(change.job.delivery, stage="shown")
+
+
+def give_up(change: Change, _: events.DeliveryGivenUp) -> None:
+    """A delivery that has met no problem goes on."""
+    job = change.job
+    if job.delivery.problem is None or job.delivery.stage == "given up":
+        return change.ignore()
+    job.delivery = replace(job.delivery, stage="given up")
+    change.narrate("not delivered", "the delivery has been given up")
