@@ -14,7 +14,7 @@
 
 enum { SLOTS = 1 << 20, FIRST_FILES = 750000, MORE_SLOTS = 1 << 21, MAX_FILES = 2000000 };
 enum { LOG_BYTES = 8 << 20, BLOCK_BYTES = 1 << 16, MAX_NODES = 1 << 14 };
-enum { LINK_NAMES = 1 << 16, PATH_FACTS = 1 << 15, SOUGHT_NAMES = 1 << 12 };
+enum { LINK_NAMES = 1 << 16, PATH_FACTS = 1 << 15, SOUGHT_NAMES = 1 << 12, SLOTS_PER_MARK = 64 };
 enum { FILTERS = 2, FILTER_STEPS = 254, WRITE_INTENTS = 256, FLAG_BYTES = 1024 };
 enum { NO_TOKEN, SHARED_TOKEN, EXCLUSIVE_TOKEN };
 enum { USED = 1, USED_SHARED_MAPPING = 2 }; /* such a mapping can be made writable, which only the file's time shows */
@@ -140,6 +140,7 @@ struct file_table {
     struct sought sought[SOUGHT_NAMES]; /* by hash */
     uint64_t most_files; /* MAX_FILES, or FIRST_FILES in a job whose processes may not know `struct more_files` */
     _Atomic uint64_t more_probes; /* the longest search there; 0 while it is unused */
+    _Atomic uint8_t read_marks[(SLOTS + MORE_SLOTS) / SLOTS_PER_MARK]; /* set after a `read_ns` in those slots */
 };
 
 /* Follows the file table in its file, and takes the files beyond FIRST_FILES. Its slots are numbered from SLOTS. Few

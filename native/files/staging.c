@@ -2,6 +2,7 @@
 #include "layout.h"
 #include "file_table.h"
 #include "image/syscall.h"
+#include "times.h"
 #include <errno.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -76,4 +77,61 @@ int place_staged(struct file_table *file_table, struct more_files *more, int dir
     char name[32];
     return SYS(linkat, directory, name_of(file, name), parent, new_name, 0) ?: SYS(unlinkat, directory, name, 0)
            ?: (long)slot_number(file_table, entry);
+}
+
+/* ---- for pilot/files/cuts/layout.py: files of the right size, with no content yet ---- */
+
+struct laid {
+    uint64_t id, mode;
+    int64_t size, atime_ns, mtime_ns, btime_ns, ctime_ns;
+    uint8_t has_content, may_have_holes, nameless;
+    uint64_t device, inode;
+    int64_t on_disk_ns;
+};
+SIZE_IN_PYTHON(sizeof(struct laid), 88, towline.pilot.files.cuts.layout._LAID);
+
+static long shape(long fd, struct laid *file, int64_t unread_ns) {
+    struct timespec times[] = {timespec_of(unread_ns), timespec_of(file->mtime_ns)};
+    struct stat status;
+    long error = file->size ? SYS(ftruncate, fd, file->size) : 0;
+    error = error ?: SYS(utimensat, fd, 0, times, 0) ?: SYS(fstat, fd, &status);
+    if (error) return error;
+    file->device = status.st_dev;
+    file->inode = status.st_ino;
+    file->on_disk_ns = ns_of(status.st_mtim);
+    return status.st_mode == file->mode ? 0 : SYS(fchmod, fd, file->mode & 07777);
+}
+
+/* Each of `paths` ends in a zero byte. Returns minus an errno if it fails. */
+int make_laid_files(int root, struct laid *files, long count, const char *paths, int64_t unread_ns) {
+    for (struct laid *file = files; file < files + count; file++, paths += strlen(paths) + 1) {
+        long fd = SYS(openat, root, paths, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, file->mode & 0777);
+        long error = fd < 0 ? fd : shape(fd, file, unread_ns);
+        SYS(close, fd);
+        if (error) return error;
+    }
+    return 0;
+}
+
+/* While no process runs. */
+void enter_laid_files(struct file_table *file_table, struct more_files *more, const struct laid *files, long count,
+                      int64_t version, int *slots) {
+    callers_more = more;
+    for (const struct laid *file = files; file < files + count; file++) {
+        uint64_t flags = file->has_content ? STALE : 0;
+        struct entry *entry = file_table_add(file_table, file->device, file->inode, file->id, flags);
+        entry->size = file->size;
+        entry->mtime_ns = file->on_disk_ns;
+        *attributes_beside(file_table, entry) = (struct attributes){.id = file->id,
+                                                                    .noted_ns = file->on_disk_ns,
+                                                                    .atime_ns = file->atime_ns,
+                                                                    .btime_ns = file->btime_ns,
+                                                                    .mtime_ns = file->mtime_ns,
+                                                                    .ctime_ns = file->ctime_ns,
+                                                                    .nameless = file->nameless,
+                                                                    .may_have_holes = file->may_have_holes};
+        entry->version = version;
+        entry->inode = file->inode;
+        *slots++ = slot_number(file_table, entry);
+    }
 }

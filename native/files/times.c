@@ -36,5 +36,7 @@ void note_modified(struct entry *entry, int64_t now_ns) {
 void note_read(struct entry *entry, int fd) {
     struct attributes shown = shown_attributes(entry);
     if (shown.atime_ns > shown.ctime_ns && shown.atime_ns > shown.mtime_ns) return;
-    if (!(SYS(fcntl, fd, F_GETFL) & O_NOATIME)) slot_of(entry)->read_ns = time_of_change();
+    if (SYS(fcntl, fd, F_GETFL) & O_NOATIME) return;
+    slot_of(entry)->read_ns = time_of_change();
+    file_table->read_marks[slot_number(file_table, entry) / SLOTS_PER_MARK] = 1;
 }

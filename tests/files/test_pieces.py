@@ -12,13 +12,14 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from towline.pilot.files.cuts.parts import decode_part, join
 from towline.pilot.files.disk import read_at
 from towline.pilot.files.file_table import Token
 from towline.pilot.files.hub import Applied, Batch, Grant, Hub, Revoke, Settled, Want, Yield
-from towline.pilot.files.snapshot import combine, decode_part
 from towline.pilot.files.spans import Spans
 from towline.pilot.files.unobserved import reads_by_itself
 from towline.store.api import StoreError
+from towline.store.paged.tree import Pages
 from towline.store.tree import check_tree
 
 
@@ -113,7 +114,7 @@ async def test_a_damaged_part_is_refused_or_still_a_valid_tree(payloads):
     rng, refused = random.Random(1), 0
     for _ in range(3000):
         try:
-            check_tree(entry for _, entry, _ in combine([damaged(payloads[0], rng), payloads[1]]).listing)
+            check_tree(entry for _, entry in Pages(join([damaged(payloads[0], rng), payloads[1]]), {}).listing())
         except StoreError:
             refused += 1
     assert refused > 1000
@@ -122,7 +123,7 @@ async def test_a_damaged_part_is_refused_or_still_a_valid_tree(payloads):
 async def test_a_missing_part_and_an_unknown_version_are_refused(payloads):
     for part in payloads:
         with pytest.raises(StoreError, match="invalid saved files"):
-            combine([part])
+            join([part])
     with pytest.raises(StoreError, match="version 99"):
         decode_part(msgspec.msgpack.encode({"version": 99}))
 

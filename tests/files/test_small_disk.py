@@ -9,7 +9,7 @@ import pytest
 
 from tests.files.nodes import running_job
 from towline.pilot.contracts import CannotCut
-from towline.pilot.files import cut
+from towline.pilot.files.cuts import frozen as cuts
 
 BYTES = 40 << 20  # of 64 MiB
 WRITE = f"""
@@ -33,13 +33,13 @@ async def removes_and_writes_again(job):
 async def overwrites_what_a_cut_needs(job):
     (a,) = await job.start(1)
     await a(WRITE, mode="wb", value=b"1")
-    patience_s, cut.UNSTORED_PATIENCE_S = cut.UNSTORED_PATIENCE_S, 1e6
+    patience_s, cuts.UNSTORED_PATIENCE_S = cuts.UNSTORED_PATIENCE_S, 1e6
     frozen = await job.freeze()
     writing = asyncio.create_task(a(WRITE, mode="r+b", value=b"2"))
     await asyncio.sleep(0.5)
     saved = await job.save(frozen)
     await writing
-    cut.UNSTORED_PATIENCE_S = patience_s
+    cuts.UNSTORED_PATIENCE_S = patience_s
     frozen = await job.freeze()
     await a(WRITE, mode="r+b", value=b"3")
     with pytest.raises(CannotCut, match=r"had no room.*node_path"):

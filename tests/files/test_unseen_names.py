@@ -3,7 +3,7 @@
 import pytest
 
 from towline.pilot.files.errors import Unseen
-from towline.pilot.files.model import ROOT
+from towline.store.paged.names import ROOT
 
 
 async def test_removing_a_name_that_was_made_unseen_gives_the_cause(job):

@@ -8,6 +8,7 @@ import shutil
 import socket
 import struct
 import tempfile
+import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -35,9 +36,10 @@ from towline.net.link import TAG_BYTES, Cipher, Link
 from towline.pilot.contracts import CannotCut
 from towline.pilot.fabric import in_flight, spawn_request
 from towline.pilot.fabric.router import node_file, packets, wire
-from towline.pilot.files import file_table, snapshot, unobserved
+from towline.pilot.files import file_table, unobserved
 from towline.pilot.files import requests as file_requests
 from towline.pilot.files.content_requests import ContentRequests
+from towline.pilot.files.cuts import former_parts
 from towline.pilot.files.errors import Unseen
 from towline.pilot.files.outside_requests import OutsideRequests
 from towline.pilot.files.turn_requests import TurnRequests
@@ -60,6 +62,9 @@ from towline.site.providers.base import QueueError, Site
 from towline.store import manifest, tree
 from towline.store import wire as store_wire
 from towline.store.api import StoreError
+from towline.store.paged.names import ROOT, TOPS, WORK
+from towline.store.paged.records import encode_page, records_of
+from towline.store.paged.tree import PagedTree, Pages, StoredPage, flatten
 from towline.store.tree_join import Join, Output
 from towline.store.tree_namespace import Namespace
 
@@ -317,10 +322,23 @@ def directory_trees():
 
 @decoder
 def saved_files():
-    tops = [tree.Directory(name) for name in snapshot.TOPS.values()]
-    entries, ids = tops + _entries(b"work")[1:], [*snapshot.TOPS, 10, 11, 10]
-    part = snapshot.Part(snapshot.PART_VERSION, b"print", 4, {10: [tree.Extent(0, 4, DIGEST)]}, entries, ids)
-    return Decoder(lambda data: snapshot.combine([data]), StoreError, [encode(part)])
+    tops = [tree.Directory(name) for name in TOPS.values()]
+    entries, ids = tops + _entries(b"work")[1:], [*TOPS, 10, 11, 10]
+    part = former_parts.FormerPart(4, b"print", 4, {10: [tree.Extent(0, 4, DIGEST)]}, entries, ids)
+    return Decoder(lambda data: former_parts.combine([data]), StoreError, [encode(part)])
+
+
+@decoder
+def pages_of_files():
+    """The page is damaged before it is compressed, since zlib's checksum would stop almost any later damage."""
+    work, *files = records_of(zip([WORK, 10, 11, 10], _entries(b"work"), strict=True), ROOT).values()
+
+    def read(data):
+        pages = ([StoredPage("", payload, 0, 0)] for payload in (encode_page([work]), zlib.compress(data)))
+        paged = PagedTree(tree.TREE_VERSION, *pages)
+        return tree.check_whole_tree(flatten(paged, Pages(paged, {}).listing()))
+
+    return Decoder(read, StoreError, [encode(files)])
 
 
 @decoder

@@ -163,8 +163,8 @@ async def test_a_mutated_tree_is_refused_or_stays_in_its_directory(tmp_path):
     good = encode_tree(
         Tree([Directory(b"d"), Directory(b"d/e"), file, Symlink(b"d/s", b"../.."), HardLink(b"h", file.path)])
     )
-    with pytest.raises(StoreError, match="version 3"):
-        decode_tree(msgspec.msgpack.encode({"version": 3}))
+    with pytest.raises(StoreError, match="version 4"):
+        decode_tree(msgspec.msgpack.encode({"version": 4}))
     for number in range(2000):
         payload = bytearray(good)
         for _ in range(rng.randint(1, 3)):

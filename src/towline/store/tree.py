@@ -1,4 +1,4 @@
-"""The stored form of a directory: one manifest whose payload lists every entry.
+"""The stored form of a directory: one manifest whose payload lists every entry, or lists pages of them.
 
 Rules, checked whenever a tree is stored or loaded:
 - A path has no empty, `.` or `..` component. No path appears twice.
@@ -18,11 +18,12 @@ from typing import Annotated, AnyStr
 
 import msgspec
 
-from towline.protocol.base import Digest
+from towline.protocol.base import Digest, Versioned
 from towline.protocol.versions import decode_versioned
 from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError, Writer, invalid
 
-TREE_VERSION = 2  # 1 had no `SubmitterPaths`, and is still written for a tree without them
+TREE_VERSION = 3  # lists pages: see `paged/`
+_FLAT_VERSION = 2  # lists every entry. 1 had no `SubmitterPaths`, and is still written for a tree without them
 MAX_PATH_BYTES = 4095
 MAX_NAME_BYTES = 255
 MAX_LINKS = 40  # that one path may lead through, as in Linux
@@ -150,13 +151,13 @@ def follow_links(path: bytes, link_at: Callable[[bytes], bytes | None]) -> bytes
     return place
 
 
-def _check_file(file: File) -> str | None:
+def fault_in_extents(extents: Iterable[Extent], size_bytes: int) -> str | None:
     end = 0
-    for extent in file.extents:
+    for extent in extents:
         if extent.offset < end or extent.length <= 0 or extent.chunk_offset + extent.length > MAX_CHUNK_BYTES:
             return "has a bad extent"
         end = extent.offset + extent.length
-    return "has data past its end" if end > file.size_bytes else None
+    return "has data past its end" if end > size_bytes else None
 
 
 def _check_entry(entry: Entry, earlier: dict[bytes, Entry], may_be_absolute: bool) -> str | None:
@@ -171,7 +172,7 @@ def _check_entry(entry: Entry, earlier: dict[bytes, Entry], may_be_absolute: boo
         return "is a hard link to no file of the tree"
     if isinstance(entry, Symlink) and (not 0 < len(entry.target) <= MAX_PATH_BYTES or b"\0" in entry.target):
         return "has an invalid target"
-    return _check_file(entry) if isinstance(entry, File) else None
+    return fault_in_extents(entry.extents, entry.size_bytes) if isinstance(entry, File) else None
 
 
 def check_tree(entries: Iterable[Entry], *, may_be_absolute: bool = False) -> None:
@@ -194,7 +195,7 @@ def check_paths(paths: SubmitterPaths) -> None:
             raise StoreError(f"invalid tree: {path[:200]!r} is not a plain absolute path", "invalid")
 
 
-def _check(tree: Tree) -> None:
+def check_whole_tree(tree: Tree) -> Tree:
     check_tree(tree.entries, may_be_absolute=tree.paths is not None)
     if tree.paths:
         check_paths(tree.paths)
@@ -205,20 +206,28 @@ def _check(tree: Tree) -> None:
     indexes = [*tree.rewritten, *tree.linked_symlinks, *tree.linked_symlinks.values()]
     if len(tree.origins) not in (0, len(tree.entries)) or not all(0 <= at < len(tree.entries) for at in indexes):
         raise StoreError("invalid tree: it describes entries that it does not have", "invalid")
+    return tree
 
 
 def encode_tree(tree: Tree) -> bytes:
-    _check(tree)
+    check_whole_tree(tree)
     fields = {name: value for name, value in msgspec.structs.asdict(tree).items() if value or name == "entries"}
     if tree.paths and not tree.paths.written:  # so a repeated submission keeps the digest that earlier releases gave it
         fields["paths"] = {name: each for name, each in msgspec.structs.asdict(tree.paths).items() if name != "written"}
-    return msgspec.msgpack.encode({"version": TREE_VERSION if tree.paths else 1, **fields})
+    return msgspec.msgpack.encode({"version": _FLAT_VERSION if tree.paths else 1, **fields})
 
 
 def decode_tree(payload: bytes) -> Tree:
-    tree = decode_versioned("a tree", payload, Tree, TREE_VERSION, oldest=1, error=invalid)
-    _check(tree)
-    return tree
+    """One that lists every entry."""
+    return check_whole_tree(decode_versioned("a tree", payload, Tree, TREE_VERSION, oldest=1, error=invalid))
+
+
+def version_of(payload: bytes) -> int:
+    """0 if it is damaged, which its decoder will then say."""
+    try:
+        return msgspec.msgpack.decode(payload, type=Versioned).version
+    except (msgspec.DecodeError, UnicodeError, RecursionError):
+        return 0
 
 
 async def put_tree(writer: Writer, tree: Tree) -> Digest:
@@ -231,7 +240,11 @@ async def put_tree(writer: Writer, tree: Tree) -> Digest:
 
 
 async def read_tree(reader: Reader, tree: Digest) -> Tree:
-    return await asyncio.to_thread(decode_tree, await reader.get_manifest(tree))
+    if version_of(payload := await reader.get_manifest(tree)) != TREE_VERSION:
+        return await asyncio.to_thread(decode_tree, payload)
+    from towline.store.paged.tree import read_flattened  # only here, since it builds on this module
+
+    return await read_flattened(reader, payload)
 
 
 async def get_tree(reader: Reader, tree: Digest) -> list[Entry]:

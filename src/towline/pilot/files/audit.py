@@ -1,43 +1,112 @@
-"""Compares the disk with the model, so that a cut never counts with changes that bypassed the shim."""
+"""Compares the disk with the model, so that a cut never counts with changes that bypassed the shim.
+
+Every audit finds any name that was made or removed unseen, by the job or by anyone else, since that moves the change
+time of its directory. Looking at every file takes too long for that. It is done for the output, and at each cut if the
+job has code that could change a file unseen. Otherwise an audit takes the changed files, and some others in turn.
+"""
 
 import asyncio
 import contextlib
+import itertools
 import os
 import stat
+from collections.abc import Iterable, Iterator, Mapping
 
 from towline.pilot.files.errors import Unseen
-from towline.pilot.files.model import ROOT
 from towline.pilot.files.mounts import COPY
 from towline.pilot.files.replica import Replica
 
+UNCHANGED_FILES = 1000
 _FILES_PER_TURN = 128
 
 
-async def audit(replica: Replica) -> None:
-    """Raises CannotFollow. The processes may run on meanwhile."""
-    if replica.fault:
-        raise replica.fault
-    for count, inode in enumerate(list(replica.model.inodes.values())):
-        if count % _FILES_PER_TURN == 0:
-            await asyncio.sleep(0)
-        if stat.S_ISDIR(inode.mode) and inode.id != ROOT:
-            await _check_names(replica, inode.id)
-        elif replica.is_file(inode.id) and not _looks_right(replica, inode.id):
-            await check_file(replica, inode.id)
+class Audit:
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._in_turn: Iterator[int] = iter(())
+        # By directory: its path, and its inode and change time on the disk when its names were last known to be right.
+        self._listed: dict[int, tuple[bytes, tuple[int, int]]] = {}
+
+    def note_laid_out(self, directories: Mapping[int, bytes]) -> None:
+        now_ns = self._disks_time_ns()
+        for directory, path in directories.items():
+            self._note_listed(directory, path, self._version_at(path), now_ns)
+
+    async def run(self, changed: Iterable[int], *, is_final: bool) -> None:
+        """Raises CannotFollow. The processes may run on meanwhile."""
+        replica, inodes = self._replica, self._replica.model.inodes
+        if replica.fault:
+            raise replica.fault
+        await self._check_directories()
+        is_in_doubt = replica.may_change_unseen or replica.file_table.header.unwatched
+        if is_final or is_in_doubt or len(inodes) <= UNCHANGED_FILES:
+            return await self._check_files(inodes)
+        if len(others := list(itertools.islice(self._in_turn, UNCHANGED_FILES))) < UNCHANGED_FILES:
+            self._in_turn = iter(inodes)
+            others += itertools.islice(self._in_turn, UNCHANGED_FILES - len(others))
+        await self._check_files(itertools.chain(changed, others))
+
+    async def _check_files(self, file_ids: Iterable[int]) -> None:
+        """It takes no lock, so what looks wrong is looked at again under one."""
+        replica, folder, start = self._replica, 0, b""
+        for count, file_id in enumerate(file_ids):
+            if count % _FILES_PER_TURN == 0:
+                await asyncio.sleep(0)
+            if (file := replica.idle.glance(file_id)) and stat.S_ISREG(file.mode):
+                parent, name = file.links[0]
+                if parent != folder:
+                    folder, start = parent, replica.model.path(parent, b"")
+                if not _looks_right(replica, file_id, file.mode, start + name):
+                    await check_file(replica, file_id)
+
+    async def _check_directories(self) -> None:
+        model, now_ns = self._replica.model, self._disks_time_ns()
+        for directory in self._listed.keys() - model.directories:
+            del self._listed[directory]
+        for count, directory in enumerate(sorted(model.directories)):
+            path, version = self._listed.get(directory, (b"", None))
+            if not (version and version == self._version_at(path)) and directory in model.directories:
+                version = self._version_at(path := model.path(directory))
+                await _check_names(self._replica, directory)
+                self._note_listed(directory, path, version, now_ns)
+                await asyncio.sleep(0)
+            elif count % _FILES_PER_TURN == 0:
+                await asyncio.sleep(0)
+
+    def _note_listed(self, directory: int, path: bytes, version: tuple[int, int] | None, began_ns: int) -> None:
+        """A change time from the present tick of the disk's clock may be that of a later change too."""
+        replica = self._replica
+        if (
+            version
+            and version[1] < began_ns
+            and directory in replica.slots
+            and version[0] == replica.entry(directory).inode
+        ):
+            self._listed[directory] = path, version
+
+    def _version_at(self, path: bytes) -> tuple[int, int] | None:
+        with contextlib.suppress(OSError):
+            status = os.stat(path, dir_fd=self._replica.root_fd)
+            return status.st_ino, status.st_ctime_ns
+        return None
+
+    def _disks_time_ns(self) -> int:
+        os.utime(self._replica.root_fd)
+        return os.fstat(self._replica.root_fd).st_ctime_ns
 
 
-def _looks_right(replica: Replica, file_id: int) -> bool:
-    """Takes no lock, so a False may be a false alarm."""
-    with contextlib.suppress(OSError):
-        status, entry = os.lstat(replica.model.path(file_id), dir_fd=replica.root_fd), replica.entry(file_id)
-        return (
-            status.st_ino == entry.inode
-            and status.st_mode == replica.model.inodes[file_id].mode
-            and entry.is_as_noted(status)
-            and not (entry.lock.owner or entry.lock.torn)  # a process may have died before its record
-            and not replica.was_read_unseen(file_id, status)
-        )
-    return False
+def _looks_right(replica: Replica, file_id: int, mode: int, path: bytes) -> bool:
+    try:
+        status, entry = os.lstat(path, dir_fd=replica.root_fd), replica.entry(file_id)
+    except OSError:
+        return False
+    return (
+        status.st_ino == entry.inode
+        and status.st_mode == mode
+        and entry.is_as_noted(status)
+        and not (entry.lock.owner or entry.lock.torn)  # a process may have died before its record
+        and not replica.was_read_unseen(file_id, status)
+    )
 
 
 async def check_file(replica: Replica, file_id: int) -> None:

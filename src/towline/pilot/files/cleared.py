@@ -4,17 +4,12 @@ A new file at such a path starts afresh, even if the job only appends to it. So 
 that the submitter has there by then. Each node keeps what its own processes did, and a cut stores that.
 """
 
-import contextlib
-import glob
 import os
 import stat
-from collections.abc import Callable, Collection
 
 from towline.pilot.files.changes import NameChange, Removed, Renamed
-from towline.pilot.files.model import OUTPUT_TOPS, Model
-from towline.protocol.base import Refusal
-from towline.store.tree import parents_of
-from towline.store.tree_patterns import Patterns
+from towline.pilot.files.model import Model
+from towline.store.paged.names import OUTPUT_TOPS
 
 MOST_PATHS = 5000  # of one node. A script clears up before it starts, so the first are kept
 
@@ -39,14 +34,3 @@ class Cleared:
             self.note(change.parent, change.name)
         if stat.S_ISDIR(inode.mode) and isinstance(change, Renamed):
             self.note(change.new_parent, change.new_name)
-
-
-def covered_by(paths: Collection[bytes]) -> Callable[[bytes], bool]:
-    """Tells whether a path is or lies in one of these. A shell passes on a pattern that matches nothing, as it is."""
-    patterns = []
-    for path in filter(glob.has_magic, paths):
-        with contextlib.suppress(Refusal):  # just a name, then
-            patterns.append(Patterns([os.fsdecode(path)]))
-    return lambda path: (
-        any(each in paths for each in (path, *parents_of(path))) or any(pattern.choose(path) for pattern in patterns)
-    )

@@ -5,7 +5,7 @@ import functools
 import itertools
 import os
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from towline.host.tasks import Tasks, Wakeup
 from towline.net.channel import Channel
@@ -13,9 +13,10 @@ from towline.net.link import Link
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files.disk import read_at, write_at
 from towline.pilot.files.errors import NoLongerInPlace
+from towline.pilot.files.idle_files import UNASKED
 from towline.pilot.files.model import AtNode, InChunk, Source, is_library
 from towline.pilot.files.peer_channel import PeerChannel
-from towline.pilot.files.replica import UNASKED, Preserve, Replica
+from towline.pilot.files.replica import Preserve, Replica
 from towline.pilot.files.spans import END, Spans
 from towline.protocol.base import Digest, Message, Refusal
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
@@ -50,14 +51,11 @@ class Content:
         self._channels: dict[int, PeerChannel] = {}
         self._served: set[Channel] = set()
         self._small_at_node: dict[int, dict[int, None]] = defaultdict(dict)
-        self._small_in_chunk: dict[Digest, dict[int, None]] = defaultdict(dict)
+        self._small_in_chunk: dict[Digest, Sequence[int]] = {}
 
-    def start(self) -> None:
-        for file_id in self._replica.missing:
-            if (inode := self._replica.model.inodes[file_id]).size < _LOAD_BYTES:
-                for _, _, source in inode.sources.within():
-                    assert isinstance(source, InChunk)
-                    self._small_in_chunk[source.chunk][file_id] = None
+    def start(self, small_in_chunk: Mapping[Digest, Sequence[int]]) -> None:
+        """Takes the ids of the small files that have content in each chunk."""
+        self._small_in_chunk = dict(small_in_chunk)
         self._context.peers.listen(_PURPOSE, self._accept)
 
     def close(self) -> None:

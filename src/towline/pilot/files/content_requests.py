@@ -8,7 +8,7 @@ from towline.host.tasks import Tasks
 from towline.pilot.files.audit import check_file
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
-from towline.pilot.files.cut import Cuts
+from towline.pilot.files.cuts.frozen import Cuts
 from towline.pilot.files.errors import MadeWritable, Unseen
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import MAPPED

@@ -10,7 +10,6 @@ OF_THE_MODEL = 1 << 30  # stands for the period of the model's own writes, and i
 
 class SavedWrites(msgspec.Struct):
     period: int
-    written: dict[int, list[tuple[int, int, int]]]  # by file id: the start, the end and the period
     has_launched: bool = False
     step_printed_text: bool = False
 
@@ -26,33 +25,23 @@ class CountedWrites:
         self.period = saved.period if saved else 0
         self.has_launched = bool(saved and saved.has_launched)  # the batch script has started a step
         self.step_printed_text = bool(saved and saved.step_printed_text)  # the model has, in a step that has ended
-        self._written: dict[int, Spans[int]] = {}
-        for file_id, ranges in saved.written.items() if saved else ():
-            for start, end, period in ranges:
-                self._written.setdefault(file_id, Spans()).set(start, end, period)
 
     def begin_anew(self) -> None:
         self.period += 1
 
-    def note(self, change: Wrote) -> None:
-        if self.period:
-            period = OF_THE_MODEL if change.by_model else self.period
-            self._written.setdefault(change.id, Spans()).set(change.start, change.end, period)
-
-    def forget(self, file_id: int) -> None:
-        self._written.pop(file_id, None)
+    def period_of(self, change: Wrote) -> int:
+        return OF_THE_MODEL if change.by_model else self.period
 
     def saved(self) -> SavedWrites:
-        written = {file_id: list(spans.within()) for file_id, spans in self._written.items()}
-        return SavedWrites(self.period, written, self.has_launched, self.step_printed_text)
+        return SavedWrites(self.period, self.has_launched, self.step_printed_text)
 
-    def earlier_than(self, period: int, file_id: int, size_bytes: int) -> list[tuple[int, int]]:
-        """The ranges of the file that were last written before that period began."""
+    def earlier_than(self, period: int, written: Spans[int] | None, size_bytes: int) -> list[tuple[int, int]]:
+        """The ranges of a file that were last written before that period began. `written` is its `Inode.counted`."""
         if not self.period:
             return []
         early = Spans[None]()
         early.set(0, size_bytes, None)
-        for start, end, written_in in self._written.get(file_id, Spans()).within():
+        for start, end, written_in in written.within() if written else ():
             if written_in >= period:
                 early.clear(start, end)
         return [span[:2] for span in early.within()]

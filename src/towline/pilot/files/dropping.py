@@ -15,13 +15,13 @@ from collections.abc import AsyncIterator, Iterator
 
 from towline.host.tasks import Tasks
 from towline.pilot.files.disk import is_in_use
-from towline.pilot.files.model import ROOT, SUBMITTER, TOPS, WORK, InChunk, Inode, is_library
+from towline.pilot.files.model import InChunk, Inode, is_changed_input, is_library
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.snapshot import is_changed_input, is_input, path_in_job, paths_in_tree
 from towline.protocol import delivery
 from towline.protocol.delivery import DeliveredFile
 from towline.protocol.jobs import JobSpec
 from towline.store.in_place import extents_in_place
+from towline.store.paged.names import ROOT, SUBMITTER, TOPS, WORK, is_input, path_in_job, paths_in_tree
 from towline.store.tree_patterns import Patterns
 
 _FILES_PER_TURN = 256

@@ -4,13 +4,14 @@ import asyncio
 import ctypes
 import enum
 import functools
+import itertools
 import mmap
 import os
 import secrets
 import struct
 import threading
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from ctypes import c_char, c_char_p, c_int16, c_int32, c_int64, c_uint8, c_uint64, c_void_p
 from pathlib import Path
 from typing import Final
@@ -30,7 +31,7 @@ TIMED, AFRESH, UNCHANGED = 0x100, 1 << 16, -(2**63)
 _LOG_AT: Final = 12288 + 8 * MAX_NODES  # the header, to a whole page
 _ENTRIES_AT: Final = _LOG_AT + LOG_BYTES
 _RECORD = struct.Struct("HHIQqqqQ")
-_SPINS, _NAME_BYTES = 50, 256
+_SPINS, _NAME_BYTES, _SLOTS_PER_MARK = 50, 256, 64
 
 # kind, id, a, b, time_ns, slot, first string, second string
 Record = tuple[int, int, int, int, int, int, bytes, bytes]
@@ -195,6 +196,7 @@ class _Trailer(ctypes.Structure):
         ("naming_intent", c_uint8 * (_RECORD.size + 2 * _NAME_BYTES)),
         ("sought", SoughtName * (1 << 12)),
         *((name, c_uint64) for name in ("most_files", "more_probes")),
+        ("read_marks", c_uint8 * ((SLOTS + MORE_SLOTS) // _SLOTS_PER_MARK)),
     )
 
 
@@ -237,9 +239,9 @@ class FileTable:
         self._stamp += 1
         return self._stamp
 
-    def addresses(self) -> tuple[int, int | None]:
+    def addresses(self, new_files: int = 1) -> tuple[int, int | None]:
         """Of the table's two parts, for a call into the C. The second is mapped once it may be needed."""
-        is_needed = self.trailer.more_probes or self.header.files >= FIRST_FILES
+        is_needed = self.trailer.more_probes or self.header.files + new_files > FIRST_FILES
         return self.address, ctypes.addressof(self._more) if is_needed else None
 
     @functools.cached_property
@@ -279,6 +281,15 @@ class FileTable:
     def remove(self, slot: int) -> None:
         """Needs the lock on names, unless the inode still exists."""
         _library().file_table_remove(self.address, ctypes.addressof(self.entry(slot)))
+
+    def take_read(self) -> Iterator[int]:
+        """The ids of the files whose access times reads have moved since the last call, and of some read before."""
+        marks = self.trailer.read_marks
+        for group in itertools.compress(itertools.count(), bytes(marks)):
+            marks[group] = 0
+            for slot in range(group * _SLOTS_PER_MARK, (group + 1) * _SLOTS_PER_MARK):
+                if (shown := self.attributes(slot)).read_ns and not self.entry(slot).flags & OUTSIDE:
+                    yield shown.id
 
     def note_link(self, name: bytes, text: bytes = b"") -> None:
         """Before a symbolic link gets this name. `text` is what a new one holds on the disk."""

@@ -12,7 +12,7 @@ from towline.pilot.files import sights
 from towline.pilot.files.content import Content
 from towline.pilot.files.disk import read_at
 from towline.pilot.files.errors import NoLongerInPlace, readable
-from towline.pilot.files.model import WORK, Inode
+from towline.pilot.files.model import Inode
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.spans import Spans
 from towline.protocol.base import Refusal
@@ -96,7 +96,7 @@ class Looking:
 
     async def _find(self, path: bytes) -> Inode:
         replica = self._replica
-        if WORK not in replica.slots or replica.root_fd < 0:
+        if not replica.is_laid_out:
             raise Refusal("the job's files are not on this node", "not_here")
         async with replica.file_table.names:
             replica.drain()
@@ -105,7 +105,7 @@ class Looking:
                 file_id = replica.id_of(os.stat(real or os.path.join(bytes(replica.root), b"work", path)))
             except (OSError, ValueError):
                 file_id = None
-        if file_id not in replica.model.inodes or (replica.mounts.paths and not real):
+        if file_id is None or file_id not in replica.model.inodes or (replica.mounts.paths and not real):
             raise Refusal(f"the job has no file {readable(path)}", "no_such_file")
         return replica.model.inodes[file_id]
 

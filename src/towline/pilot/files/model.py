@@ -1,8 +1,10 @@
 """The job's files as every node knows them: names, sizes, and who holds each byte. Nothing here touches a disk."""
 
+import itertools
 import stat
+from array import array
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator, MutableMapping
 
 import msgspec
 
@@ -12,15 +14,9 @@ from towline.pilot.files.errors import Unseen
 from towline.pilot.files.spans import END, Spans
 from towline.protocol.base import Digest
 from towline.store.api import is_in_place
+from towline.store.paged.names import ROOT, SCRATCH, UNLINKED, is_input
 
-ROOT = 15  # holds the TOPS; ROOT_ID in native/files/file_table.h
-WORK, SCRATCH, UNLINKED = 1, 2, 3  # a job may remove SCRATCH, and give its name to another file
-SUBMITTER = 4  # what the input directory's links lead to, by its path on the submitter's machine (`mounts.py`)
-TOPS = {WORK: b"work", SUBMITTER: b"submitter", SCRATCH: b"scratch", UNLINKED: b"unlinked"}
-OUTPUT_TOPS = (TOPS[WORK] + b"/", TOPS[SUBMITTER] + b"/")
-UNLINKED_TOP = TOPS[UNLINKED] + b"/"
 MOST_NAMELESS_INPUT_BYTES = 32 << 20  # in all, of the inputs that are kept after the job has changed and removed them
-SCRATCH_TOP = TOPS[SCRATCH] + b"/"
 _PAGE_BYTES = 4096
 _MOST_REMOVED = 4096
 
@@ -45,6 +41,8 @@ class InChunk(msgspec.Struct, frozen=True, gc=False):
     chunk: Digest
     origin: int
     written_here: bool = False  # else they date from before this incarnation
+    cuts: int = 0  # the number of the cut that stored them, if they were written here
+    chunk_bytes: int = 0  # the chunk's whole size, or 0 if that is unknown
 
 
 Source = AtNode | Fresh | InChunk
@@ -54,6 +52,7 @@ class Inode(msgspec.Struct, gc=False):
     """Kept from the garbage collector, whose passes would otherwise stall the proxy for longer with every file.
 
     Of two changes to the mode or to a time, the one that was made later wins, in whichever order they arrive.
+    A new field also needs a place in `inode_records.py`, or if no cut is to store it, in `idle_files.py`.
     """
 
     id: int
@@ -76,6 +75,8 @@ class Inode(msgspec.Struct, gc=False):
     undone_ns: int = 0  # the time of the newest content under its name that this incarnation has overwritten or dropped
     may_have_holes: bool = False
     is_reserved: bool = False  # room was set aside for it, as by `fallocate`, so its holes count as allocated
+    counted: Spans[int] | None = None  # the periods in which its bytes were written: see `counted_writes.py`
+    logged_in: int = -1  # `cuts` of the last `ChangeLog` that has it
 
     @property
     def ctime_ns(self) -> int:
@@ -101,7 +102,13 @@ class Inode(msgspec.Struct, gc=False):
         return [(start, end, at) for start, end, at in spans if isinstance(at, InChunk) and is_in_place(at.chunk)]
 
     def copy(self) -> "Inode":
-        return msgspec.structs.replace(self, children=dict(self.children), sources=self.sources.copy())
+        """Without its children."""
+        counted = self.counted.copy() if self.counted else None
+        return msgspec.structs.replace(self, children={}, sources=self.sources.copy(), counted=counted)
+
+
+def is_changed_input(inode: Inode) -> bool:
+    return is_input(inode.id) and stat.S_ISREG(inode.mode) and inode.mtime_ns != inode.btime_ns
 
 
 class Former(msgspec.Struct, frozen=True, gc=False):
@@ -115,25 +122,30 @@ class Former(msgspec.Struct, frozen=True, gc=False):
 class View:
     """The files as they were at one instant. Taking one costs nothing: an inode is copied when it next changes."""
 
-    def __init__(self, live: dict[int, Inode]) -> None:
+    def __init__(self, live: Callable[[int], Inode | None]) -> None:
         self._live = live
         self.earlier: dict[int, Inode | None] = {}  # None: made since
 
     def get(self, file_id: int) -> Inode | None:
-        """Valid until the model next changes."""
-        return self.earlier[file_id] if file_id in self.earlier else self._live.get(file_id)
+        """Valid until the model next changes. Its `children` are not part of the view."""
+        return self.earlier[file_id] if file_id in self.earlier else self._live(file_id)
 
-    def walk(self) -> Iterator[tuple[bytes, Inode]]:
-        """Every name, parents first, and in the same order on all nodes. The model may change between steps."""
-        root = self.get(ROOT)
-        assert root is not None
-        todo = [(name, root.children[name]) for name in reversed(TOPS.values()) if name in root.children]
-        while todo:
-            path, file_id = todo.pop()
-            inode = self.get(file_id)
-            assert inode is not None
-            todo += sorted(((path + b"/" + name, child) for name, child in inode.children.items()), reverse=True)
-            yield path, inode
+
+class ChangeLog:
+    """The ids of the files that have changed after `cuts` cuts, and before the next. Files made together stay so."""
+
+    def __init__(self, cuts: int) -> None:
+        self.cuts, self.made, self.others = cuts, array("Q"), array("Q")
+        self._forgotten = 0
+
+    def __iter__(self) -> Iterator[int]:
+        return itertools.chain(self.made, self.others)
+
+    def note_forgotten(self, remaining: Container[int]) -> None:
+        """No cut needs to hear of a file that came and went, and a job may have any number of those."""
+        self._forgotten += 1
+        if self._forgotten > max(len(self.made) // 2, _MOST_REMOVED):
+            self.made, self._forgotten = array("Q", filter(remaining.__contains__, self.made)), 0
 
 
 def unlinked_name(file_id: int) -> bytes:
@@ -141,8 +153,12 @@ def unlinked_name(file_id: int) -> bytes:
 
 
 class Model:
-    def __init__(self) -> None:
-        self.inodes = {ROOT: Inode(ROOT, stat.S_IFDIR | 0o700, 0, 0, 0, 0)}
+    def __init__(self, inodes: MutableMapping[int, Inode], peek: Callable[[int], Inode | None]) -> None:
+        """`peek` is like `inodes.get`, for a caller that only reads: see `idle_files.py`."""
+        self.inodes, self.peek = inodes, peek
+        inodes[ROOT] = Inode(ROOT, stat.S_IFDIR | 0o700, 0, 0, 0, 0)
+        self.directories: set[int] = set()  # all but ROOT
+        self.log = ChangeLog(0)
         self.restricted: set[int] = set()  # those whose mode keeps their owner from reading, writing or searching
         self.unkept: set[int] = set()  # inputs that the job changed and then removed, and that were too large to keep
         self.counted = CountedWrites()
@@ -159,7 +175,7 @@ class Model:
 
     def view(self) -> View:
         """Kept up until it is removed from `views`."""
-        self.views.append(View(self.inodes))
+        self.views.append(View(self.peek))
         return self.views[-1]
 
     def path(self, file_id: int, name: bytes | None = None) -> bytes:
@@ -170,8 +186,12 @@ class Model:
             names.append(own_name)
         return b"/".join(reversed(names))
 
-    def to_change(self, file_id: int) -> Inode:
+    def to_change(self, file_id: int, *, is_stored: bool = False) -> Inode:
+        """The next cut stores the file anew, unless the change only notes where the last one has stored it."""
         inode = self.inodes[file_id]
+        if inode.logged_in != self.log.cuts and not is_stored:
+            inode.logged_in = self.log.cuts
+            self.log.others.append(file_id)
         for view in self.views:
             if file_id not in view.earlier:
                 view.earlier[file_id] = inode.copy()
@@ -207,6 +227,10 @@ class Model:
         inode.atime_set_ns = inode.mtime_set_ns = time_ns
         inode.links, inode.is_rewritten = ((change.parent, change.name),), change.is_afresh
         self.set_mode(inode, change.mode)
+        inode.logged_in = self.log.cuts
+        self.log.made.append(file_id)
+        if stat.S_ISDIR(change.mode):
+            self.directories.add(file_id)
         for view in self.views:
             view.earlier[file_id] = None
         self.note_modified(change.parent, time_ns).children[change.name] = file_id
@@ -247,7 +271,9 @@ class Model:
             if change.end > inode.size:
                 inode.size = change.end
             inode.is_rewritten |= not change.appended
-            self.counted.note(change)
+            if self.counted.period:
+                inode.counted = inode.counted or Spans()
+                inode.counted.set(change.start, change.end, self.counted.period_of(change))
         else:
             for start, end in [(change.size, END)] if parts is None else parts:
                 inode.sources.clear(start, end)
@@ -284,7 +310,7 @@ class Model:
             del view.earlier[file_id]
 
     def _note_changed(self, file_id: int, time_ns: int) -> Inode:
-        inode = self.to_change(file_id) if self.views else self.inodes[file_id]
+        inode = self.to_change(file_id)
         if time_ns > inode.changed_ns:
             inode.changed_ns = time_ns
         if time_ns > self.latest_ns:
@@ -321,7 +347,8 @@ class Model:
         self.moved_ns.pop(inode.id, None)
         self.restricted.discard(inode.id)
         self.stand_ins.discard(inode.id)
-        self.counted.forget(inode.id)
+        self.directories.discard(inode.id)
+        self.log.note_forgotten(self.inodes)
 
 
 def _require(ids_are_distinct: bool) -> None:

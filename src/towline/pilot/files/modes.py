@@ -6,7 +6,8 @@ import stat
 from collections.abc import Iterable, Iterator
 
 from towline.pilot.files.file_table import FileTable
-from towline.pilot.files.model import ROOT, Model
+from towline.pilot.files.model import Model
+from towline.store.paged.names import ROOT
 
 
 class Modes:
@@ -26,8 +27,8 @@ class Modes:
     @contextlib.contextmanager
     def all_readable(self) -> Iterator[None]:
         """For while no process runs."""
-        inodes = self._model.inodes
-        closed = self._closed_above(each for each in self._model.restricted if not _is_readable(inodes[each].mode))
+        inodes = filter(None, map(self._model.peek, self._model.restricted))
+        closed = self._closed_above(inode.id for inode in inodes if not _is_readable(inode.mode))
         with self._widened(closed):
             self._left_open = set(closed)
             try:

@@ -13,9 +13,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from towline.pilot.files.errors import CannotFollow
+from towline.store.paged.names import SHOWN_ROOT
 from towline.store.tree import MAX_PATH_BYTES, SubmitterPaths, follow_links, is_within, parents_of
 
-SHOWN_ROOT = b"/dev/fd/800"  # ROOT_PATH in native/files/call.h
 # GNU awk takes every path that starts with /dev/fd/800 for that descriptor, so scratch is shown by another way there.
 SHOWN_SCRATCH = b"/proc/thread-self/fd/800/scratch"
 COPY = b"submitter"

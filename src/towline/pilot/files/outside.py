@@ -9,11 +9,11 @@ from pathlib import Path
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
-from towline.pilot.files.model import TOPS
 from towline.pilot.files.shared_memory import SharedMemory, is_always_allowed
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.levels import Since
 from towline.protocol.software import CACHES_FOLDER, KNOWN_CACHE
+from towline.store.paged.names import TOPS
 
 _KERNEL = (b"/dev/", b"/proc/", b"/sys/")
 _SHARED_MEMORY = b"/dev/shm/"

@@ -2,7 +2,7 @@
 
 import struct
 import time
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, MutableMapping
 
 from towline.pilot.files import file_table
 from towline.pilot.files.changes import (
@@ -27,7 +27,7 @@ def modification_record(file_id: int, time_ns: int) -> Record:
 
 
 def changes_from(
-    records: Iterable[Record], slots: dict[int, int], mapped: Container[int]
+    records: Iterable[Record], slots: MutableMapping[int, int], mapped: Container[int]
 ) -> tuple[list[NameChange | ContentChange], bool]:
     """A run of writes becomes one change. Notes each new file's slot.
 

@@ -14,14 +14,13 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.files.changes import Created, Removed
 from towline.pilot.files.content import Content
 from towline.pilot.files.disk import past_sockets
-from towline.pilot.files.layout import set_content
-from towline.pilot.files.model import ROOT, is_library
+from towline.pilot.files.model import InChunk, Inode, is_library
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.snapshot import path_in_job
 from towline.pilot.files.sought import Sought
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.gang import PlaceFiles
 from towline.protocol.user_events import UserEvent
+from towline.store.paged.names import ROOT, path_in_job
 from towline.store.tree import File, Symlink
 from towline.store.tree_namespace import Named
 from towline.store.tree_put import read_destination, read_put
@@ -71,10 +70,18 @@ class Puts:
             model.change_names(created)
             inode, on_disk = model.inodes[created.id], model.path(created.id)
             if isinstance(entry, File):
-                set_content(inode, entry)
+                _set_content(inode, entry)
             past_sockets(lambda: replica.place(inode, on_disk), replica.root_fd, on_disk)
         replica.show(model.inodes[parent])
         return inode.id
+
+
+def _set_content(inode: Inode, file: File) -> None:
+    inode.size = file.size_bytes
+    inode.may_have_holes = sum(extent.length for extent in file.extents) < file.size_bytes
+    for extent in file.extents:
+        source = InChunk(extent.chunk, extent.offset - extent.chunk_offset)
+        inode.sources.set(extent.offset, extent.offset + extent.length, source)
 
 
 def _mode_of(entry: Named) -> int:

@@ -42,7 +42,9 @@ from towline.pilot.files.file_table import (
     Entry,
     FileTable,
 )
-from towline.pilot.files.model import ROOT, WORK, AtNode, Fresh, Inode, Model, unlinked_name
+from towline.pilot.files.idle_files import UNASKED, IdleFiles
+from towline.pilot.files.inode_records import InodeRecords
+from towline.pilot.files.model import AtNode, Fresh, Inode, Model, unlinked_name
 from towline.pilot.files.modes import Modes
 from towline.pilot.files.mounts import Mounts
 from towline.pilot.files.own_changes import changes_from
@@ -50,8 +52,7 @@ from towline.pilot.files.processes import processes_in, shared_mappings
 from towline.pilot.files.short_lived import without_short_lived
 from towline.pilot.files.spans import END, Spans
 from towline.pilot.files.unconfirmed import UnconfirmedByFile
-
-UNASKED = 0  # in `missing`; any other value is the number of the fetch that is under way
+from towline.store.paged.names import ROOT, WORK
 
 # Sets aside what a cut still needs of a range, before it is overwritten: the file's id, the range, and a descriptor.
 Preserve = Callable[[int, int, int, int], Awaitable[None]]
@@ -63,20 +64,24 @@ def _set_times(fd: int, inode: Inode) -> None:
 
 
 class Replica:
-    def __init__(self, root: Path, file_table: FileTable) -> None:
-        self.root, self.file_table, self.model = root, file_table, Model()
+    def __init__(self, root: Path, file_table: FileTable, records: InodeRecords) -> None:
+        self.root, self.file_table, self.records = root, file_table, records
+        self.idle = IdleFiles(records)
+        self.model = Model(self.idle.inodes, self.idle.peek)
         self.root_fd = os.open(root, os.O_RDONLY | os.O_DIRECTORY)
-        self.unlinked_fd = -1  # until `lay_out` has made that directory
+        self.unlinked_fd = -1  # until `lay_out` has ended
         self.mounts = Mounts(root)  # until `lay_out` knows the submitter's paths
         self.modes = Modes(self.model, file_table, self.root_fd)
         self.early_bytes = EarlyBytes(file_table)
         self.cleared = Cleared(self.model)
-        self.slots = {ROOT: file_table.add(os.fstat(self.root_fd), ROOT, OUTSIDE)}
-        self.missing: dict[int, Spans[int]] = {}  # where the disk does not hold the file's content
+        self.slots = self.idle.slots
+        self.slots[ROOT] = file_table.add(os.fstat(self.root_fd), ROOT, OUTSIDE)
+        self.missing = self.idle.missing  # where the disk does not hold the file's content
         self.pins: Counter[int] = Counter()
         self.outbox: list[Change] = []
         self.fresh = Fresh(0)
         self.keeps_all_current = False
+        self.may_change_unseen = False  # some code of the job's could change a file with no record: see `audit.py`
         self.fault: CannotFollow | None = None  # that the disk may not show, and for which no cut may count
         self.mapped_elsewhere: set[int] = set()
         self.on_written: Callable[[int, bool], None] = lambda file_id, appended: None  # once a drain, for each file
@@ -88,8 +93,11 @@ class Replica:
         for fd in {self.root_fd, self.unlinked_fd} - {-1}:
             os.close(fd)
         self.root_fd = self.unlinked_fd = -1
-        for table in (self.model.inodes, self.slots, self.missing):  # removing the directory may take minutes
-            table.clear()
+        self.idle.clear()  # removing the directory may take minutes
+
+    @property
+    def is_laid_out(self) -> bool:
+        return self.unlinked_fd >= 0
 
     def entry(self, file_id: int) -> Entry:
         return self.file_table.entry(self.slots[file_id])
@@ -477,7 +485,7 @@ class Replica:
 
     def was_read_unseen(self, file_id: int, status: os.stat_result) -> bool:
         """Whether a raw system call has read the file while its content was not current here."""
-        if is_unread(status):
+        if is_unread(status) or not (self.file_table.header.unwatched or file_id in self.missing):
             return False
         entry, attributes = self.entry(file_id), self.attributes(file_id)
         is_behind = file_id in self.missing or (self.file_table.header.unwatched and entry.flags & FOREIGN)

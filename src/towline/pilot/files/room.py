@@ -3,7 +3,7 @@
 import errno
 import shutil
 
-from towline.pilot.files.cut import Cuts
+from towline.pilot.files.cuts.frozen import Cuts
 from towline.pilot.files.disk import spare_bytes
 from towline.pilot.files.errors import CannotFollow, disk_is_full
 from towline.pilot.files.replica import Replica

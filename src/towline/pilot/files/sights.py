@@ -4,8 +4,9 @@ from collections.abc import Callable
 
 from blake3 import blake3
 
-from towline.pilot.files.model import ROOT, Former, Inode, Model
+from towline.pilot.files.model import Former, Inode, Model
 from towline.protocol.user_events import Sight
+from towline.store.paged.names import ROOT
 
 MOST_COMPARED_BYTES = 64 << 10
 

@@ -1,7 +1,7 @@
 """A value for each of some ranges of a file."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from operator import itemgetter
 from typing import Generic, TypeVar
 
@@ -21,6 +21,13 @@ class Spans(msgspec.Struct, Generic[V], gc=False):
     """
 
     _blocks: list[list[tuple[int, int, V]]] = []  # none is empty
+
+    @classmethod
+    def of(cls, spans: Iterable[tuple[int, int, V]]) -> "Spans[V]":
+        made = cls()
+        for span in spans:
+            made.set(*span)
+        return made
 
     def __bool__(self) -> bool:
         return bool(self._blocks)

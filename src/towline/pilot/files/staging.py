@@ -14,8 +14,9 @@ from ctypes import c_char_p, c_int, c_int64, c_void_p
 from towline.host.native import NATIVE_DIR
 from towline.pilot.files.changes import Change, Created, Wrote
 from towline.pilot.files.disk import past_sockets
-from towline.pilot.files.model import UNLINKED, AtNode
+from towline.pilot.files.model import AtNode
 from towline.pilot.files.replica import Replica
+from towline.store.paged.names import UNLINKED
 
 _STAGED = struct.Struct("QQQQqq24x")
 _DIRECTORIES = 4  # the kernel makes or removes one name at a time in each
@@ -23,14 +24,16 @@ _FILES_PER_THREAD, _IN_THREADS_FROM_FILES = 64, 8
 
 
 @functools.cache
-def _library(kind: type[ctypes.CDLL]) -> ctypes.CDLL:
-    library = kind(str(NATIVE_DIR / "libtowline-file-table.so"))
-    library.stage_files.argtypes = [c_int, c_void_p, c_int64, c_char_p]
-    library.place_staged.argtypes = [c_void_p, c_void_p, c_int, c_void_p, c_int, c_char_p, c_int64, c_int]
-    return library
+def library(kind: type[ctypes.CDLL]) -> ctypes.CDLL:
+    loaded = kind(str(NATIVE_DIR / "libtowline-file-table.so"))
+    loaded.stage_files.argtypes = [c_int, c_void_p, c_int64, c_char_p]
+    loaded.place_staged.argtypes = [c_void_p, c_void_p, c_int, c_void_p, c_int, c_char_p, c_int64, c_int]
+    loaded.make_laid_files.argtypes = [c_int, c_void_p, c_int64, c_char_p, c_int64]
+    loaded.enter_laid_files.argtypes = [c_void_p, c_void_p, c_void_p, c_int64, c_int64, c_void_p]
+    return loaded
 
 
-def _checked(result: int) -> int:
+def checked(result: int) -> int:
     if result < 0:
         raise OSError(-result, os.strerror(-result))
     return result
@@ -59,7 +62,7 @@ class Staged:
 
     async def ready(self) -> None:
         for running in self.running:
-            _checked(await asyncio.shield(running))
+            checked(await asyncio.shield(running))
 
     def holds(self, change: Change) -> bool:
         """Whether the change creates a staged file.
@@ -76,7 +79,7 @@ class Staged:
 
     def place(self, files: list[Created], origin: int) -> None:
         """Gives staged files their names, all in one directory. Needs the lock on names."""
-        replica, parent, place_staged = self._replica, files[0].parent, _library(ctypes.PyDLL).place_staged
+        replica, parent, place_staged = self._replica, files[0].parent, library(ctypes.PyDLL).place_staged
         model, table, source = replica.model, replica.file_table, AtNode(origin)
         version = table.stamp()
         with replica.changing_directory(parent) as at:
@@ -85,7 +88,7 @@ class Staged:
                 model.change_names(created)
                 model.change_content(self.writes[created.id], source)
                 place = (*table.addresses(), directory, address, at, created.name, version, parent == UNLINKED)
-                replica.slots[created.id] = past_sockets(lambda: _checked(place_staged(*place)), at, created.name)  # noqa: B023
+                replica.slots[created.id] = past_sockets(lambda: checked(place_staged(*place)), at, created.name)  # noqa: B023
 
 
 class Stager:
@@ -116,7 +119,7 @@ class Stager:
             staged.writes[created.id] = wrote
             staged.places[created.id] = directory, number, ctypes.addressof(memory) + at
         data = b"".join(wrote.data for _, wrote in files)
-        return functools.partial(_library(ctypes.CDLL).stage_files, directory, memory, len(files), data)
+        return functools.partial(library(ctypes.CDLL).stage_files, directory, memory, len(files), data)
 
     def _next_directory(self) -> int:
         turn = next(self._turns) % _DIRECTORIES

@@ -14,9 +14,9 @@ from towline.pilot.files.changes import Dropped, ShortOfRoom
 from towline.pilot.files.disk import is_in_use, is_open_elsewhere
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import FIRST_FILES
-from towline.pilot.files.model import MOST_NAMELESS_INPUT_BYTES, UNLINKED, unlinked_name
+from towline.pilot.files.model import MOST_NAMELESS_INPUT_BYTES, is_changed_input, unlinked_name
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.snapshot import is_changed_input
+from towline.store.paged.names import UNLINKED
 
 _SWEEP_EVERY_S, _HURRIED_SWEEP_EVERY_S, _HURRY_S = 0.5, 0.02, 2.0
 _MOST_IN_A_PAUSE = 64

@@ -31,7 +31,11 @@ from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
 from towline.pilot.files.content_requests import ContentRequests
 from towline.pilot.files.counted_writes import CountedWrites
-from towline.pilot.files.cut import Cuts
+from towline.pilot.files.cuts.frozen import Cuts
+from towline.pilot.files.cuts.last_set import versions_to_keep
+from towline.pilot.files.cuts.layout import LaidOut, lay_out
+from towline.pilot.files.cuts.parts import PART_VERSION, Facts
+from towline.pilot.files.cuts.saved_files import SavedFiles, get_inputs, get_saved
 from towline.pilot.files.deadlocks import Deadlocks
 from towline.pilot.files.dropping import Dropping
 from towline.pilot.files.errors import CannotFollow, Unseen, disk_is_full
@@ -42,17 +46,15 @@ from towline.pilot.files.glibc_calls import SYSTEMS_LOADER, GlibcCalls
 from towline.pilot.files.guard import Guard
 from towline.pilot.files.hub import Grant, Note, Probe, Probed, Revoke
 from towline.pilot.files.identities import Identities
-from towline.pilot.files.last_set import versions_to_keep
-from towline.pilot.files.layout import lay_out
+from towline.pilot.files.inode_records import InodeRecords
 from towline.pilot.files.locks import Locks
 from towline.pilot.files.looking import Looking
 from towline.pilot.files.mending import Mending
-from towline.pilot.files.model import Inode, is_library
+from towline.pilot.files.model import Inode
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.outside_inputs import NOT_DATA, OutsideInputs
 from towline.pilot.files.outside_locks import OutsideLocks
 from towline.pilot.files.outside_requests import OutsideRequests
-from towline.pilot.files.packing import Repacking
 from towline.pilot.files.puts import Puts
 from towline.pilot.files.raw_calls import RawCalls
 from towline.pilot.files.raw_paths import Finder, RawPaths
@@ -60,8 +62,6 @@ from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
 from towline.pilot.files.room import Room
 from towline.pilot.files.running import Running
-from towline.pilot.files.snapshot import OutsideFacts, get_inputs, get_saved, is_input
-from towline.pilot.files.sought import Sought
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.tracer import Tracer
 from towline.pilot.files.turn_requests import TurnRequests
@@ -69,6 +69,7 @@ from towline.pilot.files.unlinked import Unlinked
 from towline.pilot.files.unobserved import is_code
 from towline.protocol.base import Digest
 from towline.protocol.levels import Since
+from towline.store.paged.names import is_input
 from towline.store.tree import Entry
 
 log = logging.getLogger(__name__)
@@ -89,11 +90,10 @@ class Workspace:
         self.cwd = root / "work"
         file_table = _make_file_table(context, root)
         tasks = self._tasks = Tasks(self._on_error)
-        replica = self._replica = Replica(root, file_table)
-        repacking = Repacking(replica, context.reader, context.launch.spec.inputs)
-        cuts = self._cuts = Cuts(
-            replica, repacking, sought=Sought(file_table), leads=context.node == 0, on_error=self._on_error
+        replica = self._replica = Replica(
+            root, file_table, InodeRecords(context.launch.incarnation.epoch, context.node)
         )
+        cuts = self._cuts = Cuts(context, replica, self._on_error)
         content = self._content = Content(context, replica, cuts.preserve, tasks)
         self.looking, self.puts = Looking(replica, content), Puts(context, replica, content, cuts.sought)
         exchange = self._exchange = Exchange(context, replica, content, cuts.preserve, tasks)
@@ -109,7 +109,7 @@ class Workspace:
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
         file_table.set_changeable(self._outside.changeable)
         self._glibc_calls, self._has_own_system = GlibcCalls(), False
-        self._raw_calls = RawCalls(context, self._glibc_calls)
+        self._raw_calls = RawCalls(context, self._glibc_calls, replica)
         self._raw_paths = RawPaths(replica, self._outside, self._inputs, self._raw_calls.admit)
         self._restored_ids: Collection[int] = ()
         self.add_glibcs([SYSTEMS_LOADER])
@@ -132,7 +132,7 @@ class Workspace:
             replica, self._outside, self._raw_paths, self._raw_calls, tracer, self._content_requests.bring, tasks
         )
         self._requests = Requests(context, replica, exchange, guard, handlers, tasks)
-        self._laying_out: asyncio.Future[None] | None = None
+        self._laying_out: asyncio.Future[LaidOut] | None = None
         self._closed = False
         self._reported: BaseException | None = None
 
@@ -141,43 +141,49 @@ class Workspace:
         spec, replica = self._context.launch.spec, self._replica
         context = self._context
         files = await (get_saved(saved, context.reader) if saved else get_inputs(context.launch, context.reader))
-        self._inputs.fingerprints |= files.outside.fingerprints
-        self._identities.inherit(files.outside.ids)
+        facts = files.facts
+        self._inputs.fingerprints |= facts.outside
+        self._identities.inherit(facts.outside_ids)
         for path in files.refused:
             self._outside.note_refused(path)
         for remark in files.remarks:
             context.note(remark)
-        self._raw_calls.readmit(files.outside.raw_calls)
-        self._outside.memory.abandoned.update(files.outside.abandoned_names)
-        own = (context.run_dir, context.data_dir, context.cache_dir, NATIVE_DIR)
-        self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, files, own)
+        self._raw_calls.readmit(facts.raw_calls)
+        replica.may_change_unseen |= facts.may_change_unseen
+        self._outside.memory.abandoned.update(facts.abandoned_names)
+        self._laying_out = asyncio.get_running_loop().run_in_executor(None, self._lay_out, files)
         try:
-            await asyncio.shield(self._laying_out)
+            laid = await asyncio.shield(self._laying_out)
+            self._laying_out = None
         except CannotFollow as error:
             self._context.fail(str(error))
             raise
+        for page in laid.pages:
+            self._cuts.listing.add(page)
         if saved and context.node == 0:
-            replica.model.counted = CountedWrites(files.counted)
-            self._cuts.repacking.inherit(files)
-            replica.cleared.paths |= files.cleared
-            self._cuts.sought.earlier |= files.sought
+            replica.model.counted = CountedWrites(facts.counted)
+            replica.cleared.paths.update(files.tree.cleared)
+            self._cuts.sought.earlier |= files.tree.sought
         if spec.restart_marker and context.node == 0:
-            entries = (entry for _, entry, _ in files.listing)
-            self._cuts.earlier = await versions_to_keep(context.launch, files.earlier, entries, context.reader)
-        self._content.start()
+            self._cuts.earlier = await versions_to_keep(context.launch, facts.earlier, files.entries, context.reader)
+        self._content.start(laid.small_in_chunk)
+        self._tasks.start(replica.idle.run())
         self._exchange.start(self._on_note, self._on_change)
         self._requests.listen(self._context.run_dir / "files.socket")
         self._tasks.start(self._unlinked.run())
         if context.launch.level >= Since.MENDED_NAMES:
             self._tasks.start(self._mending.run())
 
-        wanted = list(replica.missing)
-        if sum(replica.model.inodes[file_id].size for file_id in wanted) > _BRING_ALL_BELOW_BYTES:
-            wanted = [file_id for file_id in wanted if is_library(replica.model.path(file_id))]
-        await self._content.bring_all(wanted)
+        await self._content.bring_all(replica.missing if laid.is_little else laid.libraries)
         for program in spec.programs:
             if program.source == "input":
                 await self.materialize(self.cwd / program.executable)
+
+    def _lay_out(self, files: SavedFiles) -> LaidOut:
+        context = self._context
+        laid = lay_out(self._replica, files, (context.run_dir, context.data_dir, context.cache_dir, NATIVE_DIR))
+        self._cuts.audit.note_laid_out(laid.directories)
+        return laid
 
     def rank_setup(self, rank: int) -> RankSetup:
         scratch = self._replica.mounts.scratch
@@ -281,7 +287,7 @@ class Workspace:
     def input_reads_ns(self) -> dict[int, int]:
         """When a process of this node, or any before the last restart, first read each input. By the inputs' ids."""
         reads, replica = {}, self._replica
-        for inode in (inode for inode in replica.model.inodes.values() if is_input(inode.id)):
+        for inode in filter(None, map(replica.model.peek, filter(is_input, replica.model.inodes))):
             shown = replica.attributes(inode.id) if inode.id in replica.slots else None
             if inode.atime_ns != inode.btime_ns or (shown and shown.id == inode.id and shown.read_ns):
                 reads[inode.id] = inode.atime_ns if inode.atime_ns != inode.btime_ns or not shown else shown.read_ns
@@ -331,9 +337,11 @@ class Workspace:
 
     async def freeze(self) -> Frozen:
         self._outside.memory.check(final=self._cuts.final)
-        outside = OutsideFacts(self._inputs.fingerprints, self._identities.exceptions())
-        outside.raw_calls, outside.abandoned_names = self._raw_calls.admitted, sorted(self._outside.memory.abandoned)
-        return self._cuts.freeze(self._unlinked.unwanted(), outside)
+        facts = Facts(PART_VERSION, self._identities.exceptions(), self._raw_calls.admitted)
+        facts.may_change_unseen = self._replica.may_change_unseen
+        facts.abandoned_names = sorted(self._outside.memory.abandoned)
+        facts.outside = self._inputs.fingerprints if self._context.node == 0 else {}
+        return self._cuts.freeze(self._unlinked.unwanted(), facts)
 
     def thaw(self) -> None:
         self._unlinked.end_cut()

@@ -14,8 +14,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
 
+from towline.pilot.files.cuts.saved_files import in_job
 from towline.pilot.files.model import Inode
-from towline.pilot.files.snapshot import get_saved
 from towline.pilot.lead.archives import CannotUnpack, holds_log_with
 from towline.pilot.lead.gang import Gang
 from towline.protocol.gang import ListReads
@@ -94,7 +94,7 @@ class OldLogs:
 
     async def _list_given(self) -> AsyncIterator[Given]:
         spec, reads = self._nodes.launch.spec, await self._nodes.ask_all(ListReads(), dict[int, int])
-        for file_id, entry, _ in (await get_saved([spec.inputs], self._reader)).listing:
+        for file_id, entry in in_job(await read_tree(self._reader, spec.inputs)):
             if isinstance(entry, File) and (times_ns := [each[file_id] for each in reads if file_id in each]):
                 name = os.fsdecode(entry.path.removeprefix(b"work/"))
                 yield Given(name, functools.partial(self._open, entry), min(times_ns), file_id)

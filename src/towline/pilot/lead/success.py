@@ -16,7 +16,6 @@ from pathlib import Path
 
 from towline.pilot.files.counted_writes import OF_THE_MODEL
 from towline.pilot.files.model import InChunk, Inode
-from towline.pilot.files.snapshot import input_index, is_input
 from towline.pilot.lead.copies import copied_ranges
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.old_logs import OldLogs
@@ -25,6 +24,7 @@ from towline.protocol.gang import Failure, ListEarlyLines, Printer, Search
 from towline.protocol.jobs import SuccessCheck
 from towline.protocol.levels import Since
 from towline.store.api import Reader
+from towline.store.paged.names import input_index, is_input
 from towline.store.tree import Entry, File, HardLink, cut_extent, read_tree
 
 _READ_BYTES = 1 << 20
@@ -105,7 +105,7 @@ async def _doubt_about(text: str, path: Path, old: list[tuple[int, int]], nodes:
             return "is only part of a copy of a file that the job had read"
 
     async def is_written_since(period: int) -> bool:
-        earlier = counted.earlier_than(period, inode.id, inode.size) if inode else []
+        earlier = counted.earlier_than(period, inode.counted, inode.size) if inode else []
         return await asyncio.to_thread(_holds, path, old + earlier, text)
 
     if inode and counted.period and await is_written_since(OF_THE_MODEL):

@@ -10,7 +10,6 @@ from typing import Any
 from towline.host.tasks import cancel_all, together
 from towline.net.link import Link
 from towline.pilot.contracts import CannotCut, Frozen, Part
-from towline.pilot.files.snapshot import paths_in_tree
 from towline.pilot.node.output import Output
 from towline.pilot.node.prefetch import Announcer
 from towline.pilot.node.rank_processes import RankProcesses
@@ -20,6 +19,7 @@ from towline.protocol.store import FINAL_CUT, Hold
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError, Writer
 from towline.store.client import StoreClient
+from towline.store.paged.names import paths_in_tree
 
 IMAGES, HELPERS, _OUTPUT = "images", "helpers", "output"
 ABORTED = "a rank has called MPI_Abort"
@@ -36,13 +36,22 @@ class CountingWriter:
     """Counts what is put and what the manifests name, and tells the job's next node of each chunk.
 
     `earlier` gives the sizes of the chunks that the cut before named, which this one may name without putting them.
+    So it may that cut's manifests, and `earlier_manifests` gives the chunks of `earlier` that each of those names.
     """
 
-    def __init__(self, writer: Writer, earlier: Mapping[Digest, int], announcer: Announcer | None = None) -> None:
+    def __init__(
+        self,
+        writer: Writer,
+        earlier: Mapping[Digest, int],
+        announcer: Announcer | None = None,
+        earlier_manifests: Mapping[Digest, Sequence[Digest]] | None = None,
+    ) -> None:
         self._writer, self._earlier, self._announcer = writer, earlier, announcer
+        self._earlier_manifests = earlier_manifests or {}
+        self.manifests: dict[Digest, Sequence[Digest]] = {}
         self.sizes: dict[Digest, int] = {}
         self.written_bytes = 0
-        self.only_named: set[Digest] = set()  # of `earlier`
+        self.only_named: set[Digest] = set()  # of the earlier chunks and manifests
 
     async def put(self, data: Data) -> Digest:
         self._count(digest := await self._writer.put(data), memoryview(data).nbytes)
@@ -64,10 +73,20 @@ class CountingWriter:
     async def put_manifest(
         self, payload: bytes, chunks: Iterable[Digest] = (), manifests: Iterable[Digest] = ()
     ) -> Digest:
-        chunks = list(chunks)
+        chunks, manifests = list(chunks), list(manifests)
+        self._name(chunks)
+        for manifest in manifests:
+            if manifest in self._earlier_manifests and manifest not in self.manifests:
+                self.manifests[manifest] = self._earlier_manifests[manifest]
+                self.only_named.add(manifest)
+                self._name(self.manifests[manifest])
+        digest = await self._writer.put_manifest(payload, chunks, manifests)
+        self.manifests[digest] = [chunk for chunk in chunks if chunk in self.sizes]
+        return digest
+
+    def _name(self, chunks: Sequence[Digest]) -> None:
         self.only_named.update(chunk for chunk in chunks if chunk in self._earlier and chunk not in self.sizes)
         self.sizes.update((chunk, self._earlier[chunk]) for chunk in chunks if chunk in self._earlier)
-        return await self._writer.put_manifest(payload, chunks, manifests)
 
     async def sync(self) -> None:
         await self._writer.sync()
@@ -153,6 +172,7 @@ class NodeCuts:
         self._changing = asyncio.Lock()
         self._tried_bytes = 0  # what this attempt has put, whether or not it was stored
         self._sizes: dict[Digest, int] = {}  # of the chunks that the last stored cut names
+        self._manifests: dict[Digest, Sequence[Digest]] = {}  # of that cut
         self.on_error: Callable[[], None] = lambda: None  # for one of a store or of the system
 
     def expect(self, size_bytes: int, copy_to: Sequence[str], urgency: Urgency) -> None:
@@ -210,7 +230,7 @@ class NodeCuts:
         site = site_to_write(self._store, step.copy_to)
         writer = self._store.writer(site, Hold.of_cut(self._incarnation, step.cut), step.copy_to, step.urgency)
         with contextlib.closing(Announcer(site, lambda: self._dial_next_node(step.next_nodes))) as announcer:
-            counting = CountingWriter(writer, self._sizes, announcer if step.next_nodes else None)
+            counting = CountingWriter(writer, self._sizes, announcer if step.next_nodes else None, self._manifests)
             try:
                 stored = await cut.store(site, counting)
             finally:
@@ -218,7 +238,8 @@ class NodeCuts:
         hashes = step.cut >= FINAL_CUT  # a move may be racing its pilot's end
         if step.confirm_at and not await self._store.all_held(counting.only_named, step.confirm_at, hashes=hashes):
             raise CannotCut("the store has lost a part of an earlier cut, so everything is to be written again")
-        self._sizes, stored.other_sites = counting.sizes, sorted(writer.other_sites)
+        self._sizes, self._manifests = counting.sizes, counting.manifests
+        stored.other_sites = sorted(writer.other_sites)
         return stored
 
     async def close(self) -> None:

@@ -13,11 +13,11 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
-from towline.pilot.files.model import OUTPUT_TOPS, SCRATCH_TOP, TOPS, WORK
 from towline.protocol.orders import Launch
 from towline.protocol.snapshot import decode_snapshot
 from towline.protocol.steps import MAIN
 from towline.store.api import MAX_CHUNK_BYTES, Data, Reader
+from towline.store.paged.names import OUTPUT_TOPS, SCRATCH_TOP, TOPS, WORK
 from towline.store.tree import MAX_NAME_BYTES, Directory, Entry, File, cut_extent, read_tree
 
 _WORK = TOPS[WORK] + b"/"
