@@ -130,6 +130,7 @@ async def main(top, args):
         await timed("first collection", admin.collect("a", keep, audit=False))
         await timed("removing one job while the index is checked", remove_one())
         await timed("the rest of that check", until_all(Claim(digests=["0" * 64], with_doubts=True), {}.__eq__))
+        await timed("doing nothing, for comparison", asyncio.sleep(5))
         await timed("a collection that frees nothing", admin.collect("a", keep, audit=False))
         for _ in range(3):
             await timed("removing one job", remove_one())

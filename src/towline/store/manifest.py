@@ -35,10 +35,14 @@ def pack_digests(digests: Iterable[Digest]) -> bytes:
     return bytes.fromhex("".join(dict.fromkeys(digests)))
 
 
-def unpack_digests(packed: bytes) -> list[Digest]:
+def _whole(packed: bytes) -> bytes:
     if len(packed) % _DIGEST_BYTES:
         raise StoreError("invalid manifest: a digest is cut short", "invalid")
-    return packed.hex(" ", _DIGEST_BYTES).split()
+    return packed
+
+
+def unpack_digests(packed: bytes) -> list[Digest]:
+    return _whole(packed).hex(" ", _DIGEST_BYTES).split()
 
 
 def _decode(data: Data) -> _Stored:
@@ -78,10 +82,16 @@ async def save_manifest(
 
 
 async def load_manifest(get: Callable[[Digest], Awaitable[Data]], digest: Digest) -> Manifest:
+    payload, chunks, manifests = await load_packed(get, digest)
+    return Manifest(payload, unpack_digests(chunks), unpack_digests(manifests))
+
+
+async def load_packed(get: Callable[[Digest], Awaitable[Data]], digest: Digest) -> tuple[bytes, bytes, bytes]:
+    """The fields of `Manifest`, with each list as raw digests end to end."""
     stored = _decode(await get(digest))
-    pieces = unpack_digests(stored.pieces)
+    pieces = unpack_digests(own := stored.pieces)
     if len(pieces) > MAX_PIECES:
         raise StoreError(f"invalid manifest: it has {len(pieces):,} pieces", "invalid")
     if pieces:
         stored = _decode(b"".join([await get(piece) for piece in pieces]))
-    return Manifest(stored.payload, pieces + unpack_digests(stored.chunks), unpack_digests(stored.manifests))
+    return stored.payload, own + _whole(stored.chunks), _whole(stored.manifests)

@@ -29,8 +29,7 @@ class Census:
         store = self._store
         keys, last = await store.table.keys_after(after)
         doubts = [*itertools.islice(itertools.chain(store.table.unreadable, store.packs.unindexed), KEYS_PER_PAGE)]
-        if unreadable := list(store.table.unreadable):
-            keys = await asyncio.to_thread(lambda: keys[~are_among(keys, distinct(unpack_keys(pack_keys(unreadable))))])
+        keys = keys[~are_among(keys, distinct(unpack_keys(pack_keys(store.table.unreadable))))]
         is_sure = not store.doubt("") and len(doubts) < KEYS_PER_PAGE
         return KeyPage(keys=packed(keys), last=last, doubts=b"" if last else pack_keys(doubts), is_sure=is_sure)
 
@@ -67,7 +66,7 @@ class Census:
             all_answered = not unsure and len(held) == len(self._fleet.servers(self._site)) == len(request.tickets)
             try:
                 for reach in (collector.lasting, collector.passing):
-                    await asyncio.to_thread(judge, reach)
+                    await self._store.collector.names.compute(judge, reach)
             except CountsLost:
                 collection.is_marked = False
                 collector.count_afresh()

@@ -12,12 +12,14 @@ import sqlite3
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
+from operator import itemgetter
 from pathlib import Path
 from typing import Any, TypeVar
 
 from msgspec.structs import astuple
 
 from towline.host.clock import now_s
+from towline.host.sqlite import MAX_VARIABLES
 from towline.host.tasks import batches, for_each
 from towline.host.threads import ThreadPool
 from towline.protocol.base import Digest
@@ -117,12 +119,17 @@ class ChunkTable:
         return await self.off_loop(read)
 
     async def with_keys(self, keys: Keys) -> list[tuple[int, Row]]:
-        """The rows of up to ROWS_PER_COMMIT keys, each after its number, and without stamp or data."""
-        sql = f"""WITH keys (key) AS (VALUES {",".join(["(?)"] * len(keys))})
-            SELECT chunks.rowid, digest, size, blob
+        """Their rows without stamp or data, each after its number, and in that order."""
+        sql = """WITH keys (key) AS (VALUES {}) SELECT chunks.rowid, digest, size, blob
             FROM keys CROSS JOIN chunks ON digest > key AND digest < key || 'g'"""
-        rows = await self.off_loop(lambda: self.index.query(sql, packed(keys).hex(" ", 8).split(), slow=True))
-        return [(number, Row(digest, size, blob)) for number, digest, size, blob in rows]
+
+        def read() -> list[tuple[int, Row]]:
+            rows = []
+            for batch in batches(packed(keys).hex(" ", KEY_DIGITS // 2).split(), MAX_VARIABLES):
+                rows += self.index.query(sql.format(",".join(["(?)"] * len(batch))), batch, slow=True)
+            return [(number, Row(digest, size, blob)) for number, digest, size, blob in sorted(rows, key=itemgetter(0))]
+
+        return await self.off_loop(read)
 
     async def digests_after(self, digest: str, count: int) -> list[Digest]:
         sql = "SELECT digest FROM chunks WHERE digest > ? ORDER BY digest LIMIT ?"
@@ -196,7 +203,7 @@ class ChunkTable:
                 await self.off_loop(self._blobs.delete, row.blob)
 
         self.thinned_packs.update(row.pack for row in rows if row.pack)
-        await for_each([row for row in rows if row.owns_blob and not row.pack], delete, 4)
+        await for_each([row for row in rows if not row.pack and row.owns_blob], delete, 4)
 
     async def delete(self, rows: Sequence[Row], with_files: Sequence[Row], *, unread: bool = False) -> int:
         """Returns the bytes freed. `unread`: the rows were listed without their data."""

@@ -23,9 +23,11 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import astuple
 
+from towline.host.tasks import batches
 from towline.protocol.base import Digest
 from towline.protocol.store import Hold
 from towline.store.api import StoreError
+from towline.store.server.blobs import Row
 from towline.store.server.chunk_table import KEYS_OF_ROWS, ROWS_PER_COMMIT, ChunkTable, parse_keys
 from towline.store.server.keys import KEY_DIGITS, Keys, are_among, distinct, pack_keys, packed, unpack_keys
 from towline.store.server.names import NameTable
@@ -34,6 +36,7 @@ from towline.store.server.reach import CountsLost, Reach
 _OF_HOLD = "FROM held WHERE name = ?1 AND epoch = ?2 AND cut = ?3"
 _IS_TYPED = "typeof(name) || typeof(epoch) || typeof(cut) = 'textintegerinteger'"
 _HELD_PER_COMMIT = 8 * ROWS_PER_COMMIT  # these rows lie side by side
+_SORTED_AT_ONCE = 1 << 16
 _MISSED = "missed/"  # and a root: the highest row number when it was first missed
 
 SweepPacks = Callable[[Callable[[Hold], bool], Callable[[Sequence[Digest]], bool]], Awaitable[int]]
@@ -163,7 +166,7 @@ class Collector:
         except StoreError as error:
             if error.code != "full":  # it needs no room, but may have shared a commit
                 raise
-        known, held = await asyncio.to_thread(read_holds)
+        known, held = await self.names.compute(read_holds)
         freed_bytes = await self._delete_garbage(collection, held, await self._spare_for(collection.missed_roots))
         if self._current is collection:
             freed_bytes += await self._sweep_packs(has_ended, self._any_lasts)
@@ -180,14 +183,14 @@ class Collector:
             self._suspects.append(packed(keys))
             while after:
                 keys, after = await self._table.keys_after(after)
-                self._suspects.append(packed(await asyncio.to_thread(self._not_needed, keys)))
+                self._suspects.append(packed(await self.names.compute(self._not_needed, keys)))
             self._suspects_all = False
 
         def sift(parts: list[bytes]) -> Keys:
             freed = self.lasting.keys.take_freed(), self.passing.keys.take_freed()
             return self._not_needed(distinct(unpack_keys(*parts, *freed)))
 
-        keys = await asyncio.to_thread(sift, taken := self._suspects[:])
+        keys = await self.names.compute(sift, taken := self._suspects[:])
         self._suspects[: len(taken)] = [packed(keys)]
         return keys
 
@@ -195,11 +198,10 @@ class Collector:
         suspects, surplus = await self._gather_suspects(), distinct(unpack_keys(pack_keys(collection.surplus)))
         freed_bytes, spared = 0, list[bytes]()
         for keys in (suspects, surplus):
-            is_held = await asyncio.to_thread(are_among, keys, held)
+            is_held = await self.names.compute(are_among, keys, held)
             spared.append(packed(keys[is_held]))
             loose = keys[~is_held]
-            for at in range(0, len(loose), ROWS_PER_COMMIT):
-                rows = await self._table.with_keys(loose[at : at + ROWS_PER_COMMIT])
+            async for rows in self._rows_of(loose):
                 if self._current is not collection:
                     return freed_bytes
                 garbage = [row for number, row in rows if number > spared_to and row.digest not in collection.touched]
@@ -211,6 +213,12 @@ class Collector:
                     freed_bytes += await self._table.delete(garbage, garbage, unread=True)
         self._suspects[0] = b"".join(spared)
         return freed_bytes
+
+    async def _rows_of(self, keys: Keys) -> AsyncIterator[Sequence[tuple[int, Row]]]:
+        """In batches for one commit. Rows that were written together share pages, so they are deleted together."""
+        for at in range(0, len(keys), _SORTED_AT_ONCE):
+            for batch in batches(await self._table.with_keys(keys[at : at + _SORTED_AT_ONCE]), ROWS_PER_COMMIT):
+                yield batch
 
     async def _end_holds(self, counts: dict[Hold, int], has_ended: Callable[[Hold], bool]) -> None:
         """Each step is judged as it takes its place in line, since a hold may be used again."""
@@ -235,6 +243,6 @@ class Collector:
         index, keys = self._index, [_MISSED + root for root in sorted(missed_roots)]
         await self._forget_missed(but=keys)
         while new := [key for key in keys if key not in index.facts]:
-            [(highest,)] = await asyncio.to_thread(index.query, "SELECT coalesce(max(rowid), 0) FROM chunks")
+            [(highest,)] = await self.names.compute(index.query, "SELECT coalesce(max(rowid), 0) FROM chunks")
             await asyncio.gather(*(index.put_fact(key, highest, frees_room=True) for key in new))
         return max((index.facts[key] for key in keys), default=0)

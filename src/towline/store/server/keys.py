@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from towline.protocol.base import Digest
 
 KEY_DIGITS = 16
-_LONGEST_RUN = 1 << 22  # longer ones are not merged, which bounds the memory that a merge needs
+_LONGEST_RUN = 1 << 21  # keys. It bounds the memory that a merge needs
 
 Keys = NDArray[np.uint64]
 _Run = tuple[Keys, NDArray[np.int32]]  # sorted keys, and their counts
@@ -22,6 +22,10 @@ _Run = tuple[Keys, NDArray[np.int32]]  # sorted keys, and their counts
 def pack_keys(digests: Iterable[Digest]) -> bytes:
     """As keys are stored and sent."""
     return bytes.fromhex("".join(digest[:KEY_DIGITS] for digest in digests))
+
+
+def keys_of_raw(digests: bytes) -> bytes:
+    return np.frombuffer(digests, np.uint64)[::4].tobytes()
 
 
 def unpack_keys(*parts: bytes) -> Keys:
@@ -75,10 +79,13 @@ class KeyCounts:
 
     def settle(self) -> None:
         with self._lock:
+            if not self._changes:
+                return
             changes = [self._changes.popleft() for _ in range(len(self._changes))]
             for is_added, apply in ((True, self._add), (False, self._remove)):
-                if parts := [keys for keys, kind in changes if kind == is_added]:
-                    keys, counts = np.unique(unpack_keys(*parts), return_counts=True)
+                changed = unpack_keys(*(keys for keys, kind in changes if kind == is_added))
+                for at in range(0, len(changed), _LONGEST_RUN):
+                    keys, counts = np.unique(changed[at : at + _LONGEST_RUN], return_counts=True)
                     apply(keys, counts.astype(np.int32))
 
     def _add(self, keys: Keys, counts: NDArray[np.int32]) -> None:

@@ -14,10 +14,10 @@ from towline.protocol.base import Digest
 from towline.protocol.store import GetNames, Marked, MarkRoots, Names
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
-from towline.store.manifest import load_manifest, unpack_digests
+from towline.store.manifest import load_packed, unpack_digests
 from towline.store.remote import Server
 from towline.store.server.chunk_store import ChunkStore
-from towline.store.server.names import names_in
+from towline.store.server.keys import keys_of_raw
 from towline.store.server.reach import is_blinding
 from towline.store.server.roots import Roots
 from towline.store.wire import MAX_HEADER_BYTES
@@ -96,7 +96,8 @@ class Marker:
 
         async def read(manifest: Digest) -> None:
             try:
-                found[manifest] = await asyncio.to_thread(names_in, await load_manifest(get, manifest))
+                _, chunks, children = await load_packed(get, manifest)
+                found[manifest] = Names(keys_of_raw(chunks), children)
             except StoreError as error:
                 found[manifest] = error
 

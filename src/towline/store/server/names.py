@@ -6,11 +6,13 @@ A row that is missing or fails its checksum only means that the manifest is read
 
 import asyncio
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import TypeVar
 
 from blake3 import blake3
 
 from towline.host.tasks import batches
+from towline.host.threads import ThreadPool
 from towline.protocol.base import Digest
 from towline.protocol.store import Names
 from towline.store.api import StoreError
@@ -18,6 +20,8 @@ from towline.store.manifest import Manifest, pack_digests
 from towline.store.server.chunk_table import ROWS_PER_COMMIT
 from towline.store.server.index import Index
 from towline.store.server.keys import pack_keys
+
+T = TypeVar("T")
 
 
 def names_in(manifest: Manifest) -> Names:
@@ -32,6 +36,11 @@ class NameTable:
     def __init__(self, index: Index) -> None:
         self._index = index
         self._unstored: dict[Digest, Names] = {}  # for want of room
+        self._thread = ThreadPool(1, "keys")
+
+    async def compute(self, work: Callable[..., T], *args: object) -> T:
+        """For work on many keys. It stays on one thread, since each thread keeps the memory that it has freed."""
+        return await asyncio.get_running_loop().run_in_executor(self._thread, work, *args)
 
     def load(self, manifests: Sequence[Digest]) -> dict[Digest, Names]:
         """Blocks."""

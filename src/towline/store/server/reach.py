@@ -7,7 +7,6 @@ restart, so no crash, lost message or older disk can leave one too low.
 Make one call at a time. A call that fails or is cancelled leaves its work for the next.
 """
 
-import asyncio
 import itertools
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
@@ -101,7 +100,7 @@ class Reach:
         return {root: gaps[root] for root in roots if root in gaps}
 
     async def _count(self, manifests: Sequence[Digest], read: Read, errors: dict[Digest, StoreError]) -> None:
-        known = await asyncio.to_thread(self._table.load, manifests)
+        known = await self._table.compute(self._table.load, manifests)
         if unknown := [manifest for manifest in manifests if manifest not in known]:
             answers = (await read(unknown)).items()
             errors.update((manifest, each) for manifest, each in answers if isinstance(each, StoreError))
@@ -114,14 +113,14 @@ class Reach:
             self._unsettled_bytes += len(names.keys)
         if self._unsettled_bytes > _MOST_UNSETTLED_BYTES:
             self._unsettled_bytes = 0
-            await asyncio.to_thread(self.keys.settle)
+            await self._table.compute(self.keys.settle)
 
     async def release(self) -> list[Digest]:
         """Takes off what only the removed roots reached, and returns those manifests. Raises CountsLost."""
         released: list[Digest] = []
         while level := list(self._dropped):
             for batch in batches(level, _MANIFESTS_AT_ONCE):
-                known = await asyncio.to_thread(self._counted_names, batch)
+                known = await self._table.compute(self._counted_names, batch)
                 for manifest in batch:
                     del self.uses[manifest], self._dropped[manifest]
                     self._open.pop(manifest, None)
