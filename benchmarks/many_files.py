@@ -67,9 +67,11 @@ class Meter:
         took_s, used_s, sizes_mb = time.monotonic() - self._began_s, defaultdict(list), []
         for kind, process in self.daemons():
             used_s[kind].append(sum(process.cpu_times()[:2]) - self._used_s.get(process, 0))
-            sizes_mb += [process.memory_info().rss // 10**6] * (kind == "pilot")
+            sizes_mb += [((memory := process.memory_info()).rss // 10**6, memory.shared // 10**6)] * (kind == "pilot")
         sums = ", ".join(f"{kind} {sum(used_s[kind]):.2f}" for kind in ("pilot", "store", "coordinator"))
-        busiest = f"a proxy at most {max(used_s['pilot']):.2f} core-s and {max(sizes_mb)} MB"
+        busiest = (
+            f"a proxy at most {max(used_s['pilot']):.2f} core-s and {max(sizes_mb)[0]} MB ({max(sizes_mb)[1]} shared)"
+        )
         print(f"{what}: {took_s:.1f} s; {busiest}; core-s in all: {sums}", flush=True)
         self.restart()
 

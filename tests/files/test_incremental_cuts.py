@@ -178,6 +178,15 @@ async def test_a_restore_brings_no_content_until_it_is_read(job):
     assert await b.shell("cat a/* b/* | awk '{ sum += $1 } END { print sum }'") == "10100\n"
 
 
+async def test_one_read_does_not_bring_all_of_a_chunks_many_files(job):
+    for number in range(600):
+        (job.inputs / str(number)).write_text(f"{number:04}\n")
+    (a,) = await job.start(1)
+    assert (await a.shell("cat 7"), len(job.spaces[0]._replica.missing)) == ("0007\n", 599)
+    assert sorted(map(int, (await a.shell("cat *")).split())) == list(range(600))
+    assert job.store.got_bytes == 3 * 600 * 5
+
+
 async def test_an_output_of_many_files_keeps_no_scratch_file(job):
     a, _, _ = await make_files(job)
     await a.shell("head -c 99999 /dev/urandom > $TMPDIR/large; mkdir $TMPDIR/d; ln a/1 $TMPDIR/d/link")

@@ -6,6 +6,7 @@ It reads content only to compare two files for one path.
 import asyncio
 import contextlib
 from collections import OrderedDict
+from weakref import WeakValueDictionary
 
 import msgspec
 
@@ -45,6 +46,7 @@ class Gathering:
         self._tasks = Tasks(lambda error: driver.give_up(error) if isinstance(error, Exception) else None)
         self._turns = asyncio.Semaphore(_JOBS_AT_ONCE)
         self._outputs: OrderedDict[tuple[Digest, Digest | None], Output] = OrderedDict()  # by output and inputs
+        self._reading = WeakValueDictionary[Digest, asyncio.Lock]()
 
     def carry_out(self, order: GatherInputs) -> None:
         self._store = self._store or StoreClient(self._network)
@@ -84,6 +86,11 @@ class Gathering:
         return Stored(root=root, sites=[site])
 
     async def _output(self, store: StoreClient, source: Source) -> Output:
+        """Jobs that ask for one at the same time wait for the first to read it."""
+        async with self._reading.setdefault(source.output.root, asyncio.Lock()):
+            return await self._kept_or_read(store, source)
+
+    async def _kept_or_read(self, store: StoreClient, source: Source) -> Output:
         stored, sites = source.output, source.inputs.sites
         if (output := self._outputs.get(key := (stored.root, source.inputs.root if sites else None))) is None:
             files = await asyncio.to_thread(Namespace, await _files_of(store.reader(stored.sites), stored.root))

@@ -22,4 +22,8 @@ def fit_address_space_limit() -> None:
 def release_unused_memory() -> None:
     """Frees objects that only refer to each other, and then the pages that the C library would keep for reuse."""
     gc.collect()
+    trim_heap()
+
+
+def trim_heap() -> None:
     ctypes.CDLL(None).malloc_trim(0)

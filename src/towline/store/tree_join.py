@@ -7,6 +7,7 @@ the same path and content, and ended without it. A filled template counts with t
 import functools
 import os
 from collections import defaultdict
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -15,7 +16,7 @@ from towline.protocol.base import Refusal
 from towline.store.tree import Directory, Entry, File, Symlink, Tree, is_within, parents_of
 from towline.store.tree_content import StoredContent
 from towline.store.tree_namespace import Named, Namespace
-from towline.store.tree_patterns import Patterns
+from towline.store.tree_patterns import Patterns, fixed_start
 from towline.store.tree_scan import MAX_ENTRIES
 
 
@@ -26,17 +27,25 @@ class Output:
     knows_inputs: bool = True  # otherwise they were destroyed, and `inputs` is empty
 
     @functools.cached_property
-    def removed(self) -> dict[bytes, list[Named]]:
-        """By path, parents first: each version that the job was submitted with or given, of what it ended without."""
+    def _before(self) -> tuple[Namespace, dict[bytes, list[Named]]]:
+        """What the job was submitted with or given, and by absolute path the versions that others had displaced."""
         before, versions = Namespace(self.inputs), defaultdict[bytes, list[Named]](list)
         for entry in self.inputs.displaced:
             versions[real := os.path.join(before.directory, entry.path)].append(entry)
             if real not in before.entries:
                 before.put(real, entry)
-        if not (gone := before.entries.keys() - self.files.entries.keys()):
-            return {}
-        places = ((path, before.place_of(path)) for path in before.all_paths())
-        return {path: [before.entries[real], *versions[real]] for path, real in places if real in gone}
+        return before, versions
+
+    def removed(self, start: Sequence[bytes]) -> Iterator[tuple[bytes, list[Named]]]:
+        """Paths along `start` that the job ended without, parents first, with each version that it had been given."""
+        before, versions = self._before
+        for path in before.all_paths(start) if self._gone else ():
+            if (real := before.place_of(path)) in self._gone:
+                yield path, [before.entries[real], *versions.get(real, ())]
+
+    @functools.cached_property
+    def _gone(self) -> set[bytes]:
+        return self._before[0].entries.keys() - self.files.entries.keys()
 
     @functools.cached_property
     def _own(self) -> dict[bytes, tuple[Entry, bool]]:
@@ -80,8 +89,8 @@ class Output:
 class Join:
     def __init__(self, inputs: Tree) -> None:
         self._joined = Namespace(inputs)
-        paths = enumerate(self._joined.entries)
-        self._filled = {path for at, path in paths if at in inputs.supplied}  # from templates
+        paths, supplied = enumerate(self._joined.entries), set(inputs.supplied)
+        self._filled = {path for at, path in paths if at in supplied}  # from templates
         self._givers: dict[bytes, str] = {}  # by path: whose file lies there
         self._given_directories: set[bytes] = set()
         self._alike: set[bytes] = set()  # where that is the job's own file, which the other job had left alone
@@ -100,7 +109,8 @@ class Join:
         """
         patterns, has_matched = Patterns([pattern or "."]), not pattern
         top = b"" if directory == "." else os.fsencode(directory) + b"/"
-        walk = output.files.walk(patterns.choose, lambda path: self._has_room_for_link(giver, top + path))
+        start = fixed_start(pattern or ".")  # each member of an ensemble may take a little of one large output
+        walk = output.files.walk(patterns.choose, lambda path: self._has_room_for_link(giver, top + path), start)
         for count, (path, entry) in enumerate(walk):
             if max(count, len(self._joined.entries)) > MAX_ENTRIES:
                 raise Refusal(f"with the output of {giver}, it would have more than {MAX_ENTRIES:,} files")
@@ -113,7 +123,7 @@ class Join:
             raise Refusal(f"no file in the output of {giver} matches {pattern}")
         if not output.knows_inputs:
             self._refuse_if_perhaps_removed(giver, patterns, top)
-        for path, versions in output.removed.items():
+        for path, versions in output.removed(start):
             if patterns.choose(path):
                 self._removed.append((real := self._joined.place_of(top + path), versions))
                 if real not in self._filled and any(each.path in output.filled for each in versions):

@@ -2,7 +2,7 @@
 
 import os
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 
@@ -21,11 +21,10 @@ class Namespace:
         self.directory = tree.paths.directory if tree.paths else _NO_DIRECTORY
         self.entries: dict[bytes, Named] = {}  # parents first
         self._children: dict[bytes, dict[bytes, None]] = defaultdict(dict)
+        top = self.directory + b"/"
         for entry in tree.entries:
-            path = os.path.join(self.directory, entry.path)
-            self.put(
-                path, self.entries[os.path.join(self.directory, entry.target)] if isinstance(entry, HardLink) else entry
-            )
+            named = self.entries[os.path.join(top, entry.target)] if isinstance(entry, HardLink) else entry
+            self.put(entry.path if entry.path.startswith(b"/") else top + entry.path, named)
 
     def put(self, path: bytes, entry: Named) -> None:
         parent, _, name = path.rpartition(b"/")
@@ -63,9 +62,9 @@ class Namespace:
         return list(self._children.get(directory, ()))
 
     def walk(
-        self, is_taken: Callable[[bytes], bool], has_room: Callable[[bytes], bool]
+        self, is_taken: Callable[[bytes], bool], has_room: Callable[[bytes], bool], start: Sequence[bytes] = ()
     ) -> Iterator[tuple[bytes, Named]]:
-        """Yields every path below the directory, parents first.
+        """Yields every path below the directory, parents first, that leads to the names of `start` or on from them.
 
         A link stays one if it is taken along with its target, and `has_room` for one. Any other is followed if the
         tree holds its target.
@@ -73,8 +72,10 @@ class Namespace:
         todo = [(b"", self.directory, frozenset([self.directory]))]
         while todo:
             prefix, directory, above = todo.pop()
-            for name in self.names_in(directory):
-                entry = self.entries[real := directory + b"/" + name]
+            depth = prefix.count(b"/")
+            for name in start[depth : depth + 1] or self.names_in(directory):
+                if (entry := self.entries.get(real := directory + b"/" + name)) is None:
+                    continue
                 if isinstance(entry, Symlink):
                     end = self.resolve(real)
                     may_stay = real == self.directory + b"/" + prefix + name and has_room(prefix + name)
@@ -86,9 +87,9 @@ class Namespace:
                 if isinstance(entry, Directory):
                     todo.append((prefix + name + b"/", real, above | {real}))
 
-    def all_paths(self) -> Iterator[bytes]:
+    def all_paths(self, start: Sequence[bytes] = ()) -> Iterator[bytes]:
         """Every path below the directory, parents first and through links."""
-        return (path for path, _ in self.walk(lambda _: False, lambda _: False))
+        return (path for path, _ in self.walk(lambda _: False, lambda _: False, start))
 
     def _kept(self, real: bytes, link: Symlink, is_taken: Callable[[bytes], bool]) -> Symlink | None:
         """The link, with a text that holds in any other directory too."""

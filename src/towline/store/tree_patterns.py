@@ -4,6 +4,8 @@
 matches a name at any depth, and any other from the top. One that matches a directory takes all that it holds.
 """
 
+import glob
+import itertools
 import os
 import re
 from collections.abc import Sequence
@@ -32,7 +34,8 @@ def _name_expression(name: bytes) -> bytes:
     return runs[0] + middle + (b"[^/]*" + runs[-1] if len(runs) > 1 else b"")
 
 
-def _expression(pattern: str) -> bytes:
+def _names_of(pattern: str) -> list[bytes]:
+    """From the top."""
     text = os.fsencode(pattern)
     names = [name for name in text.split(b"/") if name not in (b"", b".")]
     if not text or text.startswith(b"/") or b".." in names or len(text) > MAX_PATTERN_BYTES or names.count(b"**") > 2:
@@ -40,8 +43,16 @@ def _expression(pattern: str) -> bytes:
             f"{pattern[:100]!r} is not a pattern for a job's files. Give a path from its working directory, such as"
             " 'history/*.nc', with ** at most twice"
         )
-    names = names if b"/" in text.rstrip(b"/") or not names else [b"**", *names]
-    return b"".join(b"(?:[^/]+/)*" if name == b"**" else _name_expression(name) + b"/" for name in names)
+    return names if b"/" in text.rstrip(b"/") or not names else [b"**", *names]
+
+
+def fixed_start(pattern: str) -> list[bytes]:
+    """The names with which every path that matches begins."""
+    return list(itertools.takewhile(lambda name: not glob.has_magic(name), _names_of(pattern)))
+
+
+def _expression(pattern: str) -> bytes:
+    return b"".join(b"(?:[^/]+/)*" if name == b"**" else _name_expression(name) + b"/" for name in _names_of(pattern))
 
 
 def _compile(patterns: Sequence[str]) -> re.Pattern[bytes] | None:

@@ -4,6 +4,7 @@ import asyncio
 import functools
 import itertools
 import os
+from array import array
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
@@ -52,6 +53,7 @@ class Content:
         self._served: set[Channel] = set()
         self._small_at_node: dict[int, dict[int, None]] = defaultdict(dict)
         self._small_in_chunk: dict[Digest, Sequence[int]] = {}
+        self._next_neighbours: dict[Digest, int] = {}
 
     def start(self, small_in_chunk: Mapping[Digest, Sequence[int]]) -> None:
         """Takes the ids of the small files that have content in each chunk."""
@@ -141,7 +143,7 @@ class Content:
                 wider = _joined(
                     (file_id, origin, origin + MAX_CHUNK_BYTES) for (file_id, _, _), origin in pieces.items()
                 )
-                wider += [(file_id, 0, END) for file_id in self._small_in_chunk.pop(holder, ())]
+                wider += [(file_id, 0, END) for file_id in self._neighbours_in(holder, next(iter(pieces))[0])]
                 loads = [self._held_by(holder, wider)]
             else:
                 neighbours = self._held_by(holder, self._small_neighbours(holder, pieces))
@@ -164,6 +166,20 @@ class Content:
             for piece, source in self._unasked(*wanted)
             if _holder(source) == holder
         }
+
+    def _neighbours_in(self, chunk: Digest, file_id: int) -> Sequence[int]:
+        """The small files to bring along with this one.
+
+        Writing hundreds takes longer than getting the chunk again. So of many, the first read brings none, and each
+        later one four times as many as the last.
+        """
+        small = self._small_in_chunk.pop(chunk, ())
+        if len(small) <= max(count := self._next_neighbours.pop(chunk, 0), _SMALL_FILES):
+            return small
+        self._next_neighbours[chunk] = 4 * count or 2 * _SMALL_FILES
+        at = min(small.index(file_id) if file_id in small else 0, len(small) - count)
+        self._small_in_chunk[chunk] = array("Q", itertools.chain(small[:at], small[at + count :]))
+        return small[at : at + count]
 
     def _small_neighbours(self, node: int | None, pieces: Iterable[Piece]) -> list[Piece]:
         """The small files that a node wrote after the one that is read now, and then those before it."""

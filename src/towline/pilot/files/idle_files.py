@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from towline.host.heap import trim_heap
 from towline.host.tasks import batches
 from towline.pilot.files.id_map import IdMap
 from towline.pilot.files.inode_records import InodeRecords
@@ -138,6 +139,14 @@ class IdleFiles:
         for table in (self.inodes.awake, self.slots.awake, self.missing.awake, self.blocks, self._uncompressed):
             table.clear()
         self._places = IdMap()
+
+    def trim(self) -> None:
+        """After a pass over the files."""
+        had_many = self._uncompressed_bytes > _MOST_UNCOMPRESSED_BYTES // 8
+        self._uncompressed.clear()
+        self._uncompressed_bytes = 0
+        if had_many:
+            trim_heap()
 
     def place_of(self, file_id: int) -> tuple[_Block, int] | None:
         place = self._places.get(file_id)

@@ -231,6 +231,7 @@ class FrozenFiles:
                 if packer.has_put or has_put_pages:
                     await writer.sync()  # only then may a later cut name these without putting them
                 await self._build_on(draft)
+            self._replica.idle.trim()
             return manifest
 
     def _log_reads(self) -> None:
