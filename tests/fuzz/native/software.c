@@ -17,6 +17,7 @@ void shim_enter(void) {}
 void shim_leave(void) {}
 void shim_on_restore(void (*hook)(void)) {}
 void set_up_identity(int argc, char **argv, char **env) {}
+int is_loaders_argument(void) { return 0; }
 int starts_untraced_program(void) { return 0; }
 void set_shield_for_go(sighandler_t handler) {}
 void set_up_account(void) {}
