@@ -5,14 +5,10 @@ import itertools
 import msgspec
 
 from tests.known_issues.runner import known_issue
-from tests.scheduler.test_excess import found
 from tests.site.test_budget import keeps_budget_with_a_late_pilot
 from tests.support import traces
 from tests.support.scene import Scene
-from tests.support.scheduling import Bench, only, site
 from tests.support.traces import HOUR_S, member, trace
-from towline.scheduler import events
-from towline.scheduler.instructions import CutJob
 from towline.sim.simulate import simulate, site_configs
 
 
@@ -34,20 +30,6 @@ def test_what_a_pilot_that_leaves_no_sightings_spends_while_its_agent_and_the_co
     scene.faults.strike("coordinator_crash", "a", 200)
     scene.faults.strike("agent_crash", "b", 200)
     return spent + scene.slot_s_granted("b", 700) <= 1600
-
-
-@known_issue("whole-cut-holds-job-near-quota")
-def test_a_job_beyond_a_lowered_limit_is_cut_though_a_second_whole_cut_would_not_fit():
-    bench = Bench(a=site(kind="on_demand", node_limit=1), b=site())
-    orders = bench.tell(
-        *(bench.running("a", name) for name in "xy"),
-        *found("1", "x"),
-        *found("2", "y"),
-        events.CutStored(job="2", cut=1, sites=["a"], size_bytes=10**10),
-        events.CutCommitted(job="2", cut=1, sites=["a", "b"]),
-        events.StorageChanged(site="b", quota_bytes=8 * 10**9),
-    )
-    return any(order.stay_parked for order in only(CutJob, orders + bench.wait(60)))
 
 
 @known_issue("unwatched-pilot-overruns-budget")

@@ -77,3 +77,21 @@ def test_requests_beyond_a_lowered_limit_are_cancelled(limit):
     queued = [PilotNews(id=f"q{nodes}", state="queued", node_count=nodes, age_s=100 / nodes) for nodes in (1, 2)]
     orders = bench.tell(*(events.PilotChanged(site="a", news=news) for news in queued), *waiting(8))
     assert released(orders) == {"q2": limit}
+
+
+@pytest.mark.parametrize("written_bytes", [10**8, 9 * 10**9])
+def test_a_job_beyond_a_limit_whose_last_cut_would_not_fit_again_is_measured_and_leaves_if_it_can(written_bytes):
+    bench = Bench(a=site(kind="on_demand", node_limit=1), b=site())
+    orders = bench.tell(
+        *(bench.running("a", name) for name in "xy"),
+        *found("1", "x"),
+        *found("2", "y"),
+        events.CutStored(job="2", cut=1, sites=["a"], size_bytes=10**10),
+        events.CutCommitted(job="2", cut=1, sites=["a", "b"]),
+        events.StorageChanged(site="b", quota_bytes=8 * 10**9),
+    )
+    [order] = [each for each in only(CutJob, orders + bench.wait(10)) if each.job == "2"]
+    assert not order.stay_parked
+    orders = bench.tell(events.CutStored(job="2", cut=2, sites=["a"], size_bytes=10**10, written_bytes=written_bytes))
+    cuts = [each.stay_parked for each in only(CutJob, orders + bench.wait(30)) if each.job == "2"]
+    assert cuts == [True] * (written_bytes < 10**9)

@@ -18,7 +18,7 @@ def shed(state: State) -> None:
             site.may_have_excess = bool(excess)
             for pilot in excess:
                 for gang, job in list(pilot.gangs.items()):
-                    if gang is job.gang and _can_leave(job) and state.can_leave_by_choice(job, optional=False):
+                    if gang is job.gang and _can_leave(job) and state.fits_or_measure(job):
                         state.depart(job, f"pilot {pilot.id} was beyond the {pilot.exceeds} of {site.name}")
 
 

@@ -180,6 +180,7 @@ class Cuts:
     no_copy_before_s: float = -math.inf
     failures: int = 0  # in a row
     tries_without_room: int = 0  # departures that were called off for it, since a cut last had room
+    measured_after_s: list[float] = field(default_factory=list)  # `last_cut_s`, when the next was brought forward
     are_possible: bool = True
 
     @property

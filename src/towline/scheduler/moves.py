@@ -229,7 +229,7 @@ def give_up_slow_spans(state: State) -> None:
     for job in list(state.placed):
         if not (job.gang and len(job.gang.sites) > 1 and job.measured.profile):
             continue
-        if queue.can_move(state, job, optional=False) and is_regretted(job, job.gang.sites, state.now_s):
+        if queue.can_move(state, job) and is_regretted(job, job.gang.sites, state.now_s) and state.fits_or_measure(job):
             state.depart(job, "it proved to run too slowly across these sites")
 
 

@@ -76,10 +76,10 @@ def is_last(job: Job, now_s: float) -> bool:
     return max(job.user.horizon_s, job.user.longest_s - turn_s(job) / 2) <= left_s < math.inf
 
 
-def can_move(state: State, job: Job, optional: bool = True) -> bool:
-    """Whether the job may be moved by choice. `optional` is as in its `Departure`."""
+def can_move(state: State, job: Job) -> bool:
+    """Whether the job may be moved by choice. A departure that is not optional also needs `fits_or_measure`."""
     if job.phase != "running" or job.departure or job.claim or job.progress.stalled or job.gang is None:
         return False
     is_in_reach = all(site.reachable for site in job.gang.sites)
     can_cut = job.cuts.are_possible and state.now_s >= job.cuts.no_cut_before_s
-    return can_cut and is_in_reach and state.can_leave_by_choice(job, optional)
+    return can_cut and is_in_reach and state.can_try_to_leave(job)

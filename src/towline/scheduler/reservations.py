@@ -105,7 +105,7 @@ def borrowers(state: State, job: Job) -> list[Job]:
         and (other.wait.safe_until_s <= state.now_s or is_widest)
         and not (other.wait.reserved_s is not None and must_span(other))
         and _yields(other, job, state.now_s)
-        and (other.phase == "starting" or queue.can_move(state, other, optional=False))
+        and (other.phase == "starting" or (queue.can_move(state, other) and state.fits_or_measure(other)))
     ]
     return sorted(found, key=lambda other: -other.stay.placed_s)
 

@@ -44,6 +44,7 @@ class State:
         self.claiming: dict[Job, None] = {}
         self.departing: dict[Job, None] = {}
         self.cutting: dict[Job, None] = {}
+        self.to_measure: list[Job] = []  # see `fits_or_measure`
         self.uncopied: dict[Job, None] = {}  # stopped, with a cut that must count before they restart
         self.avoiding: dict[Job, float] = {}  # until when each keeps to its `wait.avoided`
         self.instructions: list[Instruction] = []
@@ -101,10 +102,25 @@ class State:
             if site.takes_cuts
         )
 
-    def can_leave_by_choice(self, job: Job, optional: bool) -> bool:
-        """An optional departure is tried, and judged by its real cut. Otherwise that is taken to be like the last."""
-        may_try = optional and job.cuts.tries_without_room < TRIES_WITHOUT_ROOM
+    def can_try_to_leave(self, job: Job) -> bool:
+        """An optional departure is judged by its real cut. After some tries, that is taken to be like the last."""
+        may_try = job.cuts.tries_without_room < TRIES_WITHOUT_ROOM
         return self.would_fit(job, self.spare_bytes(), 0.0 if may_try else job.cut_costs.written_bytes)
+
+    def fits_or_measure(self, job: Job) -> bool:
+        """For a departure that cannot be called off: whether a cut like the job's last would fit.
+
+        If only a smaller one would, its next periodic cut is brought forward to show the size.
+        """
+        cuts, spare_bytes = job.cuts, self.spare_bytes()
+        if self.would_fit(job, spare_bytes, job.cut_costs.written_bytes):
+            cuts.measured_after_s.clear()
+            return True
+        may_ask = cuts.last_cut_s not in cuts.measured_after_s and len(cuts.measured_after_s) < TRIES_WITHOUT_ROOM
+        if may_ask and job.phase == "running" and not cuts.writing and self.would_fit(job, spare_bytes):
+            cuts.measured_after_s.append(cuts.last_cut_s)
+            self.to_measure.append(job)
+        return False
 
     def set_pace(self, job: Job) -> None:
         """Notes how fast the job's run time now passes."""
