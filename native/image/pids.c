@@ -91,7 +91,11 @@ EXPORT pid_t getpgrp(void) { return getpgid(0); }
 EXPORT pid_t getsid(pid_t pid) { return ATOMICALLY(program_pid(NEXT(getsid)(host_pid(pid)))); }
 EXPORT pid_t setsid(void) { return ATOMICALLY(program_pid(NEXT(setsid)())); }
 EXPORT int setpgid(pid_t pid, pid_t group) { return ATOMICALLY(NEXT(setpgid)(host_pid(pid), host_pid(group))); }
-EXPORT int kill(pid_t pid, int signal) { return ATOMICALLY(send_signal(host_pid(pid), signal)); }
+static int note_and_send(int target, int signal) {
+    if (signal == SIGKILL) shim_leave_note("killed-", abs(target) ?: SYS(getpgid, 0));
+    return send_signal(target, signal);
+}
+EXPORT int kill(pid_t pid, int signal) { return ATOMICALLY(note_and_send(host_pid(pid), signal)); }
 EXPORT int killpg(pid_t group, int signal) { return kill(-group, signal); }
 EXPORT int tgkill(pid_t pid, pid_t tid, int signal) {
     return ATOMICALLY(NEXT(syscall)(SYS_tgkill, host_pid(pid), host_task(tid), host_signal(signal)));

@@ -1,6 +1,7 @@
 """Steps that a batch script launches, on real proxies at two sites."""
 
 import asyncio
+import contextlib
 import os
 import random
 import sys
@@ -8,6 +9,7 @@ import uuid
 from pathlib import Path
 
 import msgspec
+import psutil
 import pytest
 
 from tests.pilot.test_moves import follow
@@ -116,10 +118,23 @@ async def test_a_step_with_a_failed_task_can_still_be_moved(two_sites):
     assert widths.count(1) > 1
 
 
+async def test_a_rank_that_its_own_step_kills_gives_the_script_a_status(two_sites):
+    tasks = "[ $PMI_RANK = 1 ] && exec timeout -s KILL 0.1 sleep 1000; for i in $(seq 20); do sleep 0.1; done; echo on"
+    script = f"srun sh -c '{tasks}'; echo $?; mpiexec -n 1 sh -c 'kill -KILL $$'; echo $?"
+    exited, _ = await through_restarts(two_sites, await batch(two_sites, 3, script), 0)
+    assert await two_sites.printed(exited) == "on\non\n137\n137\n"
+
+
 async def test_a_rank_that_is_killed_from_outside_is_no_failure_of_its_step(two_sites):
-    spec = await batch(two_sites, 2, "srun sh -c '[ $PMI_RANK = 1 ] && kill -KILL $$; sleep 1000'; echo $?")
-    run = two_sites.launch(spec, await two_sites.add_nodes("a", "b"))
-    assert "rank 1 of `srun sh` was killed by signal 9" in (await run.report(Broken)).cause.text
+    spec = await batch(two_sites, 2, "srun sleep 1000; echo $?")
+    run = two_sites.launch(spec, nodes := await two_sites.add_nodes("a", "b"))
+    proxy, ranks = psutil.Process(nodes[1].process.pid), []
+    while not ranks:
+        await asyncio.sleep(0.05)
+        with contextlib.suppress(psutil.NoSuchProcess):
+            ranks = [each for each in proxy.children(recursive=True) if each.name() == "sleep"]
+    ranks[0].kill()
+    assert "rank 1 of `srun sleep` was killed by signal 9" in (await run.report(Broken)).cause.text
     assert not run.reports(Exited)
 
 

@@ -1,5 +1,6 @@
 /* The MPI calls that the fabric must know about under any library: those that block, and the start and the end. */
 #include "library.h"
+#include "model.h"
 #include <fnmatch.h>
 #include <link.h>
 
@@ -129,9 +130,12 @@ static void refuse_other_mpi(void *caller) {
     Elf64_Addr names = 0;
     for (Elf64_Dyn *entry = map->l_ld; entry->d_tag; entry++)
         if (entry->d_tag == DT_STRTAB) names = entry->d_un.d_ptr + (entry->d_un.d_ptr < map->l_addr ? map->l_addr : 0);
-    for (Elf64_Dyn *entry = map->l_ld; entry->d_tag; entry++)
-        if (entry->d_tag == DT_NEEDED && !fnmatch(OTHER_LIBRARY_FILES, (char *)names + entry->d_un.d_val, FNM_EXTMATCH))
-            die(STARTED_WITH_OTHER_LIBRARY);
+    for (Elf64_Dyn *entry = map->l_ld; entry->d_tag; entry++) {
+        if (entry->d_tag != DT_NEEDED || fnmatch(OTHER_LIBRARY_FILES, (char *)names + entry->d_un.d_val, FNM_EXTMATCH))
+            continue;
+        shim_leave_note("other-mpi-", shim_rank());
+        die(STARTED_WITH_OTHER_LIBRARY);
+    }
 }
 
 /* A library's start and end lose some memory, partly in components that are gone when a sanitizer looks for leaks. */

@@ -150,6 +150,9 @@ class Bundle:
         paths = (os.path.normpath(program), os.path.realpath(program)) if self.scope.sites_software else ()
         return any(is_within(path, top) for path in paths for top in self.scope.sites_software)
 
+    def is_left_to_sites(self, path: Path) -> bool:
+        return any(is_within(os.path.realpath(path), top) for top in self._left_to_sites)
+
     def add_spare(self, parts: Iterable[Part]) -> None:
         self._spare.update(part for part in parts if not self._comes_anyway(part.path))
 

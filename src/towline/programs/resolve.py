@@ -18,6 +18,7 @@ from towline.programs.mpi import Evidence, has_mpi_inside, spelt_out_in
 from towline.programs.own_modules import own_imports
 from towline.programs.python import modules_in
 from towline.programs.shell_text import COMMAND_START, LONGEST_LINE, SHELL, code_lines, read_script
+from towline.programs.step_programs import add_step_programs
 from towline.programs.vendor import suits_any_vendor
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import WRITABLE_VARIABLE, BuiltWith, Mpi, Program
@@ -155,6 +156,9 @@ class Resolver:
                     bundle.add_binary(binary := self._machine.binary(path, bundle.library_path), Evidence.AMONG_INPUTS)
                 if binary.uses_mpi and self._is_spelt_out(path):
                     bundle.mpi.note(binary, Evidence.SPELT_OUT)
+        if self._is_batch:
+            scripts = [path for path in self.code if not is_elf(path)]
+            add_step_programs(scripts, self._directory, self._machine, bundle, self._commands.which)
         if bundle.scope.own_system:
             self._commands.add("/bin/sh")  # for `system`, `popen` and the steps
             for path, binary in self._machine.text_commands(bundle.library_path) if bundle.has_locale() else ():

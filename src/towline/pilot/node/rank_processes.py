@@ -7,6 +7,7 @@ import errno
 import itertools
 import logging
 import os
+import signal
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -29,6 +30,7 @@ from towline.pilot.image.leftovers import (
 )
 from towline.pilot.image.limits import lowered
 from towline.pilot.image.pids import rank_of
+from towline.pilot.node import step_notes
 from towline.pilot.node.cores import CoreClaim
 from towline.pilot.node.diagnosis import Diagnosis
 from towline.pilot.node.environment import build_environment, find_executable, of_the_site
@@ -106,6 +108,7 @@ class RankProcesses:
             self.model_marks = ModelMarks(context, files, steps, output, self._tasks)
         self._stand_ins = StandIns(context, self._identify, lambda: steps.launchers)
         self._excused: set[int] = set()
+        self._first_pids: dict[int, int | None] = {}  # on this node. A rank that was restored as ended is left out
         self._killed_steps: set[int] = set()
         self._spawning = asyncio.Lock()
         self._parked = False
@@ -272,6 +275,7 @@ class RankProcesses:
         self._files.forget_ranks(members)
         for process in members:
             del self._statuses[process]
+            self._first_pids.pop(process, None)
         self._excused.difference_update(members)
         self._killed_steps.remove(each.step.number)
 
@@ -313,6 +317,8 @@ class RankProcesses:
                 self._tasks.start(self._forget_when_ended(spawned[rank], rank))
             if pid := pids.get(rank):
                 memory.sacrifice_first(pid)
+            if rank not in spawned and (pid or not self._parked):
+                self._first_pids[rank] = pid
             if (slot := self._slot_of(rank)) is not None and self._steps.of(rank).step.has_own_cores:
                 for pid in families.get(rank, ()):
                     self._claim.bind(pid, self._cores[slot])
@@ -407,7 +413,18 @@ class RankProcesses:
         unfinished = each.fabric.rank_exited(rank) if each.fabric else None
         if each.fabric and each.fabric.aborted.done():
             return self.abort(each)
-        return Ending(self._name_of(rank), rank, status, unfinished=unfinished, lowered_limits=self._lowered_limits)
+        run_dir, name, limits = self._context.run_dir, self._name_of(rank), self._lowered_limits
+        if fault := step_notes.other_mpi_fault(run_dir, each.step, rank, self._spec.mpi):
+            self._context.fail(fault)
+        is_own_kill = status == -signal.SIGKILL and self._has_killed(each.step, rank)
+        return Ending(name, rank, status, unfinished=unfinished, lowered_limits=limits, is_own_kill=is_own_kill)
+
+    def _has_killed(self, step: Step, rank: int) -> bool:
+        if (
+            rank not in self._first_pids
+        ):  # a checkpoint holds a killed rank only once that has been judged its own doing
+            return bool(step.request) and not is_spawned(rank)
+        return step_notes.has_killed(self._context.run_dir, step, self._first_pids[rank])
 
     def abort(self, each: NodeStep) -> Ending:
         assert each.fabric

@@ -269,7 +269,7 @@ class NodeSteps:
 
 
 def _breaks_the_world(ending: Ending) -> bool:
-    is_out_of_memory = ending.shell_status == 128 + signal.SIGKILL
+    is_out_of_memory = ending.shell_status == 128 + signal.SIGKILL and not ending.is_own_kill
     return ending.abort_code is not None or ending.unfinished is not None or is_spawned(ending.rank) or is_out_of_memory
 
 

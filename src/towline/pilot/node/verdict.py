@@ -20,6 +20,7 @@ class Ending:
     abort_code: int | None = None
     unfinished: str | None = None  # how it left MPI, if it did not finalize
     lowered_limits: tuple[str, ...] = ()  # the node's hard limits that are below the submitter's, as commands
+    is_own_kill: bool = False  # a process of its own launched step has sent it SIGKILL
     crash: str = ""  # where it, or a process whose end it has passed on, met the fault
 
     @property
@@ -59,7 +60,7 @@ def with_stderr(text: str, stderr: str) -> str:
 
 def judge(ending: Ending, *, warned: bool, oom_killed: bool, stderr: str) -> Failure | Loss:
     """`warned`: the queue has signalled this node. `oom_killed`: the kernel has just killed a process here."""
-    killed = ending.status == -signal.SIGKILL
+    killed = ending.status == -signal.SIGKILL and not ending.is_own_kill
     text = str(ending)
     if oom_killed and ending.shell_status == 128 + signal.SIGKILL:
         text = f"{ending.who} ran out of memory and was killed by the kernel"
