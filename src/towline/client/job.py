@@ -13,6 +13,7 @@ from typing import Any, Literal, TypeVar
 
 import msgspec
 
+from towline.client.deliveries import parse_delivery
 from towline.client.units import parse_array, parse_duration, parse_size
 from towline.host.text import read_text
 from towline.host.toml import read_toml
@@ -33,7 +34,7 @@ _PARSERS: dict[str, Callable[[str], object]] = {
     "memory_per_rank": parse_size,
 }
 REMOVED_SETTINGS = ("restart_marker", "markers_per_rank", "marker_ranks", "restart_files")
-_LISTS = ("bring", "writes", "site_software", "sites", "templates", "needs", "input_from")
+_LISTS = ("bring", "writes", "site_software", "sites", "templates", "needs", "input_from", "deliver")
 _CHOICES = {"software": ("mine", "site"), "checkpoint": ("process", "files"), "vendors": ("one", "any")}
 _CHOICES |= {"raw_calls": ("check", "allow")}
 _QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""", re.DOTALL)
@@ -206,6 +207,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     templates: list[str] = []
     needs: list[str | int] = []
     input_from: list[str] = []
+    deliver: list[str] = []
     project: str = ""
     # REMOVED_SETTINGS, which are here only to be refused with the upgrade step.
     restart_marker: Any = None
@@ -232,6 +234,8 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             raise ValueError("`ranks` is far too large")
         if self.max_slowdown is not None and not 1 <= self.max_slowdown < 1e9:
             raise ValueError("`max_slowdown` must be a number from 1 up, such as 1.5")
+        for delivery in self.deliver:
+            parse_delivery(delivery)
         if self.retries < 0:
             raise ValueError("`retries` cannot be negative")
         if self.project and not PROJECT_NAME.fullmatch(self.project):

@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from towline.client.deliveries import delivery_for
 from towline.client.job import Job
 from towline.client.needs import Needs
 from towline.client.placeholders import Values, columns_named_in, fill, fill_command
@@ -193,6 +194,7 @@ def _member(
         name=fill(job.name, values) or resolver.job_name or os.path.basename(programs[0].argv[0]),
         member=number,
         project=job.project,
+        deliveries=[delivery_for(text, values) for text in job.deliver],
         members_at_once=_members_at_once(job.array),
         env=env,
         time_s=parse_duration(job.time) if job.time else None,

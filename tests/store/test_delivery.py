@@ -1,0 +1,198 @@
+"""A store server's side of `--deliver`, on real directories."""
+
+import asyncio
+import contextlib
+import errno
+import os
+import random
+
+import msgspec
+import pytest
+
+from tests.support.memory_store import MemoryStore
+from tests.support.scenario import files_of
+from towline.client import Job
+from towline.coordinator.state.admission import check_deliveries
+from towline.embedded import describe_local
+from towline.pilot.fence.plan import Access, plan_for
+from towline.protocol.base import Refusal
+from towline.protocol.delivery import Round, Target
+from towline.protocol.jobs import Delivery, JobSpec, Stored
+from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
+from towline.store.api import StoreError, digest_of
+from towline.store.in_place import PIECE_BYTES, Piece, data_ranges, extents_in_place, is_in_place
+from towline.store.server.delivery.content import CountedFiles
+from towline.store.server.delivery.destination import Destination
+from towline.store.server.delivery.round import DeliveryRound
+from towline.store.server.in_place_reads import read_checked
+from towline.store.tree import Directory, Extent, File, Tree, put_tree
+from towline.store.tree_content import StoredContent
+
+
+class Site(MemoryStore):
+    def __init__(self, top):
+        super().__init__()
+        self.root, self.there = top / "root", top / "root/there"
+        self.root.mkdir()
+
+    async def get(self, chunk):
+        return read_checked(Piece.at(chunk), [str(self.root)]) if is_in_place(chunk) else await super().get(chunk)
+
+    async def put_manifest(self, payload, chunks=(), manifests=()):
+        return await super().put_manifest(payload, [each for each in chunks if not is_in_place(each)], manifests)
+
+    async def file(self, path, data, at=0, before=()):
+        pieces = [(start, data[start : start + 3_000_000]) for start in range(0, len(data), 3_000_000)]
+        extents = [Extent(at + start, len(piece), await self.put(piece)) for start, piece in pieces]
+        return File(path.encode(), 0o640, 10**18 + len(self.chunks) * 10**9, at + len(data), [*before, *extents])
+
+    async def deliver(self, *versions, owner="one"):
+        """The first of `versions` is delivered. Returns the result, and the files that may be dropped."""
+        roots = []
+        for entries in versions:
+            snapshot = Snapshot(version=SNAPSHOT_VERSION, files=await put_tree(self, Tree(entries)), output=[])
+            roots.append(Stored(root=await self.put_manifest(msgspec.msgpack.encode(snapshot)), sites=[]))
+        target = Target(owner=owner, job="1", user="ann", site="a", directory=str(self.there), patterns=["*.nc"])
+        with contextlib.ExitStack() as descriptors:
+            destination, counted = (
+                Destination(target, [str(self.root)], descriptors),
+                CountedFiles(roots, lambda _: self),
+            )
+            order = Round(target=target, ticket=1, roots=roots)
+            result, offer = await DeliveryRound(order, destination, counted, asyncio.Semaphore(4)).deliver()
+        return result, {file.path: file for _, file in offer if file.site}
+
+    def arrived(self):
+        return {name: data for name, data in files_of(self.there).items() if not name.startswith(".towline-delivery")}
+
+
+@pytest.fixture
+def site(tmp_path):
+    return Site(tmp_path)
+
+
+def dropped(file, offer):
+    return msgspec.structs.replace(file, extents=extents_in_place(offer[file.path], data_ranges(file)))
+
+
+@contextlib.contextmanager
+def failing_from(calls, error, names=("pwrite", "fsync", "link", "rename", "mkdir", "ftruncate", "utime")):
+    def failing(call):
+        def counted(*arguments, **options):
+            nonlocal calls
+            if (calls := calls - 1) < 0:
+                raise error
+            return call(*arguments, **options)
+
+        return counted
+
+    with pytest.MonkeyPatch.context() as patch, contextlib.suppress(type(error)):
+        for name in names:
+            patch.setattr(os, name, failing(getattr(os, name)))
+        yield
+
+
+async def test_files_arrive_with_their_paths_times_modes_and_holes(site):
+    data = random.randbytes(5_000_000)
+    sparse = await site.file("d/a.nc", data, at=9_000_000)
+    sparse.mode = 0o6750
+    result, offer = await site.deliver([Directory(b"d"), sparse, await site.file("log", b"1"), File(b"empty.nc")])
+    assert site.arrived() == {"d/a.nc": bytes(9_000_000) + data, "empty.nc": b""} and result.written_files == 2
+    status = (site.there / "d/a.nc").stat()
+    assert (status.st_mtime_ns, status.st_mode & 0o7777) == (sparse.mtime_ns, 0o750) and status.st_blocks < 12_000
+    assert await StoredContent([site]).are_equal(dropped(sparse, offer), sparse)
+
+
+@pytest.mark.parametrize("error", [RuntimeError("killed"), OSError(errno.ENOSPC, "No space left on device")])
+@pytest.mark.parametrize("calls", range(32))
+async def test_a_crash_or_a_full_disk_at_any_call_loses_and_repeats_nothing(site, calls, error):
+    old = await site.file("old.nc", b"first")
+    old = dropped(old, (await site.deliver([old]))[1])
+    newer = [await site.file("old.nc", b", more", 5, old.extents), Directory(b"d"), await site.file("d/new.nc", b"new")]
+    with failing_from(calls, error):
+        await site.deliver(newer, [old])
+    assert site.arrived().items() <= {("old.nc", b"first"), ("old.nc", b"first, more"), ("d/new.nc", b"new")}
+    if was_taken := (site.there / "d/new.nc").exists():
+        (site.there / "d/new.nc").unlink()
+    assert (await site.deliver(newer, [old]))[0].problem is None
+    assert site.arrived() == {"old.nc": b"first, more"} | ({} if was_taken else {"d/new.nc": b"new"})
+    assert await StoredContent([site]).read(old, 0, 99) == b"first"
+
+
+async def test_a_job_that_falls_back_gets_its_older_file_again(site):
+    old = await site.file("a.nc", b"first")
+    old, new = dropped(old, (await site.deliver([old]))[1]), await site.file("a.nc", b"second")
+    await site.deliver([new], [old])
+    await site.deliver([old])
+    assert site.arrived() == {"a.nc": b"first"}
+    await site.deliver([new])
+    assert not list(site.there.glob(".towline-delivery/*/pieces/*"))
+
+
+async def test_other_chunks_of_the_same_bytes_are_no_change_and_other_bytes_of_the_same_time_are(site):
+    await site.deliver([first := await site.file("a.nc", b"abcd")])
+    repacked = msgspec.structs.replace(first, extents=[Extent(0, 4, await site.put(b"..abcd"), 2)])
+    assert (await site.deliver([repacked]))[0].written_files == 0
+    await site.deliver([msgspec.structs.replace(first, extents=[Extent(0, 4, await site.put(b"dcba"))])])
+    assert site.arrived() == {"a.nc": b"dcba"}
+
+
+async def test_nothing_of_a_user_or_of_another_job_is_overwritten(site):
+    first = [await site.file(f"{name}.nc", b"one") for name in ("edited", "other", "shared")]
+    await site.deliver(first)
+    (site.there / "edited.nc").write_text("two")
+    result, offer = await site.deliver([await site.file("other.nc", b"two"), first[2]], owner="two")
+    assert "other.nc at a: Something that the job has not delivered" in result.problem and list(offer) == [b"shared.nc"]
+    result, offer = await site.deliver([await site.file(each.path.decode(), b"three") for each in first])
+    assert "edited.nc and 1 more file" in result.problem and list(offer) == [b"other.nc"]
+    assert site.arrived() == {"edited.nc": b"two", "other.nc": b"three", "shared.nc": b"one"}
+
+
+async def test_no_link_leads_a_write_or_a_read_out_of_the_roots(site, tmp_path):
+    (outside := tmp_path / "outside").mkdir(), site.there.mkdir()
+    (outside / "private").write_bytes(b"private")
+    (site.there / "d").symlink_to(outside), (site.there / "a.nc").symlink_to(outside / "private")
+    entries = [await site.file("a.nc", b"job"), Directory(b"d"), await site.file("d/b.nc", b"job")]
+    assert "and 1 more file" in (await site.deliver(entries))[0].problem
+    with pytest.raises(StoreError, match=r"a\.nc at a"):
+        await site.get(Piece(digest_of(b"private"), 0, "a", bytes(site.there / "a.nc")).address)
+    site.there /= "d"
+    with pytest.raises(PermissionError, match="deliver_roots"):
+        await site.deliver(entries)
+    assert files_of(outside) == {"private": b"private"}
+
+
+async def test_only_a_whole_piece_with_the_right_hash_is_read(site):
+    (path := site.root / "file").write_bytes(data := random.randbytes(PIECE_BYTES + 9))
+    assert await site.get(Piece(digest_of(data[-9:]), 1, "a", bytes(path)).address) == data[-9:]
+    with pytest.raises(StoreError, match="has been changed"):
+        await site.get(Piece(digest_of(data[:1]), 0, "a", bytes(path)).address)
+
+
+def test_each_user_delivers_and_reads_only_below_their_own_root(tmp_path):
+    home = describe_local(tmp_path / "home", ["a"])
+
+    def submit(directory, site="a", *, is_fenced=True):
+        spec = JobSpec(programs=[], inputs="", deliveries=[Delivery(pattern="*", site=site, directory=str(directory))])
+        check_deliveries([spec], "ann", home.deployment, is_fenced=is_fenced)
+
+    submit("/anywhere", is_fenced=False)
+    with pytest.raises(Refusal, match="allows no directory"):
+        submit("/anywhere")
+    home.deployment.sites["a"].deliver_roots = [f"{tmp_path}/{{user}}", "/usr/share"]
+    submit(tmp_path / "ann/run")
+    for directory in (tmp_path / "bob", tmp_path / "anna", f"{tmp_path}/ann/../bob"):
+        with pytest.raises(Refusal, match="cannot be delivered"):
+            submit(directory)
+    with pytest.raises(Refusal, match="no site 'b'"):
+        submit(tmp_path / "ann", "b")
+    (tmp_path / "ann").mkdir()
+    plan = plan_for(home, "a", "ann", {}, [])
+    assert [plan.access(f"{tmp_path}/{user}/run") for user in ("ann", "bob")] == [Access.READ, Access.HIDDEN]
+    assert plan.access("/usr/share/run") is Access.HIDDEN
+
+
+@pytest.mark.parametrize("text", ["*.nc", "*.nc:kestrel", "*.nc:kestrel:relative", "../*.nc:kestrel:/dir", ":a:/dir"])
+def test_a_malformed_option_is_refused(text):
+    with pytest.raises(ValueError, match="`deliver`"):
+        Job(ranks=1, command="true", deliver=text)
