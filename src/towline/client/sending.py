@@ -7,13 +7,14 @@ from towline.client.session import Session
 from towline.protocol.api import UploadPlan
 from towline.protocol.base import Refusal
 from towline.protocol.store import Hold
-from towline.store.api import StoreError, Writer
+from towline.store.api import StoreError
+from towline.store.writer import SiteWriter
 
 T = TypeVar("T")
 
 
 async def upload_to_any_site(
-    session: Session, plan: UploadPlan, store: Callable[[Writer], Awaitable[T]], what: str
+    session: Session, plan: UploadPlan, store: Callable[[SiteWriter], Awaitable[T]], what: str
 ) -> tuple[str, T]:
     """Returns the site, and what `store` gave there."""
     session.store.follow_coordinator(plan.stores)

@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 
 from towline.client.fetching.receipts import deployment_of, write_receipts
+from towline.client.known_digests import KnownDigests
 from towline.client.members import Member
 from towline.client.names import find_jobs, read_words
 from towline.client.repeats import require_same_files, require_same_if_overtaken
@@ -26,11 +27,12 @@ from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
 from towline.protocol.settings import SETTINGS_FILE
 from towline.protocol.software import COPIES, KEYS_PATH
-from towline.store.api import Data, Writer, digest_of
+from towline.store.api import Data, digest_of
 from towline.store.manifest import save_manifest
 from towline.store.tree import Progress
 from towline.store.tree_in import TreeUploader, hash_files
 from towline.store.tree_scan import Scanned, Scanner, mark_shared
+from towline.store.writer import SiteWriter
 
 _LOADERS_CACHE = f"{COPIES}/etc/ld.so.cache"  # it changes with any package, and the job's libraries count themselves
 
@@ -144,6 +146,9 @@ class _Discarding:
     ) -> Digest:
         return await save_manifest(self.put, payload, chunks, manifests)
 
+    async def claim_anywhere(self, digests: Sequence[Digest]) -> set[Digest]:
+        return set(digests)
+
     async def sync(self) -> None:
         pass
 
@@ -199,14 +204,14 @@ def _refuse_keys(scans: Iterable[Scanned], asked_for: Collection[str]) -> None:
 
 
 async def _store(
-    writer: Writer,
+    writer: SiteWriter | _Discarding,
     members: Sequence[Member],
     scans: dict[_Sent, Scanned],
     progress: Progress | None,
     *,
     with_bundles: bool = True,
 ) -> list[JobSpec]:
-    uploader = TreeUploader(writer)
+    uploader = TreeUploader(writer, KnownDigests(writer.claim_anywhere))
     inputs: dict[_Sent, Digest] = {}
     bundles: dict[frozenset[tuple[str, Path | bytes]], Digest | None] = {frozenset(): None}
     earlier_bytes = current_bytes = 0

@@ -3,9 +3,10 @@
 import asyncio
 import os
 import stat
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Protocol
 
 from blake3 import blake3
 
@@ -17,21 +18,34 @@ from towline.store.tree import Directory, Entry, Extent, File, HardLink, Progres
 from towline.store.tree_scan import MAX_ENTRIES, Found, Scanned, Scanner
 
 PACKED_BELOW_BYTES = 256 << 10  # smaller files share chunks
-_READS_AT_ONCE = 4
+_READS_AT_ONCE, _LOOKUPS_AT_ONCE = 4, 16
 _TINY_FILES = 16  # reading this few small files is quicker than handing them to a thread
 
 Filled = Mapping[bytes, tuple[Path, bytes]]  # by path in the tree: a template, and the text that it has become
-_Version = tuple[int, int, int, int, int]
+Version = tuple[int, int, int, int, int]
 
 
-def _version(status: os.stat_result) -> _Version:
+def _version(status: os.stat_result) -> Version:
     return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+class EarlierUploads(Protocol):
+    """See `client/known_digests.py`."""
+
+    least_bytes: int
+
+    async def stored(self, path: bytes, version: Version) -> dict[int, Digest]:
+        """By their numbers, the file's chunks that need not be written again."""
+
+    def may_remember(self, path: bytes) -> bool: ...
+
+    def remember(self, path: bytes, version: Version, digests: Sequence[Digest]) -> None: ...
 
 
 @dataclass
 class _Source:
     path: bytes
-    version: _Version
+    version: Version
     file: File
     data: bytes | None = None  # of a file that exists only in memory
 
@@ -61,7 +75,7 @@ class _Scan:
     given: Collection[bytes] = ()  # paths in the tree that are filled in later
     entries: list[Entry] = field(default_factory=list)
     sources: list[_Source] = field(default_factory=list)
-    first_names: dict[_Version, bytes] = field(default_factory=dict)
+    first_names: dict[Version, bytes] = field(default_factory=dict)
 
     def add_file(self, real: bytes, path: bytes, status: os.stat_result, *, may_link: bool) -> None:
         if may_link and status.st_nlink > 1 and (first := self.first_names.setdefault(_version(status), path)) != path:
@@ -161,7 +175,7 @@ def _group_pieces(sources: list[_Source]) -> Iterator[list[_Piece]]:
     for source in sources:
         size = source.file.size_bytes
         if size >= PACKED_BELOW_BYTES:
-            for offset in range(0, size, MAX_CHUNK_BYTES):
+            for offset in sorted(set(range(0, size, MAX_CHUNK_BYTES)) - {each.offset for each in source.file.extents}):
                 yield [(source, offset, min(MAX_CHUNK_BYTES, size - offset))]
         elif size:
             if pack_bytes + size > MAX_CHUNK_BYTES:
@@ -215,9 +229,9 @@ def hash_files(files: Mapping[str, Path | bytes]) -> str:
 class TreeUploader:
     """Stores directories through one writer, which the caller syncs. A file that they share is read once."""
 
-    def __init__(self, writer: Writer) -> None:
-        self._writer = writer
-        self._known: dict[_Version, list[Extent]] = {}
+    def __init__(self, writer: Writer, earlier: EarlierUploads | None = None) -> None:
+        self._writer, self._earlier = writer, earlier
+        self._known: dict[Version, list[Extent]] = {}
 
     async def put_directory(self, directory: Path, progress: Progress | None = None) -> Digest:
         return await self.put_inputs(await asyncio.to_thread(Scanner().scan, directory), progress)
@@ -240,7 +254,9 @@ class TreeUploader:
 
     async def _put_content(self, scan: _Scan, progress: Progress | None) -> None:
         fresh = {source.version: source for source in scan.sources if source.version not in self._known}
-        total_bytes, done_bytes = sum(source.file.size_bytes for source in fresh.values()), 0
+        to_remember = await self._take_earlier_chunks(fresh.values())
+        total_bytes = sum(source.file.size_bytes for source in fresh.values())
+        done_bytes = sum(extent.length for source in fresh.values() for extent in source.file.extents)
 
         async def put_chunk(pieces: list[_Piece]) -> None:
             nonlocal done_bytes
@@ -264,3 +280,30 @@ class TreeUploader:
         for source in scan.sources:
             twin = fresh.get(source.version)
             source.file.extents = twin.file.extents if twin else self._known[source.version]
+        for source in to_remember:
+            assert self._earlier
+            digests = [extent.chunk for extent in source.file.extents]
+            await asyncio.to_thread(self._earlier.remember, source.path, source.version, digests)
+
+    async def _take_earlier_chunks(self, sources: Collection[_Source]) -> list[_Source]:
+        """Gives large files the extents that are stored already. Returns the others that may be remembered."""
+        if not (earlier := self._earlier):
+            return []
+        to_remember = []
+
+        async def take(source: _Source) -> None:
+            stored, size = await earlier.stored(source.path, source.version), source.file.size_bytes
+            await asyncio.to_thread(source.read, 0, 0)  # an open asks a file server, where a stat may ask a cache
+            offsets = range(0, size, MAX_CHUNK_BYTES)
+            source.file.extents = [
+                Extent(at, min(MAX_CHUNK_BYTES, size - at), stored[number])
+                for number, at in enumerate(offsets)
+                if number in stored
+            ]
+            if len(stored) < len(offsets) and await asyncio.to_thread(earlier.may_remember, source.path):
+                to_remember.append(source)
+
+        least_bytes = max(earlier.least_bytes, PACKED_BELOW_BYTES)
+        large = [each for each in sources if each.data is None and each.file.size_bytes >= least_bytes]
+        await for_each(large, take, _LOOKUPS_AT_ONCE)
+        return to_remember

@@ -182,12 +182,16 @@ class SiteWriter:
         raise worst(errors)
 
     async def _lacked_by_all(self, chunks: Chunks) -> Chunks:
-        """An earlier try may have left a chunk on any server of the site."""
+        held = await self.claim_anywhere(list(chunks))
+        return {digest: data for digest, data in chunks.items() if digest not in held}
+
+    async def claim_anywhere(self, digests: Sequence[Digest]) -> set[Digest]:
+        """Those that any server of the site has. They then stay as if they had just been put."""
+        held = set[Digest]()
         for server in self._fleet.responsive(self._site):
             with contextlib.suppress(StoreError):
-                had = await unless_hung(self._claim(server, list(chunks)), [server])
-                chunks = {digest: data for digest, data in chunks.items() if digest not in had}
-        return chunks
+                held.update(await unless_hung(self._claim(server, [d for d in digests if d not in held]), [server]))
+        return held
 
     async def _claim(self, server: Server, digests: list[Digest]) -> dict[Digest, int]:
         had: dict[Digest, int] = {}
