@@ -13,6 +13,7 @@ from tests.promises.record import Record
 _PLAYS = {
     "random": campaign.random_faults,
     "disks": campaign.disk_faults,
+    "sick": campaign.sick_faults,
     "lasting": campaign.lasting_faults,
     "steered": campaign.steered_faults,
     "coupled": campaign.coupled_faults,

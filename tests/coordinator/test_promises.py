@@ -141,6 +141,7 @@ def test_inputs_and_output_are_rebuilt_as_each_site_loses_its_storage_in_turn():
     scene = Scene()
     job = scene.submit(steps=5)
     scene.settle()
+    scene.marking_rates = [3.0]  # an audit at the slow rate takes these 20 s by itself
     for site in "abcab":
         scene.stores.damage(site, 1.0)
         scene.wait(20)

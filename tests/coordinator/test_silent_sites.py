@@ -88,6 +88,7 @@ def test_work_at_a_returning_site_is_waited_for_until_its_store_has_had_time_to_
     scene.copy_s = 5.0
     scene.until(lambda: scene.record(job).exit or scene.record(job).candidates, step_s=0.005)
     scene.faults.strike("storage_down", "c", away_s + store_after_s)
+    scene.wait(0.3)  # for what `c` has sent already
     for server in scene.stores.servers["a"] + scene.stores.servers["b"]:
         scene.stores.destroy(server, [(scene.record(job).exit or scene.record(job).candidates[0]).root])
     scene.copy_s = 0.2

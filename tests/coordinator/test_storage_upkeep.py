@@ -189,9 +189,12 @@ def test_an_output_is_kept_if_its_job_cannot_run_again_because_all_disks_are_awa
 
 
 def test_what_is_left_of_missing_last_files_is_kept_however_long_one_of_their_disks_is_away():
-    scene = Scene("ab", compute="b")
-    job = scene.cancel_with_one_copy()
-    root = scene.record(job).exit.root
+    for seed in range(1, 20):  # until the files lie on both servers
+        scene = Scene("ab", compute="b", seed=seed)
+        job = scene.cancel_with_one_copy()
+        root = scene.record(job).exit.root
+        if len({server for chunk in scene.stores.contents[root].chunks for server in scene.servers_with(chunk)}) > 1:
+            break
     index = scene.stores.servers["b"].index(*scene.servers_with(root))
     mount = unmount(scene, "b", slice(index, index + 1))
     scene.faults.strike("storage_full", "a", 0)

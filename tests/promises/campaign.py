@@ -41,13 +41,13 @@ def under_load(directory, seed, users, lab_trace, more_shapes=(), **options):
         stage.come_to_rest(stage.load.wind_down(), REST_WITHIN_S)
 
 
-def random_faults(directory, seed, faults, users=4, gap_s=1.5, only_disks=False):
+def random_faults(directory, seed, faults, users=4, gap_s=1.5, **only):
     """Even seeds have short wall limits and a heavy job. One in four has a lone coordinator and a closed site."""
     luck, lab_trace = random.Random(seed), three_sites(wall_limit_s=600 if seed % 2 else 40)
     options = {"coordinators": 1, "outbound_only": ["marlin"]} if seed % 4 == 3 else {}
     heavy = [] if seed % 2 else [Shape(3, seed, steps=300, ballast_kb=16384, checkpoint_every="10s")]
     with under_load(directory, seed, users, lab_trace, heavy, **options) as stage:
-        nemesis, struck = Nemesis(stage, seed, only_disks), 0
+        nemesis, struck = Nemesis(stage, seed, **only), 0
         while struck < faults:
             if struck % 20 == 3:
                 nemesis.keep_old_disks()
@@ -61,6 +61,11 @@ def random_faults(directory, seed, faults, users=4, gap_s=1.5, only_disks=False)
 
 def disk_faults(directory, seed, faults):
     return random_faults(directory, seed, faults, only_disks=True)
+
+
+def sick_faults(directory, seed, faults, users=4):
+    """Nodes, disks and sites that answer, but do not work as they should."""
+    return random_faults(directory, seed, faults, users, only_sickness=True)
 
 
 def steered_faults(directory, seed, faults, users=3, gap_s=9.0):

@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import re
 from collections import defaultdict
 from typing import NamedTuple
 
@@ -52,6 +53,10 @@ def _the_rest(record):
     for left in record.all("left over"):
         if left.what:
             yield f"long after every job was removed, this is left: {left.what}"
+    slowed = {event.targets[0] for event in record.lab_events if event.event == "fault" and event.kind == "node_slow"}
+    for log in (record.directory / "lab" / "logs").glob("coordinator-*"):
+        for host in set(re.findall(r"node (\S+) at \S+ rests: it is slow", log.read_text(errors="replace"))) - slowed:
+            yield f"{host} was taken for a slow node"
     filled = [event for event in record.lab_events if event.event == "fault" and "full" in event.kind]
     for event in record.lab_events:
         if event.event == "daemon exited" and not event.expected:

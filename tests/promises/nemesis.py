@@ -4,6 +4,7 @@ It stays within what Towline claims to survive, so it destroys a disk only when 
 """
 
 import contextlib
+import functools
 import itertools
 import os
 import random
@@ -28,13 +29,14 @@ _LASTING = (
     "freeze_pilots",
     "isolate_pilot",
 )
+_OF_NODES = ("node_disk_full", "node_no_store", "node_slow", "rank_stopped")
 _LOOK_S = 4.0  # for a phase to come
 _REPAIR_S = 3 * TIMING.lease_s
 
 
 class Nemesis:
-    def __init__(self, stage, seed, only_disks=False):
-        self._only_disks = only_disks
+    def __init__(self, stage, seed, only_disks=False, only_sickness=False):
+        self._only_disks, self._only_sickness = only_disks, only_sickness
         self._stage, self._lab, self._luck = stage, stage.lab, random.Random(seed)
         self._daemons = [daemon.name for daemon in self._lab.state().daemons]
         self._deck, self._lasting, self._copied = [], [], set()
@@ -51,6 +53,9 @@ class Nemesis:
             if self._only_disks:
                 self._deck = [self._fail_reads, self._lose_storage, self._lose_replica, self._lose_agent_disk]
                 self._deck += [self._fill, self._slow_disk, self._pilot]
+            if self._only_sickness:
+                self._deck = [functools.partial(self._sick_node, kind) for kind in _OF_NODES]
+                self._deck += [self._hung_disk, self._flap, self._unheard_notice, self._unheard_notice]
             self._luck.shuffle(self._deck)
         try:
             label = self._deck.pop()()
@@ -170,6 +175,30 @@ class Nemesis:
 
     def _slow_disk(self):
         return self._fault("disk_slow", daemon=self._one_of("store"), factor=0.001)
+
+    def _hung_disk(self):
+        return self._fault("disk_hung", daemon=self._one_of("store"), duration_s=4 + self._while())
+
+    def _sick_node(self, kind):
+        duration_s = TIMING.lease_s * self._luck.uniform(2, 20)
+        return self._fault(kind, pilot=self._busy_pilot(), factor=0.5, duration_s=duration_s)
+
+    def _flap(self):
+        site, away_s = self._luck.choice(SITES), 0.8 * TIMING.patience_s
+        for _ in range(3):
+            self._fault("site_cut_off", site=site, duration_s=away_s)
+            time.sleep(away_s + self._luck.uniform(0.5, 3))
+        return "flapping site"
+
+    def _unheard_notice(self):
+        """No order can reach a pilot during its notice."""
+        if not (busy := self._lab.busy()):
+            return None
+        pilot = self._luck.choice(busy)
+        away = self._luck.choice(["coordinator", f"agent-{pilot.site}"])
+        for daemon in [name for name in self._daemons if name.startswith(away)]:
+            self._fault("kill", daemon=daemon, duration_s=2 * TIMING.lease_s)
+        return f"{self._fault('preempt_pilot', pilot=pilot.id)} with no {away.partition('-')[0]}"
 
     def _queue(self):
         kind = self._luck.choice(["queue_down", "queue_hides", "submit_times_out"])

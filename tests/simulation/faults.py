@@ -57,6 +57,10 @@ class Faults:
             "proxy_freeze": self._freeze_proxy,
             "node_unplugged": self._unplug_node,
             "node_sick": self._sicken_node,
+            "node_slow": self._slow_node,
+            "rank_suspended": self._suspend_rank,
+            "site_flaps": self._flap,
+            "store_hung": self._hang_store,
             "rank_killed": self._kill_rank,
             "connections_break": self._break_connections,
             "queue_down": self._stop_queue,
@@ -252,6 +256,25 @@ class Faults:
             node.machine.sick_with = self._draw.choice(["hung", "fork"]) if may_count else "hung"
             node.machine.sick_until_s = self._kernel.now_s + 2 * for_s
             self._ranks_killed += node.machine.sick_with != "hung"
+
+    def _slow_node(self, site: str, for_s: float) -> None:
+        for _, _, node in self._victims(site):
+            node.machine.sick_with, node.machine.sick_until_s = "slow", self._kernel.now_s + 4 * for_s
+
+    def _suspend_rank(self, site: str, for_s: float) -> None:
+        """For good. Only a cut finds that out, so a job that is cut only between its steps is left alone."""
+        for _, _, node in self._victims(site) if self._ranks_killed < MAX_RANKS_KILLED else ():
+            self._ranks_killed += 1
+            for hosted in node.hosted_launches.values():
+                hosted.is_suspended |= hosted.begun and hosted.launch.spec.checkpoint == "process"
+
+    def _flap(self, site: str, for_s: float) -> None:
+        for number in range(3):
+            self._kernel.nature.after(number * (for_s + 3.0), self._cut_off, site, for_s)
+
+    def _hang_store(self, site: str, for_s: float) -> None:
+        """It answers, but nothing that it has given to a thread ends."""
+        self._server(site).host.disk_hung_until_s = self._kernel.now_s + for_s
 
     def _kill_rank(self, site: str, for_s: float) -> None:
         """A job to which this keeps happening is meant to fail."""

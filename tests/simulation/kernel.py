@@ -133,7 +133,7 @@ class Host:
         self.loop = Loop(self)
         self.backlog: list[Call] = []
         self.sockets: dict[Socket, None] = {}
-        self.unplugged_until_s = 0.0
+        self.unplugged_until_s = self.disk_hung_until_s = 0.0
         self.wall_offset_s = 1.8e9
         self.timer_grain_s = 0.0  # timers fire late, on a grid this wide
         self.after_work: Callable[[], None] = lambda: None  # follows whatever it hands to a thread

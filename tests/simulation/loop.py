@@ -117,7 +117,8 @@ class Loop:
                 settle(value)
 
         if not self._closed:
-            self.host.after(self._kernel.delay_s(near=True), finish, perform() if self._kernel.chance(0.5) else None)
+            delay_s = self._kernel.delay_s(near=True) + max(0.0, self.host.disk_hung_until_s - self._kernel.now_s)
+            self.host.after(delay_s, finish, perform() if self._kernel.chance(0.5) else None)
         return future
 
     async def connect_accepted_socket(self, make_protocol: Callable[[], Any], sock: "Socket") -> None:

@@ -122,6 +122,10 @@ class Fabric(_Part):
             if other is not self._hosted and not host.reaches(other.node.host)
         ]
 
+    def counts(self) -> dict[int, tuple[int, float]]:
+        hosted, now_s = self._hosted, self._hosted.world.kernel.now_s
+        return {number: (rank.steps, now_s - hosted.computed_s[number]) for number, rank in hosted.ranks.items()}
+
     def profile(self) -> Traffic:
         return Traffic(exchanges=self._hosted.gang.steps)
 

@@ -22,10 +22,13 @@ from tests.simulation.parts import (
 from tests.simulation.program import Piece, Rank, pages_of
 from towline.host.tasks import together
 from towline.pilot.contracts import CannotCut, NodeContext
+from towline.pilot.image.refusals import Patience
 from towline.pilot.node.step_table import NodeStep, StepTable
 from towline.pilot.node.verdict import Ending
 from towline.protocol.base import Digest
 from towline.store.api import Writer
+
+PARKING_LIMIT_S = 20.0
 
 
 class FrozenImages(Frozen):
@@ -59,7 +62,7 @@ class RankProcesses:
         self._hosted = output.hosted = hosted = tenant_of(context)
         self.processes = self.diagnosis = self
         self._statuses: dict[int, asyncio.Future[int]] = {}
-        self._unreleased = False
+        self._unreleased, self._patience = False, Patience(0)
         self._page_table: dict[bytes, Digest] = {}
         hosted.on_exit = lambda rank, status: hosted.node.host.after(0.001, self._statuses[rank].set_result, status)
 
@@ -94,6 +97,11 @@ class RankProcesses:
     async def park(self) -> None:
         await a_while(self._hosted, 0.5)
         await self._hosted.node.machine.use_disk()
+        if self._hosted.is_suspended:
+            await asyncio.sleep(PARKING_LIMIT_S)
+            if self._patience.is_worn_out_by_standstill():
+                self._context.break_off("a rank is suspended")
+            raise CannotCut("a rank is suspended")
         while not self._hosted.node.programs.awake:
             await asyncio.sleep(POLL_S)
         if self._world.stormy and self._world.kernel.chance(0.03):
@@ -105,6 +113,9 @@ class RankProcesses:
 
     async def let_catch_up(self, step: NodeStep | None = None) -> None:
         pass
+
+    def look_for_suspended(self) -> None:
+        """Only a cut finds a suspended rank here."""
 
     def stderr_tail(self, rank: int) -> str:
         return ""

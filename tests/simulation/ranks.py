@@ -80,6 +80,8 @@ class HostedLaunch:
         self.files: dict[int, Log] = {}
         self.stdout: dict[int, Log] = {}
         self.events: dict[int, list[tuple[str, int]]] = {}  # see `events.py`
+        self.computed_s: dict[int, float] = defaultdict(float)
+        self.is_suspended = False  # as by SIGSTOP: its ranks neither run nor park
         self.arriving = 0  # messages on their way here
         self.alive, self.parked = True, False
         self.ready = self.begun = False
@@ -122,7 +124,7 @@ class HostedLaunch:
         if computed:
             self._computing.discard(number)
         rank = self.ranks.get(number)
-        if not rank or rank.status is not None or number in self._computing or self.parked:
+        if not rank or rank.status is not None or number in self._computing or self.parked or self.is_suspended:
             return
         if not self.leased:
             self._starved = True
@@ -137,6 +139,8 @@ class HostedLaunch:
         if not rank.sent and not computed:
             self._computing.add(number)
             compute_s = self._kernel.random.uniform(*COMPUTE_S) * (1 + self.node.machine.has("slow"))
+            compute_s *= self.world.work_of(self.launch, number, rank.steps)
+            self.computed_s[number] += compute_s
             return self.node.programs.after(compute_s, self._advance, number, True)
         if not rank.sent:
             self._act()

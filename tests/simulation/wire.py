@@ -22,6 +22,7 @@ class Wire:
         self._sock = cast(Socket, link.sock)
         self._chunks: Sequence[bytes] = ()
         self.roster: Roster | None = None
+        self.hung_s = 0.0
 
     def keep_senders_back(self) -> None:
         pass
@@ -67,5 +68,5 @@ class Wire:
         self, body: object, chunks: Sequence[Data], error: ErrorCode | None = None, *, is_part: bool = False
     ) -> None:
         header = Header(WIRE_VERSION, msgspec.Raw(msgspec.msgpack.encode(body)), [len(each) for each in chunks], error)
-        header.is_part, header.roster = is_part, self.roster
+        header.is_part, header.roster, header.hung_s = is_part, self.roster, self.hung_s
         self._sock.send((header, [bytes(chunk) for chunk in chunks]))

@@ -31,6 +31,7 @@ from towline.protocol.deployment import (
     StoreConfig,
     Timing,
 )
+from towline.protocol.orders import Launch
 from towline.protocol.providers import LocalConfig
 
 TIMING = Timing(lease_s=10.0, patience_s=25.0, idle_pilot_s=10.0, orphan_s=120.0)
@@ -100,6 +101,7 @@ class World:
         self.stores_watch = kernel.chance(0.1)  # as in `Fleet.watch`, which would be most of a run's work
         self.mirrored = len(deployment.coordinators) == 1 and kernel.chance(0.5)
         self.may_lose_disk = self.mirrored and kernel.chance(0.6)
+        self.work_of: Callable[[Launch, int, int], float] = lambda launch, rank, step: 1.0  # the program's imbalance
         self.lost_a_disk = False
         self.ports: dict[Endpoint, Port] = {}
         self.stormy = False

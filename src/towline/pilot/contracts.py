@@ -182,6 +182,9 @@ class Ranks(Protocol):
     async def prepare_buffers(self, within_s: float) -> None:
         """Shortens the next `freeze` that does not stay parked."""
 
+    def look_for_suspended(self) -> None:
+        """Breaks the incarnation off once several calls have found the same rank suspended."""
+
     async def park(self) -> None: ...
 
     async def freeze(self, *, stay_parked: bool) -> Frozen: ...

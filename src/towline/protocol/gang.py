@@ -123,6 +123,7 @@ class NodeState(Record):
     version: int = 0
     steps: dict[int, StepState] = {}  # by number
     failure: Failure | None = None
+    must_save: bool = False  # its pilot is about to end, and no order would get there
     leased: bool = True
     unreachable: list[int] = []
     killed: list[str] = []  # names of what was still running in the background at the job's end
@@ -148,6 +149,10 @@ class Progress(Record):
 
 class Measure(Message):
     """-> Usage"""
+
+
+class MeasurePace(Message):
+    """-> NodePace"""
 
 
 class Usage(Record):
@@ -302,7 +307,7 @@ class EndCut(Message):
 
 EventRequest = SignalRanks | PlaceFiles | CheckHandlers
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
-_AboutUse = CheckProgress | GetStacks | Measure | ListLooks | AwaitLines
+_AboutUse = CheckProgress | GetStacks | Measure | MeasurePace | ListLooks | AwaitLines
 _AboutEnding = AreLeftoversIdle | EndIdleTools | StopWaiting | Search | ListEarlyLines | ListReads
 AboutStep = Begin | Collect | Feed | SignalStep | Kill | Forget
 Request = Prepare | Resume | AboutStep | Watch | _AboutUse | _AboutEnding | EventRequest | CatchUp | Follow | CutStep

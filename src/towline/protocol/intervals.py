@@ -66,6 +66,8 @@ class Intervals:
     disk_check_gap_s = _leases(1.5)  # between a proxy's checks of its disks
     sick_check_gap_s = _leases(per=4)  # between checks that fail
     hung_disk_s = _leases(3, least_s=15.0)
+    hung_write_s = _leases(per=2, least_s=10.0)  # for a node's own write to the store's file system
+    pace_gap_s = _leases(least_s=10.0)  # between two measurements of a job's pace
     first_node_rest_s = _patiences(8)  # it doubles
     longest_node_rest_s = _patiences(960)
 
@@ -119,6 +121,7 @@ class Intervals:
     proxy_renewal_s = _leases(per=10)
     longest_uplink_retry_s = _leases(per=10, most_s=1.0)
     heartbeat_s = _leases(per=4, most_s=1.0)  # between a lead and its nodes
+    unrenewed_lease_s = _leases(0.6)  # a lease with no more left than this has missed several renewals
     sighting_gap_s = _leases(per=2)
     early_launch_life_s = _leases(3)  # without its order being repeated
     cut_allocation_s = _patiences(per=4, most_s=2.0)  # by which a cut may come late, so that its pause is shorter

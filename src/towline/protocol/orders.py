@@ -4,6 +4,8 @@ Any of them may arrive twice, so each is idempotent. The sender repeats an order
 A proxy and an agent keep an incarnation's newest reports, and send them again after a reconnection.
 """
 
+from typing import NamedTuple
+
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, PilotId, Record
 from towline.protocol.causes import Breakage, CutProblem, Failure, Node, Stall
 from towline.protocol.delivery import DeliveryTerms
@@ -68,6 +70,9 @@ class TakeCut(Message):
     """For the lead. `cut` counts up within the incarnation, and a proxy runs one cut at a time.
 
     A cut with `stay_parked` interrupts an earlier cut without it. The earlier cut then gets no answer.
+
+    A lead may take the next cuts `unasked`, with `stay_parked` (`pilot/lead/last_resort.py`). The report of one answers
+    every order up to its number.
     """
 
     incarnation: Incarnation
@@ -170,7 +175,19 @@ class Profile(Message):
     cross_site_bytes_s: float = 0.0
     state_bytes: int = 0
     pairs: list[tuple[int, int, int]] = []  # the heaviest (rank, rank, bytes)
-    node_computing_shares: list[float] = []  # `computing_share` for each node of the launch
+
+
+class NodePace(NamedTuple):
+    exchanges_per_s: float  # by all its ranks together
+    computing_share: float  # of its time, for its rank that waits least for messages
+
+
+class Paced(Message):
+    """From the lead, at first more often than each `pace_gap_s`: what each node of the launch has just measured."""
+
+    incarnation: Incarnation
+    span_s: float
+    nodes: list[NodePace]
 
 
 class Carried(Message):
@@ -213,6 +230,7 @@ class CutStored(Message):
     store_s: float = 0.0
     left_behind: list[str] = []  # some of the open files that are too large to travel with it
     at_boundary: bool = False
+    unasked: bool = False
 
 
 class CutFailed(Message):
@@ -221,6 +239,7 @@ class CutFailed(Message):
     incarnation: Incarnation
     cut: int
     cause: CutProblem
+    unasked: bool = False
 
     @property
     def lasting(self) -> bool:
@@ -289,6 +308,6 @@ class Gone(Message):
     incarnation: Incarnation
 
 
-_AboutRunning = Accepted | Started | Stalled | Lingering | Stuck | Noted | Profile | Carried | Reached
+_AboutRunning = Accepted | Started | Stalled | Lingering | Stuck | Noted | Profile | Paced | Carried | Reached
 _AboutCuts = BetweenSteps | OutputPiledUp | CutStored | CutFailed
 Report = _AboutRunning | _AboutCuts | Exited | Terminated | EventsTaken | Broken | Gone

@@ -42,6 +42,7 @@ class NodeLease(Record):
     lease_s: float
     incarnations: list[Incarnation]  # those asked for that may run; the proxy soon asks again for the others
     paid_for_s: float | None = None  # the proxy ends itself after this long. None: as it was last told
+    ends_in_s: float | None = None  # until the pilot's wall limit, if that is known
 
 
 class NodeReports(Message):

@@ -11,6 +11,7 @@ from towline.protocol.base import Digest, Incarnation, Message, Record
 from towline.protocol.delivery import ListDelivered, ReadInPlace, Round
 from towline.protocol.jobs import Stored
 from towline.protocol.mirror import MirrorRequest
+from towline.protocol.orders import CutStored, Exited
 from towline.protocol.transfers import Urgency
 
 MAX_DIGESTS = 4096  # in one request
@@ -100,6 +101,7 @@ class Usage(Record):
     # For an upload's hold, any request counts.
     arrivals: dict[str, float] = {}
     sent_to: dict[str, int] = {}  # `sent_bytes` by the receiving site; what users have fetched is left out
+    left_reports: list[tuple[str, CutStored | Exited]] = []  # for the leader, each with the site of its sender
 
 
 class Claim(Message):
@@ -367,6 +369,12 @@ class NoteHalt(Message):
     halt: Halt
 
 
+class LeaveReport(Message):
+    """From a lead whose agent may be away. -> None. The server passes it on in `Usage`."""
+
+    report: CutStored | Exited
+
+
 class GetUsage(Message):
     """-> Usage, of this server. It is answered even for a leader that is refused everything else."""
 
@@ -376,6 +384,6 @@ class GetUsage(Message):
 
 Request = (
     Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | GetHashAges | GetNames | ListKeys | GiveUp
-    | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn | Deliver | ListDelivered | ReadInPlace
+    | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn | LeaveReport | Deliver | ListDelivered | ReadInPlace
     | MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep | NoteHalt | GetUsage | MirrorRequest
 )  # fmt: skip

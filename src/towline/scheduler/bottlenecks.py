@@ -15,7 +15,8 @@ NEARLY_FULL = 0.1
 def review(state: State) -> None:
     """Keeps moving averages of how many of each site's jobs run, and how many stand still for its uplink."""
     kept = math.exp(-state.tick_s / state.timing.bottleneck_memory_s)
-    stopped = [job.cuts.stored[-1] for job in state.jobs.values() if job.phase != "running" and job.cuts.stored]
+    uncounted = (job for job in state.jobs.values() if job.phase != "running" and job.cuts.stored)
+    stopped = [job.cuts.stored[-1] for job in uncounted if state.can_count(job)]  # the others wait for no link
     for site in state.sites.values():
         waiting = sum(site in cut.sites for cut in stopped) if site.gives_cuts else 0
         site.jobs_awaiting_uplink = kept * site.jobs_awaiting_uplink + waiting
@@ -27,7 +28,9 @@ def at(state: State, site: Site) -> list[str]:
     found, storage = [], site.storage
     speed = f"its storage ({rate(storage.bytes_s)})"
     help_ = "faster storage or more store servers would help"
-    running = [job for job in site.jobs if job.phase == "running" and job.cuts.interval_s]
+    is_well = storage.writable and not storage.has_fault  # or else its cuts are late for that, and `sites` says so
+    cut = (job for job in site.jobs if is_well and job.cuts.interval_s and not job.cuts.failures)
+    running = [job for job in cut if job.phase == "running" and not job.progress.stalled]
     unsaved_s = sum(job.done_s(state.now_s) - job.cuts.stored_s for job in running)
     if site.most_slots < site.slot_limit:
         found.append(f"{speed} can keep only {site.most_slots:.0f} of its {site.slot_limit} slots saved; {help_}")

@@ -96,6 +96,7 @@ class Scheduler:
             self._transfers.departures.plan()
         moves.leave_closed_sites(state)
         moves.leave_silent_pilots(state)
+        moves.leave_slow_places(state)
         excess.shed(state)
         sick.review(state)
         state.changed = state.has_slots_to_refill = False

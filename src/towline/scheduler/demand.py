@@ -36,6 +36,10 @@ def expected_wait_s(state: State, site: Site) -> float:
     return 0.0 if is_at_hand else max(site.waits.typical_s, site.dry_s)
 
 
+def _should_leave_site(job: Job) -> bool:
+    return job.gang is not None and any(site.outages.flaps and not job.can_use(site) for site in job.gang.sites)
+
+
 def _sick_slots(site: Site) -> int:
     """They count as needed, so that the site is asked for as many sound ones as its jobs need."""
     return sum(pilot.sick_slots for pilot in site.running.values() if not pilot.retiring) if site.sick_hosts else 0
@@ -86,6 +90,7 @@ class Demand:
         self._second_homes.append((job, gang.main_site))
         return not job.claim and (
             job.stay.leave_at_s < self._soon_s
+            or _should_leave_site(job)
             or (self._any_silent and not job.blocked and is_stranded(self._state, job))
         )
 
@@ -205,7 +210,7 @@ class Demand:
         """Asks a quick site for slots when the job's own site is silent, or its successor is late."""
         state = self._state
         assert job.gang
-        if is_stranded(state, job):
+        if is_stranded(state, job) or _should_leave_site(job):
             self._find_home(job)
             return
         own = job.gang.main_site

@@ -61,6 +61,7 @@ class EventHandlers:
                     site.spent_slot_s = max(site.spent_slot_s, 3600 * event.used_slot_hours)
                 if was_reachable != site.reachable:
                     site.silent_since_s = self._state.now_s
+                    (site.outages.begin if was_reachable else site.outages.end)(self._state.now_s)
                     for job in site.jobs:
                         self._state.set_pace(job)
                     if was_reachable:
@@ -74,6 +75,7 @@ class EventHandlers:
         state, storage = self._state, site.storage
         gave_cuts, storage.is_readable = site.gives_cuts, event.is_readable
         was_writable, storage.writable = storage.writable, event.writable and bool(site.config.stores)
+        storage.has_fault = event.has_fault
         storage.quota_bytes = event.quota_bytes or math.inf
         storage.free_bytes = storage.quota_bytes - event.used_bytes + event.freeable_bytes
         state.changed |= gave_cuts != site.gives_cuts
@@ -125,6 +127,8 @@ class EventHandlers:
                     state.changed |= is_regretted(job, job.gang.sites, state.now_s)
                     state.load_links(job, job.gang)
                     state.set_pace(job)
+            case events.JobSlowed():
+                state.slowed[job], state.changed = event.why, True
             case events.JobStopping():
                 self._broke(job)
             case events.JobVacated() if job.gang:

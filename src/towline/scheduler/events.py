@@ -101,6 +101,13 @@ class JobProfiled(Record):
     profile: Profile
 
 
+class JobSlowed(Record):
+    """The job would run faster without its sick nodes. It moves once it can have others, and runs on until then."""
+
+    job: JobId
+    why: str
+
+
 class JobStopping(Record):
     """The incarnation is over, though ranks may remain: it broke, was stopped, or lost a pilot or a site."""
 
@@ -226,6 +233,7 @@ class StorageChanged(Record):
     used_bytes: int = 0
     quota_bytes: int | None = None
     is_readable: bool = True  # all its servers answer, so its cuts can be copied even while the site has no agent
+    has_fault: bool = False  # some server is down, hung or failing
     freeable_bytes: int = 0  # of `used_bytes`, what would be deleted to make room for a cut
 
 
@@ -241,6 +249,7 @@ Event = (
     | JobStalled
     | JobAtBoundary
     | JobProfiled
+    | JobSlowed
     | JobStopping
     | JobVacated
     | JobAvoids

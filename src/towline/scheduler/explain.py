@@ -4,7 +4,8 @@ import math
 
 from towline.scheduler import baselines, bottlenecks, costs, queue, reservations, sharing
 from towline.scheduler.fit import Room
-from towline.scheduler.jobs import Job
+from towline.scheduler.jobs import Gang, Job
+from towline.scheduler.moves import stranded_at_s
 from towline.scheduler.placement import spans_from_s
 from towline.scheduler.processors import Processors, may_suit
 from towline.scheduler.sick import why_useless
@@ -140,12 +141,31 @@ def _reservation_line(state: State, job: Job) -> str:
     )
 
 
+def _silence_line(state: State, job: Job, gang: Gang, silent: str) -> str:
+    if job.blocked:
+        return f"It cannot restart elsewhere for now: {job.blocked}."
+    if sum(limits(job).values()) < job.spec.ranks:
+        return f"No other site can take it, so it waits for {silent}."
+    in_s = stranded_at_s(state, job, gang) - state.now_s
+    when = f"in about {duration(in_s + state.tick_s / 2)}, or then " if in_s > 0 else ""
+    redone = duration(max(0.0, job.done_s(state.now_s) - job.cuts.saved_s))
+    return (
+        f"Unless {silent} returns, it restarts elsewhere {when}as soon as it has slots, and repeats {redone} of work."
+    )
+
+
 def _why_running(state: State, job: Job) -> list[str]:
     gang, now_s = job.gang, state.now_s
     assert gang
     where = ", ".join(f"{ranks} at {site.name}" for site, ranks in gang.sites.items())
-    lines = [f"It is {job.phase}, with its ranks placed {where}."]
-    lines += [f"It stands still because {site.name} is out of reach." for site in gang.sites if not site.reachable]
+    if silent := " and ".join(site.name for site in gang.sites if not site.reachable):
+        stands_still = f"It stands still because {silent} is out of reach."
+        return [f"Its ranks are placed {where}.", stands_still, _silence_line(state, job, gang, silent)]
+    lines = [
+        f"Its ranks are placed {where}."
+        if job.progress.stalled
+        else f"It is {job.phase}, with its ranks placed {where}."
+    ]
     if len(gang.sites) > 1:
         basis = "as measured" if frozenset(gang.sites) in job.measured.slowdowns else "by a first estimate"
         lines.append(f"Across these sites a step takes {costs.slowdown(job, gang.sites):.3g} times as long, {basis}.")
@@ -156,7 +176,7 @@ def _why_running(state: State, job: Job) -> list[str]:
         lines.append(f"It will move in about {duration(job.stay.leave_at_s - now_s)}, ahead of a wall limit.")
     if not job.cuts.are_possible:
         lines.append("It cannot be checkpointed, so it starts again if it loses a pilot.")
-    elif job.cuts.due_s < math.inf:
+    elif job.cuts.due_s < math.inf and not job.progress.stalled:
         lines.append(f"Its next cut is due in {duration(job.cuts.due_s - now_s)}.")
     if job.left_s(now_s) < math.inf:
         lines.append(f"By its estimate, {duration(job.left_s(now_s))} of run time remain.")

@@ -399,6 +399,14 @@ class Job:
         return self.slack_s(now_s) >= (OVERESTIMATE - 1) * self.likely_left_s(now_s)
 
     def can_use(self, site: Site) -> bool:
+        return self._suits(site) and not (site.outages.flaps and any(map(self._is_steady_with_room, self.per_node)))
+
+    def _is_steady_with_room(self, site: Site) -> bool:
+        spare_slots = site.slot_limit - site.running_slots + site.free_slots
+        is_steady = self._suits(site) and not (site.outages.flaps or site.problem or site.refusals)
+        return is_steady and spare_slots >= self.footprint(site, self.spec.ranks)
+
+    def _suits(self, site: Site) -> bool:
         return site.open and site in self.per_node and (not self.cpu_flags or may_suit(self.cpu_flags, site.processors))
 
     def footprint(self, site: Site, ranks: int) -> float:

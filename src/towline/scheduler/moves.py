@@ -104,10 +104,35 @@ def is_stranded(state: State, job: Job) -> bool:
     """Whether a site of the job has been silent for longer than it would take to redo its uncopied work."""
     if job.gang is None or job.phase == "stopping":
         return False
-    if state.now_s < job.wait.obstacle_changed_s + state.timing.patience_s:
-        return False  # the site's store may be back a moment before its agent
-    silent_s = max((state.now_s - site.silent_since_s for site in job.gang.sites if not site.reachable), default=-1.0)
-    return silent_s >= max(state.timing.patience_s, job.done_s(state.now_s) - job.cuts.saved_s)
+    return state.now_s >= stranded_at_s(state, job, job.gang)
+
+
+def stranded_at_s(state: State, job: Job, gang: Gang) -> float:
+    """A site's recent outages count too, or each short return would begin the wait afresh."""
+    timing = state.timing
+    wait_s = max(timing.patience_s, job.done_s(state.now_s) - job.cuts.saved_s)
+    silent = (site for site in gang.sites if not site.reachable)
+    least_s = min(timing.lease_s, wait_s)
+    due_s = min((s.silent_since_s + max(least_s, wait_s - s.outages.earlier_s) for s in silent), default=math.inf)
+    # The site's store may be back a moment before its agent.
+    return max(due_s, job.wait.obstacle_changed_s + timing.patience_s)
+
+
+def leave_slow_places(state: State) -> None:
+    """Moves jobs off slow nodes and flapping sites. They do some work there, so they go only to slots that are free."""
+    state.slowed = {
+        job: why for job, why in state.slowed.items() if job.gang and any(node.is_sick for node, _ in job.gang.parts)
+    }
+    hampered = dict(state.slowed)
+    for site in state.sites.values():
+        site.outages.wear(state.now_s)
+        if site.outages.flaps and site.open:
+            hampered |= {job: f"{site.name} kept going out of reach" for job in site.jobs if not job.can_use(site)}
+    for job, why in hampered.items():
+        is_worth_it = job.left_s(state.now_s) > costs.usual_move_s(job) or job in state.slowed
+        if is_worth_it and queue.can_move(state, job) and (better := Room(state, job).best()):
+            state.depart(job, why, optional=True)
+            state.claim(job, Claim(better, [], why))
 
 
 def _leave_silent_site(state: State, job: Job, site: Site) -> None:

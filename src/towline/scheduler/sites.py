@@ -11,6 +11,7 @@ import msgspec
 from towline.protocol.base import PilotId
 from towline.protocol.deployment import SiteConfig
 from towline.scheduler.estimates import TELLING_BYTES, Bandwidth, Rate, Waits
+from towline.scheduler.flapping import Outages
 from towline.scheduler.grants import Grants
 from towline.scheduler.processors import Processors
 
@@ -119,6 +120,7 @@ class Site:
 
         self.reachable = False
         self.silent_since_s = 0.0
+        self.outages = Outages(patience_s)
         self.drained = False
         self.over_budget = False
         self.overdrawn_until_s = -math.inf  # the time that jobs get to be saved, if the budget was found already spent
@@ -247,6 +249,7 @@ class Storage:
     writable: bool
     bytes_s: float  # as believed
     is_readable: bool = False  # as in `StorageChanged`
+    has_fault: bool = False  # likewise
     gave_cuts_until_s: float = -math.inf  # while the site had no agent
     unwritable_since_s: float = -math.inf
     bandwidth: Bandwidth = field(default_factory=lambda: Bandwidth(STORAGE_SAMPLES))

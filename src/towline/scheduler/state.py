@@ -46,6 +46,7 @@ class State:
         self.cutting: dict[Job, None] = {}
         self.to_measure: list[Job] = []  # see `fits_or_measure`
         self.uncopied: dict[Job, None] = {}  # stopped, with a cut that must count before they restart
+        self.slowed: dict[Job, str] = {}  # as in `JobSlowed`
         self.avoiding: dict[Job, float] = {}  # until when each keeps to its `wait.avoided`
         self.instructions: list[Instruction] = []
         self.next_departure_s = math.inf

@@ -283,6 +283,7 @@ class AgentState:
             case RenewNodeLease():
                 lease = self.leases.grant(key, message.incarnations, now_s)
                 lease.paid_for_s = self.budget.paid_for_s(now_s)
+                lease.ends_in_s = None if pilot.deadline_s is None else pilot.deadline_s - now_s
                 self._out.append(ev.Answer(link, lease))
             case Checked():
                 self.pilots.note_info(pilot, key[1], replace(pilot.nodes[key[1]].info, ailment=message.ailment))

@@ -9,7 +9,8 @@ from towline.host.tasks import batches
 from towline.net.network import Network
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.delivery import DeliveredFile, Target
-from towline.protocol.store import MAX_DIGESTS, Addresses, Get, GetThrough, Hold, WarmUp
+from towline.protocol.orders import CutStored, Exited
+from towline.protocol.store import MAX_DIGESTS, Addresses, Get, GetThrough, Hold, LeaveReport, WarmUp
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, Reader, StoreError, is_in_place
 from towline.store.deliveries import list_delivered, read_in_place
@@ -170,6 +171,17 @@ class StoreClient:
         servers = [server for site in sites for server in self._fleet.servers(site)]
         await asyncio.gather(*(server.probe() for server in servers if not server.is_silent()))
         return not any(server.is_suspect() for server in servers)
+
+    async def leave_report(self, report: CutStored | Exited) -> bool:
+        """Whether a server of the nearest site has taken it."""
+
+        async def leave(server: Server) -> bool:
+            with contextlib.suppress(StoreError):
+                await server.promptly(server.call(LeaveReport(report=report)))
+                return True
+            return False
+
+        return any(await asyncio.gather(*map(leave, self._fleet.ranked(self.nearest_site(), report.root or "")[:2])))
 
     async def any_answers(self, site: str) -> bool:
         """Whether some store server of the site is within reach. They are asked in turn."""

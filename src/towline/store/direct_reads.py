@@ -14,6 +14,7 @@ from towline.store.fleet import Fleet
 from towline.store.pack import place_in_name, read_range
 from towline.store.pool import hash_once
 from towline.store.remote import Server
+from towline.store.shared_disk import READ_LIMIT_S
 
 _LEAST_CHUNKS = 3  # of a manifest, for a look-up to be worth its round trip
 _CHUNKS_AT_ONCE = 1024
@@ -52,10 +53,10 @@ class DirectReads:
         found = await asyncio.shield(look_up.task)
         if digest not in found:  # a copy may have brought it since
             found = await self._find([digest])
-        if not (where := found.get(digest)):
+        if not (where := found.get(digest)) or self._fleet.shared_disk.is_hung:
             return None
         with contextlib.suppress(OSError):
-            return await asyncio.get_running_loop().run_in_executor(self._fleet.disk_threads, _read, digest, *where)
+            return await self._fleet.on_shared_disk(READ_LIMIT_S, _read, digest, *where)
         return None
 
     async def _find(self, digests: Sequence[Digest]) -> _Found:

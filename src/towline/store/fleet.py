@@ -29,6 +29,7 @@ from towline.store.hangs import SURELY_HUNG_S, or_elsewhere, until_hung
 from towline.store.pack import is_shared
 from towline.store.remote import Quiet, Server
 from towline.store.server_list import ServerList
+from towline.store.shared_disk import READ_LIMIT_S, Hung, SharedDisk
 from towline.store.spanning import Spanning
 from towline.store.wire import Chunks, fit_messages
 
@@ -57,6 +58,7 @@ class Fleet:
         self.spanning = Spanning(network)
         self.server_list = ServerList(network)
         self.disk_threads = ThreadPool(_DISK_THREADS, "packs")  # made on demand
+        self.shared_disk = SharedDisk()
         # A node keeps to one server for its packs, whose connections to other sites are then up to speed.
         self.pack_key = secrets.token_hex(4)
         self._last_with_pack: dict[str, Server] = {}  # by site
@@ -167,13 +169,20 @@ class Fleet:
         config = configs[server.index]
         if not config.direct or config.s3_url or now_s() < server.unshared_since_s + _UNSHARED_S:
             return None
+        if self.shared_disk.is_hung:
+            return None
         if not server.shared_directory:
             path = self.network.home.resolve(config.path) / "chunks"
-            if await asyncio.get_running_loop().run_in_executor(self.disk_threads, is_shared, path):
-                server.shared_directory = path
-            else:
-                server.unshared_since_s = now_s()
+            with contextlib.suppress(Hung):
+                if await self.on_shared_disk(READ_LIMIT_S, is_shared, path):
+                    server.shared_directory = path
+                else:
+                    server.unshared_since_s = now_s()
         return server.shared_directory
+
+    async def on_shared_disk(self, limit_s: float, work: Callable[..., T], *args: object) -> T:
+        call = asyncio.get_running_loop().run_in_executor(self.disk_threads, work, *args)
+        return await self.shared_disk.wait(call, limit_s)
 
     async def patiently(self, attempt: Callable[[], Awaitable[T]]) -> T:
         """Rides out the restart of a server or a gateway.

@@ -22,6 +22,7 @@ from towline.store.hangs import or_elsewhere
 from towline.store.pack import MAX_PACK_CHUNKS, PackFile, Place, encode_ending, lay_out, read_range
 from towline.store.pool import finished_digest
 from towline.store.remote import Server
+from towline.store.shared_disk import Hung
 from towline.store.wire import MAX_CHUNKS, Chunks, fit_messages
 
 _WRITES_AT_ONCE = 8
@@ -132,13 +133,31 @@ class PackWriter:
         self._sealing: dict[asyncio.Task[None], _Pack] = {}
         self._failure: StoreError | None = None
         self._has_given_up = False
+        self._hang: Hung | None = None
 
     @property
     def is_open(self) -> bool:
         return self._open is not None or self._opening.locked()
 
     async def _off_loop(self, work: Callable[..., T], *args: object) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self._fleet.disk_threads, work, *args)
+        if self._hang:
+            raise self._hang
+        return await self._unless_hung(
+            asyncio.get_running_loop().run_in_executor(self._fleet.disk_threads, work, *args)
+        )
+
+    async def _unless_hung(self, call: asyncio.Future[T]) -> T:
+        """A hang fails the cut, since what was written cannot be read back. The next goes through the servers."""
+        try:
+            return await self._fleet.shared_disk.wait(call, self._fleet.network.deployment.timing.hung_write_s)
+        except Hung as error:
+            self._give_up(error)
+            self._hang, self._failure = error, self._failure or StoreError(str(error.strerror))
+            raise
+
+    async def _await_end(self, call: asyncio.Future[T]) -> None:
+        with contextlib.suppress(Exception):  # whoever wants the result gets the error
+            await self._unless_hung(call)
 
     @contextlib.contextmanager
     def _in_use(self) -> Iterator[None]:
@@ -207,12 +226,13 @@ class PackWriter:
             if not (pack := await self._pack_to_write()):
                 return [], None
             making = asyncio.get_running_loop().run_in_executor(threads, write_some, pack)
-            making.add_done_callback(lambda _: making.cancelled() or making.exception())  # if nobody waits any more
             try:
-                await asyncio.shield(self._start_writing(pack, asyncio.wait([making])))
+                await asyncio.shield(self._start_writing(pack, self._await_end(making)))
             finally:
                 is_wanted = False
             self._seal_when_due(pack)
+        if self._hang and self._failure:
+            raise self._failure
         left_over = making.result()
         if failed:
             await self._through_servers(failed)

@@ -104,6 +104,8 @@ class Checkpoints:
 
     def stored(self, job: Job, report: CutStored) -> None:
         context = self._context
+        if report.unasked:
+            self._adopt(job, report.cut, report.sites)
         unawaited = [each.cut for each in job.candidates if not each.copy_to or self._progress_of(job, each).overdue]
         if not context.apply(job, events.CutStored(report, unawaited, context.deployment.copies == 1)):
             return
@@ -132,6 +134,8 @@ class Checkpoints:
         context, problem = self._context, report.cause
         if (active := self._incarnations.active.get(job.id)) is None:
             return
+        if report.unasked:
+            self._adopt(job, report.cut, [])
         size_bytes = max(active.profile.state_bytes if active.profile else job.state_bytes, problem.tried_bytes)
         if not context.apply(job, events.CutRefused(report.cut, size_bytes if problem.no_room else None)):
             return
@@ -143,6 +147,14 @@ class Checkpoints:
         if str(active.cut_problem) != str(problem):  # the story does not repeat itself
             context.narrate(job, "cut failed", str(problem))
         active.cut_problem = problem
+
+    def _adopt(self, job: Job, cut: int, stored_at: list[str]) -> None:
+        """It answers the scheduler's request only if that was for this very cut, with the ranks left parked."""
+        if self._context.apply(job, events.CutTakenUnasked(cut, stored_at)) and (request := self._asked.get(job.id)):
+            assert job.incarnation
+            if request.epoch == job.epoch and (request.cut < cut or not job.incarnation.stay_parked):
+                del self._asked[job.id]
+                self._context.tell(news.CutFailed(job=job.id, request=request.id))
 
     def save_newest(self, job: Job, urgency: Urgency = Urgency.RESTART) -> None:
         """Has the newest cut copied at once, even if it was meant to stay at its site."""

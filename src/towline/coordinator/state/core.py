@@ -211,6 +211,8 @@ class Coordinator:
         if isinstance(result, Usage):
             self._replication.note_arrivals(site, result.arrivals)
             self._lifecycle.note_arrivals(result.arrivals)
+            for origin, report in () if self._rollback.is_halted else result.left_reports:
+                self._lifecycle.report(origin, "", report)
 
     def keep(self, site: str) -> Keep:
         self._rollback.require_current()

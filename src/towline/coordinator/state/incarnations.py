@@ -21,10 +21,11 @@ from towline.coordinator.state.machine.actions import Order
 from towline.coordinator.state.records import IncarnationRecord, Job, Pilot
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.sick_nodes import SickNodes
+from towline.coordinator.state.slow_nodes import SlowNodes
 from towline.protocol import stops
 from towline.protocol.base import Incarnation, JobId, PilotId
 from towline.protocol.causes import CutProblem, NodeUnavailable, OutputNotStored, PilotEnded, Stall
-from towline.protocol.orders import Profile, Stop
+from towline.protocol.orders import Paced, Profile, Stop
 from towline.protocol.timeline import RunSpan
 from towline.scheduler import events as news
 from towline.scheduler.instructions import PlaceJob
@@ -66,6 +67,7 @@ class Incarnations:
         self.dispatch = Dispatch(context, replication, self.early)
         self.sick = SickNodes(context)
         self._blame = Blame(context, self.sick)
+        self._slow = SlowNodes(context, self.sick, self._blame)
         context.observers += [self._follow, self._blame.follow]
 
     def inherit(self, job: Job, incarnation: IncarnationRecord) -> None:
@@ -190,6 +192,10 @@ class Incarnations:
             self._context.tell(news.JobProfiled(job=job.id, profile=profile))
             if slowdown := self._context.scheduler.slowdown(job.id):
                 self._context.apply(job, events.SlowdownMeasured(slowdown))
+
+    def paced(self, job: Job, report: Paced) -> None:
+        if job.ranks == "running":
+            self._slow.measured(job, report, is_hindered=self.hindrance(job) is not None)
 
     def unpark(self, job: Job) -> None:
         if self._context.apply(job, events.Unparked()):

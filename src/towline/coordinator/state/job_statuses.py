@@ -105,7 +105,7 @@ class JobStatuses:
         active = self._incarnations.active[job.id]
         if self._lifecycle.pace.holds_ranks(job):
             return "paused", waits.AwaitsDelivery(job.delivery.problem)
-        trouble = self._storage_trouble(job, active.sites)
+        trouble = self._storage_trouble(job)
         if job.delivery.problem and not job.held_by and (trouble is None or trouble.lacks_room):
             return "running", waits.NotDelivered(job.delivery.problem)
         if trouble:
@@ -142,12 +142,12 @@ class JobStatuses:
             return ("paused", waits.NotDelivered(problem, job.id)) if problem else ("running", waits.Delivering())
         return state.outcome, state.cause
 
-    def _storage_trouble(self, job: Job, sites: list[str]) -> StorageTrouble | None:
+    def _storage_trouble(self, job: Job) -> StorageTrouble | None:
         if shortage := self._replication.short_of_room.get(job.id):
             return StorageTrouble(shortage, lacks_room=True)
         if trouble := self._checkpoints.trouble(job):
             return trouble
-        return self._replication.hindrance(sites)
+        return self._replication.hindrance([])  # if only its own site takes no writes, it writes to another
 
     def _restarts(self, job: Job) -> waits.Restarting | None:
         if job.restarts < RESTARTS_WORTH_TELLING:

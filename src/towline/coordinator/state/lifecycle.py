@@ -163,6 +163,8 @@ class Lifecycle:
                 for text in report.texts:
                     if text[:MAX_LINE_CHARS] not in told:
                         context.narrate(job, "warning", text)
+            case orders.Paced():
+                self.incarnations.paced(job, report)
             case orders.Profile():
                 self.incarnations.profiled(job, report)
             case orders.CutStored() | orders.Exited() | orders.Terminated() if job.outcome:

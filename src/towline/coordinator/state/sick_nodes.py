@@ -91,9 +91,9 @@ class SickNodes:
         context.instruct(Log("node", f"node {place[1]} at {place[0]} rests: {why}"))
         self._announce()
 
-    def acquit(self, job: JobId, but: Place) -> None:
+    def acquit(self, job: JobId, but: Place | None = None) -> None:
         """The job has fared no better on another node, so it has shown nothing against the earlier ones."""
-        for key in [key for key, rest in self._rests.items() if job in rest.jobs and key != _key(but)]:
+        for key in [key for key, rest in self._rests.items() if job in rest.jobs and _place(key) != but]:
             self._rests.drop(key)
         self._announce()
 

@@ -92,6 +92,7 @@ class StoreMaintenance:
             used_bytes=usage.stored_bytes,
             quota_bytes=usage.stored_bytes + usage.free_bytes if usage.servers_up else None,
             is_readable=storage.has_all_servers,
+            has_fault=storage.fault is not None,
             freeable_bytes=min(storage.freeable_bytes, usage.stored_bytes),
         )
         if news != chores.told:

@@ -275,6 +275,11 @@ class Fabric:
         """The nodes that have acknowledged none of the messages waiting for them, for over a second."""
         return self._routing.unreachable if self._routing else []
 
+    def counts(self) -> dict[int, tuple[int, float]]:
+        """The exchanges of each rank here, and for how long it has waited for messages."""
+        boxes = ((rank, self._mailboxes[rank]) for rank in self._local if rank in self._mailboxes)
+        return {rank: (mailbox.exchanges, mailbox.waited_s) for rank, mailbox in boxes}
+
     def profile(self) -> Traffic:
         if not self._mailboxes:
             return Traffic()

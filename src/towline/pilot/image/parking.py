@@ -20,7 +20,9 @@ from pathlib import Path
 from towline.host.clock import now_s
 from towline.pilot.contracts import CannotCut
 from towline.pilot.image import layout, procfs
+from towline.pilot.image.refusals import StandsStill
 from towline.pilot.image.remote_process import RemoteProcess
+from towline.pilot.image.suspended import is_suspended_rank
 
 _FIRST_RETRY_S, _LAST_RETRY_S = 0.001, 0.02
 _LIMIT_S = 20.0  # a no-cut section may be waiting for a file from another site
@@ -169,6 +171,8 @@ def _give_up_on(running: list[int], parked: Parked, waited_s: float) -> None:
                     f"the job runs {procfs.name(pid)}, which does not load Towline's library: it is linked"
                     " statically, or is setuid. Link it dynamically"
                 )
+            if waited_s > _LIMIT_S and (why := _why_still(pid, status[b"State"].strip()[:1])):
+                raise StandsStill(f"{procfs.name(pid)} did not stop for a checkpoint within {_LIMIT_S:.0f} s: {why}")
             if waited_s > _LIMIT_S:
                 raise CannotCut(
                     f"{procfs.name(pid)} did not stop within {_LIMIT_S:.0f} s: it is suspended, waits for a file"
@@ -176,6 +180,12 @@ def _give_up_on(running: list[int], parked: Parked, waited_s: float) -> None:
                 )
     if waited_s > 2 * _LIMIT_S:
         raise CannotCut("the job's processes did not come to rest")
+
+
+def _why_still(pid: int, state: bytes) -> str:
+    if is_suspended_rank(pid):
+        return "a signal has suspended it"
+    return "it waits in the kernel, as for a disk or a file system that hangs" if state == b"D" else ""
 
 
 def loads_shim(pid: int) -> bool:

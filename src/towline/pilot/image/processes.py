@@ -39,9 +39,10 @@ from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
 from towline.pilot.image.pids import PidTable, Window, first_generation, generations_of, next_generation, rank_of
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage
-from towline.pilot.image.refusals import RESTARTS_IN_VAIN, Patience
+from towline.pilot.image.refusals import RESTARTS_IN_VAIN, Patience, StandsStill
 from towline.pilot.image.restore import Restoration, SavedNodes, read_images, read_nodes
 from towline.pilot.image.shared_memory import SharedMemoryNames
+from towline.pilot.image.suspended import Suspensions
 from towline.pilot.image.tasks import to_the_end
 from towline.pilot.software import JobSoftware
 from towline.pilot.software.bundles import read_settings
@@ -145,6 +146,7 @@ class Processes:
         self._rank_parent = RankParent(
             context.run_dir, context.fence, lambda: context.break_off("the ranks' parent process was killed")
         )
+        self._suspensions = Suspensions()
         self._patience = Patience(context.launch.repeats, _longest_pilot_s(context))
         self._stored_pages = StoredPages()
         self._objects = NodeObjects(context.run_dir, context.fence)
@@ -418,6 +420,10 @@ class Processes:
                     tops.setdefault(rank, []).append(pid)
         return {rank: _with_offspring(pids) for rank, pids in tops.items()}
 
+    def look_for_suspended(self) -> None:
+        if problem := self._suspensions.look(pid for pids in self.families().values() for pid in pids):
+            self._context.break_off(problem)
+
     def _orphans(self) -> list[int]:
         firsts = {entry.pid for entry in self._ranks.values()}
         return [pid for pid in procfs.children(self._rank_parent.pid) if pid not in firsts]
@@ -445,6 +451,10 @@ class Processes:
 
         try:
             self._parked = await park_all(self._context.run_dir, self._rank_parent.pid, accounted_for)
+        except StandsStill as error:
+            if self._patience.is_worn_out_by_standstill():
+                self._context.break_off(str(error))
+            raise
         except CannotCut as error:
             raise self._judge(error) from None
         if self._lazy_files and (ended := [rank for rank, entry in self._ranks.items() if entry.ending.done()]):

@@ -10,6 +10,7 @@ _LASTING_AFTER_CUTS, _LASTING_AFTER_S = 3, 60.0
 _PROBING_S = 2.0
 _TRIAL_S = 300.0
 RESTARTS_IN_VAIN = 2
+_STANDSTILLS_IN_A_ROW = 2
 _SHARE_OF_A_PILOT, _UNTIL_FIRST_CUT_S = 0.8, 15.0
 
 
@@ -33,6 +34,10 @@ class WillStay(CannotCut):
     """An obstacle that programs keep for as long as they run, so that waiting for it to pass is of no use."""
 
 
+class StandsStill(CannotCut):
+    """A process gets no time from the kernel, so it cannot park. That says nothing of the program."""
+
+
 class Patience:
     """Most obstacles may be gone by the next cut, as a name lookup's socket is. One that stays fails a job in its first
     minutes. Later the job may still outlive it, and fails only once restarts have shown that it gets nowhere.
@@ -44,7 +49,7 @@ class Patience:
         most_s = _SHARE_OF_A_PILOT * longest_pilot_s
         self._hopeless_s = max(most_s - _UNTIL_FIRST_CUT_S, most_s / 2)
         self._is_in_step = False
-        self._failures = 0
+        self._failures = self._standstills = 0
         self._since_s = 0.0
         self._on_trial_until_s = math.inf if repeats >= RESTARTS_IN_VAIN else -math.inf
 
@@ -56,7 +61,12 @@ class Patience:
         self._on_trial_until_s = max(self._on_trial_until_s, now_s() + _TRIAL_S)
 
     def succeeded(self) -> None:
-        self._failures = 0
+        self._failures = self._standstills = 0
+
+    def is_worn_out_by_standstill(self) -> bool:
+        """Counts one. The job then restarts, as its work can no longer be saved here."""
+        self._standstills += 1
+        return self._standstills >= _STANDSTILLS_IN_A_ROW
 
     def judge(self, error: CannotCut) -> CannotCut:
         if not self._failures:

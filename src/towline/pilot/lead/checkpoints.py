@@ -1,4 +1,4 @@
-"""When the lead cuts: on the coordinator's order, or to find out whether it can."""
+"""When the lead cuts: on the coordinator's order, as a last resort, or to find out whether it can."""
 
 import asyncio
 import contextlib
@@ -12,7 +12,9 @@ from towline.host.tasks import Wakeup, cancel_all
 from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.cutter import Capture, Cutter
 from towline.pilot.lead.user_events import UserEvents
+from towline.protocol.base import Incarnation
 from towline.protocol.orders import BetweenSteps, CutFailed, CutStored, Report, StartStep, TakeCut, Unpark
+from towline.protocol.transfers import Urgency
 
 TRIALS_AFTER_S = (10.0, 45.0, 90.0, 240.0)
 TRIAL_AGAIN_S = 60.0
@@ -29,6 +31,7 @@ class Checkpoints:
 
     def __init__(
         self,
+        incarnation: Incarnation,
         cutter: Cutter,
         events: UserEvents,
         patience_s: float,
@@ -48,7 +51,8 @@ class Checkpoints:
         self._is_cutting_between_steps = False
         self._changes, self._report = changes, report
         self._ordered: TakeCut | None = None
-        self._answered = -1
+        self._incarnation = incarnation
+        self._answered = self._unasked = -1
         self._answer: Report | None = None
         self._unparked = -1
         self._is_writing = False
@@ -73,10 +77,20 @@ class Checkpoints:
                 self._cutter.start_afresh()
         self._changes.notify()
 
+    @property
+    def is_saving(self) -> bool:
+        """Whether a cut that leaves the ranks parked is due, under way or stored."""
+        return self.keeps_parked or bool((order := self._waiting()) and order.stay_parked)
+
+    def cut_unasked(self) -> None:
+        self._unasked = max(self._ordered.cut if self._ordered else 0, self._unparked) + 1
+        self.order(TakeCut(incarnation=self._incarnation, cut=self._unasked, stay_parked=True, urgency=Urgency.RESCUE))
+
     def _waiting(self) -> TakeCut | None:
         return self._ordered if self._ordered and self._ordered.cut > self._answered else None
 
     def _reply(self, answer: CutStored | CutFailed) -> None:
+        answer.unasked = answer.cut == self._unasked
         self._answered, self._answer = answer.cut, answer
         self._report(answer)
 

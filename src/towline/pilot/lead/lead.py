@@ -16,11 +16,12 @@ from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.checkpoints import Checkpoints
 from towline.pilot.lead.cutter import Cutter
 from towline.pilot.lead.gang import Gang
+from towline.pilot.lead.last_resort import LastResort
 from towline.pilot.lead.launched_steps import LaunchedSteps, Surroundings
 from towline.pilot.lead.linger import awaited_names, limit_wait, listed
 from towline.pilot.lead.networks import carried_by, has_provider
 from towline.pilot.lead.position import PositionReporter
-from towline.pilot.lead.profile import profile_of
+from towline.pilot.lead.profile import profile_of, report_paces
 from towline.pilot.lead.stuck import stacks_of, watch_progress
 from towline.pilot.lead.success import check_success
 from towline.pilot.lead.user_events import UserEvents
@@ -64,6 +65,8 @@ _CONNECTING_S, _CONNECTING_BEATS = 15.0, 4  # in the first 15 s, a stall counts 
 
 class Lead:
     def __init__(self, own: NodeIncarnation, store: StoreClient, report: Callable[[Report], None]) -> None:
+        last_resort = LastResort(store, report)
+        report = last_resort.report
         self._launch, self._report = own.context.launch, report
         self._incarnation, self._spec = self._launch.incarnation, self._launch.spec
         self._timing = own.context.home.deployment.timing
@@ -76,6 +79,7 @@ class Lead:
         self.position = PositionReporter(self._gang, report, self._is_idle)
         self._lost_position: Position | None = None
         self._checkpoints = Checkpoints(
+            self._incarnation,
             self._cutter,
             self._events,
             self._timing.lease_s,
@@ -103,6 +107,7 @@ class Lead:
         for node in self._gang.nodes:
             self._tasks.start(self._watch(node))
         self._tasks.start(self._report_stalls())
+        self._tasks.start(last_resort.watch(self._gang, self._states, self._checkpoints))
         self._tasks.start(self._run())
 
     def note_launch(self, launch: Launch) -> None:
@@ -189,6 +194,7 @@ class Lead:
             self.position.tell()
             if step.number == MAIN:
                 self._while_running.start(self._report_profiles())
+                self._while_running.start(report_paces(self._gang, self._report))
             if not await self._await_end(step):
                 return False
             self._is_in_script = False

@@ -1,14 +1,26 @@
-"""Turns the nodes' running totals into a job's profile."""
+"""Turns the nodes' measurements into a job's profile and its pace."""
 
+import asyncio
 import heapq
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
+from towline.pilot.lead.gang import Gang
 from towline.protocol.base import Incarnation
-from towline.protocol.gang import Usage
-from towline.protocol.orders import Profile
+from towline.protocol.gang import MeasurePace, Usage
+from towline.protocol.orders import NodePace, Paced, Profile, Report
 
 PAIRS_PER_RANK = 4
 LEAST_COMPUTING = 1e-4
+FIRST_PACE_S = 2.0
+
+
+async def report_paces(nodes: Gang, report: Callable[[Report], None]) -> None:
+    gap_s = FIRST_PACE_S
+    while True:
+        await asyncio.sleep(gap_s)
+        paces = await nodes.ask_all(MeasurePace(), NodePace)
+        report(Paced(incarnation=nodes.launch.incarnation, span_s=gap_s, nodes=paces))
+        gap_s = min(1.5 * gap_s, nodes.own.context.home.deployment.timing.pace_gap_s)
 
 
 def profile_of(incarnation: Incarnation, ranks: int, usages: Sequence[Usage], elapsed_s: float) -> Profile:

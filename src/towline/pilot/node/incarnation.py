@@ -22,6 +22,7 @@ from towline.pilot.image.records import LacksFile, NodeIsBusy
 from towline.pilot.node import saved_steps
 from towline.pilot.node.arrivals import Arrivals
 from towline.pilot.node.cut import HELPERS, IMAGES, NodeCut, NodeCuts
+from towline.pilot.node.pace import PaceMeter
 from towline.pilot.node.prefetch import PrimedReader
 from towline.pilot.node.rank_processes import CannotStart
 from towline.pilot.node.resources import NodeResources
@@ -100,7 +101,7 @@ class NodeIncarnation:
         self._reader = PrimedReader(self._source, self._arrivals)
         self._cleanup.callback(self._reader.chunks.clear)
         self._knows_its_start = False
-        self._times = Stopwatch()
+        self._times, self._pace = Stopwatch(), PaceMeter()
         self.context = NodeContext(
             launch=launch,
             node=node,
@@ -223,6 +224,8 @@ class NodeIncarnation:
             await self._changes.until(lambda: self._state.version != request.since, request.wait_s)
             unreachable = self.steps.look() if self._has_resumed else []
             self._update(leased=self.context.page.leased or not self._has_resumed, unreachable=unreachable)
+            if self._has_resumed:
+                self._update(must_save=self._node_resources.must_save(self._lease_until_s, self.resident_bytes))
             return self._state
         await self._outcome(self._prepared)
         match request:
@@ -242,6 +245,10 @@ class NodeIncarnation:
                 return await self._rank_processes.diagnosis.progress()
             case GetStacks():
                 return await self._rank_processes.diagnosis.stacks()
+            case gang.MeasurePace():
+                if not (pace := self._pace.look(counts := self.steps.counts())).exchanges_per_s and counts:
+                    self._rank_processes.processes.look_for_suspended()
+                return pace
             case gang.ListLooks(after=after):
                 return self.context.looks[after:]
             case gang.Search(text=text):

@@ -1,8 +1,11 @@
 """What all incarnations on one node share."""
 
+import math
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from towline.host.clock import now_s
 from towline.host.home import Home
 from towline.pilot.directories import CACHE_NAME
 from towline.pilot.node.health import Health
@@ -11,6 +14,8 @@ from towline.pilot.node.peer_connections import PeerConnections
 from towline.pilot.node.prefetch import RestorePrefetch
 from towline.pilot.software.cache import SoftwareCache
 from towline.store.client import StoreClient
+
+_SLOW_WRITE_BYTES_S = 100e6  # what a node may get while all its site's nodes write
 
 
 @dataclass
@@ -26,6 +31,19 @@ class NodeResources:
     software: SoftwareCache = field(default_factory=SoftwareCache)
     killed_at_s: float | None = None  # set once the queue has warned this proxy
     warned_at_s: float | None = None  # when it first did
+    ends_at_s: Callable[[], float] = lambda: math.inf  # if no warning comes
+
+    def must_save(self, leased_until_s: float, resident_bytes: Callable[[], int]) -> bool:
+        """Whether this node's end is near, and a job's lease shows that no order to cut would get here.
+
+        Once the lease has run out the ranks stand still anyway, so a cut costs them nothing and may come early.
+        """
+        timing, lease_left_s = self.home.deployment.timing, leased_until_s - now_s()
+        if lease_left_s > timing.unrenewed_lease_s:
+            return False
+        margin_s = timing.lease_s if lease_left_s > 0 else max(timing.lease_s, timing.departure_margin_s)
+        ends_in_s = min(self.killed_at_s or math.inf, self.ends_at_s()) - now_s()
+        return ends_in_s < margin_s + resident_bytes() / _SLOW_WRITE_BYTES_S
 
     @property
     def memory_dir(self) -> Path:

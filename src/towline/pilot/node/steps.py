@@ -13,6 +13,7 @@ from towline.host.tasks import Tasks, together
 from towline.pilot.contracts import NodeContext, Part
 from towline.pilot.fabric import Fabric, Traffic, addresses
 from towline.pilot.files import Workspace
+from towline.pilot.node.pace import Counts
 from towline.pilot.node.rank_processes import RankProcesses
 from towline.pilot.node.step_pipes import StepPipes
 from towline.pilot.node.step_places import StepPlaces
@@ -242,6 +243,9 @@ class NodeSteps:
             if each.pipes and each.fabric and self.processes.has_started(each):
                 self._update(each, uses_mpi=any(map(each.fabric.has_begun_mpi, each.processes)))
         return sorted({node for _, fabric in self._fabrics() for node in fabric.unreachable()})
+
+    def counts(self) -> Counts:
+        return {(step.number, rank): each for step, fabric in self._fabrics() for rank, each in fabric.counts().items()}
 
     def traffic(self) -> Traffic:
         return _sum_of([self._ended_traffic, *(fabric.profile() for _, fabric in self._fabrics())])

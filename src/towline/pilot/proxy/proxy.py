@@ -41,6 +41,7 @@ class Proxy:
         self._node_resources, self._pilot, self._node, self._started_s = node_resources, pilot, node, started_s
         self._instance = secrets.token_hex(8)
         self._uplink = Uplink(network, self)
+        node_resources.ends_at_s = self._uplink.ends_at_s
         self._hosted: dict[Incarnation, HostedLaunch] = {}
         self._early = EarlyLaunches(node_resources, self._free_slots, self._report)
         self._reports: dict[Incarnation, dict[type, Report]] = {}

@@ -41,6 +41,7 @@ class Uplink:
         self._renew_now = asyncio.Event()
         self._heard_s, self._has_heard = now_s(), False
         self._paid_time = asyncio.Timeout(None)
+        self._deadline_s = self._paid_until_s = math.inf
 
     @property
     def _timing(self) -> Timing:
@@ -53,6 +54,10 @@ class Uplink:
         site = self._network.deployment.sites[self._network.identity.site]
         is_unwatched = site.budget_slot_hours is not None and not self._has_heard
         return min(self._timing.orphan_s, self._timing.patience_s if is_unwatched else math.inf)
+
+    def ends_at_s(self) -> float:
+        """When the pilot will end if nothing more is heard, unless its queue ends it sooner."""
+        return min(self._deadline_s, self._paid_until_s, self._heard_s + self._longest_wait_s)
 
     def send(self, message: Message) -> None:
         """Lost while there is no agent; the next Join makes up for it."""
@@ -131,7 +136,10 @@ class Uplink:
                 asked, sent_s = self._node.incarnations(), now_s()
                 lease = await channel.call(RenewNodeLease(incarnations=asked), NodeLease, self._network.silence_s)
                 self._heard_s, self._has_heard = now_s(), True
+                if lease.ends_in_s is not None:
+                    self._deadline_s = sent_s + lease.ends_in_s
                 if lease.paid_for_s is not None and not self._paid_time.expired():
+                    self._paid_until_s = sent_s + lease.paid_for_s
                     ends_at_s = asyncio.get_running_loop().time() + lease.paid_for_s
                     self._paid_time.reschedule(ends_at_s if ends_at_s < math.inf else None)
                 granted = [incarnation for incarnation in asked if incarnation in lease.incarnations]

@@ -38,6 +38,7 @@ from towline.protocol.store import (
     GiveUp,
     HandOver,
     Hold,
+    LeaveReport,
     ListKeys,
     MakeDurable,
     MarkRoots,
@@ -67,6 +68,7 @@ from towline.store.server.fence import FOREIGN, SET_ASIDE, Fence, halt_id
 from towline.store.server.fetching import Fetcher
 from towline.store.server.forwarding import Forwarder
 from towline.store.server.inspection import TRUSTED_S
+from towline.store.server.left_reports import LeftReports
 from towline.store.server.marking import Marker
 from towline.store.server.mirror import MirrorFile
 from towline.store.server.own_packs import OwnPacks
@@ -87,7 +89,7 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((ListDelivered,), {"coordinator", "proxy"}),
     ((Put, Claim), _WRITERS),
     ((Claim, Offer, Pull, Reserve, GetHashAges, GetNames, ListKeys, GiveUp), {"store"}),
-    ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn), {"proxy"}),
+    ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn, LeaveReport), {"proxy"}),
     ((WarmUp,), {"proxy", "store"}),
     ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, CheckRoots, Sweep, NoteHalt), {"coordinator"}),
     ((ReadMirror, UpdateMirror, RefillMirror), {"coordinator"}),
@@ -131,6 +133,7 @@ class Requests:
         self._retrying: asyncio.Task[None] | None = None
         self._windows: dict[object, Window] = defaultdict(lambda: Window(_TRANSFERS_AT_ONCE))
         self._windows[Put, self._site] = Window(_TRANSFERS_AT_ONCE, _PUT_DELAY_S)
+        self._left_reports = LeftReports(fleet.network.deployment.timing.patience_s)
         self._first_seen = FirstSeen()
         self._file_system = RightOfWay()
 
@@ -247,6 +250,9 @@ class Requests:
             case DropPack():
                 await uninterrupted(self._store.packs.drop(request))
                 return None
+            case LeaveReport():
+                self._left_reports.keep(peer.site, request.report)
+                return None
             case WatchTurn():
                 return await self._file_system.watch(request.urgency, request.is_paused)
             case Pull():
@@ -314,7 +320,8 @@ class Requests:
                     return replace(usage, foreign_id=self._fence.owner_id, is_stranger=self._fence.is_stranger)
                 if halt := halt_id(self._store.index):
                     return Usage(full=True, failing=True, problem=f"{self._name}: {SET_ASIDE}", halts=[halt])
-                return await self._usage()
+                reports = self._left_reports.for_leader(request.leader.term) if request.leader else []
+                return replace(await self._usage(), left_reports=reports)
             case _:
                 assert_never(request)
 

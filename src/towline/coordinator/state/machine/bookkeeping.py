@@ -7,6 +7,7 @@ from towline.coordinator.state.machine.change import Change
 from towline.coordinator.state.records import MAX_HISTORY, Candidate, Checkpoint, IncarnationRecord
 from towline.coordinator.state.tied_events import tied_events
 from towline.protocol.jobs import CheckpointStatus
+from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES
 
 FENCING_HOLDER = "Towline, to fence it from other users"  # it releases a job by itself, so a person's hold replaces it
@@ -53,6 +54,21 @@ def ask_for_cut(change: Change, event: events.CutAsked) -> None:
     incarnation.stay_parked = event.stay_parked or job.held_by is not None or job.is_terminating
     if event.for_event:
         job.wanted_cut = incarnation.event_cut = incarnation.asked_cut  # so it is copied at once
+
+
+def adopt_cut(change: Change, event: events.CutTakenUnasked) -> None:
+    """Records the order as if it had been given. The ranks are parked, and go on unless they are wanted so."""
+    job, incarnation = change.job, change.incarnation
+    if incarnation.closed or event.cut < incarnation.asked_cut or event.cut <= incarnation.answered_cut:
+        return change.ignore()
+    if event.cut > incarnation.asked_cut:
+        incarnation.asked_cut, incarnation.copy_to = event.cut, []
+        incarnation.stay_parked = job.held_by is not None or job.is_terminating or not job.is_live
+    incarnation.whole = False
+    if event.stored_at:
+        incarnation.copy_to, incarnation.urgency = incarnation.copy_to or event.stored_at, Urgency.RESTART
+        incarnation.unpark_cut = 0 if incarnation.stay_parked else event.cut
+        change.narrate("saved itself", "its nodes took a cut by themselves, since their pilot was about to end")
 
 
 def unpark(change: Change, _: events.Unparked) -> None:

@@ -163,6 +163,13 @@ class CutAsked(Event):
     for_event: bool = False  # a user's, which is to be tied to it
 
 
+class CutTakenUnasked(Event):
+    """The lead has answered, or is about to be heard answering, an order that it has never had."""
+
+    cut: int
+    stored_at: list[str]  # empty if the cut has failed
+
+
 class Unparked(Event):
     pass
 

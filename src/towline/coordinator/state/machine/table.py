@@ -61,6 +61,7 @@ _on(events.CannotRun, stages(Queued, Terminating) & GONE, transitions.fail)
 _on(events.OutputAudited, ENDED, transitions.note_audit)
 
 _on(events.CutAsked, LIVE, bookkeeping.ask_for_cut)
+_on(events.CutTakenUnasked, _WITH_CUTS, bookkeeping.adopt_cut)
 _on(events.Unparked, LIVE, bookkeeping.unpark)
 _on(events.CutRefused, LIVE, bookkeeping.refuse_cut)
 _on(events.CutStored, _WITH_CUTS, bookkeeping.store_cut)

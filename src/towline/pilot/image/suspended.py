@@ -1,0 +1,35 @@
+"""Finds a process of an MPI world that a signal has suspended, and that nothing lets go on.
+
+A job may suspend a helper of its own and run on. With a process of an MPI world suspended, it gets nowhere.
+"""
+
+import contextlib
+from collections.abc import Iterable
+
+from towline.host.clock import now_s
+from towline.pilot.image import procfs
+
+LIMIT_S = 20.0
+_LOOKS = 3  # if a queue suspends the proxy too, one look may come just before that and one just after
+_USER_TIME, _SYSTEM_TIME = 14, 15
+
+
+def is_suspended_rank(pid: int) -> bool:
+    return procfs.table(pid, "status")[b"State"].strip().startswith(b"T") and b"/libmpi" in procfs.read(pid, "maps")
+
+
+class Suspensions:
+    def __init__(self) -> None:
+        self._seen_at_s: dict[tuple[int, int], list[float]] = {}  # by process id, and the processor time that it had
+
+    def look(self, pids: Iterable[int]) -> str:
+        """Says which process has been suspended for too long, if one has."""
+        before, self._seen_at_s = self._seen_at_s, {}
+        for pid in pids:
+            with contextlib.suppress(OSError):
+                if is_suspended_rank(pid):
+                    key = pid, sum(map(procfs.stat(pid).field, (_USER_TIME, _SYSTEM_TIME)))
+                    seen_at_s = self._seen_at_s[key] = [*before.get(key, ()), now_s()][:_LOOKS]
+                    if len(seen_at_s) == _LOOKS and (for_s := now_s() - seen_at_s[0]) > LIMIT_S:
+                        return f"a signal has kept {procfs.name(pid)} suspended for over {for_s:.0f} s"
+        return ""

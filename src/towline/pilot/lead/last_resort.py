@@ -1,0 +1,46 @@
+"""Saves a job whose pilot is about to end while no order can come, since the coordinator or the agent is away.
+
+The lead then takes the next cut *unasked*, and leaves the ranks parked. It counts under the same rules as any other,
+once the coordinator has heard of it. As the agent may be the one that is away, the report is also left with a store.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+from towline.pilot.lead.checkpoints import Checkpoints
+from towline.pilot.lead.gang import Gang
+from towline.protocol.gang import NodeState
+from towline.protocol.intervals import doubled
+from towline.protocol.orders import CutStored, Exited, Report
+from towline.store.client import StoreClient
+
+
+class LastResort:
+    def __init__(self, store: StoreClient, report: Callable[[Report], None]) -> None:
+        self._store, self._report = store, report
+        self._not_left: CutStored | Exited | None = None
+
+    def report(self, report: Report) -> None:
+        """All of the lead's reports pass through here."""
+        if isinstance(report, CutStored | Exited):
+            self._not_left = report
+        self._report(report)
+
+    async def watch(self, nodes: Gang, states: Sequence[NodeState], checkpoints: Checkpoints) -> None:
+        timing = nodes.own.context.home.deployment.timing
+        look_s, tries, rest_s = timing.heartbeat_s / 4, 0, 0.0
+        while True:
+            await asyncio.sleep(look_s)
+            if not any(state.must_save for state in states):
+                look_s, tries, rest_s = timing.heartbeat_s, 0, 0.0
+                continue
+            look_s = timing.heartbeat_s / 8
+            if (report := self._not_left) and await self._store.leave_report(report) and report is self._not_left:
+                self._not_left = None
+            rest_s -= look_s
+            are_all_heard = all(follower.silent_since_s is None for follower in nodes.followers.values())
+            if checkpoints.is_saving:  # orders may come back a moment before the lease does
+                rest_s = doubled(timing.lease_s / 4, max(tries - 1, 0), timing.patience_s)
+            elif rest_s <= 0 and are_all_heard:
+                checkpoints.cut_unasked()
+                tries += 1

@@ -1,0 +1,78 @@
+"""Nodes save themselves when their pilot ends while no order can come. All is simulated."""
+
+import pytest
+
+from tests.simulation.world import TIMING
+from tests.support.scene import Scene
+
+AWAY = {"coordinator": ["coordinator_crash"], "agent": ["agent_crash"], "link": ["site_cut_off"]}
+AWAY["both"] = AWAY["coordinator"] + AWAY["agent"]
+
+
+def running_job(**settings):
+    scene = Scene(sites="ab", compute="b", max_nodes_per_pilot=1, **settings)
+    job = scene.submit(ranks=4, steps=400, checkpoint_every_s=1000)
+    scene.until(lambda: scene.gangs and scene.gangs[0].steps >= 20)
+    return scene, job
+
+
+def steps_lost(scene, job):
+    scene.until(lambda: len(scene.record(job).incarnations) > 1, 600, step_s=0.5)
+    resume = scene.record(job).resume_point
+    return scene.gangs[0].steps - (scene.stores.contents[resume.root].state.files[0][0] if resume else 0)
+
+
+@pytest.mark.parametrize("away", AWAY)
+@pytest.mark.parametrize("end", ["notice", "notice to a follower", "wall limit", "orphan"])
+def test_nothing_is_redone(end, away):
+    scene, job = running_job(wall_limit_s=200 if end == "wall limit" else None)
+    for kind in AWAY["agent" if end == "orphan" and away != "both" else away]:
+        scene.faults.strike(kind, "b", 500 if kind == "agent_crash" else 250)
+    if end.startswith("notice"):
+        pilot = scene.record(job).incarnation.nodes[end != "notice"].pilot
+        [allocation] = [each for each in scene.queues["b"].running if each.request.id == pilot]
+        scene.queues["b"].preempt(allocation, "preempted", TIMING.lease_s)
+    assert steps_lost(scene, job) == 0 and "saved itself" in scene.story(job)
+    scene.settle()
+
+
+@pytest.mark.parametrize("away", ["coordinator", "agent"])
+def test_the_ranks_go_on_where_they_are_if_orders_come_back_in_time(away):
+    scene, job = running_job(wall_limit_s=None if away == "agent" else 600)
+    if away == "agent":
+        scene.faults.strike("agent_crash", "b", 2 * (TIMING.orphan_s - 15))
+    else:
+        scene.faults.strike("coordinator_crash", "b", 600 - TIMING.departure_margin_s + 10 - scene.kernel.now_s)
+    scene.until(lambda: scene.record(job).checkpoints, 700, step_s=0.5)
+    steps = scene.stores.contents[scene.record(job).resume_point.root].state.files[0][0]
+    assert "saved itself" in scene.story(job)
+    scene.until(lambda: scene.gangs[-1].steps > steps + 5)
+    assert away != "agent" or len(scene.record(job).incarnations) == 1
+    scene.settle()
+
+
+def test_an_outage_alone_takes_no_cut():
+    scene, job = running_job()
+    scene.faults.strike("coordinator_crash", "b", 300)
+    scene.wait(350)
+    assert "saved itself" not in scene.story(job) and len(scene.record(job).incarnations) == 1
+
+
+def test_the_cut_does_not_count_once_a_newer_epoch_is_stored():
+    scene = Scene(max_nodes_per_pilot=1)
+    scene.until_checkpoints(job := scene.submit(steps=400), 1)
+    scene.faults.strike("site_cut_off", site := scene.site_of(job), 150)
+    scene.queues[site].preempt(scene.queues[site].running[0], "preempted", 20)
+    scene.until(lambda: len(scene.record(job).incarnations) > 1)
+    before = len(scene.record(job).checkpoints)
+    scene.settle()
+    assert {each.epoch for each in scene.record(job).checkpoints[before:]} == {scene.record(job).epoch}
+
+
+def test_a_rank_that_will_not_park_restarts_its_job_from_its_checkpoint_and_uses_no_retry():
+    scene = Scene()
+    scene.until_checkpoints(job := scene.submit(), 1)
+    scene.gangs[0].hosted_launches[0].is_suspended = True
+    scene.settle()
+    record = scene.record(job)
+    assert (record.outcome, record.retries_used, record.incarnations[1].resumed_from) == ("completed", 0, 1)

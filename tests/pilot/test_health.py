@@ -1,0 +1,60 @@
+"""A proxy's checks of its own node, on real directories."""
+
+import asyncio
+import errno
+import os
+import subprocess
+import tempfile
+from types import SimpleNamespace
+
+import pytest
+
+from towline.host.tasks import cancel_all
+from towline.pilot.directories import NodeDirectories
+from towline.pilot.node.health import Health, MachineChecks
+from towline.protocol.deployment import Timing
+
+
+def refusing(code):
+    def refuse(*_, **__):
+        raise OSError(code, os.strerror(code), os.urandom(4).hex())
+
+    return refuse
+
+
+async def test_a_node_that_starts_with_a_read_only_disk_says_so_and_gets_its_directories_later(tmp_path, monkeypatch):
+    directories = NodeDirectories([tmp_path / "memory", tmp_path / "disk"], may_be_sick=True)
+    checks, paths = MachineChecks(directories.make), directories.paths
+    with monkeypatch.context() as patch:
+        patch.setattr(tempfile, "mkdtemp", refusing(errno.EROFS))
+        first, second = [await checks.run(is_thorough=True) for _ in range(2)]
+    assert first == second and first.text == f"it cannot use {tmp_path / 'memory'}: Read-only file system"
+    directories.raise_unless_made_or_sick()
+    assert await checks.run(is_thorough=True) is None
+    assert [path.name for path in paths[1].iterdir()] == ["cache"]
+    directories.remove()
+
+
+async def test_a_wrong_node_path_is_no_sickness(tmp_path):
+    (tmp_path / "file").touch()
+    directories = NodeDirectories([tmp_path / "file"], may_be_sick=True)
+    await MachineChecks(directories.make).run(is_thorough=False)
+    with pytest.raises(NotADirectoryError):
+        directories.raise_unless_made_or_sick()
+
+
+async def test_a_hung_disk_and_a_failing_fork_are_told_as_they_come_and_go(tmp_path, monkeypatch):
+    monkeypatch.setattr(Timing, "hung_disk_s", 0.1, raising=False)
+    os.mkfifo(tmp_path / "check")  # opening it never returns
+    store = SimpleNamespace(nearest_site=lambda: "a", any_answers=lambda _: asyncio.sleep(0, True))
+    health, told = Health(MachineChecks(lambda: [tmp_path]), store, Timing(lease_s=0.4)), asyncio.Queue()
+    health.on_change = told.put_nowait
+    watching = asyncio.ensure_future(health.watch())
+    assert (await told.get()).kind == "hung"
+    monkeypatch.undo()
+    monkeypatch.setattr(subprocess, "run", refusing(errno.EAGAIN))
+    (tmp_path / "check").write_bytes((tmp_path / "check").read_bytes())
+    assert (await told.get()).kind == "fork"
+    monkeypatch.undo()
+    assert await told.get() is None
+    await cancel_all([watching])
