@@ -247,6 +247,7 @@ async def test_a_cut_can_wait_for_the_boundary_between_two_steps(two_sites, tmp_
     saved = await cutting
     await run.stop()
     assert (await running_steps(rig, saved), await rig.printed(saved)) == (0, "one\none\n")
+    assert run.reports(CutStored)[-1].size_bytes < 4_000_000  # with copies of bash and the C library
 
     run = rig.launch(spec, nodes[::-1], saved)
     assert await rig.printed(await run.report(Exited)) == "one\none\ntwo\ntwo\n"

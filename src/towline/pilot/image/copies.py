@@ -9,6 +9,7 @@ import contextlib
 import itertools
 import os
 import tempfile
+import zlib
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import BinaryIO
@@ -24,6 +25,8 @@ from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Reader, Writer
 
 MAX_COPY_BYTES = COSTLY_BYTES
+# A shell and its libraries are most of a cut between steps. A model's are not, and would take seconds to compress.
+_MOST_COMPRESSED_BYTES = 16 << 20
 
 
 def _version_of(found: os.stat_result) -> Version:
@@ -52,6 +55,16 @@ async def get_file(reader: Reader, chunks: Iterable[Digest], file: BinaryIO) -> 
     file.truncate(offset)
 
 
+async def _put_compressed(writer: Writer, file: BinaryIO) -> list[Digest]:
+    data = await asyncio.to_thread(lambda: zlib.compress(file.read(_MOST_COMPRESSED_BYTES), zlib.Z_BEST_SPEED))
+    return [await writer.put(data[at : at + MAX_CHUNK_BYTES]) for at in range(0, len(data), MAX_CHUNK_BYTES)]
+
+
+async def _get_compressed(reader: Reader, chunks: Iterable[Digest], file: BinaryIO) -> None:
+    data = b"".join([await reader.get(chunk) for chunk in chunks])
+    await asyncio.to_thread(lambda: file.write(zlib.decompress(data)))
+
+
 class Copies:
     def __init__(self, reader: Reader, cache_dir: Path, fence: NoFence) -> None:
         self._reader, self._fence = reader, fence
@@ -64,9 +77,10 @@ class Copies:
         """What the last cut stored is named again, which the store allows once that cut has synced."""
         earlier, self._stored = self._stored, {}
         stored = {}
+        compresses = sum(found.st_size for found in files.values()) <= _MOST_COMPRESSED_BYTES
         for path, found in files.items():
             key = (path, _version_of(found))
-            stored[key] = earlier.get(key) or await self._store_one(writer, *key)
+            stored[key] = earlier.get(key) or await self._store_one(writer, *key, compresses=compresses)
         if stored.keys() - earlier.keys():
             await writer.sync()
         self._stored = stored
@@ -76,19 +90,25 @@ class Copies:
         """Makes the next cut put every file again."""
         self._stored = {}
 
-    async def _store_one(self, writer: Writer, path: bytes, version: Version) -> FileCopy:
+    async def _store_one(self, writer: Writer, path: bytes, version: Version, *, compresses: bool) -> FileCopy:
         changed = CannotCut(f"{os.fsdecode(path)} changed while it was being saved")
         size_bytes = version[2]
         try:
             with open(self._fence.open(path, os.O_RDONLY), "rb") as file:
-                chunks = await put_file(writer, file) if size_bytes <= MAX_COPY_BYTES else None
+                put = _put_compressed if compresses else put_file
+                chunks = await put(writer, file) if size_bytes <= MAX_COPY_BYTES else None
             fingerprint = await asyncio.to_thread(fingerprint_of, path, version)
             if _version_of(os.stat(path)) != version:
                 raise changed
         except FileNotFoundError:
             raise changed from None
         return FileCopy(
-            path=path, size_bytes=size_bytes, fingerprint=fingerprint, chunks=chunks, modified=(version[1], version[3])
+            path=path,
+            size_bytes=size_bytes,
+            fingerprint=fingerprint,
+            chunks=chunks,
+            modified=(version[1], version[3]),
+            is_compressed=compresses,
         )
 
     async def find(self, copy: FileCopy) -> bytes:
@@ -114,7 +134,7 @@ class Copies:
             self._directory.mkdir(parents=True, exist_ok=True)
             with tempfile.TemporaryDirectory(dir=self._directory) as directory:
                 with open(partial := Path(directory, "partial"), "wb") as file:
-                    await get_file(self._reader, copy.chunks, file)
+                    await (_get_compressed if copy.is_compressed else get_file)(self._reader, copy.chunks, file)
                 # A link fails rather than replace a file that another job's ranks have mapped.
                 with contextlib.suppress(FileExistsError):
                     cached.hardlink_to(partial)

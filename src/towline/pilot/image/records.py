@@ -10,8 +10,8 @@ import msgspec
 from towline.protocol.base import Digest, Record, Refusal
 from towline.protocol.versions import decode_versioned
 
-# Versions 5 and 6 only add fields, each with a default that says what the version before meant.
-IMAGE_VERSION = 6
+# Versions 5 to 7 only add fields, each with a default that says what the version before meant.
+IMAGE_VERSION = 7
 _OLDEST_READABLE = 4
 
 
@@ -47,6 +47,7 @@ class FileCopy(Record):
     fingerprint: str
     chunks: list[Digest] | None
     modified: tuple[int, int] = (0, 0)  # inode, and time of its last change in nanoseconds
+    is_compressed: bool = False  # its chunks, end to end, are one stream of zlib
 
 
 class FileStatus(msgspec.Struct, array_like=True):
