@@ -11,6 +11,7 @@ import click
 import msgspec
 
 from towline.cli.common import site_names
+from towline.cli.launcher_line import TakesLauncherFlags, is_launchers_line
 from towline.client import Command, Job
 from towline.client.job import REMOVED_SETTINGS
 
@@ -76,7 +77,7 @@ def job_options(command: F) -> F:
     return command
 
 
-class OptionsFirst(click.Command):
+class OptionsFirst(TakesLauncherFlags):
     """Takes options after a job file, but none after a program, whose own they may be."""
 
     def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
@@ -134,7 +135,7 @@ def _one_program() -> None:
 def _commands(words: Sequence[str], ranks: int | None) -> list[Command]:
     """As for mpiexec, a lone colon starts another executable: `a : -n 2 --cores-per-rank 4 b`."""
     names = {name for option in _one_program.params for name in option.opts if name.startswith("-")}
-    colons = [at for at in range(len(words) - 1) if words[at] == ":"]
+    colons = [at for at in range(len(words) - 1) if words[at] == ":" and not is_launchers_line(words)]
     starts = [at for at in colons if words[at + 1].partition("=")[0] in names or re.fullmatch(r"-n\d+", words[at + 1])]
     for at in colons:
         if at not in starts and _is_another_program(list(itertools.takewhile(":".__ne__, words[at + 1 :]))):

@@ -27,6 +27,7 @@ from towline.cli.custody import Custody
 from towline.cli.files import note_fetched, note_set_aside
 from towline.cli.job_options import OptionsFirst, build_job, job_options
 from towline.cli.late_inputs import note_missed_inputs
+from towline.cli.launcher_line import TakesLauncherFlags
 from towline.cli.stdin import (
     Stdin,
     has_input,
@@ -51,7 +52,7 @@ from towline.protocol.jobs import JobSpec, JobStatus
 _MOST_HISTORIES_READ = 10
 
 
-@click.command(context_settings={"allow_interspersed_args": False})
+@click.command(cls=TakesLauncherFlags, context_settings={"allow_interspersed_args": False})
 @job_options
 @click.option("--output", metavar="DIR", help="Fetch the working directory here. Default: update the input one.")
 def run(output: str | None, **options: Any) -> None:

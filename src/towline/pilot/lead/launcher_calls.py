@@ -5,13 +5,12 @@ import os
 import shlex
 
 from towline.pilot.lead.launcher_flags import Allocation, CannotHonour, NeedsFile, read_request
+from towline.pilot.lead.launchers.options import MOST_FILE_BYTES
 from towline.pilot.node.stand_ins import Action, Call, CannotLaunch, Instruction
 from towline.protocol.base import Record
 from towline.protocol.jobs import JobSpec, Mpi
 from towline.protocol.queue_nodes import nodes_of
 from towline.protocol.steps import StepRequest
-
-_MOST_FILE_BYTES = 16 << 20
 
 
 class PendingCall(Record):
@@ -26,8 +25,8 @@ class PendingCall(Record):
         try:
             if self.reading is not None and data != b"":
                 self.files[self.reading] += data or b""
-                if len(self.files[self.reading]) > _MOST_FILE_BYTES:
-                    raise CannotHonour(f"reads at most {_MOST_FILE_BYTES >> 20} MiB of {os.fsdecode(self.reading)}")
+                if len(self.files[self.reading]) > MOST_FILE_BYTES:
+                    raise CannotHonour(f"reads at most {MOST_FILE_BYTES >> 20} MiB of {os.fsdecode(self.reading)}")
                 return Instruction(Action.READ, data=self.reading)
             files = {os.fsdecode(path): content for path, content in self.files.items()}
             has_asked_for_nodes = any(program.slots_by_node for program in spec.programs)

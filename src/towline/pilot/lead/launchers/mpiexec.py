@@ -128,9 +128,8 @@ def _note(part: Part, option: str, given: Given) -> None:
     if option == "parameter" and name == "coll" and _OWN_COLLECTIVES.search(value):
         raise UnknownFlag(f"cannot take {given.flag} coll {value}, since it chooses those components itself. Remove it")
     prefix = {"global variable": "", "parameter": "OMPI_MCA_", "runtime's parameter": "PRTE_MCA_"}.get(option)
-    if prefix is None and option != "variable":
-        part.options[option] = given
-    elif name and equals:  # without a value it names one that is passed on anyway
+    part.options[option] = given
+    if (prefix is not None or option == "variable") and name and equals:  # one without a value is passed on anyway
         (part.env if prefix is None else part.global_env)[(prefix or "") + name] = value
 
 

@@ -12,6 +12,7 @@ from towline.protocol.queue_nodes import QueueNode
 from towline.protocol.spawned import FIRST_SPAWNED_ID, SPAWNS_PER_RANK
 
 MOST_RANKS = FIRST_SPAWNED_ID // SPAWNS_PER_RANK // 2
+MOST_FILE_BYTES = 16 << 20  # of one that a flag names
 HINT = ""  # the option of a flag that changes only speed, or the launcher's own messages
 
 
