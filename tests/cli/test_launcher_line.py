@@ -55,7 +55,7 @@ def test_coupled_programs_run_in_folders_of_their_own(towline):  # noqa: F811
         (towline.cwd / name).mkdir()
     done = towline("run", "-wdir", "sea", "-np", 1, *model, ":", "-wdir", towline.cwd / "ice", "-np", 2, *model)
     assert done.stdout == legs.leg("tide", 3, rounds=1)[0]
-    assert [path.parent.name for path in towline.cwd.rglob("tide.state")] == ["sea"]
+    assert [path.parent.name for path in towline.cwd.rglob("tide.state")] == ["ice"]  # the last rank writes it
 
 
 def test_a_configuration_gives_each_rank_its_program(towline):  # noqa: F811
