@@ -47,9 +47,7 @@ class Snapshot(Record):
     former_signals: int = field(default=0, name="signals")
     # The paths in `files` that a process has open or mapped. Earlier releases did not say.
     in_use: list[bytes] | None = None
-    # These two are for a job with deliveries. Of a checkpoint: the addresses of pieces that only `parts` name.
-    hidden_pieces: list[str] = []
-    read_back: list[bytes] = []  # of an output: the paths in `files` that the job has made, and then read
+    read_back: list[bytes] = []  # of an output with deliveries: the paths of what the job made, and then read
     looks: Digest | None = None  # its payload is a `Looks`. Only under a user's key
     script: ScriptState | None = None
 

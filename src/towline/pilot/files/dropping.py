@@ -21,7 +21,8 @@ from towline.protocol import delivery
 from towline.protocol.delivery import DeliveredFile
 from towline.protocol.jobs import JobSpec
 from towline.store.in_place import extents_in_place
-from towline.store.paged.names import ROOT, SUBMITTER, TOPS, WORK, is_input, path_in_job, paths_in_tree
+from towline.store.paged.names import ROOT, is_input, path_in_job, paths_in_tree
+from towline.store.paged.records import Record
 from towline.store.tree_patterns import Patterns
 
 _FILES_PER_TURN = 256
@@ -56,9 +57,7 @@ class Dropping:
             case delivery.MeasureOutput():
                 return self._new_bytes()
             case delivery.ListReadBack():
-                inodes = (each for each in self._model.inodes.values() if not is_input(each.id))
-                links = (link for inode in inodes if self._is_read_back(inode) for link in inode.links)
-                return paths_in_tree(self._model.path(*link) for link in links)
+                return await self._list_read_back()
             case delivery.FindDroppable():
                 self._replica.note_latest()
                 answer = delivery.Droppable(indexes=await self._find_droppable(request), new_bytes=self._new_bytes())
@@ -69,16 +68,6 @@ class Dropping:
                     self._drop = request.attempt, self._tasks.start(self._drop_all(request.files))
                 await asyncio.shield(self._drop[1])
                 return None
-
-    def hidden_pieces(self) -> list[str]:
-        """The addresses that the files outside the job's tree name: those in $TMPDIR, and those that are unlinked."""
-        inodes = self._model.inodes
-        todo = [child for name, child in inodes[ROOT].children.items() if name not in (TOPS[WORK], TOPS[SUBMITTER])]
-        found: set[str] = set()
-        while todo:
-            todo += (inode := inodes[todo.pop()]).children.values()
-            found.update(source.chunk for _, _, source in inode.in_place())
-        return sorted(found)
 
     def _new_bytes(self) -> int:
         """What this node has written since the last cut, to files that match or that lie behind a link."""
@@ -98,10 +87,19 @@ class Dropping:
                 return
             yield (inode := self._model.inodes[inode.children[name]])
 
-    def _is_read_back(self, inode: Inode) -> bool:
+    def _is_read_back(self, inode: Inode | Record) -> bool:
         """Reads before the last write do not count, since HDF5 reads each file that it makes."""
         read_ns = self._replica.read_ns(inode.id) or inode.atime_ns
         return stat.S_ISREG(inode.mode) and read_ns > max(inode.btime_ns, min(inode.mtime_ns, inode.ctime_ns))
+
+    async def _list_read_back(self) -> list[bytes]:
+        links: list[tuple[int, bytes]] = []
+        for count, file_id in enumerate(self._model.inodes):
+            if count % _FILES_PER_TURN == 0:
+                await asyncio.sleep(0)
+            if not is_input(file_id) and (inode := self._replica.idle.glance(file_id)) and self._is_read_back(inode):
+                links += inode.links
+        return paths_in_tree(self._model.path(*link) for link in links)
 
     async def _find_droppable(self, request: delivery.FindDroppable) -> list[int]:
         indexes, since_ns = [], request.unchanged_since_ns

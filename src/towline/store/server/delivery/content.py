@@ -1,9 +1,8 @@
 """A counted snapshot's files, as a delivery reads them."""
 
 import asyncio
-import contextlib
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import msgspec
 from blake3 import blake3
@@ -13,7 +12,8 @@ from towline.protocol.jobs import Stored
 from towline.protocol.snapshot import decode_snapshot
 from towline.store.api import Data, Reader, StoreError
 from towline.store.in_place import PIECE_BYTES, Piece, digest_in, is_in_place
-from towline.store.tree import Extent, File, Tree, cut_extent, read_tree
+from towline.store.paged.tree import Pages, decode_paged_tree
+from towline.store.tree import TREE_VERSION, Extent, File, Tree, cut_extent, read_tree, version_of
 from towline.store.tree_content import extents_within
 
 _CHUNKS_KEPT = 8  # neighbouring small files share one
@@ -64,23 +64,27 @@ class CountedFiles:
     async def _find_named(self) -> dict[bytes, set[Piece]]:
         named: dict[bytes, set[Piece]] = defaultdict(set)
 
-        def add(tree: Tree) -> None:
-            for file in (*tree.entries, *(each.file for each in tree.nameless)):
-                for extent in file.extents if isinstance(file, File) else ():
-                    if is_in_place(extent.chunk):
-                        named[(piece := Piece.at(extent.chunk)).path].add(piece)
+        def add(extents: Iterable[Extent]) -> None:
+            for piece in (Piece.at(extent.chunk) for extent in extents if is_in_place(extent.chunk)):
+                named[piece.path].add(piece)
 
         for root in self._roots:
             try:
-                snapshot = decode_snapshot("the checkpoint", await self._reader.get_manifest(root.root))
-                await asyncio.to_thread(add, await read_tree(self._reader, snapshot.files))
-                for piece in map(Piece.at, snapshot.hidden_pieces):
-                    named[piece.path].add(piece)
+                await asyncio.to_thread(add, await self._all_extents(root))
             except StoreError as error:
                 if error.code != "lost" or root is self._roots[0]:  # an older one may have been collected by now
                     raise
         return dict(named)
 
+    async def _all_extents(self, root: Stored) -> Iterator[Extent]:
+        """With those of a checkpoint's files in $TMPDIR, and of its unlinked ones."""
+        snapshot = decode_snapshot("the checkpoint", await self._reader.get_manifest(root.root))
+        if version_of(payload := await self._reader.get_manifest(snapshot.files)) == TREE_VERSION:
+            pages = await Pages.read(self._reader, decode_paged_tree(payload))
+            return (piece for _, records in pages.whole() for record in records for piece in record.pieces)
+        tree = await read_tree(self._reader, snapshot.files)
+        files = (*tree.entries, *(each.file for each in tree.nameless))
+        return (extent for file in files if isinstance(file, File) for extent in file.extents)
+
     async def close(self) -> None:
-        with contextlib.suppress(StoreError):
-            await cancel_all([*self._chunks.values(), *filter(None, [self._named])])
+        await cancel_all([*self._chunks.values(), *filter(None, [self._named])])
