@@ -9,6 +9,7 @@ from typing import Literal
 
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, Record
 from towline.protocol.causes import Failure as Failure
+from towline.protocol.delivery import NodeRequest as AboutDelivery
 from towline.protocol.snapshot import Follow
 from towline.protocol.stacks import GetStacks
 from towline.protocol.steps import Step
@@ -307,7 +308,7 @@ class EndCut(Message):
 
 EventRequest = SignalRanks | PlaceFiles | CheckHandlers
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
-_AboutUse = CheckProgress | GetStacks | Measure | MeasurePace | ListLooks | AwaitLines
+_AboutUse = AboutDelivery | CheckProgress | GetStacks | Measure | MeasurePace | ListLooks | AwaitLines
 _AboutEnding = AreLeftoversIdle | EndIdleTools | StopWaiting | Search | ListEarlyLines | ListReads
 AboutStep = Begin | Collect | Feed | SignalStep | Kill | Forget
 Request = Prepare | Resume | AboutStep | Watch | _AboutUse | _AboutEnding | EventRequest | CatchUp | Follow | CutStep

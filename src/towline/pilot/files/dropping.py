@@ -90,7 +90,7 @@ class Dropping:
     def _is_read_back(self, inode: Inode | Record) -> bool:
         """Reads before the last write do not count, since HDF5 reads each file that it makes."""
         read_ns = self._replica.read_ns(inode.id) or inode.atime_ns
-        return stat.S_ISREG(inode.mode) and read_ns > max(inode.btime_ns, min(inode.mtime_ns, inode.ctime_ns))
+        return stat.S_ISREG(inode.mode) and read_ns > max(inode.btime_ns, min(inode.mtime_ns, inode.changed_ns))
 
     async def _list_read_back(self) -> list[bytes]:
         links: list[tuple[int, bytes]] = []

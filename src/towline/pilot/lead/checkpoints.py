@@ -46,6 +46,7 @@ class Checkpoints:
         self._only_between_steps, self._is_idle = only_between_steps, is_idle
         self._waits_until_s = 0.0  # for how long the newest order waits for a moment between steps
         self._held_starts = 0
+        self._may_wait_for_room = True  # False from a failed try until the next cut
         self._is_asking = False
         self._leg_began_s, self._answer_s = math.inf, 0.0
         self._is_cutting_between_steps = False
@@ -69,7 +70,7 @@ class Checkpoints:
         elif order.cut == self._answered and self._answer:
             self._report(self._answer)
         elif self._ordered is None or order.cut > self._ordered.cut:
-            self._ordered = order
+            self._ordered, self._cutter.deliveries.terms = order, order.delivery
             self._waits_until_s = (
                 math.inf if self._only_between_steps or self._is_asking else now_s() + order.boundary_within_s
             )
@@ -91,7 +92,7 @@ class Checkpoints:
 
     def _reply(self, answer: CutStored | CutFailed) -> None:
         answer.unasked = answer.cut == self._unasked
-        self._answered, self._answer = answer.cut, answer
+        self._answered, self._answer, self._may_wait_for_room = answer.cut, answer, True
         self._report(answer)
 
     def plan_trials(self) -> None:
@@ -112,17 +113,33 @@ class Checkpoints:
             planned, ordered = self._trials_s, self._ordered
             wake_s = min([*planned[:1], self._waits_until_s if self._waiting() else math.inf])
             is_woken = await self._changes.until(
-                lambda: self._due() or self._trials_s is not planned or self._ordered is not ordered,  # noqa: B023
+                lambda: self._due() or self._must_wait() or (self._trials_s, self._ordered) != (planned, ordered),  # noqa: B023
                 None if wake_s == math.inf else wake_s - now_s(),
             )
             if (order := self._due()) and self._awaits_boundary():
                 await self._take_between_steps(order)
             elif order:
                 await self._take_unless_overtaken(order)
+            elif self._must_wait():
+                await self._wait_for_order()
             elif not is_woken and planned[:1] == [wake_s]:
                 del planned[0]
                 if reason := await self._try_cut():
                     return reason
+
+    def _must_wait(self) -> bool:
+        return self._may_wait_for_room and self._cutter.deliveries.must_wait
+
+    async def _wait_for_order(self) -> None:
+        """Parks the processes, since they have written as much as the next cut should hold."""
+        self.keeps_parked = True
+        try:
+            await self._cutter.park()
+            await self._changes.until(self._waiting)
+            self._waits_until_s = 0.0  # no step can end now
+        except CannotCut:
+            self.keeps_parked = self._may_wait_for_room = False
+            self._changes.notify()
 
     async def hold_start(self, boundary: BetweenSteps | None) -> None:
         """For a step that is about to start while no slot is in use. Returns when it may.
@@ -205,7 +222,7 @@ class Checkpoints:
             taking.result()
 
     async def _take(self, order: TakeCut) -> None:
-        self.keeps_parked = order.stay_parked
+        self.keeps_parked = order.stay_parked or self._must_wait()  # or a fast writer would outrun the cut
         try:
             await self._cut_and_go_on(order)
         finally:
@@ -214,11 +231,12 @@ class Checkpoints:
 
     async def _cut_and_go_on(self, order: TakeCut) -> None:
         patience_s = min(self._patience_s, _BETWEEN_STEPS_PATIENCE_S if self._is_cutting_between_steps else math.inf)
-        if order.head_start_s:
+        await self._cutter.deliveries.ask_what_is_delivered(order.urgency)
+        if order.head_start_s and not self._must_wait():
             await self._copy_ahead(order)
         try:
             capture = await self._cutter.capture(
-                stay_parked=order.stay_parked, patience_s=patience_s, copy_to=order.copy_to, urgency=order.urgency
+                stay_parked=self.keeps_parked, patience_s=patience_s, copy_to=order.copy_to, urgency=order.urgency
             )
             self._reply(stored := await self._write(capture, order))
         except CannotCut as error:

@@ -13,6 +13,7 @@ from towline.host.backoff import growing_waits
 from towline.host.clock import Stopwatch, now_s
 from towline.host.tasks import Wakeup
 from towline.pilot.contracts import CannotCut
+from towline.pilot.lead.deliveries import Deliveries, DeliveryFacts
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.looks import GangLooks
 from towline.pilot.node import saved_steps
@@ -46,6 +47,7 @@ class Capture:
     stuck_s: float
     position: Position
     times: Stopwatch
+    delivery: DeliveryFacts
 
 
 @dataclass(frozen=True)
@@ -60,11 +62,15 @@ class Cutter:
     """There is one capture at a time: a new attempt ends the last one at every node."""
 
     def __init__(
-        self, nodes: Gang, store: StoreClient, freeze_steps: Callable[[], Awaitable[saved_steps.FrozenSteps | None]]
+        self,
+        nodes: Gang,
+        store: StoreClient,
+        deliveries: Deliveries,
+        freeze_steps: Callable[[], Awaitable[saved_steps.FrozenSteps | None]],
     ) -> None:
         self._gang, self._store, self._freeze_steps = nodes, store, freeze_steps
         self._timing = nodes.own.context.home.deployment.timing
-        self.looks = GangLooks(nodes)
+        self.looks, self.deliveries = GangLooks(nodes), deliveries
         self._attempt = 0
         self._turn = asyncio.Lock()
         self._is_parked, self._thawed = False, Wakeup()
@@ -93,6 +99,12 @@ class Cutter:
                     yield
                     return
 
+    async def park(self) -> None:
+        """Keeps the processes still until `end` or the next capture. Raises CannotCut with them running."""
+        async with self._turn, self._ended_on_refusal(), asyncio.timeout(self._timing.patience_s):
+            self._attempt, self._is_parked = self._attempt + 1, True
+            await self._gang.ask_all(gang.Park(attempt=self._attempt))
+
     async def capture(
         self,
         *,
@@ -120,6 +132,7 @@ class Cutter:
 
     async def _capture(self, stay_parked: bool, final: bool, copy_to: Sequence[str], urgency: Urgency) -> Capture:
         times = Stopwatch()
+        await self.deliveries.finish_dropping()
         if not final:
             allocate_s = 0.0 if stay_parked else self._timing.cut_allocation_s
             async with asyncio.timeout(self._timing.patience_s):  # or the parked ranks would wait for the backlog
@@ -140,6 +153,7 @@ class Cutter:
             launched = None if final else await self._freeze_steps()
             await self._gang.ask_all(gang.Settle(attempt=attempt))
         times.note("settle")
+        delivery = await self.deliveries.in_pause(attempt, final=final)
         await self._gang.ask_all(gang.Freeze(attempt=attempt, stay_parked=stay_parked))
         times.note("freeze")
         own, pause_s = self._gang.own, now_s() - started_s
@@ -148,7 +162,7 @@ class Cutter:
             await self._gang.ask_all(gang.Thaw(attempt=attempt))
             self._note_thaw()
         return Capture(
-            attempt, own.steps.current, launched, final, pause_s, own.lingered_s, own.stuck_s, position, times
+            attempt, own.steps.current, launched, final, pause_s, own.lingered_s, own.stuck_s, position, times, delivery
         )
 
     async def store(
@@ -212,6 +226,7 @@ class Cutter:
             killed=sorted(self._gang.own.killed),
             former_signals=self._gang.own.former_signals,
             in_use=sorted({path for node in nodes for path in node.in_use}),
+            read_back=capture.delivery.read_back,
             looks=await self.looks.store(writer),
         )
         manifests = [snapshot.files, *snapshot.output, *itertools.chain(*snapshot.parts.values())]
@@ -227,11 +242,13 @@ class Cutter:
         log.info("stored cut %d, for %s", cut, holders, extra=self._gang.own.facts | facts)
         if len(self._written_at) > len(sites):  # so that later cuts do not depend on a site that they no longer use
             self.start_afresh()
+        self.deliveries.note_stored(cut, root, capture.delivery)
         stored = Stored(root=root, sites=sorted(self._written_at))
         return Written(stored, size_bytes, written_bytes, max((node.left_behind for node in nodes), key=len))
 
     async def end(self) -> int:
         """Returns the bytes that the nodes have tried to write."""
+        await self.deliveries.finish_dropping()
         tried_bytes: list[int] = await self._gang.ask_all(gang.EndCut(attempt=self._attempt), int)
         self._note_thaw()
         return sum(tried_bytes)

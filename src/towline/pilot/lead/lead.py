@@ -15,6 +15,7 @@ from towline.host.tasks import Tasks, Wakeup, cancel_all
 from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.checkpoints import Checkpoints
 from towline.pilot.lead.cutter import Cutter
+from towline.pilot.lead.deliveries import Deliveries
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.last_resort import LastResort
 from towline.pilot.lead.launched_steps import LaunchedSteps, Surroundings
@@ -72,9 +73,10 @@ class Lead:
         self._timing = own.context.home.deployment.timing
         self._beat_s = self._timing.heartbeat_s
         self._gang = Gang(own)
-        self._cutter = Cutter(self._gang, store, lambda: self._launched.freeze())
         self._changes = Wakeup()
         self._tasks = Tasks(own.crash)
+        self._deliveries = Deliveries(self._gang, store, self._tasks, self._changes)
+        self._cutter = Cutter(self._gang, store, self._deliveries, lambda: self._launched.freeze())
         self._events = UserEvents(self._gang, self._tasks, report)
         self.position = PositionReporter(self._gang, report, self._is_idle)
         self._lost_position: Position | None = None
@@ -113,6 +115,7 @@ class Lead:
     def note_launch(self, launch: Launch) -> None:
         """An early launch makes its Lead well before the launch itself."""
         self._events.note(launch.events)
+        self._deliveries.terms = self._deliveries.terms or launch.delivery
         self._launched_s, self._lost_position = now_s(), launch.lost_position
 
     def _is_idle(self) -> bool:
@@ -176,6 +179,7 @@ class Lead:
         await self._gang.ask_all(gang.Prepare())
         await self._changes.until(lambda: not self._must_terminate)  # if so, it has been told that nothing ran
         self._has_begun = True
+        self._deliveries.note_start()
         self.position.watch_looks()
         await self._events.deliver(self._launch.resume.root if self._launch.resume else None)
         if self._spec.input_from and not self._launch.resume and (problem := self._events.first_problem()):
@@ -234,6 +238,7 @@ class Lead:
         self._connected_by_s = now_s() + _CONNECTING_S
         self._report(Started(incarnation=self._incarnation, launch_s=now_s() - self._launched_s))
         self._while_running.start(self._serve_cuts())
+        self._while_running.start(self._deliveries.watch_output(self._report))
         self._while_running.start(self._watch_progress())
         self._while_running.start(self._events.watch_handlers())
         if self._lost_position:
@@ -289,7 +294,7 @@ class Lead:
         return has_ended()
 
     async def _watch_progress(self) -> None:
-        self._fail(await watch_progress(self._gang, self._stall, self._report))
+        self._fail(await watch_progress(self._gang, lambda: self._stall() or self._deliveries.must_wait, self._report))
 
     async def _serve_cuts(self) -> None:
         self._fail(Failure(text=await self._checkpoints.serve_orders()))

@@ -31,7 +31,7 @@ from towline.pilot.node.steps import NodeSteps, Surroundings
 from towline.pilot.node.user_events import NodeEvents
 from towline.pilot.node.verdict import Ending, Loss, judge
 from towline.pilot.software.bundles import unpack_bundle
-from towline.protocol import gang
+from towline.protocol import delivery, gang
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.causes import (
     DataUnreadable,
@@ -261,6 +261,8 @@ class NodeIncarnation:
                 return await self._rank_processes.end_idle_tools()
             case gang.StopWaiting(for_output_too=for_output_too):
                 self._rank_processes.processes.stop_waiting(for_output_too=for_output_too)
+            case _ if isinstance(request, delivery.NodeRequest):
+                return await self.files.dropping.answer(request)
             case gang.ListReads():
                 return self.files.input_reads_ns()
             case gang.SignalRanks() | gang.PlaceFiles() | gang.CheckHandlers():
