@@ -23,7 +23,7 @@ from towline.protocol.versions import decode_versioned
 from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError, Writer, invalid
 
 TREE_VERSION = 3  # lists pages: see `paged/`
-_FLAT_VERSION = 2  # lists every entry. 1 had no `SubmitterPaths`, and is still written for a tree without them
+_FLAT = 2  # the version that lists every entry. 1 had no `SubmitterPaths`, and is written if there are none
 MAX_PATH_BYTES = 4095
 MAX_NAME_BYTES = 255
 MAX_LINKS = 40  # that one path may lead through, as in Linux
@@ -214,7 +214,7 @@ def encode_tree(tree: Tree) -> bytes:
     fields = {name: value for name, value in msgspec.structs.asdict(tree).items() if value or name == "entries"}
     if tree.paths and not tree.paths.written:  # so a repeated submission keeps the digest that earlier releases gave it
         fields["paths"] = {name: each for name, each in msgspec.structs.asdict(tree.paths).items() if name != "written"}
-    return msgspec.msgpack.encode({"version": _FLAT_VERSION if tree.paths else 1, **fields})
+    return msgspec.msgpack.encode({"version": _FLAT if tree.paths else 1, **fields})
 
 
 def decode_tree(payload: bytes) -> Tree:

@@ -48,6 +48,7 @@ class Proxy:
         self._stopped: dict[Incarnation, None] = {}  # oldest first
         self._tasks = Tasks(lambda error: log.error("a task failed", exc_info=error))
         self._stops: set[asyncio.Task[None]] = set()
+        self._collection_at = 0.0  # by the loop's clock
         self._ended: asyncio.Future[str] = asyncio.get_running_loop().create_future()
 
     async def run(self, info: NodeInfo) -> None:
@@ -191,7 +192,10 @@ class Proxy:
     def _evicted(self, stopping: asyncio.Task[None]) -> None:
         self._stops.discard(stopping)
         # The parts refer to each other, so their mappings would stay until a full collection, which may be hours off.
-        asyncio.get_running_loop().call_later(_COLLECT_AFTER_S, release_unused_memory)
+        loop = asyncio.get_running_loop()
+        if self._collection_at < loop.time() + _COLLECT_AFTER_S:  # members that end together share one
+            self._collection_at = loop.time() + 2 * _COLLECT_AFTER_S
+            loop.call_at(self._collection_at, release_unused_memory)
 
     def _forget(self, incarnation: Incarnation) -> None:
         self._reports.pop(incarnation, None)

@@ -43,7 +43,9 @@ class Packer:
         """To be filled before the next call."""
         if self._used + length > MAX_CHUNK_BYTES:
             await self._finish_chunk()
-        self._buffer = self._buffer or memoryview(bytearray(MAX_CHUNK_BYTES))
+        if self._used + length > len(self._buffer):  # most cuts need far less than a chunk
+            grown = memoryview(bytearray(min(max(8 * (self._used + length), 1 << 16), MAX_CHUNK_BYTES)))
+            grown[: self._used], self._buffer = self._buffer[: self._used], grown
         last_id, last_start, last_length, last_at = self._packed[-1] if self._packed else (None, 0, 0, 0)
         if (last_id, last_start + last_length) == (file_id, start):
             self._packed[-1] = (file_id, last_start, last_length + length, last_at)
