@@ -229,6 +229,26 @@ async def test_a_launcher_is_stood_in_for_by_its_full_path_and_in_other_steps(tw
     assert (exited.failure, await two_sites.printed(exited)) == (None, "2\n2\nrank\nrank\n3\n3\n3\n")
 
 
+async def test_a_boundary_tells_how_much_of_the_files_has_changed(two_sites):
+    write = "head -c 1000000 /dev/urandom"
+    leg = f"for turn in 1 2 3; do {write} >restart.$PMI_RANK; done; {write} >scratch.$PMI_RANK"
+    spec = await batch(two_sites, 2, f"srun sh -c '{leg}'; rm scratch.*; srun true", checkpoint="files")
+    run = two_sites.launch(spec, await two_sites.add_nodes("a", "b"))
+    await run.report(BetweenSteps)
+    await run.cut()
+    assert (await run.report(BetweenSteps, lambda boundary: boundary.changed_bytes)).changed_bytes == 2_000_000
+
+
+async def test_a_rank_is_named_after_its_slot(two_sites):
+    script = """
+        srun -n 1 sh -c 'touch up; until [ -e done ]; do sleep 0.05; done' &
+        until [ -e up ]; do sleep 0.05; done
+        srun -n 1 env -i sh -c 'hostname; getent hosts rank-0 >/dev/null && echo known'; touch done; wait
+        mpiexec -n 3 hostname | sort
+    """
+    assert (await outcome(two_sites, 2, script))[1].split() == ["rank-1", "known", "rank-0", "rank-0-0-1", "rank-1"]
+
+
 @pytest.mark.parametrize("checkpoint", ["files", "process"])
 async def test_a_cut_can_wait_for_the_boundary_between_two_steps(two_sites, tmp_path, checkpoint):
     rig, gate = two_sites, tmp_path / "gate"

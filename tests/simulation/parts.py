@@ -152,6 +152,8 @@ class _FrozenFiles(Frozen):
 
 
 class Workspace(_Part):
+    changed_bytes = 0
+
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context)
         self._stored: dict[bytes, Digest] = {}

@@ -94,6 +94,8 @@ static struct value look_up(int rank, const char *key) {
     if (IS("nodeid")) return number(UINT32, rank);
     if (IS("appnum")) return number(UINT32, setting("TOWLINE_APPNUM"));
     if (IS("lpeers")) return text("%d", setting("PMI_RANK"));
+    const char *host = rank == setting("PMI_RANK") ? getenv("TOWLINE_HOST") : NULL; /* as in host_name.c */
+    if (IS("hname") && host) return (struct value){STRING, {.bytes = copy(host, strlen(host) + 1)}};
     if (IS("hname")) return text("rank-%d", rank);
     if (IS("tmpdir") || IS("nsdir") || IS("pdir")) return text("/dev/null/none", 0);
     if (IS("hwlocxml2") || IS("ltopo")) return topology();

@@ -18,6 +18,7 @@ from towline.store.paged.names import ROOT, SCRATCH, UNLINKED, is_input
 
 MOST_NAMELESS_INPUT_BYTES = 32 << 20  # in all, of the inputs that are kept after the job has changed and removed them
 _PAGE_BYTES = 4096
+_MOST_SHARES = 50_000
 _MOST_REMOVED = 4096
 
 _LINK_DRAFT = b".link-"  # in native/files/links_inward.c
@@ -137,6 +138,18 @@ class ChangeLog:
     def __init__(self, cuts: int) -> None:
         self.cuts, self.made, self.others = cuts, array("Q"), array("Q")
         self._forgotten = 0
+        self.changed_bytes = 0  # what the next cut will have to store of them, at most.
+        self._changed: dict[int, int] = {}  # each file's share of that
+
+    def note_written(self, inode: Inode, more_bytes: int) -> None:
+        """However often a file is rewritten, it counts for no more than its size."""
+        earlier = self._changed.pop(inode.id, 0)
+        self.changed_bytes += (share := min(earlier + more_bytes, inode.size)) - earlier
+        if len(self._changed) < _MOST_SHARES:
+            self._changed[inode.id] = share
+
+    def note_removed(self, file_id: int) -> None:
+        self.changed_bytes -= self._changed.pop(file_id, 0)
 
     def __iter__(self) -> Iterator[int]:
         return itertools.chain(self.made, self.others)
@@ -271,6 +284,7 @@ class Model:
             if change.end > inode.size:
                 inode.size = change.end
             inode.is_rewritten |= not change.appended
+            self.log.note_written(inode, change.end - change.start)
             if self.counted.period:
                 inode.counted = inode.counted or Spans()
                 inode.counted.set(change.start, change.end, self.counted.period_of(change))
@@ -339,11 +353,13 @@ class Model:
         if stat.S_ISDIR(inode.mode):
             self._forget(inode)
         elif not inode.links:
+            self.log.note_removed(inode.id)
             inode.links = ((UNLINKED, hidden := unlinked_name(inode.id)),)
             self.to_change(UNLINKED).children[hidden] = inode.id
 
     def _forget(self, inode: Inode) -> None:
         del self.inodes[inode.id]
+        self.log.note_removed(inode.id)
         self.moved_ns.pop(inode.id, None)
         self.restricted.discard(inode.id)
         self.stand_ins.discard(inode.id)

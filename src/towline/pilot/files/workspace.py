@@ -305,6 +305,12 @@ class Workspace:
         await self._exchange.settle()
 
     @property
+    def changed_bytes(self) -> int:
+        """How much of the files all nodes have written since the last cut."""
+        self._exchange.flush()
+        return self._replica.model.log.changed_bytes
+
+    @property
     def counted(self) -> CountedWrites:
         """On the first node. Each `count_anew` of any node has begun a period."""
         return self._replica.model.counted

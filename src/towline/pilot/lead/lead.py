@@ -262,6 +262,7 @@ class Lead:
 
     async def _hold_start(self, was_saved: bool) -> None:
         boundary = BetweenSteps(incarnation=self._incarnation, memory_bytes=self._gang.own.resident_bytes())
+        boundary.changed_bytes = self._gang.own.files.changed_bytes
         await self._checkpoints.hold_start(None if was_saved else boundary)
 
     def _note_start(self) -> None:
