@@ -41,3 +41,26 @@ async def test_a_process_that_uses_the_second_part_can_be_moved(tmp_path, monkey
         await run.stop()
         (gates / "go").touch()
         assert await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited)) == "one\ntwo\n"
+
+
+async def test_pages_of_files_last_through_cuts_and_moves_between_sites(tmp_path):
+    (gates := tmp_path / "gates").mkdir()
+    script = f"""for leg in 0 1 2; do
+        mkdir $leg.$PMI_RANK; for n in $(seq 600); do echo $n > $leg.$PMI_RANK/$n; done; echo $leg >> 0.$PMI_RANK/1
+        : > {gates}/made$leg.$PMI_RANK; until [ -e {gates}/go$leg ]; do sleep 0.05; done
+    done"""
+    async with Rig(tmp_path / "rig", ["a", "b", "c"]) as rig:
+        nodes, checkpoint = await rig.add_nodes("a", "b", "c"), None
+        spec = await rig.spec(2, "sh", "-c", script, env={"TOWLINE_WRITABLE": str(gates)})
+        for leg, placement in enumerate((nodes[:2], nodes[2:], nodes[1::-1])):
+            run = rig.launch(spec, placement, checkpoint)
+            for rank in (0, 1):
+                await asyncio.to_thread(wait_until, (gates / f"made{leg}.{rank}").exists)
+            await run.cut()
+            checkpoint = await run.cut()
+            await run.stop()
+            (gates / f"go{leg}").touch()
+        output = await rig.fetch(await rig.launch(spec, nodes[2:], checkpoint).report(Exited))
+    expected = {f"{leg}.{rank}/{n}": f"{n}\n" for leg in range(3) for rank in (0, 1) for n in range(1, 601)}
+    expected |= dict.fromkeys(("0.0/1", "0.1/1"), "1\n0\n1\n2\n")
+    assert {str(path.relative_to(output)): path.read_text() for path in output.glob("*/*")} == expected

@@ -282,14 +282,14 @@ class FileTable:
         """Needs the lock on names, unless the inode still exists."""
         _library().file_table_remove(self.address, ctypes.addressof(self.entry(slot)))
 
-    def take_read(self) -> Iterator[int]:
-        """The ids of the files whose access times reads have moved since the last call, and of some read before."""
+    def take_read(self) -> Iterator[list[int]]:
+        """In groups, the files whose access times reads have moved since the last call, and some read before."""
         marks = self.trailer.read_marks
         for group in itertools.compress(itertools.count(), bytes(marks)):
             marks[group] = 0
-            for slot in range(group * _SLOTS_PER_MARK, (group + 1) * _SLOTS_PER_MARK):
-                if (shown := self.attributes(slot)).read_ns and not self.entry(slot).flags & OUTSIDE:
-                    yield shown.id
+            slots = range(group * _SLOTS_PER_MARK, (group + 1) * _SLOTS_PER_MARK)
+            read = (self.entry(slot) for slot in slots if self.attributes(slot).read_ns)
+            yield [entry.id for entry in read if not entry.flags & OUTSIDE]
 
     def note_link(self, name: bytes, text: bytes = b"") -> None:
         """Before a symbolic link gets this name. `text` is what a new one holds on the disk."""

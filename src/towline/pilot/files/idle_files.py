@@ -28,7 +28,7 @@ UNASKED = 0  # in `missing`; any other value is the number of the fetch that is 
 
 MOST_AWAKE = 20_000
 _NAMES_PER_FILE = 8  # so many of a directory's names take the memory of one inode
-_MOST_NAMES = 50_000  # a larger directory stays awake, since waking it would take too long
+_MOST_NAMES = 50_000
 _BLOCK_FILES = 512
 _MOST_UNCOMPRESSED_BYTES = 32 << 20
 _PLACE_BITS = 24
@@ -104,7 +104,7 @@ class _Table(MutableMapping[int, V]):
     def __setitem__(self, file_id: int, value: V) -> None:
         """For a file that is new, or awake."""
         self.awake[file_id] = value
-        if len(self.awake) > MOST_AWAKE and self is self._files.inodes:
+        if len(self.awake) > MOST_AWAKE + self._files.kept_awake and self is self._files.inodes:
             self._files.are_many_awake.set()
 
     def __delitem__(self, file_id: int) -> None:
@@ -121,6 +121,11 @@ class _Table(MutableMapping[int, V]):
         return len(self.awake) + sum(self._has(block).count(1) for block in self._files.blocks.values())
 
 
+def _is_better_awake(inode: Inode) -> bool:
+    """Waking a very large one would take long, and `unlinked.py` keeps looking at the nameless."""
+    return len(inode.children) > _MOST_NAMES or inode.sources.is_many or not inode.links or inode.is_nameless
+
+
 class IdleFiles:
     def __init__(self, records: InodeRecords) -> None:
         self._records = records
@@ -131,6 +136,7 @@ class IdleFiles:
         )
         self.blocks: dict[int, _Block] = {}
         self.are_many_awake = asyncio.Event()
+        self.kept_awake = 0  # by the last `make_idle`
         self._places, self._numbers = IdMap(), itertools.count()
         self._uncompressed: OrderedDict[_Block, tuple[bytes, Sequence[int]]] = OrderedDict()  # with the records' starts
         self._uncompressed_bytes = self._woken_names = 0
@@ -179,7 +185,9 @@ class IdleFiles:
             self._uncompressed[block] = b"".join(records), starts
             self._uncompressed_bytes += starts[-1]
         data, bounds = self._uncompressed[block]
-        return _decode_idle(data[bounds[at] : bounds[at + 1]])
+        record = _decode_idle(data[bounds[at] : bounds[at + 1]])
+        record.atime_ns = record.read_ns or record.atime_ns
+        return record
 
     def wake(self, block: _Block, at: int) -> Inode:
         inode = self._records.inode_of(record := self._record_at(block, at))
@@ -218,19 +226,20 @@ class IdleFiles:
             for at in itertools.compress(itertools.count(), bytes(block.is_idle)):
                 self.wake(block, at)
             yield
+        kept_awake = 0
         for file_ids in batches(list(self.inodes.awake), _BLOCK_FILES):
             if records := list(filter(None, map(self._take_out, file_ids))):
                 ids = array("Q", [record.id for record in records])
                 slots = array("i", map(self.slots.awake.pop, ids))
                 self.add(encode_page(records), ids, slots, (bool(record.missing) for record in records))
+            kept_awake += len(file_ids) - len(records)
             yield
-        self._woken_names = 0
+        self._woken_names, self.kept_awake = 0, kept_awake
         self.are_many_awake.clear()
 
     def _take_out(self, file_id: int) -> _Idle | None:
-        if not (inode := self.inodes.awake.get(file_id)) or len(inode.children) > _MOST_NAMES:
-            return None
-        if inode.sources.is_many or sys.getrefcount(inode) > _OWN_REFERENCES:
+        inode = self.inodes.awake.get(file_id)
+        if not inode or sys.getrefcount(inode) > _OWN_REFERENCES or _is_better_awake(inode):
             return None
         record = self._records.record_of(self.inodes.awake.pop(file_id), _Idle)
         record.set_ns = inode.mode_set_ns, inode.atime_set_ns, inode.mtime_set_ns

@@ -16,7 +16,7 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from typing import IO
 
-from towline.host.tasks import Wakeup
+from towline.host.tasks import Wakeup, batches
 from towline.pilot.contracts import CannotCut, NodeContext
 from towline.pilot.files.audit import Audit
 from towline.pilot.files.cuts.last_set import Earlier
@@ -215,7 +215,7 @@ class FrozenFiles:
         self._note_progress()
         async with cuts.storing:
             draft, packer = Draft(cuts.listing), Packer(writer, self._replica.records.writer, self._log.cuts)
-            self._log_reads()
+            await self._log_reads()
             logs = [log for log in cuts.logs if log.cuts <= self._log.cuts]
             try:
                 await self._put_changed(itertools.chain(*logs, self._unlogged(draft)), draft, packer)
@@ -234,14 +234,16 @@ class FrozenFiles:
             self._replica.idle.trim()
             return manifest
 
-    def _log_reads(self) -> None:
+    async def _log_reads(self) -> None:
         """A read moves a file's access time, and leaves only a mark on the file table."""
         replica = self._replica
         are_marked = self._cuts.context.launch.level >= Since.MORE_FILES
-        for file_id in replica.file_table.take_read() if are_marked else replica.slots:
-            if read_ns := replica.read_ns(file_id):
-                for log in (*self._cuts.logs, replica.model.log) if read_ns > self._frozen_ns else [self._log]:
-                    log.others.append(file_id)
+        for group in replica.file_table.take_read() if are_marked else batches(list(replica.slots), _FILES_PER_TURN):
+            for file_id in group:
+                if read_ns := replica.read_ns(file_id):
+                    for log in (*self._cuts.logs, replica.model.log) if read_ns > self._frozen_ns else [self._log]:
+                        log.others.append(file_id)
+            await asyncio.sleep(0)
 
     def _unlogged(self, draft: Draft) -> Iterable[int]:
         """The files whose records may differ from the stored ones for another reason than a change before this cut."""
