@@ -199,6 +199,8 @@ class Join:
     def _behind_shared_link(self, path: bytes, output: Namespace, path_there: bytes) -> bytes:
         """Where both jobs have one link to a file outside, the file is taken and the link stays."""
         joined, real_there = self._joined, output.directory + b"/" + path_there
+        if not (joined.paths and joined.paths.targets):
+            return path
         end = joined.resolve(joined.directory + b"/" + path)
         is_shared = end == output.resolve(real_there) and isinstance(joined.entries.get(end), File)
         return end if is_shared and joined.travels(end) and not is_within(end, joined.directory) else path
@@ -244,7 +246,9 @@ class Join:
     def _make_directory(self, giver: str, path: bytes, like: Directory) -> bytes:
         """Goes through the job's own links, as `cp` would. Returns the absolute path."""
         joined = self._joined
-        real = joined.resolve(joined.directory + b"/" + path)
+        if isinstance(joined.entries.get(real := joined.directory + b"/" + path), Directory):
+            return real
+        real = joined.resolve(real)
         if (real != joined.directory and not isinstance(joined.entries.get(real), Directory)) or not joined.travels(
             real
         ):

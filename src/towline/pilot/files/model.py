@@ -172,7 +172,7 @@ class Model:
         inodes[ROOT] = Inode(ROOT, stat.S_IFDIR | 0o700, 0, 0, 0, 0)
         self.directories: set[int] = set()  # all but ROOT
         self.log = ChangeLog(0)
-        self.restricted: set[int] = set()  # those whose mode keeps their owner from reading, writing or searching
+        self.restricted: dict[int, int] = {}  # by file: the modes that keep owners from reading, writing or searching
         self.unkept: set[int] = set()  # inputs that the job changed and then removed, and that were too large to keep
         self.counted = CountedWrites()
         self.stand_ins: set[int] = set()  # copies in the place of hard links to files outside, until they are changed
@@ -315,7 +315,9 @@ class Model:
 
     def set_mode(self, inode: Inode, mode: int) -> None:
         inode.mode, needed = mode, 0o700 if stat.S_ISDIR(mode) else 0o600
-        self.restricted.discard(inode.id) if mode & needed == needed else self.restricted.add(inode.id)
+        self.restricted.pop(inode.id, None)
+        if mode & needed != needed:
+            self.restricted[inode.id] = mode
 
     def forget_unlinked(self, file_id: int) -> None:
         """No view may hold the file."""
@@ -361,7 +363,7 @@ class Model:
         del self.inodes[inode.id]
         self.log.note_removed(inode.id)
         self.moved_ns.pop(inode.id, None)
-        self.restricted.discard(inode.id)
+        self.restricted.pop(inode.id, None)
         self.stand_ins.discard(inode.id)
         self.directories.discard(inode.id)
         self.log.note_forgotten(self.inodes)

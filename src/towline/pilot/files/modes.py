@@ -27,8 +27,7 @@ class Modes:
     @contextlib.contextmanager
     def all_readable(self) -> Iterator[None]:
         """For while no process runs."""
-        inodes = filter(None, map(self._model.peek, self._model.restricted))
-        closed = self._closed_above(inode.id for inode in inodes if not _is_readable(inode.mode))
+        closed = self._closed_above(each for each, mode in self._model.restricted.items() if not _is_readable(mode))
         with self._widened(closed):
             self._left_open = set(closed)
             try:

@@ -161,7 +161,7 @@ class _Layout:
             if len(record.links) > 1:
                 self._make_other_names(record)
             if record.mode & _OWNERS_RIGHTS != _OWNERS_RIGHTS:
-                self._model.restricted.add(record.id)
+                self._model.restricted[record.id] = record.mode
         is_missing = [bool(record.pieces) for record in making.records]
         self._replica.idle.add(making.page.payload, making.page.ids, slots, is_missing)
 
