@@ -7,8 +7,13 @@ import pytest
 
 from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.cutter import Cutter
+from towline.pilot.lead.deliveries import Deliveries
 from towline.protocol import gang
 from towline.protocol.deployment import Timing
+
+
+def cutter_of(nodes):
+    return Cutter(nodes, None, Deliveries(nodes, None, None, None), no_steps)
 
 
 async def no_steps():
@@ -39,7 +44,7 @@ class Nodes:
 async def test_the_ranks_are_parked_only_once_all_nodes_have_caught_up(job):
     a, _, _ = await job.start(3, delay_s=0.5)
     await a("[Path(f'{number}').write_text('x') for number in range(600)]")
-    await Cutter(nodes := Nodes(job, patience_s=60), None, no_steps).capture()
+    await cutter_of(nodes := Nodes(job, patience_s=60)).capture()
     assert nodes.files_at[gang.CatchUp] != [600] * 3 == nodes.files_at[gang.Park]
 
 
@@ -47,5 +52,5 @@ async def test_a_node_that_cannot_catch_up_costs_the_ranks_no_pause(job):
     a, _ = await job.start(2, delay_s=600)
     await a("Path('f').write_text('x')")
     with pytest.raises(CannotCut, match="did not come to rest"):
-        await Cutter(nodes := Nodes(job, patience_s=0.2), None, no_steps).capture()
+        await cutter_of(nodes := Nodes(job, patience_s=0.2)).capture()
     assert gang.Park not in nodes.files_at

@@ -18,13 +18,6 @@ def note_round(change: Change, event: events.FilesDelivered) -> None:
         change.ignore()
 
 
-def slim_output(change: Change, event: events.OutputSlimmed) -> None:
-    job = change.job
-    if job.delivery.stage != "open" or job.outcome != "completed":
-        return change.ignore()
-    job.delivery, job.state = replace(job.delivery, stage="slim"), replace(job.state, output=event.root or job.output)
-
-
 def show_end(change: Change, _: events.DeliveryOver) -> None:
     if not change.job.awaits_delivery(change.spec):
         return change.ignore()

@@ -96,7 +96,7 @@ _on(events.LostWorkWaived, GOING_ON, ties.waive_lost_work)
 _on(events.FormerSignalsCounted, OPEN, ties.drop_former_signals)
 
 _on(events.FilesDelivered, STAGES, delivered.note_round)
-_on(events.OutputSlimmed, ENDED, delivered.slim_output)
+_on(events.OutputSlimmed, ENDED, transitions.slim_output)
 _on(events.DeliveryOver, ENDED, delivered.show_end)
 _on(events.DeliveryGivenUp, ENDED, delivered.give_up)
 

@@ -239,6 +239,13 @@ def count_late_files(change: Change, event: events.ExitCounted) -> None:
     change.narrate("saved", f"its last files have become durable at {' and '.join(event.sites)}")
 
 
+def slim_output(change: Change, event: events.OutputSlimmed) -> None:
+    job = change.job
+    if job.delivery.stage != "open" or job.outcome != "completed":
+        return change.ignore()
+    job.delivery, job.state = replace(job.delivery, stage="slim"), replace(job.state, output=event.root or job.output)
+
+
 def give_up_exit(change: Change, event: events.ExitGivenUp) -> None:
     _conclude(change, unsaved=event.why)
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from towline.host.tasks import for_each
 from towline.protocol.delivery import Delivered, DeliveredFile, Round
 from towline.store.api import StoreError
-from towline.store.in_place import Piece, count_pieces, data_ranges, digest_in, extents_in_place, is_in_place
+from towline.store.in_place import Piece, count_pieces, data_ranges, digest_at, digest_in, extents_in_place, is_in_place
 from towline.store.server.delivery.content import CountedFiles, Parts, hash_piece, mark_of
 from towline.store.server.delivery.destination import Destination, draft_name, in_the_way
 from towline.store.server.delivery.ledger import Entry, Stamp, has_stamp
@@ -85,8 +85,13 @@ class DeliveryRound:
 
     async def delete_unneeded_pieces(self) -> None:
         if kept := await in_thread(self._destination.kept_pieces):
-            needed = {piece.digest for pieces in (await self._counted.named_in_place()).values() for piece in pieces}
+            named = (piece for pieces in (await self._counted.named_in_place()).values() for piece in pieces)
+            needed = await asyncio.to_thread(lambda: {piece.digest for piece in named if not self._is_at_place(piece)})
             await in_thread(self._destination.delete_pieces, kept - needed)
+
+    def _is_at_place(self, piece: Piece) -> bool:
+        entry = self._entries.get(path := piece.path.removeprefix(self._place_of(b"")))
+        return bool(entry and path not in self._unnamed and digest_at(entry.pieces, piece.number) == piece.digest)
 
     def _place_of(self, path: bytes) -> bytes:
         return self._destination.real + b"/" + path
