@@ -142,12 +142,16 @@ def on_this_machine(ranks):
 
 
 @contextlib.contextmanager
-def in_the_lab(sites, nodes, ranks_per_node, rtt_ms=20.0, link_bytes_s=UNLIMITED_BYTES_S, idle_sites=0, **options):
+def in_the_lab(
+    sites, nodes, ranks_per_node, rtt_ms=20.0, link_bytes_s=UNLIMITED_BYTES_S, idle_sites=0, network="tcp", **options
+):
     """Each site has just `nodes` nodes, and the job needs all but those of the idle sites."""
     names = ["kestrel", "marlin", "osprey"][: sites + idle_sites]
     shape = {"slots_per_node": ranks_per_node, "node_limit": nodes, "max_nodes_per_pilot": nodes, "wall_limit_s": 7200}
     rates = {"uplink_bytes_s": UNLIMITED_BYTES_S, "node_bytes_s": UNLIMITED_BYTES_S}
-    layout = trace(*(site(name, **shape, **rates) for name in names), rtt_ms=rtt_ms, link_bytes_s=link_bytes_s)
+    layout = trace(
+        *(site(name, network=network, **shape, **rates) for name in names), rtt_ms=rtt_ms, link_bytes_s=link_bytes_s
+    )
     if sites == 1:
         places = {(names[0], f"node{index + 1}"): ranks_per_node for index in range(nodes)}
     else:  # stock MPICH has no gateways, so it runs on the machines that have a route between sites

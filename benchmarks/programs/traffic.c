@@ -1,7 +1,9 @@
 /* The message benchmarks' workloads, chosen by the first argument. Every message's contents are checked.
  * Rank 0 prints one line of JSON. */
+#define _GNU_SOURCE
 #include "clock.h"
 #include <mpi.h>
+#include <sched.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -143,6 +145,45 @@ static void solver(int steps) {
     if (!me) printf("{\"step_ms\": %.4f}\n", (now() - start) / steps * 1e3);
 }
 
+static double relax(long sweeps) {
+    static double field[258];
+    while (sweeps--)
+        for (int i = 1; i <= 256; i++) field[i] = (field[i - 1] + field[i + 1] + 1) * 0.25;
+    return field[128];
+}
+
+/* ocean SECONDS SWEEPS CROSSINGS BYTES SUMS: a step is a fixed amount of work in CROSSINGS parts. After each, a rank trades
+ * halos with two neighbours, along each axis in turn, and SUMS of them end with a global sum. Prints the median step. */
+static void ocean(double duration_s, long sweeps, int crossings, long bytes, int sums) {
+    enum { MOST_STEPS = 100000 };
+    static double step_s[MOST_STEPS];
+    struct halo halo = new_halo(bytes);
+    int steps = 0, phase = 0; /* 0 to warm up, 1 to measure, 2 to end */
+    for (double warm_at = now() + 1.5; phase < 2; MPI_Bcast(&phase, 1, MPI_INT, 0, WORLD)) {
+        double start = now();
+        for (int part = 0; part < crossings; part++) {
+            MPI_Request requests[4];
+            MPI_Status statuses[4];
+            double value = relax(sweeps / crossings), total;
+            int first = part % 2 * 2;
+            for (int i = first; i < first + 2; i++) MPI_Irecv(halo.in[i], bytes, MPI_BYTE, halo.neighbours[i], i ^ 1, WORLD, &requests[i % 2]);
+            for (int i = first; i < first + 2; i++) {
+                stamp(halo.out[i], bytes, part);
+                MPI_Isend(halo.out[i], bytes, MPI_BYTE, halo.neighbours[i], i, WORLD, &requests[2 + i % 2]);
+            }
+            MPI_Waitall(4, requests, statuses);
+            for (int i = first; i < first + 2; i++) check(halo.in[i], bytes, part, halo.neighbours[i]);
+            if ((part + 1) * sums / crossings == part * sums / crossings) continue;
+            MPI_Allreduce(&value, &total, 1, MPI_DOUBLE, MPI_SUM, WORLD);
+            if (total < 0.999 * ranks * value || total > 1.001 * ranks * value) MPI_Abort(WORLD, 3);
+        }
+        if (phase) step_s[steps++] = now() - start;
+        phase = (now() > warm_at) + (steps && (now() > warm_at + duration_s || steps == MOST_STEPS));
+    }
+    qsort(step_s, steps, sizeof *step_s, ascending);
+    if (!me) printf("{\"step_ms\": %.4f, \"max_ms\": %.4f}\n", step_s[steps / 2] * 1e3, step_s[steps - 1] * 1e3);
+}
+
 /* stream SECONDS: each rank sends 3 of every 10 messages to the other half of the ranks, and 7 to its neighbour. */
 static void stream(double duration_s) {
     enum { BYTES = 1 << 20, DEPTH = 80 };
@@ -184,17 +225,27 @@ static void stream(double duration_s) {
     if (!me) printf("{\"crossing_gb_s\": %.4f, \"rank_peak_mb\": %.0f}\n", rate / 1e9, peak_mb);
 }
 
+/* The lab's nodes share one host, on which Towline binds no rank. */
+static void bind_to_own_core(void) {
+    cpu_set_t own;
+    CPU_ZERO(&own);
+    CPU_SET(atoi(getenv("FIRST_CORE")) + me, &own);
+    if (sched_setaffinity(0, sizeof own, &own)) MPI_Abort(WORLD, 5);
+}
+
 int main(int argc, char **argv) {
     double started_at = seconds(CLOCK_REALTIME);
     MPI_Init(&argc, &argv);
     double ready_at = seconds(CLOCK_REALTIME);
     MPI_Comm_rank(WORLD, &me);
     MPI_Comm_size(WORLD, &ranks);
+    if (getenv("FIRST_CORE")) bind_to_own_core();
 #define IS(name) !strcmp(argv[1], name)
     if (IS("halo") || IS("logged"))
         halo_steps(atoi(argv[2]), atof(argv[3]) / 1e3, atol(argv[4]), argc > 5 ? atol(argv[5]) << 20 : 0, IS("logged"));
     if (IS("pingpong")) pingpong(atol(argv[2]), atof(argv[3]));
     if (IS("solver")) solver(atoi(argv[2]));
+    if (IS("ocean")) ocean(atof(argv[2]), atol(argv[3]), atoi(argv[4]), atol(argv[5]), atoi(argv[6]));
     if (IS("stream")) stream(atof(argv[2]));
     if (IS("init")) {
         MPI_Allreduce(MPI_IN_PLACE, &started_at, 1, MPI_DOUBLE, MPI_MIN, WORLD);

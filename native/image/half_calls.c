@@ -122,11 +122,23 @@ static void adopt_from_ioctl(struct ib_uverbs_ioctl_hdr *call) {
         adopt_from_answer(by_id[COMMAND]->data, by_id[ANSWER]->data);
 }
 
+/* A device pins memory. The job has its submitter's limit on that, which is often far below the node's. */
+static long make_within_hard_limit(long number, const long *a) {
+    struct rlimit limit;
+    long result = make(number, a);
+    if (result != -ENOMEM && result != -EPERM) return result;
+    if (SYS(getrlimit, RLIMIT_MEMLOCK, &limit) || limit.rlim_cur == limit.rlim_max) return result;
+    SYS(setrlimit, RLIMIT_MEMLOCK, &((struct rlimit){limit.rlim_max, limit.rlim_max}));
+    result = make(number, a);
+    SYS(setrlimit, RLIMIT_MEMLOCK, &limit);
+    return result;
+}
+
 /* Only its own descriptors, or a provider's complaints would end up in the job's output. */
 static long write_or_control(long number, const long *a) {
     struct descriptor *descriptor = find_descriptor(a[0]);
     if (!descriptor) return shim_active() ? -EBADF : make(number, a);
-    long result = make(number, a);
+    long result = make_within_hard_limit(number, a);
     struct ib_uverbs_cmd_hdr *head = (void *)a[1];
     if (result < 0 || !descriptor->is_verbs) return result;
     if (number == SYS_write && a[2] >= 2 * (long)sizeof *head) adopt_from_answer(head->command, *(long *)(head + 1));
@@ -151,6 +163,12 @@ static void lead_out_of_dev_shm(long *path, char room[PATH_MAX]) {
     *path = (long)room;
 }
 
+/* libfabric reads all of the kernel's symbols twice, only to learn whether a device can reach a GPU's memory. */
+static long open_file(long number, const long *a, const char *path) {
+    if (!strcmp(path, "/proc/kallsyms")) return -EACCES;
+    return adopt(make(number, a), strstr(path, "/infiniband/uverbs") != 0);
+}
+
 static long pretend(long old, size_t bytes) {
     if (old) memset((void *)old, 0, bytes);
     return 0;
@@ -169,7 +187,7 @@ static long dispatch(long number, long *a, char paths[2][PATH_MAX]) {
     case SYS_madvise: return a[2] == MADV_DOFORK ? 0 : make(number, a);
     case SYS_brk: return 0; /* its malloc then maps what it needs */
     case SYS_open:
-    case SYS_openat: return adopt(make(number, a), strstr((char *)a[number == SYS_openat], "/infiniband/uverbs") != 0);
+    case SYS_openat: return open_file(number, a, (char *)a[number == SYS_openat]);
     case SYS_socket:
     case SYS_accept:
     case SYS_accept4:

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import resource
 import tempfile
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from tests.network.stale_sender import send_as_rank_0
 from tests.support.memory_store import MemoryStore
 from tests.support.mesh import Mesh, spec_of
 from towline.pilot.fabric.network.choice import choose_network
+from towline.pilot.node.memory_use import providers_bytes
 
 APART = [("a", [0]), ("a", [1])]
 
@@ -23,6 +25,7 @@ def device_state(mesh):
 
 async def main(path):
     build(path, "chatter")
+    resource.setrlimit(resource.RLIMIT_MEMLOCK, (64 << 10, resource.RLIM_INFINITY))  # as a login node may have it
     network, why, _ = await choose_network("auto")
     assert network == "verbs;ofi_rxm", why
     store, spec = MemoryStore(), spec_of(2, path / "chatter", env={"STOP": str(path / "stop")})
@@ -33,7 +36,7 @@ async def main(path):
             saved = await mesh.cut()
         fds, is_mapped = device_state(mesh)
         assert len(fds) >= 3 and min(fds) >= 900 and is_mapped, fds
-        print("cut", flush=True)
+        print(f"cut, with {providers_bytes(mesh.rank_processes[0].pids()[0]) / 1e6:.0f} MB in the half", flush=True)
     async with Mesh(path, spec, APART, store, saved) as mesh:
         await mesh.rounds(3)
         assert device_state(mesh) == ([], False)

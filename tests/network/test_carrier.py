@@ -1,6 +1,5 @@
 """Real ranks on libfabric's providers, through cuts, moves and the faults of a provider."""
 
-import asyncio
 import os
 import signal
 
@@ -154,15 +153,30 @@ async def test_a_peer_that_is_stopped_or_crashes_is_not_the_providers_fault(on_s
         assert not mesh.troubles
 
 
-async def test_a_rank_ends_although_its_peer_has_gone_without_confirming(tmp_path, programs, stop):
-    """Ranks leave MPI_Finalize at different times, so in some of these runs a question finds nobody."""
+@pytest.mark.parametrize("network", PROVIDERS * 2)
+async def test_a_rank_ends_although_its_peer_has_left_mpi_without_confirming(tmp_path, programs, stop, network):
+    """Ranks leave MPI_Finalize at different times, so in most runs a question finds nobody."""
     layout = [("a", [rank]) for rank in range(4)]
-    for network in PROVIDERS * 2:
-        (tmp_path / "stop").unlink(missing_ok=True)
-        async with Mesh(tmp_path, spec_of(4, programs / "chatter", env=stop), layout, network=network) as mesh:
-            await until_carried(mesh)
-            await asyncio.wait_for(mesh.finish(), 30)
-            assert not any(
-                link.is_unconfirmed for file in mesh.network_files().values() for link in file.links.values()
-            )
-            assert not list(mesh.network_dir.path.iterdir())
+    async with Mesh(tmp_path, spec_of(4, programs / "unruly", "lingers", env=stop), layout, network=network) as mesh:
+        await until_carried(mesh)
+        await mesh.finish()
+        assert not list(mesh.network_dir.path.glob("*/*"))
+
+
+async def test_a_rank_may_become_another_program_and_be_cut_as_that(on_shm, stop, tmp_path):
+    async with on_shm("unruly", "executes") as mesh:
+        await until_carried(mesh)
+        (tmp_path / "stop").touch()
+        await until(lambda: "executed" in mesh.printed(0))
+        await mesh._cut_once(give_up=True)
+        await mesh.cut()
+        (tmp_path / "work/leave").touch()
+        await mesh.finish()
+
+
+async def test_a_port_opens_in_a_rank_from_which_the_processor_is_hidden(on_shm, stop):
+    stop["TOWLINE_CPUID_MASK"] = "0,20,"
+    async with on_shm("unruly", "signals") as mesh:
+        await until_carried(mesh)
+        await mesh.cut()
+        await mesh.finish()

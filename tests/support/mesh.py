@@ -8,6 +8,7 @@ import secrets
 import shutil
 import socket
 import tempfile
+import time
 from collections import defaultdict
 from pathlib import Path
 from types import SimpleNamespace
@@ -284,6 +285,7 @@ class Mesh:
                 for fabric, rank_processes in zip(self.fabrics, self.rank_processes, strict=True):
                     fabric.thaw()
                     rank_processes.release()
+            self.released_s = time.monotonic()
             digests = [await each.store(self.store) for each in frozen]
             return digests[: len(self.fabrics)], digests[len(self.fabrics) :]
         finally:

@@ -97,6 +97,7 @@ void transport_open(void) {
     }
     times_open++;
     own->phase = IN_MPI;
+    if (network_is_open()) after_fabric_leave = start_standing_by;
 }
 
 void transport_close(void) {

@@ -129,12 +129,12 @@ static void send_what_is_owed(void) {
 
 static bool is_unconfirmed(const struct link *link) { return link->confirmed < link->sent && !link->has_gone; }
 
-/* Returns whether all is confirmed already. */
+/* Returns whether all that a peer may wait for is confirmed already. */
 static bool ask_for_confirmations(void) {
     bool is_confirmed = true;
     EACH_PAIR(pair) {
         if (!is_unconfirmed(pair->link)) continue;
-        is_confirmed = false;
+        is_confirmed &= pair->link->unneeded >= pair->link->sent;
         if (pair->asked_for < pair->link->sent) may_owe = pair->owes_question = true;
         pair->asked_for = pair->link->sent;
     }
@@ -304,8 +304,7 @@ bool network_has_finished(void) {
     return has_finished;
 }
 
-/* Until its process ends, a rank answers the others and may begin another MPI session. But no thread may die inside
- * a provider, where it can hold a lock that other processes need. */
+/* The port stays open until the process ends, since that may begin another MPI session. */
 __attribute__((destructor)) EXPORT void fabric_before_exit(void) {
     if (!port || !is_own_network() || own->phase != AFTER_MPI) return;
     fabric_enter();

@@ -15,6 +15,7 @@ struct link {
     uint64_t secret; /* the peer's */
     uint64_t greets; /* the peer has its link already, so this rank speaks first */
     _Atomic uint64_t has_gone; /* the peer has ended, so nothing need reach it */
+    _Atomic uint64_t unneeded; /* the peer has left MPI after so many packets were sent, so it waits for none of them */
     char name[PORT_NAME_BYTES];
     /* The rank writes these. All but the first count packets of the stream. */
     uint64_t sent_bytes, sent, confirmed, refused;
@@ -37,7 +38,7 @@ struct network_file {
     struct link links[MAX_LINKS];
     char command[]; /* for shim_half_start */
 };
-SIZE_IN_PYTHON(sizeof(struct network_file), 26048, towline.pilot.fabric.network.rank_file.Shared);
+SIZE_IN_PYTHON(sizeof(struct network_file), 27072, towline.pilot.fabric.network.rank_file.Shared);
 
 /* How much of the check one rank has seen of another. */
 enum { HEARD_NOTHING, HEARD_GREETING, HEARD_CHECK };

@@ -14,10 +14,10 @@ static bool is_standing_by;
 static bool serve(bool *has_moved) {
     shim_await_lease();
     fabric_enter();
-    bool serves_regions = regions_open && own->phase == IN_MPI;
-    *has_moved = serves_regions ? progress_on_standby() : network_stand_by();
-    if (serves_regions && on_standby_poll) on_standby_poll();
-    bool goes_on = is_standing_by = serves_regions || network_is_open();
+    is_standing_by = (regions_open || network_is_open()) && own->phase == IN_MPI;
+    *has_moved = is_standing_by && (regions_open ? progress_on_standby() : network_stand_by());
+    if (is_standing_by && regions_open && on_standby_poll) on_standby_poll();
+    bool goes_on = is_standing_by;
     fabric_leave();
     return goes_on;
 }

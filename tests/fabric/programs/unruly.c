@@ -99,6 +99,24 @@ static void silent_sender(void) {
     }
 }
 
+/* The process ends with its last thread, and only once its neighbour is out of MPI. */
+static void lingers(void) {
+    char name[32];
+    while (go_on()) swap_with_neighbours(20);
+    MPI_Finalize();
+    sprintf(name, "finalized-%d", me);
+    close(creat(name, 0600));
+    sprintf(name, "finalized-%d", right);
+    while (access(name, F_OK)) usleep(1000);
+    pthread_exit(NULL);
+}
+
+static void executes(void) {
+    while (go_on()) swap_with_neighbours(20);
+    MPI_Finalize();
+    execl("/bin/sh", "sh", "-c", "echo executed; until [ -e leave ]; do sleep 0.05; done", NULL);
+}
+
 static void crashes(void) {
     while (go_on()) swap_with_neighbours(20);
     if (me == 1) *(volatile int *)0 = 0;
@@ -113,6 +131,8 @@ int main(int argc, char **argv) {
     CASE(children);
     CASE(threads);
     CASE(silent_sender);
+    CASE(lingers);
+    CASE(executes);
     CASE(crashes);
     MPI_Finalize();
 }

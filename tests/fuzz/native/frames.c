@@ -7,6 +7,7 @@
 #include "fabric/transport/accesses.c"
 #include "fabric/transport/carriers.c"
 #include "fabric/transport/messages.c"
+#include "fabric/transport/network.c"
 #include "fabric/transport/parcels.c"
 #include "fabric/transport/placement.c"
 #include "fabric/transport/receiving.c"
@@ -55,6 +56,18 @@ void shim_enter(void) {}
 void shim_leave(void) {}
 typeof(shim_exclude) shim_exclude __attribute__((alias("unused")));
 typeof(shim_on_restore) shim_on_restore __attribute__((alias("unused")));
+typeof(shim_on_cut) shim_on_cut __attribute__((alias("unused")));
+typeof(shim_begin_model) shim_begin_model __attribute__((alias("unused")));
+typeof(shim_half_start) shim_half_start __attribute__((alias("unused")));
+typeof(shim_half_call) shim_half_call __attribute__((alias("unused")));
+typeof(shim_half_call_shielded) shim_half_call_shielded __attribute__((alias("unused")));
+typeof(shim_half_drop) shim_half_drop __attribute__((alias("unused")));
+typeof(start_standing_by) start_standing_by __attribute__((alias("unused")));
+typeof(hold_handlers_until_leave) hold_handlers_until_leave __attribute__((alias("unused")));
+typeof(release_handlers) release_handlers __attribute__((alias("unused")));
+void fabric_enter(void) {}
+void fabric_leave(void) {}
+void (*after_fabric_leave)(void);
 void unused(void) { abort(); }
 
 /* In place of pool.c, whose slabs would hide an overrun from the sanitizer. */

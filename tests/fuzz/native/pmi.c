@@ -18,6 +18,8 @@ const char *shim_run_dir(void) { return "/run"; }
 int shim_world(void) { return 0; }
 void shim_enter(void) {}
 void shim_leave(void) {}
+void shim_hold_handlers(void) {}
+void shim_release_handlers(void) {}
 int shim_connect(const char *name, int socket_type) { return -1; }
 void shim_close_fd(int fd) {}
 void tell_proxy(const char *what, long number) {}

@@ -38,6 +38,10 @@ async def use_above(limit_bytes: int, pids: Sequence[int], context: NodeContext)
     return used_bytes if used_bytes > limit_bytes else 0
 
 
+def providers_bytes(pid: int) -> int:
+    return sum(int(own_kb) << 10 for own_kb in _OF_A_PROVIDER.findall(procfs.read_smaps(pid)))
+
+
 def _shared_bytes(pid: int) -> int:
     """Towline's own mappings are among them."""
     with contextlib.suppress(OSError):
@@ -59,7 +63,7 @@ def _bytes_counted_once(pids: Sequence[int], context: NodeContext) -> int:
             share_kb = shares.get(b"Pss_Anon", shares.get(b"Pss", b"0"))  # older kernels have only the latter
             total_bytes += min(int(share_kb.split()[0]) << 10, own_bytes(pid))
             if context.network_dir:
-                total_bytes -= sum(int(own_kb) << 10 for own_kb in _OF_A_PROVIDER.findall(procfs.read_smaps(pid)))
+                total_bytes -= providers_bytes(pid)
             if context.launch.level >= Since.CHARGED_SHARED_MEMORY:
                 mappings = _SHARED_MEMORY.findall(procfs.read_smaps(pid))
                 total_bytes += sum(int(share_kb) << 10 for name, share_kb in mappings if not name.startswith(towlines))

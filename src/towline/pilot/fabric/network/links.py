@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import shutil
 import uuid
 from collections.abc import AsyncIterator, Collection, Iterator, Mapping, Sequence
 
@@ -41,14 +42,15 @@ class NetworkLinks:
     ) -> None:
         """`near` holds the other nodes of this site that have the same provider."""
         assert context.network_dir
-        self._context, self._mailboxes = context, mailboxes
+        self._context, self._directory = context, context.network_dir / str(step)
+        self._directory.mkdir(exist_ok=True)
         self._is_near = [node in near for node in node_of]
         self._provider = provider = provider_named(context.launch.nodes[context.node].network)
         world = uuid.uuid5(incarnation_id(context.launch), str(step))
         self.files: dict[int, RankFile] = {}
         for index, rank in enumerate(mailboxes):
-            command = port_command(provider, context.network_dir, world, index, len(mailboxes))
-            self.files[rank] = RankFile(context.run_dir, rank, command)
+            command = port_command(provider, self._directory, world, index, len(mailboxes))
+            self.files[rank] = RankFile(context.run_dir, rank, mailboxes[rank], command)
         self._neighbours = Neighbours(context, self.files, node_of, provider.most_links)
         self._look_s = min(_LONGEST_LOOK_S, context.home.deployment.timing.patience_s / _LOOKS_PER_PATIENCE)
         self._decided: set[Pair] = set()
@@ -86,8 +88,8 @@ class NetworkLinks:
         if file.shared.state != PortState.OPEN:
             return
         records, sent, count = (
-            self._mailboxes[rank].routed_records(),
-            self._mailboxes[rank].sent_bytes(),
+            file.mailbox.routed_records(),
+            file.mailbox.sent_bytes(),
             len(file.links),
         )
         for peer in itertools.compress(itertools.count(), records):
@@ -112,13 +114,17 @@ class NetworkLinks:
                 self._context.note(text)
 
     async def _help_to_finish(self) -> None:
-        """A rank in MPI_Finalize waits for its confirmations, and only the proxies know if a peer has gone instead."""
+        """A rank in MPI_Finalize waits for its confirmations, and only the proxies know if a peer has left instead."""
         while True:
             await self._may_be_finishing.wait()
             self._may_be_finishing.clear()
             while finishing := [file for file in self.files.values() if file.shared.is_finishing and file.holder()]:
+                sent = [(peer, link, link.sent) for file in finishing for peer, link in file.links.items()]
+                signs = await self._neighbours.ask_after(_unconfirming(finishing))
+                for peer, link, count in sent:
+                    if peer in signs and signs[peer].has_left_mpi:
+                        link.unneeded = count
                 await asyncio.sleep(_POLLS_PER_QUESTION * _POLL_S)
-                await self._neighbours.ask_after(_unconfirming(finishing))
 
     @contextlib.asynccontextmanager
     async def _time_limit(self) -> AsyncIterator[None]:
@@ -160,6 +166,7 @@ class NetworkLinks:
     async def close(self) -> None:
         await self._tasks.close()
         self._neighbours.close()
+        shutil.rmtree(self._directory, ignore_errors=True)
 
 
 def _unconfirming(files: Collection[RankFile]) -> set[int]:

@@ -10,6 +10,7 @@ from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.contracts import NodeContext
 from towline.pilot.fabric.network.rank_file import Contact, PortState, RankFile
+from towline.pilot.fabric.router.node_file import Phase
 from towline.protocol.base import Message, Record, Refusal
 
 Pair = tuple[int, int]  # the asking node's rank, and the other
@@ -43,6 +44,7 @@ class Sign(Record):
 
     calls: int
     has_gone: bool
+    has_left_mpi: bool
     has_failed: bool
     problem: str
 
@@ -128,5 +130,10 @@ class Neighbours:
 
 def _sign_of(file: RankFile) -> Sign:
     """Of a rank that has had a port."""
-    has_failed = file.shared.state == PortState.FAILED
-    return Sign(calls=file.shared.calls, has_gone=file.holder() is None, has_failed=has_failed, problem=file.problem)
+    return Sign(
+        calls=file.shared.calls,
+        has_gone=file.holder() is None,
+        has_left_mpi=file.mailbox.phase > Phase.IN_MPI,
+        has_failed=file.shared.state == PortState.FAILED,
+        problem=file.problem,
+    )

@@ -51,7 +51,8 @@ KNOWN = (
         demands={"FI_EFA_FORK_SAFE": "1", "FI_EFA_USE_HUGE_PAGE": "0", "FI_EFA_ENABLE_SHM_TRANSFER": "0"},
     ),
     Provider("opx", "class/infiniband/hfi1*"),
-    Provider("verbs;ofi_rxm", "class/infiniband/*", defaults=_RXM),
+    # It keeps 2,048 buffers, which would take 35 MB at their usual size. One of these holds a packet of InfiniBand's.
+    Provider("verbs;ofi_rxm", "class/infiniband/*", defaults=_RXM | {"FI_OFI_RXM_BUFFER_SIZE": "4096"}),
     Provider(
         "psm3",
         "class/infiniband/*",
@@ -60,7 +61,8 @@ KNOWN = (
         demands={"PSM3_RCVTHREAD": "0", "PSM3_DEVICES": "self,nic", "PSM3_NO_CPUAFFINITY": "1"}
         | {"FI_PSM3_NAME_SERVER": "0", "FI_PSM3_DISCONNECT": "0"},
     ),
-    Provider("shm", packet_bytes=64 << 10, slots=32),
+    # Two copies that overlap are twice as fast as one by the kernel.
+    Provider("shm", packet_bytes=64 << 10, slots=32, defaults={"FI_SHM_DISABLE_CMA": "1"}),
     Provider("tcp;ofi_rxm", most_links=48, defaults=_RXM),
 )
 

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from towline.pilot.fabric.network.port import NAME_BYTES, PROBLEM_BYTES
 from towline.pilot.fabric.network.providers import MAX_LINKS
+from towline.pilot.fabric.router.node_file import Mailbox
 from towline.protocol.base import Record
 
 PACKET = struct.Struct("<3Q3I2H")
@@ -25,7 +26,7 @@ class PortState(enum.IntEnum):
 
 class Link(ctypes.Structure):
     _fields_ = (
-        *((name, c_uint64) for name in ("peer", "secret", "greets", "has_gone")),
+        *((name, c_uint64) for name in ("peer", "secret", "greets", "has_gone", "unneeded")),
         ("name", _Name),
         *((name, c_uint64) for name in ("sent_bytes", "sent", "confirmed", "refused", "is_proven")),
     )
@@ -54,7 +55,8 @@ class Contact(Record):
 
 
 class RankFile:
-    def __init__(self, run_dir: Path, rank: int, command: bytes) -> None:
+    def __init__(self, run_dir: Path, rank: int, mailbox: Mailbox, command: bytes) -> None:
+        self.mailbox = mailbox
         self._path, self.drained = run_dir / f"network.{rank}", run_dir / f"drained.{rank}"
         with open(os.open(self._path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600), "r+b") as file:
             file.write(bytes(Shared(secret=secrets.randbits(64))) + command)
