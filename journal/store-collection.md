@@ -13,7 +13,7 @@ collection decides that nothing needs it. The coordinator's list of roots is out
 A hold is per cut, and the coordinator lists "this cut and later". A cut may name chunks of an earlier cut that never counted,
 so a hold ends only when a later cut's root is in the list.
 
-The walk has to find each chunk at the site anyway, so it is also the check for repair. There is no second scan.
+The walk had to find each chunk at the site anyway, so it was also the check for repair. [Counts](ownership.md) have since taken the place of the marks, within the same steps.
 
 ## Mistakes caught on the way
 

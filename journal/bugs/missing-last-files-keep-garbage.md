@@ -6,6 +6,9 @@ All four pass before the fix of [unmounted-store-deletes-failed-jobs-files](unmo
 **Open, as that fix's price.** Such files stay listed in case their disk comes back, so what is left of them is kept, and a missing manifest may have named any older chunk.
 A checkpoint or an output that has counted is treated in the same way, and `towline sites` names the job to remove.
 
+**Narrowed since.** Servers now [remember what a manifest names](../ownership.md), from the moment that one is asked to confirm an output, and ask each other. What is left is a manifest that is destroyed before
+any server has read it, as in the test, or together with every index that has.
+
 **The checker was wrong, and is replaced.** It called the surviving part of such files garbage. With one of a site's two disks unmounted for 3,000 s, it said
 "b keeps 4 chunks that nothing needs", and once the disk was back the job got its files from three of them. No daemon can tell that disk from a wiped one, so
 any system that met the old check would lose the files. The check now treats them as it treats a missing checkpoint, but only if a fault has really destroyed them and
