@@ -136,8 +136,11 @@ class Ranks(Protocol):
     async def saved_ranks(self, saved: Sequence[Digest]) -> Collection[int]:
         """Those that have an image, on any node. Every node of a restored incarnation calls it, before any `spawn`."""
 
-    async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio]) -> None:
-        """Rebuilds this node's ranks, parked until `release`. One that had exited reads as exited again."""
+    async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio], bind: Callable[[int, int], None]) -> None:
+        """Rebuilds this node's ranks, parked until `release`. One that had exited reads as exited again.
+
+        `bind` gets each rank and its process before that has any memory, so that the memory lies near its cores.
+        """
 
     async def wait(self, rank: int) -> int:
         """The rank's exit status, or minus the signal that killed it."""

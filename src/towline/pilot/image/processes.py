@@ -223,7 +223,12 @@ class Processes:
             self._generation = next_generation(self._context.node, nodes.last_generation, held, held - alive)
         return self._saved
 
-    async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio]) -> None:
+    async def load(
+        self,
+        saved: Sequence[Digest],
+        stdio: Mapping[int, Stdio],
+        bind: Callable[[int, int], None] = lambda rank, pid: None,
+    ) -> None:
         limits.check_node_allows(self._settings.soft_limits if self._settings else {})
         images = await read_images(self._context.reader, (await self._read_nodes(saved)).manifests, stdio.keys())
         glibcs = (copy for image in images.values() for copy in image.copies if _MAY_BE_GLIBC.search(copy.path))
@@ -234,7 +239,14 @@ class Processes:
             is_other_account = any(image.owner not in (None, owner.present()) for image in images.values())
             self._lazy_files.note_restored_ids(ids, is_other_account=is_other_account)
         restoration = Restoration(
-            self._context, self._rank_parent, self._roots, self._copies, self._names, self._threads, self._generation
+            self._context,
+            self._rank_parent,
+            self._roots,
+            self._copies,
+            self._names,
+            self._threads,
+            self._generation,
+            bind,
         )
 
         async def load_rank(rank: int, image: RankImage) -> None:

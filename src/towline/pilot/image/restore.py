@@ -94,6 +94,7 @@ class Restoration:
     names: SharedMemoryNames
     threads: Executor
     generation: int
+    bind: Callable[[int, int], None]  # as for `Ranks.load`
     writable: WritableFiles = field(default_factory=WritableFiles)
     trees: list[Tree] = field(default_factory=list)
     _resumed_at: clocks.Readings | None = None  # the same for all ranks, so that those who shared a clock still do
@@ -121,6 +122,7 @@ class Restoration:
                 str(layout.RESTORER), ["towline-restorer"], {}, Path("/"), [theirs.fileno(), *stdio[1:]], stack_bytes
             )
             on_error.pop_all()
+        self.bind(rank, pid)
         root = RemoteProcess(ours, pid)
         self.trees.append(tree := Tree(image, root))
         remotes, vdso = tree.remotes, await self._run(rebuild.clear, root, image)

@@ -137,7 +137,7 @@ class RankProcesses:
                 await self._files.materialize(self._stdin)
             with contextlib.ExitStack() as stack:
                 stdio = {rank: stack.enter_context(self._stdio(rank)) for rank in ranks}
-                await self.processes.load(saved, stdio)
+                await self.processes.load(saved, stdio, self._bind)
             self._parked = True
             self._adopt(ranks)
 
@@ -319,10 +319,13 @@ class RankProcesses:
                 memory.sacrifice_first(pid)
             if rank not in spawned and (pid or not self._parked):
                 self._first_pids[rank] = pid
-            if (slot := self._slot_of(rank)) is not None and self._steps.of(rank).step.has_own_cores:
-                for pid in families.get(rank, ()):
-                    self._claim.bind(pid, self._cores[slot])
+            for pid in families.get(rank, ()):
+                self._bind(rank, pid)
         self._changes.notify()
+
+    def _bind(self, rank: int, pid: int) -> None:
+        if (slot := self._slot_of(rank)) is not None and self._steps.of(rank).step.has_own_cores:
+            self._claim.bind(pid, self._cores[slot])
 
     async def park(self) -> None:
         if not self._parked:
