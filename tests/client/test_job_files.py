@@ -10,13 +10,14 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from towline.batch.arrays import parse_members
 from towline.cli.job_options import build_job
 from towline.client import Command, Job, Refusal
 from towline.client.members import expand
 from towline.client.needs import Needs
 from towline.client.placeholders import fill, fill_command
 from towline.client.table import read_parameters
-from towline.client.units import parse_duration, parse_members, parse_size
+from towline.client.units import parse_duration, parse_size
 
 JOB = 'ranks = 4\ncommand = "./model --viscosity {viscosity}"\ninput = "members/{member:03}"\nparameters = "p.csv"\n'
 TABLE = {7: {"viscosity": "1.5", "label": "calm sea"}, 9: {"viscosity": "2e-3", "label": "storm"}}
@@ -523,7 +524,7 @@ def test_a_missing_number_is_an_empty_cell(tmp_path):
 @pytest.mark.parametrize(("suffix", "directory"), [("", "."), (":m{from}", "m5")])
 @pytest.mark.parametrize("pattern", ["wrfrst_d01_2020-01-02_00:00:00", "wrfrst*:00:00", "wrfrst*:*:*", "*_??:??:??.nc"])
 def test_the_colons_of_a_time_are_part_of_a_pattern(pattern, suffix, directory):
-    spec = SimpleNamespace()
+    spec = SimpleNamespace(queue=None)
     Needs([], [f"5:{pattern}{suffix}"], {}).put_into(spec, {"5": [SimpleNamespace(id="5", member=None)]})
     assert [(each.pattern, each.directory) for each in spec.input_from] == [(pattern, directory)]
 

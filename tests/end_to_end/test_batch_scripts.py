@@ -55,7 +55,9 @@ def test_steps_span_sites_and_outlive_their_pilots(lab, tmp_path, mpi):
 def test_run_takes_a_script_that_is_not_executable(towline):  # noqa: F811
     legs.prepare(towline.cwd, pause_ms=0)
     script = towline.cwd / "job.sh"
-    script.write_text(script.read_text().replace("\n", "\n#SBATCH -p short --job-name tide # of the sea\n", 1))
+    script.write_text(
+        script.read_text().replace("\n", "\n#SBATCH -p short --job-name tide -o /dev/null # of the sea\n", 1)
+    )
     script.chmod(0o644)
     assert (towline("run", "-n", 8, "--batch", "job.sh").stdout, legs.made_in(towline.cwd)) == legs.expected(8)
 
@@ -71,7 +73,10 @@ def test_run_takes_a_script_that_is_not_executable(towline):  # noqa: F811
 )
 def test_a_script_sees_the_name_that_a_queue_would_give_it(tmp_path, shared_home, directives, options, name):  # noqa: F811
     (work := tmp_path / "work").mkdir()
-    (work / "job.sh").write_text(f"#!/bin/sh\n{directives}\necho $PBS_JOBNAME\nsrun printenv SLURM_JOB_NAME\n")
+    variable = "PBS_JOBNAME" if "#PBS" in directives else "SLURM_JOB_NAME"
+    (work / "job.sh").write_text(
+        f"#!/bin/sh\n{directives}\necho ${{PBS_JOBNAME:-$SLURM_JOB_NAME}}\nmpiexec printenv {variable}\n"
+    )
     assert Command(shared_home, work)("run", "-n", 1, *options, "--batch", "job.sh").stdout == f"{name}\n" * 2
 
 
@@ -112,8 +117,8 @@ def test_a_python_script_launches_steps_through_the_api(towline):  # noqa: F811
 @pytest.mark.parametrize(
     ("line", "text"),
     [
-        ("#SBATCH --time=1:00 --array=1-3", "job.sh, line 2, has #SBATCH --array=1-3"),
-        ("#PBS -l select=2", "job.sh, line 2, has #PBS -l"),
+        ("#SBATCH --time=1:00 --array=3-1", "job.sh, line 2, has #SBATCH --array=3-1"),
+        ("#PBS -l select=2:ngpus=1", "job.sh, line 2, has #PBS -l"),
         ('srun -n "$N" --task-prolog map', "job.sh, line 2: Towline's srun does not take the flag --task-prolog"),
         ("#$ -v MODE=fast", "job.sh, line 2, has #$ -v"),
         ("#flux: -n 4", "job.sh, line 2, has #flux: -n"),
@@ -121,7 +126,7 @@ def test_a_python_script_launches_steps_through_the_api(towline):  # noqa: F811
             "echo \\\n sinfo\nsrun -n 2 \\\n --pty a",
             "job.sh, line 4: Towline's srun does not take the flag --pty",
         ),
-        ("next=$(sbatch job.sh)", "job.sh, line 2, calls `sbatch`"),
+        ("free=$(sinfo -h)", "job.sh, line 2, calls `sinfo`"),
     ],
 )
 def test_what_cannot_be_honoured_is_refused_at_submission(towline, line, text):  # noqa: F811

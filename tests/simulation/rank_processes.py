@@ -129,6 +129,9 @@ class RankProcesses:
     async def come_to_rest(self) -> None:
         self._hosted.parked = True
 
+    def open_desk(self, desk):
+        pass
+
     def signal_ranks(self, number: int) -> bool:
         return events.signal_ranks(self._hosted, number)
 

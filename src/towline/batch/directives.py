@@ -42,7 +42,7 @@ class Directive(NamedTuple):
 
 def directives_in(text: str) -> Iterator[Directive]:
     is_late = False
-    for number, line in enumerate(text.removeprefix("\N{BYTE ORDER MARK}").split("\n"), 1):
+    for number, line in enumerate(text.split("\n"), 1):
         if found := _DIRECTIVE.match(line):
             why_unread = "it follows the first command" if is_late else "it is indented" * bool(found[1])
             yield Directive(number, found[2], found[3].strip(" \t\r"), why_unread)
@@ -78,6 +78,16 @@ def read_directives(script: str, directives: Sequence[Directive], queue: Queue, 
         except ValueError as error:
             raise Refusal(f"the variable {name} stands for {error}") from None
     return request
+
+
+def refuse_misspelt(script: str, text: str) -> None:
+    """Neither the queues nor the shells can read these."""
+    if "\0" in text[:256]:
+        raise Refusal(f"{script} is not UTF-8 text: save it with that encoding")
+    if text.startswith("\N{BYTE ORDER MARK}"):
+        raise Refusal(f"{script} begins with a byte order mark, which its interpreter cannot read: run dos2unix on it")
+    if "\r" in text.partition("\n")[0] or ("\r\n" in text and re.search(r"(?m)^#(SBATCH|PBS)", text)):
+        raise Refusal(f"{script} has Windows line endings, which its interpreter cannot read: run dos2unix on it")
 
 
 def refuse_other_queues(script: str, directives: Sequence[Directive]) -> None:

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from towline.batch.arrays import parse_array
-from towline.batch.directives import OPTIONS, directives_in, read_directives
+from towline.batch.directives import OPTIONS, directives_in, read_directives, refuse_misspelt
 from towline.batch.plan import programs_for, queue_job, widest_step
 from towline.batch.request import Request, take_options
 from towline.batch.shells import command_for, interpreter_of
@@ -62,8 +62,7 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
         raise Refusal(f"{name} has #TOWLINE {new[0]}, and a job can pass on only its own. Put it in the first script")
     if not (interpreter := interpreter_of(text, (request.shell or caller.env.get("SHELL") or "sh") * (queue == "pbs"))):
         raise Refusal(f"{name} does not start with a line such as #!/bin/sh")
-    if "\r\n" in text:
-        raise Refusal(f"{name} has Windows line endings, which its interpreter cannot read: run dos2unix on it")
+    refuse_misspelt(name, text)
     try:
         members, at_once = parse_array(request.array) if request.array else ([], None)
     except ValueError as error:

@@ -10,7 +10,6 @@ from towline.batch.request import MOST_TASKS, Component, Request
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import Program
 from towline.protocol.queue_job import QueueJob
-from towline.protocol.queue_nodes import count_list
 
 _WIDTH = re.compile(r"\b(?:srun|mpiexec|mpirun)\b[^\n#]{0,500}?\s(?:-np|-n|--ntasks)[ \t=]*[\"']?\$?\{?(\w+)")
 
@@ -92,7 +91,6 @@ def _slurms_variables(request: Request, members: Sequence[int]) -> dict[str, str
         tasks = sum(layout) if part.tasks or part.tasks_per_node else None
         asked = {
             **dict.fromkeys(("SLURM_NTASKS", "SLURM_NPROCS"), tasks),
-            "SLURM_TASKS_PER_NODE": count_list(layout),
             "SLURM_NTASKS_PER_NODE": part.tasks_per_node,
             "SLURM_CPUS_PER_TASK": part.cores_per_task,
             "SLURM_MEM_PER_NODE": part.node_bytes and part.node_bytes >> 20,

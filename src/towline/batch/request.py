@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
+from towline.batch.arrays import parse_array
 from towline.protocol.queue_job import EarlySignal, Ending, Queue
 
 MOST_TASKS = 100_000
@@ -124,6 +125,14 @@ def add_dependencies(request: Request, text: str) -> None:
             request.follows |= {re.sub(r"^(\d+)(\[\])?(\..*)?$", r"\1", job): ending for job in jobs}
         else:
             raise CannotTake("must be singleton, or afterok, afterany or afternotok with job ids, as in afterok:7:8")
+
+
+def set_array(request: Request, text: str) -> None:
+    try:
+        parse_array(text)
+    except ValueError as error:
+        raise CannotTake(f"cannot be used: {error}") from None
+    request.array = text
 
 
 def add_exports(request: Request, text: str) -> None:

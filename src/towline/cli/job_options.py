@@ -13,14 +13,19 @@ import msgspec
 from towline.cli.common import site_names
 from towline.cli.launcher_line import TakesLauncherFlags, is_launchers_line
 from towline.client import Command, Job
+from towline.client.batch_jobs import with_own_directives
 from towline.client.job import REMOVED_SETTINGS
+from towline.programs.batch_script import has_directives
+from towline.programs.shell_text import code_lines, read_script
+from towline.protocol.queue_commands import LAUNCHER
 
 F = TypeVar("F", bound=Callable[..., Any])
 
+_AFTER_DASHES = "towline.after_dashes"
 _OPTIONS = [
     click.option("-n", "-np", "ranks", type=click.IntRange(1), metavar="N", help="Ranks."),
     click.option(
-        "--batch", is_flag=True, default=None, help="Run it once, on N slots. Its srun and mpiexec start steps there."
+        "--batch/--no-batch", default=None, help="Run it once, on N slots. Default: if it has #SBATCH or #PBS lines."
     ),
     click.option("--input", metavar="DIR", help="Copied in as the working directory. Default: the current one."),
     click.option(
@@ -67,7 +72,13 @@ _OPTIONS = [
     click.option("--linger", metavar="D", help="How long background processes are waited for. 0: kill them."),
     click.option("--success-text", metavar="TEXT", help="The job fails unless it prints these whole words..."),
     click.option("--success-file", metavar="GLOB", help="...or writes them to this file."),
-    click.argument("words", nargs=-1, required=True, type=click.UNPROCESSED, metavar="JOB.toml | -- PROGRAM ARGS..."),
+    click.argument(
+        "words",
+        nargs=-1,
+        required=True,
+        type=click.UNPROCESSED,
+        metavar="JOB.toml | SCRIPT ARGS... | -- PROGRAM ARGS...",
+    ),
 ]
 
 
@@ -77,7 +88,14 @@ def job_options(command: F) -> F:
     return command
 
 
-class OptionsFirst(TakesLauncherFlags):
+class NotingDashes(TakesLauncherFlags):
+    def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
+        rest = super().parse_args(ctx, list(args))
+        ctx.meta[_AFTER_DASHES] = args[: -len(ctx.params.get("words") or args)][-1:] == ["--"]
+        return rest
+
+
+class OptionsFirst(NotingDashes):
     """Takes options after a job file, but none after a program, whose own they may be."""
 
     def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
@@ -111,10 +129,24 @@ def build_job(words: Sequence[str], ranks: int | None, env: Sequence[str], **opt
         given["sites"] = [site for text in given["sites"] for site in text.split(",")]
     fields: dict[str, Any]
     try:
-        fields = _job_file(words, ranks) if _is_job_file(words[0]) else {"programs": _commands(words, ranks)}
-        return Job(**{**fields, **given, "env": {**fields.get("env", {}), **dict(map(_variable, env))}})
+        fields = _job_file(words, ranks) if _is_job_file(words[0]) else _program(words, ranks, given)
+        fields |= {"given": list(given), "env": {**fields.get("env", {}), **dict(map(_variable, env))}}
+        return with_own_directives(Job(**fields | given))
     except ValueError as error:
         raise click.UsageError(re.sub(r"`(\w+)`", lambda name: "--" + name[1].replace("_", "-"), str(error))) from None
+
+
+def _program(words: Sequence[str], ranks: int | None, given: dict[str, Any]) -> dict[str, Any]:
+    """In `-n 4 -- FILE`, a script with directives is still each rank's program, unless it names a launcher."""
+    described = {name: given[name] for name in ("input", "array") if name in given}
+    path = Job(command=list(words), batch=True, **described).script_path if words[0] else None
+    context = click.get_current_context(silent=True)
+    is_batch = given.get("batch", bool(path and has_directives(path)))
+    if "batch" not in given and is_batch and path and ranks and context and context.meta.get(_AFTER_DASHES):
+        is_batch = any(map(LAUNCHER.fullmatch, re.findall(r"[\w.]+", "\n".join(code_lines(read_script(path))))))
+    if is_batch and not (ranks and ":" in words):
+        return {"command": list(words), "ranks": ranks, "batch": True}
+    return {"programs": _commands(words, ranks), "batch": is_batch}
 
 
 def _job_file(words: Sequence[str], ranks: int | None) -> dict[str, Any]:

@@ -25,9 +25,9 @@ from towline.cli.common import (
 )
 from towline.cli.custody import Custody
 from towline.cli.files import note_fetched, note_set_aside
-from towline.cli.job_options import OptionsFirst, build_job, job_options
+from towline.cli.job_options import NotingDashes, OptionsFirst, build_job, job_options
 from towline.cli.late_inputs import note_missed_inputs
-from towline.cli.launcher_line import TakesLauncherFlags
+from towline.cli.script_view import describe_script
 from towline.cli.stdin import (
     Stdin,
     has_input,
@@ -39,6 +39,7 @@ from towline.cli.stdin import (
     saved_stdin,
 )
 from towline.client import Client, Job
+from towline.client.batch_jobs import read_batch_script, slots_of
 from towline.client.following import Following
 from towline.client.members import Member, expand
 from towline.client.placeholders import fill
@@ -52,7 +53,7 @@ from towline.protocol.jobs import JobSpec, JobStatus
 _MOST_HISTORIES_READ = 10
 
 
-@click.command(cls=TakesLauncherFlags, context_settings={"allow_interspersed_args": False})
+@click.command(cls=NotingDashes, context_settings={"allow_interspersed_args": False})
 @job_options
 @click.option("--output", metavar="DIR", help="Fetch the working directory here. Default: update the input one.")
 def run(output: str | None, **options: Any) -> None:
@@ -67,7 +68,7 @@ def run(output: str | None, **options: Any) -> None:
         may_come_late = _take_stdin(job, options["stdin"], saved_stdin())
         home, lifeline = Home(default_home()), None
         if not home.file.exists():
-            home, lifeline = stack.enter_context(temporary_deployment(_slots(job)))
+            home, lifeline = stack.enter_context(temporary_deployment(slots_of(job)))
         members = _expand(job)  # while that deployment's daemons start
         destinations = _destinations(members, output)
         if lifeline is None:
@@ -106,12 +107,12 @@ def submit(dry_run: bool, as_json: bool, **options: Any) -> None:
     members = _expand(job, _take_stdin(job, options["stdin"], own_stdin(has_key=bool(job.key))))
     if not Home(default_home()).file.exists():
         if dry_run:
-            return _show_plan([member.spec for member in members], as_json)
-        create_embedded(default_home(), _slots(job))
+            return _show_plan(job, [member.spec for member in members], as_json)
+        create_embedded(default_home(), slots_of(job))
         note(f"there was no deployment, so one now runs on this machine, in {default_home()}. `towline down` stops it")
     with connect() as client:
         if dry_run:
-            return _show_plan(client.check(job), as_json)
+            return _show_plan(job, client.check(job), as_json)
         with progress_bar("Sending") as progress:
             ids = client.submit_members(members, job.key, progress)
         show_submitted(ids, as_json)  # at once, since an interrupt no longer withdraws them
@@ -166,13 +167,19 @@ def show_submitted(ids: Sequence[JobId], as_json: bool) -> None:
     note(f"submitted job{'s' * (len(ids) > 1)} {these}. Next:" + "".join(f"\n  towline {step}" for step in steps))
 
 
-def _show_plan(specs: Sequence[JobSpec], as_json: bool) -> None:
+def _show_plan(job: Job, specs: Sequence[JobSpec], as_json: bool) -> None:
+    script = read_batch_script(job)[1]
+    readings = script.request.readings if script and script.request else []
     if as_json:
-        return print_json({"jobs": [], "would_run": specs})
+        directives = {"directives": [each._asdict() for each in readings]} if readings else {}
+        return print_json({"jobs": [], "would_run": specs, **directives})
+    for line in describe_script(script, specs[0]) if script else ():
+        click.echo(harmless(line))
     for spec in specs:
         env = "".join(f"{name}={shlex.quote(value)} " for name, value in spec.env.items())
         commands = " : ".join(f"-n {program.ranks} {shlex.join(program.argv)}" for program in spec.programs)
-        commands = "--batch " * spec.batch + commands
+        if script:
+            commands = f"--batch -n {spec.ranks} {shlex.join(spec.programs[0].argv)}"
         member = "" if spec.member is None else f"member {spec.member}: "
         click.echo(harmless(f"{member}in {spec.input_path}: {env}{commands}"))
     if secrets := sorted(Shell().secrets.difference(specs[0].env)):
@@ -183,10 +190,6 @@ def _show_plan(specs: Sequence[JobSpec], as_json: bool) -> None:
 def _expand(job: Job, withheld_stdin: str = "") -> list[Member]:
     home = Home(default_home())
     return expand(job, home.deployment if home.file.exists() else None, withheld_stdin)
-
-
-def _slots(job: Job) -> int:
-    return sum(each.ranks * (each.cores_per_rank or job.cores_per_rank) for each in job.commands)
 
 
 def _destinations(members: Sequence[Member], output: str | None) -> list[Path]:

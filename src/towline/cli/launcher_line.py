@@ -27,7 +27,12 @@ class TakesLauncherFlags(click.Command):
         self, info_name: str | None, args: list[str], parent: click.Context | None = None, **extra: object
     ) -> click.Context:
         options = [each for each in self.params if isinstance(each, click.Option)]
-        values = {name: int(not each.is_flag) for each in options for name in each.opts if name not in _RANKS}
+        values = {
+            name: int(not each.is_flag)
+            for each in options
+            for name in (*each.opts, *each.secondary_opts)
+            if name not in _RANKS
+        }
         own = args if extra.get("resilient_parsing") else in_own_terms(args, values)
         return super().make_context(info_name, own, parent, **extra)
 

@@ -10,12 +10,13 @@ from pathlib import Path
 from typing import Any, Literal, TypeVar
 
 from towline.client import download, late_inputs, looking, output, putting, rescue, upload
+from towline.client.batch_jobs import with_own_directives
 from towline.client.connection import Connection
 from towline.client.fetching.merging import OnConflict
 from towline.client.following import Following
 from towline.client.job import Job
 from towline.client.members import Member, expand
-from towline.client.names import find_ids, find_jobs, listed, read_words
+from towline.client.names import all_jobs, find_ids, find_jobs, listed, read_words
 from towline.client.output import Line, Restart
 from towline.client.session import Session, default_home, find_person
 from towline.host.home import Home
@@ -85,7 +86,7 @@ class Client:
 
     def submit(self, job: Job, progress: Progress | None = None) -> list[JobId]:
         """Returns once the submission is acknowledged: one id for each member."""
-        job = job.checked()
+        job = with_own_directives(job)
         return self.submit_members(expand(job, self.home.deployment), job.key, progress)
 
     def submit_members(
@@ -101,7 +102,7 @@ class Client:
 
     def check(self, job: Job) -> list[JobSpec]:
         """A dry run: raises the Refusal that `submit` would, sends no files, and returns what each member would run."""
-        job = job.checked()
+        job = with_own_directives(job)
         members = expand(job, self.home.deployment)
         self._run(upload.Submission(self._session, members, job.key).check())
         return [member.spec for member in members]
@@ -118,10 +119,7 @@ class Client:
         """Returns the jobs' statuses. With no ids, it returns every job that the caller may see."""
         if named := listed(ids):
             return self._call(api.GetJobs(ids=named), list[JobStatus])
-        jobs, after = list[JobStatus](), 0
-        while page := self._call(api.GetJobs(after=after), list[JobStatus]):
-            jobs, after = jobs + page, max(int(job.id) for job in page)
-        return jobs
+        return self._run(all_jobs(self._session))
 
     def watch(self, ids: Sequence[JobId]) -> Iterator[list[JobStatus]]:
         """Yields the jobs now and after each change, until all have ended."""

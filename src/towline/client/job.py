@@ -13,10 +13,13 @@ from typing import Any, Literal, TypeVar
 
 import msgspec
 
+from towline.batch.arrays import parse_array
 from towline.client.deliveries import parse_delivery
-from towline.client.units import parse_array, parse_duration, parse_size
+from towline.client.placeholders import fill
+from towline.client.units import parse_duration, parse_size
 from towline.host.text import read_text
 from towline.host.toml import read_toml
+from towline.programs.batch_script import find_script, has_directives
 from towline.programs.shell_text import SHELL
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import PROJECT_NAME
@@ -166,12 +169,12 @@ class Command(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
-    """docs/jobs.md describes each field. Give `command` and `ranks`, or `programs`."""
+    """docs/jobs.md describes each field. Give `command` and `ranks`, or `programs`, or a batch script."""
 
     command: list[str] | str | None = None
     ranks: int | None = None
     programs: list[Command] = []
-    batch: bool = False
+    batch: bool | None = None  # None: if the program has a queue's directives
     name: str = ""
     input: str = "."
     array: str | None = None
@@ -186,7 +189,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     site_software: list[str] = []
     checkpoint: Literal["process", "files"] = "process"
     checkpoint_every: str | None = None
-    cores_per_rank: int = 1
+    cores_per_rank: int | None = None
     memory_per_rank: str | None = None
     sites: list[str] = []
     vendors: Literal["one", "any"] | None = None
@@ -209,6 +212,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     input_from: list[str] = []
     deliver: list[str] = []
     project: str = ""
+    given: list[str] = []  # fields that override a #TOWLINE line even with their default values
     # REMOVED_SETTINGS, which are here only to be refused with the upgrade step.
     restart_marker: Any = None
     markers_per_rank: Any = None
@@ -225,7 +229,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             )
         if self.programs and (self.command or self.ranks):
             raise ValueError("`programs` takes the place of `command` and `ranks`: give one or the other")
-        if not self.commands:
+        if not self.commands or not (self.programs or self.ranks or self.is_batch):
             raise ValueError("a job needs both `command` and `ranks`")
         if self.batch and len(self.commands) > 1:
             raise ValueError("`batch` takes one script, which launches the programs")
@@ -251,9 +255,24 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 
     @property
     def commands(self) -> list[Command]:
-        if self.command is not None and self.ranks is not None:
-            return [Command(self.ranks, self.command)]
+        if self.command is not None:
+            return [Command(1 if self.ranks is None else self.ranks, self.command)]
         return self.programs
+
+    @property
+    def script_path(self) -> Path | None:
+        """Of its program, if that is a text and may be a batch script. In an array, that of the first member."""
+        if self.batch is False or len(self.commands) != 1:
+            return None
+        first = {"member": str(parse_array(self.array)[0][0])} if self.array else {}
+        try:
+            return find_script(fill(self.commands[0].argv[0], first), Path(fill(self.input, first)))
+        except Refusal:  # it has a placeholder that only a table can fill
+            return None
+
+    @property
+    def is_batch(self) -> bool:
+        return bool(self.batch or ((path := self.script_path) and has_directives(path)))
 
     @property
     def changes_its_inputs(self) -> bool:

@@ -9,14 +9,17 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from towline.batch.arrays import parse_array
+from towline.client.batch_jobs import BatchScript, read_batch_script
 from towline.client.deliveries import delivery_for
 from towline.client.job import Job
 from towline.client.needs import Needs
 from towline.client.placeholders import Values, columns_named_in, fill, fill_command
 from towline.client.table import read_parameters
 from towline.client.templates import MAX_TEMPLATE_BYTES, Templates
-from towline.client.units import parse_array, parse_duration, parse_size
+from towline.client.units import parse_duration, parse_size
 from towline.host.raw_calls import refuse_untranslated_calls
+from towline.programs.batch_script import ScriptStart
 from towline.programs.bundle import Bundle, Contents, Scope, files_of, identify, notes_for
 from towline.programs.instructions import compiled_for
 from towline.programs.machine import Machine
@@ -51,7 +54,8 @@ class Member:
 
 def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str = "") -> list[Member]:
     """Without a deployment, the job is taken to run on this machine. `withheld_stdin` is as in `Submitter`."""
-    machine = Machine()
+    job, script = read_batch_script(job)
+    machine, request = Machine(script.environ() if script else os.environ), script.request if script else None
     providers = [site.provider for site in deployment.sites.values()] if deployment else []
     sites_add_commands = any(isinstance(each, ScriptSettings) and each.setup for each in providers)
     is_judged_here = job.software != "site" and not (sites_add_commands or job.site_software)
@@ -64,17 +68,20 @@ def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str =
     planned, total_bytes, templates = list[tuple[Member, Contents]](), 0, Templates(job.templates)
     rows = _rows(job)
     numbers = [number for number in rows if number is not None]
-    machine.shell.set_queue(is_batch=job.batch, has_key=bool(job.key))
+    machine.shell.set_queue(is_batch=bool(script), has_directives=bool(request), has_key=bool(job.key))
     machine.shell.set_array(numbers)
     machine.shell.withheld_stdin = withheld_stdin
+    if script:
+        script.members = numbers
     for number, parameters in rows.items():
         try:
-            planned.append(_member(job, number, parameters, machine, scope, templates, is_judged_here))
+            planned.append(_member(job, number, parameters, machine, scope, templates, is_judged_here, script))
             member, values = planned[-1][0], _values(number, parameters)
             member.values, member.writes = values, tuple(fill(path, values) for path in job.writes)
             member.asked_for = [os.path.realpath(fill(path, values)) for path in job.bring]
             total_bytes = check_size(member.spec, total_bytes)
-            member.needs = Needs(job.needs, job.input_from, values) if job.needs or job.input_from else None
+            needs = Needs(job.needs, job.input_from, values, request)
+            member.needs = needs if needs.words or needs.has_dependency else None
         except Refusal as refusal:
             raise Refusal(f"member {number}: {refusal}") if planned and number is not None else refusal from None
     software = {each: files_of(each, machine.shell, with_spare=False) for each in {each for _, each in planned}}
@@ -135,6 +142,7 @@ def _member(
     scope: Scope,
     templates: Templates,
     is_judged_here: bool,
+    script: BatchScript | None,
 ) -> tuple[Member, Contents]:
     values = _values(number, parameters)
 
@@ -147,14 +155,20 @@ def _member(
     directory = machine.real_path(directory.absolute())
     env = {name: fill(str(value), values) for name, value in job.env.items()}
     env.update({f"TOWLINE_PARAMETER_{name.upper()}": value for name, value in parameters.items() if value})
-    bundle = Bundle(scope, machine.installations, directory, env)
+    start, seen_env = None, env
+    if script:
+        text = script.text_for(fill_command(job.commands[0].argv, values)[0], directory)
+        start = ScriptStart(script.interpreter_of(text), machine.modules_of(text, directory, tuple(job.env.items())))
+        seen_env = env | start.modules.variables
+    bundle = Bundle(scope, machine.installations, directory, seen_env)
     for path in job.bring:
         bundle.add_asked_for(Path(os.path.abspath(fill(path, values))))
-    resolver = Resolver(directory, env, machine, bundle, is_batch=job.batch)
+    resolver = Resolver(directory, seen_env, machine, bundle, start)
     programs = [resolver.resolve(each.ranks, fill_command(each.argv, values)) for each in job.commands]
     for program, command in zip(programs, job.commands, strict=True):
         program.cores_per_rank = command.cores_per_rank
         program.memory_per_rank_bytes = parse_size(command.memory_per_rank) if command.memory_per_rank else None
+    programs = script.sized(programs[0]) if script else programs
     before, after = optional(job.before, may_be_code=True), optional(job.after, may_be_code=True)
     resolver.add_command_line([before or "", after or ""])
     if stdin := optional(job.stdin):
@@ -181,9 +195,11 @@ def _member(
     machine.shell.refuse_queue_variables(resolver.code, directory, texts, env)
     env = machine.shell.tuning | resolver.variables() | env
     success = optional(job.success_text)
+    writable = [*(fill(path, values) for path in job.writes), *filter(None, env.get(WRITABLE_VARIABLE, "").split(":"))]
     spec = JobSpec(
         programs=programs,
-        batch=job.batch,
+        batch=bool(script),
+        queue=script.queue_job(directory, writable, start.modules.home) if script and start else None,
         inputs=_NOT_STORED,
         bundle=_NOT_STORED,
         mpi=mpi,
@@ -191,7 +207,7 @@ def _member(
         mpi_version=resolver.mpi_version(),
         neighbour_order=resolver.neighbour_order(),
         input_path=str(directory),
-        name=fill(job.name, values) or resolver.job_name or os.path.basename(programs[0].argv[0]),
+        name=fill(job.name, values) or os.path.basename(fill_command(job.commands[0].argv, values)[0]),
         member=number,
         project=job.project,
         deliveries=[delivery_for(text, values) for text in job.deliver],
@@ -208,7 +224,7 @@ def _member(
         linger_s=parse_duration(job.linger) if job.linger else None,
         max_slowdown=job.max_slowdown,
         max_uncopied_s=parse_duration(job.max_uncopied) if job.max_uncopied else None,
-        cores_per_rank=job.cores_per_rank,
+        cores_per_rank=job.cores_per_rank or 1,
         memory_per_rank_bytes=parse_size(job.memory_per_rank) if job.memory_per_rank else None,
         sites=job.sites,
         site_software=list(scope.sites_software),

@@ -3,8 +3,8 @@
 import re
 from collections.abc import Iterable, Sequence
 
+from towline.batch.arrays import parse_members
 from towline.client.session import Session
-from towline.client.units import parse_members
 from towline.protocol.api import GetJobs
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.job_names import as_ranges, name_of
@@ -76,6 +76,14 @@ async def find_jobs(session: Session, names: Sequence[str], *, missing_ok: bool 
     for job in await find(["last"] if "last" in unique else []):
         found["last"] = job
     return {name: found[name] for name in unique if name in found}
+
+
+async def all_jobs(session: Session) -> list[JobStatus]:
+    """Those that the caller may see."""
+    jobs, after = list[JobStatus](), 0
+    while page := await session.leader.call(GetJobs(after=after), list[JobStatus]):
+        jobs, after = jobs + page, max(int(job.id) for job in page)
+    return jobs
 
 
 async def find_ids(session: Session, names: Sequence[str]) -> list[JobId]:

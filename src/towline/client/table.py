@@ -9,7 +9,7 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import NamedTuple
 
-from towline.client.units import MAX_MEMBERS
+from towline.batch.arrays import MAX_MEMBERS
 from towline.host.text import read_text
 from towline.protocol.base import Refusal
 

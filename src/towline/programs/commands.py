@@ -13,20 +13,15 @@ from towline.programs.elf import follow_needs, is_static, linkage
 from towline.programs.machine import SETS_IDS, Machine
 from towline.programs.mpi import Evidence
 from towline.programs.python import Python, modules_in
-from towline.programs.shell_text import ShellReader, read_script
+from towline.programs.shell_text import ShellReader, read_script, words_in
 from towline.programs.spare_commands import STANDARD_COMMANDS
 from towline.protocol.base import Refusal
 from towline.protocol.software import SITES_COMMAND, SYSTEM_PATH
 
 _PYTHON = re.compile(r"python(3[\d.]*)?")
 _PERL = re.compile(r"perl[\d.]*")
-_WORD = re.compile(r"[\w.+/-]{1,255}")
 _SETTINGS_FOLDER = re.compile(r"(?<![\w./])((?:/[\w.-]+)*/\.[\w./-]+)/[\w.-]*\*")  # as in ~/.csh.d/*.csh
 _STARTS_A_PROCESS = re.compile(r"subprocess|\b(system|[pP]open|run|call|check_\w+|exec\w*|spawn\w*)\(")
-
-
-def words_in(texts: Iterable[str]) -> set[str]:
-    return {word for text in texts for word in _WORD.findall(text)}
 
 
 class Commands:

@@ -16,6 +16,7 @@ from pathlib import Path
 
 import msgspec
 
+from towline.batch.variables import WITHOUT_VALUE
 from towline.host.elf import ELF_MAGIC
 from towline.programs.queue_names import QueueNames
 from towline.programs.text_inputs import text_inputs
@@ -24,6 +25,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.queue_variables import (
     ALWAYS_TRUE,
     JOB_IDS,
+    OF_A_STEP,
     OF_AN_ARRAY,
     OF_THE_NODES,
     QUEUE_VARIABLE,
@@ -187,14 +189,15 @@ def _is_of_an_installation(entry: str) -> bool:
 class Shell:
     """The submitting process's environment, sorted once for all members of an array."""
 
-    def __init__(self) -> None:
-        portable = {name: value for name, value in os.environ.items() if not _is_of_this_machine(name, value)}
+    def __init__(self, environ: Mapping[str, str] = os.environ) -> None:
+        self.environ = dict(environ)  # a copy, since os.environ is slow to read
+        portable = {name: value for name, value in self.environ.items() if not _is_of_this_machine(name, value)}
         if tools := preloaded(portable.pop("LD_PRELOAD", "")):
             portable["LD_PRELOAD"] = ":".join(tools)
         self.secrets = frozenset(name for name, value in portable.items() if looks_secret(name, value))
         self.env = {name: value for name, value in portable.items() if name not in self.secrets}
         self.tuning = {name: v for name, v in sorted(self.env.items()) if _TUNING.fullmatch(name) and v.isprintable()}
-        self.umask = _umask()
+        self.umask, self.is_batch, self.broadcasts = _umask(), False, False
         self.array: list[int] = []  # this and the next are as in `Submitter`
         self.withheld_stdin = ""
         self._kept = self._of_the_queue = self._of_two_arrays = frozenset[str]()
@@ -202,14 +205,19 @@ class Shell:
         self._modules_in = functools.cache(_modules_in)
         self._secrets_in_inputs = functools.cache(self._find_secrets_in_inputs)
 
-    def set_queue(self, *, is_batch: bool, has_key: bool) -> None:
+    def set_queue(self, *, is_batch: bool, has_directives: bool, has_key: bool) -> None:
         """Decides which of a queue's variables the job has. Under `mpiexec` it would have all of the submitter's.
 
         A repeat under a key may come from another allocation, so nothing of this one may reach that job's output.
         """
+        self.is_batch = is_batch
+        if has_directives:  # it has what its queue would set, and nothing of a job from within which it is submitted
+            self.env = {name: value for name, value in self.env.items() if name not in _OF_THE_QUEUES_DIRECTORY}
+            self._of_the_queue, self._queue_names = WITHOUT_VALUE, QueueNames(frozenset(), only=WITHOUT_VALUE)
+            return
         left = frozenset(filter(QUEUE_VARIABLE.fullmatch, os.environ.keys() - self.env.keys())) - ALWAYS_TRUE
         if is_batch:
-            self._kept = OF_THE_NODES.union(JOB_IDS)
+            self._kept = OF_THE_NODES.union(JOB_IDS, OF_A_STEP)
         elif not has_key:
             self._kept = frozenset(name for name in left if name in OF_THE_NODES or SIGN_OF_A_QUEUE.fullmatch(name))
         self._of_the_queue = left - self._kept - self.secrets
@@ -219,6 +227,7 @@ class Shell:
         """As under `sbatch`, the job's own array takes the place of one from within which it is submitted."""
         if members:
             self.array, self._of_two_arrays = [len(members), min(members), max(members)], OF_AN_ARRAY & {*self.env}
+            self._of_two_arrays = frozenset() if self.is_batch else self._of_two_arrays
             self.env = {name: value for name, value in self.env.items() if name not in OF_AN_ARRAY}
 
     @functools.cached_property
@@ -251,6 +260,8 @@ class Shell:
             queue_signs={name: os.environb[name] for name in signs},
             node_variables=sorted(self._kept & OF_THE_NODES),
             array=self.array,
+            host=os.uname().nodename * self.is_batch,
+            broadcasts=self.broadcasts,
             withheld_stdin=self.withheld_stdin,
             watches_python=True,
             command_dirs=list(map(os.fsencode, command_dirs)),

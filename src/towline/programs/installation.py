@@ -43,7 +43,7 @@ class Installations:
 
     def __init__(self, shell: Shell) -> None:
         self._shell = shell
-        self.environ = dict(os.environ)  # a copy, since os.environ is slow to read
+        self.environ = shell.environ
         self._variables = frozenset(name for name, value in shell.env.items() if "/" in value and len(name) > 3)
         self.named_paths: set[str] = set()  # what the jobs name and do not bring
         self.file = functools.cache(parts.one_file)
@@ -58,7 +58,7 @@ class Installations:
         self.needs_of = functools.cache(self._needs_of)
         self.tuned_builds = functools.cache(self._tuned_builds)
         self.mentions_in = functools.cache(lambda path: mentions.in_binary(path, self._variables))
-        self._plugins_in = functools.cache(self._find_plugins)
+        self.libraries_in = functools.cache(self._find_plugins)
         self._named = functools.cache(self._find_named)
 
     def _data(self, name: str) -> Part | None:
@@ -83,7 +83,7 @@ class Installations:
         """
         real = os.path.realpath(binary.path)
         searched = [os.path.dirname(real), *filter(os.path.isabs, Loaded(binary.path, binary.linkage).search_path(()))]
-        found = list(map(self._plugins_in, searched))
+        found = list(map(self.libraries_in, searched))
         if below := _BELOW_A_PREFIX.fullmatch(os.path.dirname(real)):
             found += self._below(below[1] or "/", real, is_program=is_program)
         if is_program:  # such as WM_PROJECT_DIR, which lies far above OpenFOAM's programs

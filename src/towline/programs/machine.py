@@ -13,6 +13,7 @@ from towline.host.elf import is_elf
 from towline.programs.elf import LIBRARY_NAME, Binary, LibraryPath, examine
 from towline.programs.environment import Shell
 from towline.programs.installation import Installations
+from towline.programs.module_system import ModuleSystem
 from towline.programs.mpi import refuse_other_mpichs
 from towline.programs.parts import Part
 from towline.programs.python import Python, examine_python
@@ -28,18 +29,20 @@ SETS_IDS = stat.S_ISUID | stat.S_ISGID  # a copy of such a command would not wor
 
 
 class Machine:
-    def __init__(self) -> None:
+    def __init__(self, environ: Mapping[str, str] = os.environ) -> None:
+        """`environ` has the variables that the job would start with on this machine."""
         self._binaries: dict[tuple[Path, LibraryPath], Binary | Refusal] = {}
         self._pythons: dict[tuple[Path, str | None], Python] = {}
         self.real_path = functools.cache(lambda path: Path(os.path.realpath(path)))
-        self.which = functools.cache(shutil.which)
+        self.which = functools.cache(functools.partial(shutil.which, path=environ.get("PATH")))
         self.text_commands = functools.cache(self._find_text_commands)
         self.standard_commands = functools.cache(self._find_standard_commands)
         self.commands_in = functools.cache(commands_in_binary)
         self.perl_path = functools.cache(_perl_path)
         self.binaries_in = functools.cache(_binaries_in)
         self._checked: set[tuple[object, ...]] = set()
-        self.shell = Shell()
+        self.modules_of = functools.cache(lambda text, at, env: ModuleSystem(text, at, {**environ, **dict(env)}))
+        self.shell = Shell(environ)
         self.installations = Installations(self.shell)
 
     def which_for(self, env: Mapping[str, str], directory: Path) -> Callable[[str], str | None]:

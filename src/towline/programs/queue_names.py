@@ -73,10 +73,13 @@ class _Script:
 
 
 class QueueNames:
-    """One for all members of a submission. `left_behind` are the submitter's variables that the job will lack."""
+    """One for all members of a submission. `left_behind` are the submitter's variables that the job will lack.
 
-    def __init__(self, left_behind: frozenset[str]) -> None:
-        self._left_behind = left_behind
+    With `only`, any other variable is unset under the queue too, and may be read.
+    """
+
+    def __init__(self, left_behind: frozenset[str], only: frozenset[str] | None = None) -> None:
+        self._left_behind, self._only = left_behind, only
         self._text_of, self._in_inputs = functools.cache(_text_of), functools.cache(_taken_in_inputs)
         self._reads = functools.lru_cache(16)(self._find_reads)
 
@@ -93,7 +96,7 @@ class QueueNames:
         with_value = frozenset({*present, *given} - {name for name, value in given.items() if not value})
         values = " ".join(given.values())
         for user, verb, names in self._reads(own, inputs, "\n".join(texts), values, with_value):
-            if empty := sorted(names - with_value - given.keys()):
+            if empty := sorted((names & (self._only or names)) - with_value - given.keys()):
                 others = f". The same goes for {', '.join(empty[1:])}" * (len(empty) > 1)
                 raise Refusal(f"{user} {verb} the variable {empty[0]}, {queue_remedy(empty[0])}{others}")
 

@@ -8,16 +8,16 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from towline.host.elf import Loaded, is_elf
-from towline.programs.batch_script import read_batch_script
+from towline.programs.batch_script import ScriptStart, command_of, find_script, has_directives
 from towline.programs.bundle import Bundle
-from towline.programs.commands import Commands, words_in
+from towline.programs.commands import Commands
 from towline.programs.elf import Binary, follow_needs, is_static, linkage
 from towline.programs.machine import Machine
 from towline.programs.modules import ModuleCalls, sets_up_modules
 from towline.programs.mpi import Evidence, has_mpi_inside, spelt_out_in
 from towline.programs.own_modules import own_imports
 from towline.programs.python import modules_in
-from towline.programs.shell_text import COMMAND_START, LONGEST_LINE, SHELL, code_lines, read_script
+from towline.programs.shell_text import COMMAND_START, LONGEST_LINE, SHELL, code_lines, read_script, words_in
 from towline.programs.step_programs import add_step_programs
 from towline.programs.vendor import suits_any_vendor
 from towline.protocol.base import Refusal
@@ -40,10 +40,14 @@ class Resolver:
     """Resolves the commands of one job, and adds what they need to `bundle`."""
 
     def __init__(
-        self, directory: Path, env: Mapping[str, str], machine: Machine, bundle: Bundle, *, is_batch: bool = False
+        self,
+        directory: Path,
+        env: Mapping[str, str],
+        machine: Machine,
+        bundle: Bundle,
+        script: ScriptStart | None = None,
     ) -> None:
-        self._is_batch = is_batch
-        self.job_name = ""  # of a batch script
+        self._script, self._submits = script, False
         self._directory, self._env, self._machine, self._bundle = machine.real_path(directory), env, machine, bundle
         self._real = machine.real_path
         self._commands = Commands(self._directory, env, machine, bundle)
@@ -62,8 +66,8 @@ class Resolver:
             self.add_command_line(argv[1:], is_python=sites.name.startswith("python"))
             return Program(ranks=ranks, argv=list(argv), executable=str(sites), source="site")
         try:
-            if self._is_batch:
-                argv, self.job_name = read_batch_script(argv, self._directory)
+            if self._script and (script := find_script(argv[0], self._directory)):
+                argv = self._add_batch_script(argv, Path(os.path.abspath(script)), self._script)
             path, inside = self._find(argv[0])
             self._started.add(path)
             is_brought = SITES_COMMAND.fullmatch(path.name) and self._bundle.is_asked_for(path)
@@ -91,6 +95,23 @@ class Resolver:
                 return Program(ranks=ranks, argv=list(argv), executable=name, source="bundle")
             return Program(ranks=ranks, argv=list(argv), executable=executable, source="site")
         return Program(ranks=ranks, argv=list(argv), executable=self._bundle.add_file(path), source="bundle")
+
+    def _add_batch_script(self, argv: Sequence[str], path: Path, start: ScriptStart) -> list[str]:
+        """Returns the command that runs it."""
+        if not start.interpreter:
+            raise Refusal(f"{path} is neither a binary nor a script that starts with a line such as #!/bin/sh")
+        command = command_of(argv, path, start)
+        if start.modules.home and self._bundle.scope.elsewhere:
+            interpreters, data = start.modules.own_files
+            for interpreter in sorted(interpreters):
+                self._bundle.add_asked_for(Path(interpreter))
+            self._bundle.add_data(sorted(data))
+            self._bundle.add_all(map(self._machine.installations.libraries_in, start.modules.library_dirs))
+        self._add_script(path, must_name_interpreter=False, is_run=True)
+        self._bundle.add_file(path)
+        if self._bundle.scope.elsewhere:  # a login's PATH may lack these, and a site's have them
+            self._bundle.add_all(map(self._machine.installations.way_to, filter(os.path.isabs, os.get_exec_path())))
+        return command
 
     def _sites_program(self, name: str) -> Path | None:
         """Its path, if it is below `--site-software`. This machine need not have it, but one here tells its MPI."""
@@ -156,7 +177,7 @@ class Resolver:
                     bundle.add_binary(binary := self._machine.binary(path, bundle.library_path), Evidence.AMONG_INPUTS)
                 if binary.uses_mpi and self._is_spelt_out(path):
                     bundle.mpi.note(binary, Evidence.SPELT_OUT)
-        if self._is_batch:
+        if self._script:
             scripts = [path for path in self.code if not is_elf(path)]
             add_step_programs(scripts, self._directory, self._machine, bundle, self._commands.which)
         if bundle.scope.own_system:
@@ -192,6 +213,8 @@ class Resolver:
                     self._bundle.add_file(path)
                 elif not is_static(path) or has_mpi_inside(path):  # a static tool needs nothing
                     self._add_binary(path, travels=True)
+            elif self._submits and os.access(path, os.R_OK) and has_directives(path):
+                self._add_script(path, must_name_interpreter=False, is_run=True)
             elif path.suffix in (".sh", ".py") or os.access(path, os.X_OK):
                 self._add_script(path, must_name_interpreter=False)
 
@@ -202,6 +225,8 @@ class Resolver:
                 self._add_script(Path(os.path.normpath(path)), must_name_interpreter=False, is_run=True)
 
     def _refuse_modules(self, text: str, what: str, *, is_sourced: bool = False) -> None:
+        if self._script and self._script.modules.home:
+            return
         self._has_modules |= sets_up_modules(text)
         self._module_calls.check(text, what, is_sourced=is_sourced)
         self._bundle.watches_modules = self._module_calls.need_watching
@@ -253,7 +278,9 @@ class Resolver:
         if not (is_run or text.startswith("#!") or path.suffix in (".sh", ".py")):
             return False
         self.code.add(self._real(path))
-        if path.suffix != ".py" and not self._is_batch and (launch := _LAUNCH_LINE.search(text)):
+        self._submits |= bool(re.search(r"\b(sbatch|qsub)\b", text))
+        self._machine.shell.broadcasts |= "sbcast" in text
+        if path.suffix != ".py" and not self._script and (launch := _LAUNCH_LINE.search(text)):
             line = text.count("\n", 0, launch.start()) + 1
             raise Refusal(
                 f"{path}, line {line}, calls {launch[1]}, but every rank runs this script. Either call the program "
@@ -270,6 +297,6 @@ class Resolver:
             self._bundle.add_all(modules_in(str(self._real(path).parent), self._machine.installations))
         self._add_mentioned([line for line in text.splitlines() if not line.lstrip().startswith("#")])
         self._commands.add_script(text, is_python=path.suffix == ".py", path=path)
-        if os.access(path, os.X_OK):
+        if is_run or os.access(path, os.X_OK):
             self._commands.add_interpreter(text)
         return False

@@ -6,7 +6,7 @@ This is a guess that only decides what travels. What it misses fails the job on 
 import contextlib
 import os
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from towline.host.elf import is_elf
@@ -43,6 +43,11 @@ _CONDA_ROOT = re.compile(
 _CSH_WITH_SETTINGS = re.compile(r"(?<![\w.-])t?csh(?![\w./-])(?![ \t]+(?:-\w+[ \t]+)*-\w*f)")
 _HERE_DOCUMENT = re.compile(r"""(?<!<)<<-?[ \t]*['"\\]?([A-Za-z_]\w*)""")
 _DOT_FILE = re.compile(r"(?<![\w.])\.[a-z_]+\b")
+_WORD = re.compile(r"[\w.+/-]{1,255}")
+
+
+def words_in(texts: Iterable[str]) -> set[str]:
+    return {word for text in texts for word in _WORD.findall(text)}
 
 
 def read_script(path: Path) -> str:

@@ -18,11 +18,10 @@ from towline.host.archives import DAMAGE, CannotUnpack, plain_files
 from towline.host.elf import ELF_MAGIC, Loaded, is_elf
 from towline.programs import mentions, parts
 from towline.programs.bundle import Bundle
-from towline.programs.commands import words_in
 from towline.programs.elf import OPEN_MPI_LIBRARY, Binary, LibraryPath, find_library, follow_needs, linkage
 from towline.programs.machine import Machine
 from towline.programs.mpi import Evidence, spelt_out_in
-from towline.programs.shell_text import ShellReader, read_script
+from towline.programs.shell_text import ShellReader, read_script, words_in
 from towline.programs.text_inputs import text_inputs
 from towline.protocol.base import Refusal
 from towline.protocol.software import SYSTEM_PATH

@@ -54,7 +54,7 @@ _HEADERS = (
     "/usr/include/x86_64-linux-gnu",
     "/usr/local/include",
 )
-_LISTED_BY_HABIT = re.compile(r"/(etc|usr(/[^/]+)?|s?bin)")
+_LISTED_BY_HABIT = re.compile(r"/(etc|usr(/[^/]+)?)|.*/s?bin")  # csh lists each folder on its PATH
 
 
 class _Surveyor:

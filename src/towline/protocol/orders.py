@@ -229,6 +229,7 @@ class CutStored(Message):
     pause_s: float = 0.0
     store_s: float = 0.0
     left_behind: list[str] = []  # some of the open files that are too large to travel with it
+    calls: list[bytes] = []  # as in `ScriptState`
     at_boundary: bool = False
     unasked: bool = False
 
@@ -254,6 +255,7 @@ class Exited(Message):
     sites: list[str]
     cause: Failure | None = None  # None: success
     killed: str = ""  # names what a program that succeeded had left running in the background
+    calls: list[bytes] = []  # as in `ScriptState`
 
     @property
     def failure(self) -> str | None:

@@ -4,17 +4,18 @@ import re
 
 from towline.protocol.queue_job import Queue
 
-LAUNCHERS = ("srun", "mpiexec", "mpirun")  # Towline stands in for these
+LAUNCHERS = ("srun", "mpiexec", "mpirun", "mpiexec_mpt", "aprun", "ibrun")  # Towline stands in for these and the next
 LAUNCHER = re.compile(rf"({'|'.join(LAUNCHERS)})(\.(hydra|mpich|openmpi))?|orterun|prterun")
+ANSWERED = ("sbatch", "sbcast", "scancel", "scontrol", "squeue", "sacct", "sstat", "qsub", "qstat", "qsig")
 # A job that runs one of these fails, since a script would mostly go on without what it had asked for.
 REFUSED = (
-    *("sbatch", "salloc", "sattach", "sbcast", "scancel", "scontrol", "squeue", "sinfo", "sacct", "sstat", "strigger"),
-    *("qsub", "qdel", "qstat", "qalter", "qhold", "qrls", "qsig", "pbsdsh", "bsub", "bkill", "bjobs"),
-    *("aprun", "jsrun", "ibrun"),
+    *("salloc", "sattach", "sinfo", "strigger", "sshare", "sprio", "sreport", "sacctmgr", "sdiag", "scrontab"),
+    *("qdel", "qalter", "qhold", "qrls", "qrerun", "qmove", "qselect", "pbsdsh", "pbsnodes", "pbs_tmrsh"),
+    *("bsub", "bkill", "bjobs", "jsrun"),
 )
 REFUSED_REMEDY = (
-    "which would reach the centre's own queue, and Towline does not stand in for it yet. Remove that call. To start a"
-    " step write srun or mpiexec, and for a next leg submit it with --needs or --input-from"
+    "which would reach the centre's own queue, and Towline does not stand in for it. Remove that call. To start a step,"
+    " write srun or mpiexec"
 )
 SUBMITTERS: dict[str, Queue] = {"sbatch": "slurm", "qsub": "pbs"}
 BROADCAST = ".sbcast"  # in the job's $TMPDIR: what `sbcast` has put below /tmp, by its whole path

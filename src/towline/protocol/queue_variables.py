@@ -2,7 +2,8 @@
 
 - Those that say which work to do are true in every job. They describe each rank as alone on its node, as MPI does, so
   they never change at a move.
-- A batch script also has its job's id and nodes, as under `sbatch`.
+- A batch script also has its job's id and nodes, as under `sbatch`. One with directives has just what its queue
+  would set: see batch/variables.py.
 - A job that is submitted within a queue's job keeps that job's id, as under `mpiexec`, and has its own nodes.
 - All others are unset, and a job that would take one for a value is refused by name: see programs/queue_names.py and
   pilot/software/variables.py.
@@ -97,6 +98,7 @@ def node_variables(nodes: Sequence[QueueNode], own: int = 0) -> dict[str, str]:
 
 
 OF_THE_NODES = frozenset(node_variables([QueueNode(range(1))]))
+OF_A_STEP = ("SLURM_STEP_ID", "SLURM_STEPID", "SLURM_GTIDS", "SLURM_STEP_NODELIST", "SLURM_STEP_TASKS_PER_NODE")
 JOB_IDS = ("SLURM_JOB_ID", "SLURM_JOBID", "PBS_JOBID")
 ALWAYS_TRUE = frozenset(true_variables(one_rank_a_node(0, 1, 1, "", "", None, [])))
 OF_AN_ARRAY = frozenset(true_variables(Facts(member=0, members=0, first_member=0, last_member=0)))

@@ -38,6 +38,7 @@ class Submitter(Record):
     queue_signs: dict[bytes, bytes] = {}
     node_variables: list[str] = []
     host: str = ""  # the submitter's, for a batch script
+    broadcasts: bool = False  # its scripts name `sbcast`
     user: bytes = b""  # the submitter's account and its home, if the job has their paths
     home: bytes = b""
     command_dirs: list[bytes] = []  # where the job's own commands lie, if its PATH is the site's

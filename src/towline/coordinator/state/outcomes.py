@@ -26,7 +26,7 @@ class Outcomes:
     def exited(self, job: Job, report: Exited) -> None:
         stall = self._incarnations.active[job.id].stall if job.is_live else None
         was_hindered = stall is not None and not isinstance(stall, OutputNotStored)
-        event = events.Exited(report.root, report.sites, report.cause, report.killed, was_hindered)
+        event = events.Exited(report.root, report.sites, report.cause, report.killed, was_hindered, report.calls)
         self._context.apply(job, event)
 
     def stalled(self, job: Job, stall: Stall | None) -> None:

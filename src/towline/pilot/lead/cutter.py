@@ -23,6 +23,7 @@ from towline.protocol import gang
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.causes import CutProblem, Node
 from towline.protocol.jobs import Stored
+from towline.protocol.queue_calls import ScriptState
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
 from towline.protocol.steps import Step
 from towline.protocol.store import Hold
@@ -48,6 +49,7 @@ class Capture:
     position: Position
     times: Stopwatch
     delivery: DeliveryFacts
+    script: ScriptState
 
 
 @dataclass(frozen=True)
@@ -157,12 +159,22 @@ class Cutter:
         await self._gang.ask_all(gang.Freeze(attempt=attempt, stay_parked=stay_parked))
         times.note("freeze")
         own, pause_s = self._gang.own, now_s() - started_s
-        position = Position(steps=own.steps_begun, sights=own.sights)
+        position, script = Position(steps=own.steps_begun, sights=own.sights), own.desk.frozen()
         if not stay_parked:
             await self._gang.ask_all(gang.Thaw(attempt=attempt))
             self._note_thaw()
         return Capture(
-            attempt, own.steps.current, launched, final, pause_s, own.lingered_s, own.stuck_s, position, times, delivery
+            attempt,
+            own.steps.current,
+            launched,
+            final,
+            pause_s,
+            own.lingered_s,
+            own.stuck_s,
+            position,
+            times,
+            delivery,
+            script,
         )
 
     async def store(
@@ -219,6 +231,7 @@ class Cutter:
             output=[node.output for node in nodes],
             parts={} if capture.final else parts,
             step=capture.step,
+            script=None if capture.final else capture.script,
             steps_begun=capture.position.steps,
             sights=capture.position.sights,
             stuck_s=capture.stuck_s,

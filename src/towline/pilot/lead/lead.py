@@ -23,6 +23,7 @@ from towline.pilot.lead.linger import awaited_names, limit_wait, listed
 from towline.pilot.lead.networks import carried_by, has_provider
 from towline.pilot.lead.position import PositionReporter
 from towline.pilot.lead.profile import profile_of, report_paces
+from towline.pilot.lead.script_signals import keep_script_time
 from towline.pilot.lead.stuck import stacks_of, watch_progress
 from towline.pilot.lead.success import check_success
 from towline.pilot.lead.user_events import UserEvents
@@ -170,6 +171,7 @@ class Lead:
                 sites=sites,
                 cause=self._failure,
                 killed="" if self._failure else listed(self._gang.own.killed),
+                calls=self._gang.own.desk.state.calls,
             )
         )
 
@@ -241,6 +243,8 @@ class Lead:
         self._while_running.start(self._deliveries.watch_output(self._report))
         self._while_running.start(self._watch_progress())
         self._while_running.start(self._events.watch_handlers())
+        if self._spec.batch:
+            self._while_running.start(keep_script_time(self._gang, self._cutter))
         if self._lost_position:
             self._while_running.start(self.position.await_position(self._lost_position))
         if not self._launch.resume:

@@ -24,6 +24,7 @@ from towline.pilot.node.arrivals import Arrivals
 from towline.pilot.node.cut import HELPERS, IMAGES, NodeCut, NodeCuts
 from towline.pilot.node.pace import PaceMeter
 from towline.pilot.node.prefetch import PrimedReader
+from towline.pilot.node.queue_desk import QueueDesk
 from towline.pilot.node.rank_processes import CannotStart
 from towline.pilot.node.resources import NodeResources
 from towline.pilot.node.stand_ins import Launcher
@@ -123,6 +124,7 @@ class NodeIncarnation:
             fence=makers.fence(node_resources.home, launch, node),
         )
         self._cleanup.callback(self.context.fence.close)
+        self.desk = QueueDesk(self.context)
         self._output = makers.output(self.context.data_dir / "output", self.context.reader, self._break_here)
         self._cleanup.callback(self._output.close)
         self.context.peers.listen(gang.PURPOSE, self._serve_lead)
@@ -138,6 +140,9 @@ class NodeIncarnation:
             return None
         self._cleanup.push_async_callback(asyncio.to_thread, directory.close)
         return directory.path
+
+    def signal_script(self, number: int) -> None:
+        self._rank_processes.signal_script(number)
 
     def resume_as(self, launch: Launch, *, awaits_copy: bool) -> None:
         """Gives the checkpoint to start from, or none. With `awaits_copy`, it reads only what has reached this site."""
@@ -318,6 +323,7 @@ class NodeIncarnation:
             if IMAGES in snapshot.parts:
                 self.is_restored, self.lingered_s, self.steps.current = True, snapshot.lingered_s, snapshot.step
                 self.stuck_s = snapshot.stuck_s
+                self.desk.state = snapshot.script or self.desk.state
                 self.steps_begun, self.sights = snapshot.steps_begun, snapshot.sights
             with self.files.all_readable():
                 await self._rank_processes.load(self.steps.running(), images)
@@ -339,6 +345,7 @@ class NodeIncarnation:
         )
         self._killing.push_async_callback(self._rank_processes.close)
         self._killing.push_async_callback(self.steps.stop)
+        self._rank_processes.open_desk(self.desk)
         self._times.note("software")
 
     async def _start_parts(self) -> Snapshot | None:

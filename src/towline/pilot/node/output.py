@@ -205,9 +205,10 @@ class Output:
             for spool in pair:
                 spool.full_chunks = []
 
-    def stderr_tail(self, rank: int) -> str:
+    def stderr_tail(self, rank: int, *, is_joined: bool = False) -> str:
+        """`is_joined`: its errors go to its stdout."""
         self._drain()
-        return self._spools[rank][1].tail()
+        return self._spools[rank][not is_joined].tail()
 
     def count_anew(self, rank: int, *, is_model: bool) -> None:
         """`contains` leaves out what the rank has printed so far. With `is_model`, the model prints what follows."""

@@ -37,6 +37,8 @@ from towline.pilot.node.environment import build_environment, find_executable, o
 from towline.pilot.node.memory_use import use_above
 from towline.pilot.node.mpi_start import ModelMarks
 from towline.pilot.node.output import Output
+from towline.pilot.node.queue_desk import QueueDesk
+from towline.pilot.node.script_start import STARTER, starter_argv
 from towline.pilot.node.stand_ins import CannotLaunch, Launcher, StandIns
 from towline.pilot.node.step_environment import launched_environment
 from towline.pilot.node.step_shell import keeping_functions
@@ -107,6 +109,7 @@ class RankProcesses:
         if self._spec.success and context.launch.level >= Since.SUCCESS_AFTER_START:
             self.model_marks = ModelMarks(context, files, steps, output, self._tasks)
         self._stand_ins = StandIns(context, self._identify, lambda: steps.launchers)
+        self._desks_tasks = Tasks(lambda error: context.break_off(f"a queue's command was not served: {error!r}"))
         self._excused: set[int] = set()
         self._first_pids: dict[int, int | None] = {}  # on this node. A rank that was restored as ended is left out
         self._killed_steps: set[int] = set()
@@ -169,11 +172,14 @@ class RankProcesses:
         if step.number != MAIN:
             program = keeping_functions(program, env)
         with self._starting(program.argv[0]):
-            executable = find_executable(program, self._files.cwd, self._bundle, env)
+            if self._spec.queue and step.number == MAIN:
+                executable, argv = STARTER, starter_argv(self._spec, self._context.launch.incarnation.job, env)
+            else:
+                executable, argv = find_executable(program, self._files.cwd, self._bundle, env), program.argv
             if self._spec.batch and step.is_serial:
                 env["PATH"] = f"{layout.RUN_DIR}/{STAND_INS}:{env['PATH']}"
             with self._stdio(process) as stdio:
-                await self.processes.spawn(process, executable, program.argv, env, self._files.cwd, stdio)
+                await self.processes.spawn(process, executable, argv, env, self._files.cwd, stdio)
 
     async def _launch(self, each: NodeStep, process: int) -> None:
         """The stand-in enters the rank's directory, and becomes its program."""
@@ -195,6 +201,15 @@ class RankProcesses:
                 raise
             site = self._context.launch.nodes[self._context.node].endpoint.site
             raise CannotStart(f"{name} could not be started at {site}: {error.strerror or error}") from None
+
+    def open_desk(self, desk: QueueDesk) -> None:
+        def first_variables(pid: int) -> dict[str, str] | None:
+            each = self._steps.find(process) if (process := rank_of(pid)) is not None else None
+            if process is None or not each or not each.step.is_serial:
+                return None
+            return self._environment(each.step, process, self._setups(each, process))
+
+        desk.open(self._desks_tasks, first_variables)
 
     async def _identify(self, pid: int) -> Launcher:
         process = rank_of(pid)
@@ -388,6 +403,13 @@ class RankProcesses:
                 os.killpg(group, handlers.stand_in_for(number))
         return bool(pids)
 
+    def signal_script(self, number: int) -> None:
+        """To the batch script's own process alone, as a queue does."""
+        first = self.processes.pids().get(self._steps.by_number[MAIN].step.first_id)
+        for pid in list(memory.family(first))[bool(self._spec.queue) :][:1] if first else ():  # past its starter
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, handlers.stand_in_for(number))
+
     def are_ready_for(self, number: int) -> bool | None:
         """Whether the ranks take the signal. None if none of them runs."""
         ranks, families = self._live_ranks(), self.processes.families()
@@ -436,8 +458,9 @@ class RankProcesses:
 
     def stderr_tail(self, process: int) -> str:
         """Empty for a launched step's, whose stderr has gone to its launcher."""
-        each = self._steps.find(process)
-        return self._output.stderr_tail(process) if each and not each.pipes else ""
+        each, queue = self._steps.find(process), self._spec.queue
+        is_joined = bool(queue and queue.error and queue.error == queue.output and self._gets_stdin(process))
+        return self._output.stderr_tail(process, is_joined=is_joined) if each and not each.pipes else ""
 
     def excuse(self, process: int) -> None:
         """Its failure is its own, and its step goes on without it."""
@@ -506,5 +529,6 @@ class RankProcesses:
             self._withheld_stdin.close()
         await self.processes.close()
         await self._stand_ins.close()  # last, or a script would see its launcher fail, and go on
+        await self._desks_tasks.close()
         while self._statuses:
             self._statuses.popitem()[1].cancel()

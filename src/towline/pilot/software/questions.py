@@ -37,7 +37,7 @@ from towline.pilot.software.in_python import prepare_pythons
 from towline.pilot.software.left_behind import CannotShow, LeftBehind, Misled, NotBrought
 from towline.pilot.software.links import SHARED_LINKS
 from towline.pilot.software.looks import LookRecorder
-from towline.pilot.software.queue_commands import offer_on_path, stand_in_for
+from towline.pilot.software.queue_commands import broadcast_to, offer_on_path, stand_in_for
 from towline.pilot.software.sites_files import SitesFiles
 from towline.pilot.software.starting import Caller, Start, Starter
 from towline.pilot.software.variables import WatchedVariables
@@ -92,6 +92,7 @@ class JobSoftware:
             offer_on_path(run_dir)
         self._job, self._always_restored = job, list[str]()
         self._view: View | None = None
+        self._broadcasts = False
         self._starter: Starter | None = None
         self._recorder: LookRecorder | None = None
         self.library_dirs: list[Path] = []
@@ -145,6 +146,9 @@ class JobSoftware:
             (context.run_dir / _ALL_PATHS).touch()
         submitter = read_submitter(bundle)
         self._variables = WatchedVariables(context.launch.spec, submitter, context.run_dir)
+        if submitter.broadcasts:
+            self._broadcasts = True
+            (context.run_dir / _ALL_PATHS).touch()
         if submitter.watches_python:
             prepare_pythons(context.run_dir, software.listable if left_behind.is_surveyed else ())
         if submitter.watches_modules:
@@ -284,6 +288,8 @@ class JobSoftware:
             return await asyncio.Future[bytes]()  # as in `_answer`, the process waits until it is killed
 
     async def _find(self, view: View, key: str, path: str, use: Use, *, own: bool) -> str:
+        if self._broadcasts and (real := broadcast_to(path, self._job_root)):
+            return view.stable(real)
         try:
             found = await self._find_data(view, path, use, own=own)
         except NotBrought:  # a process says when it lists what it has opened, which `tar -C` never does
@@ -296,7 +302,7 @@ class JobSoftware:
             answer = _AS_IT_IS
         elif found.where == "bundle" and found.shown == path:
             answer = _IN_COPIES
-        if found.where != "job":
+        if found.where != "job" and not (self._broadcasts and path.startswith("/tmp/")):
             self._keep_answer(key, answer)
         return answer
 

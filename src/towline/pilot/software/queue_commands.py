@@ -7,16 +7,17 @@ from towline.host.elf import is_elf
 from towline.pilot.software.left_behind import CannotShow
 from towline.pilot.software.plain_commands import without_mpi
 from towline.pilot.software.starting import Start
-from towline.protocol.queue_commands import LAUNCHER, LAUNCHERS, REFUSED, REFUSED_REMEDY, STAND_INS
+from towline.protocol.queue_commands import ANSWERED, BROADCAST, LAUNCHER, LAUNCHERS, REFUSED, REFUSED_REMEDY, STAND_INS
 from towline.protocol.software import RUN_PATH
 
 STAND_IN = "towline-launcher"  # among Towline's native files
+_QUEUES_STAND_IN = "towline-queue-command"
 
 
 def offer_on_path(run_dir: Path) -> None:
     """A site need not have any of them."""
     (run_dir / STAND_INS).mkdir()
-    for name in (*LAUNCHERS, *REFUSED):
+    for name in (*LAUNCHERS, *ANSWERED, *REFUSED):
         (run_dir / STAND_INS / name).touch(0o700)
 
 
@@ -26,10 +27,17 @@ def stand_in_for(name: str, real: str, preload: str, job_root: Path) -> Start | 
     A script of the job's own is run whatever its name, since it may wrap the command.
     """
     names = [os.path.basename(name), os.path.basename(real)]
-    launcher = next(filter(LAUNCHER.fullmatch, names), None)
+    command = next((each for each in names if LAUNCHER.fullmatch(each) or each in ANSWERED), None)
     refused = next((each for each in names if each in REFUSED), None)
-    if not (launcher or refused) or (Path(real).is_relative_to(job_root) and not is_elf(Path(real))):
+    if not (command or refused) or (Path(real).is_relative_to(job_root) and not is_elf(Path(real))):
         return None
-    if not launcher:
+    if not command:
         raise CannotShow(f"a script called `{refused}`, {REFUSED_REMEDY}.")
-    return Start(f"{RUN_PATH}/native/{STAND_IN}", [launcher], {"LD_PRELOAD": ":".join(without_mpi(preload.split(":")))})
+    file = f"{RUN_PATH}/native/{_QUEUES_STAND_IN if command in ANSWERED else STAND_IN}"
+    return Start(file, [command], {"LD_PRELOAD": ":".join(without_mpi(preload.split(":")))})
+
+
+def broadcast_to(path: str, job_root: Path) -> str | None:
+    """This node's path of the file that `sbcast` has put at that path below /tmp, if it has."""
+    real = f"{job_root}/scratch/{BROADCAST}{os.path.normpath(path)}"
+    return real if path.startswith("/tmp/") and os.path.isfile(real) and not os.path.islink(real) else None

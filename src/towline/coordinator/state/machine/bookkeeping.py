@@ -100,6 +100,7 @@ def store_cut(change: Change, event: events.CutStored) -> None:
         urgency=incarnation.urgency,
         written_bytes=report.written_bytes,
         pause_s=report.pause_s,
+        calls=report.calls,
     )
     earlier = [each for each in job.candidates if each.cut not in event.superseded]
     job.candidates = [*earlier[: MAX_CANDIDATES - 1], candidate]  # the oldest are nearest to counting

@@ -1,0 +1,177 @@
+"""Fills a Job in from its batch script's directives. What the user has given overrides them."""
+
+import os
+import re
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from towline.batch.directives import (
+    Directive,
+    directives_in,
+    queue_of,
+    read_directives,
+    refuse_misspelt,
+    refuse_other_queues,
+)
+from towline.batch.plan import programs_for, queue_job, widest_step
+from towline.batch.request import Request
+from towline.batch.shells import interpreter_of, is_login
+from towline.client.job import REMOVED_SETTINGS, Job
+from towline.client.units import parse_size
+from towline.programs.batch_script import find_script
+from towline.programs.login import after_login, of_a_new_login
+from towline.programs.shell_text import read_script
+from towline.protocol.base import Refusal
+from towline.protocol.jobs import Program
+from towline.protocol.queue_job import QueueJob
+
+_NOT_IN_A_SCRIPT = ("command", "programs", "batch", "input", "stdin_from", "given", *REMOVED_SETTINGS)
+
+
+@dataclass
+class BatchScript:
+    name: str
+    text: str  # empty for a binary
+    request: Request | None  # None: it has no queue's directives
+    members: Sequence[int] = ()
+
+    def interpreter_of(self, text: str) -> list[str]:
+        """PBS gives a script that names none to the user's shell."""
+        if self.request and self.request.queue == "pbs":
+            return interpreter_of(text, self.request.shell or os.environ.get("SHELL") or "/bin/sh")
+        return interpreter_of(text)
+
+    def environ(self) -> dict[str, str]:
+        """The variables that it would start with on this machine."""
+        env = of_a_new_login(self.request.shell) if self.request and not self.request.exports_all else dict(os.environ)
+        interpreter = self.interpreter_of(self.text)
+        return after_login(interpreter[0], env) if is_login(interpreter) else env
+
+    def text_for(self, name: str, directory: Path) -> str:
+        """That of one member's script."""
+        text = read_script(path) if (path := find_script(name, directory)) else ""
+        if text != self.text and list(directives_in(text)) != list(directives_in(self.text)):
+            raise Refusal(f"{path} has directives of its own, and an array's members share theirs. Submit it by itself")
+        return text
+
+    def sized(self, script: Program) -> list[Program]:
+        return programs_for(self.request, script, widest_step(self.text)) if self.request else [script]
+
+    def queue_job(self, directory: Path, writable: Collection[str], modules_home: str) -> QueueJob | None:
+        if not self.request:
+            return None
+        queue = queue_job(self.request, self.members, str(directory))
+        queue.modules_home, writable = modules_home, list(map(os.path.realpath, writable))
+        queue.command = os.path.normpath(directory / self.name)
+        queue.own_directives = [each.text for each in directives_in(self.text) if each.mark == "TOWLINE"]
+        for path in (os.path.join(queue.directory, each) for each in (queue.output, queue.error) if each):
+            readings = (Path(os.path.normpath(path)), Path(os.path.realpath(path)))
+            if not any(each.is_relative_to(top) for each in readings for top in (str(directory), "/dev", *writable)):
+                raise Refusal(
+                    f"{self.name} has its output written to {readings[0]}, outside the job's directory. Submit it with"
+                    f" --writes {readings[0].parent}, or with an --input that holds that file"
+                )
+        return queue
+
+
+def with_own_directives(job: Job) -> Job:
+    """A checked copy in which `batch` is decided, and the script's #TOWLINE lines have been read."""
+    job = job.checked()
+    path = job.script_path
+    directives = [each for each in directives_in(read_script(path)) if not each.why_unread] if path else []
+    own = [each for each in directives if each.mark == "TOWLINE"]
+    job.batch = job.is_batch
+    if job.batch and job.programs:
+        [only], job.programs = job.programs, []
+        job.command, job.ranks = only.argv, only.ranks
+        job.cores_per_rank = only.cores_per_rank or job.cores_per_rank
+        job.memory_per_rank = only.memory_per_rank or job.memory_per_rank
+    fields, blank = msgspec.structs.asdict(job), Job(command="true", batch=True)
+    for directive in own:
+        try:
+            for name, value in _settings_in(directive, job.commands[0].argv[0]):
+                if name == "env":
+                    fields[name] = {**fields[name], **value, **job.env}
+                elif name not in job.given and getattr(job, name) == getattr(blank, name):
+                    fields[name] = [*fields[name], value] if isinstance(fields[name], list) else value
+            Job(**fields)
+        except ValueError as error:
+            raise directive.refusal(job.commands[0].argv[0], f"{directive.text}, but {error}") from None
+    return Job(**fields)
+
+
+def _settings_in(directive: Directive, script: str) -> Iterator[tuple[str, Any]]:
+    """Its options are those of `towline submit`."""
+    words = iter(directive.words(script))
+    for word in words:
+        option, equals, value = word.partition("=")
+        name = "ranks" if option in ("-n", "-np") else option.removeprefix("--").replace("-", "_")
+        name = next((each for each in (name, f"{name}s") if each in Job.__struct_fields__), "")
+        if not (name and option.startswith("-")) or name in _NOT_IN_A_SCRIPT:
+            raise ValueError(f"a script cannot set {option}")
+        if not (value := value if equals else next(words, "")):
+            raise ValueError(f"{option} needs a value")
+        if name == "env":
+            variable, equals, text = value.partition("=")
+            if not equals and variable not in os.environ:
+                raise ValueError(f"the variable {variable} is not set")
+            yield name, {variable: text if equals else os.environ[variable]}
+        else:
+            yield from ((name, each) for each in (value.split(",") if name == "sites" else [value]))
+
+
+def read_batch_script(job: Job) -> tuple[Job, BatchScript | None]:
+    """The job has the name, array, time and variables that its script asks for. The script gives the sizes."""
+    if not (job := with_own_directives(job)).batch:
+        return job, None
+    name, path = job.commands[0].argv[0], job.script_path
+    if path and "{" not in name and not os.path.lexists(os.path.join(job.input, name)) and path == Path(name):
+        job.command = [name := os.path.abspath(path), *job.commands[0].argv[1:]]
+    directives = list(directives_in(text := read_script(path) if path else ""))
+    refuse_misspelt(name, text)
+    if not (queue := queue_of(directives)):
+        refuse_other_queues(name, directives)
+        return job, BatchScript(name, text, None)
+    if queue == "slurm" and not text.startswith("#!"):
+        raise Refusal(f"{name} does not start with a line such as #!/bin/sh")
+    request = read_directives(name, directives, queue, os.environ)
+    _override_sizes(request, job)
+    exported = {each: os.environ.get(each) if value is None else value for each, value in request.exports.items()}
+    job.env = {each: _literal(value) for each, value in exported.items() if value is not None} | job.env
+    job.name = job.name or _literal(request.name)
+    job.time = job.time or (f"{request.time_s:f}s" if request.time_s else None)
+    job.array = job.array or request.array or None
+    request.array = job.array or ""
+    for field in ("output", "error") if queue == "pbs" else ():  # qsub takes a directory too
+        if (file := getattr(request, field)) and os.path.isdir(os.path.join(job.input, file)):
+            setattr(request, field, os.path.join(file, ""))
+    return job, BatchScript(name, text, request)
+
+
+def _override_sizes(request: Request, job: Job) -> None:
+    if (ranks := job.ranks) and len(request.components) > 1:
+        raise Refusal("the script asks for several kinds of nodes, so -n cannot give its size. Leave -n out")
+    for part in request.components:
+        if ranks:
+            part.tasks, part.most_nodes = ranks, None
+        part.cores_per_task = job.cores_per_rank or part.cores_per_task
+        if job.memory_per_rank:
+            part.set_memory("core_bytes", parse_size(job.memory_per_rank) // (part.cores_per_task or 1))
+
+
+def _literal(text: str) -> str:
+    """So that nothing in it is taken for a placeholder."""
+    return re.sub(r"\{member(:[^{}]*)?\}", r"{\g<0>}", text)
+
+
+def slots_of(job: Job) -> int:
+    job, script = read_batch_script(job)
+    programs = [
+        Program(ranks=each.ranks, argv=[], executable="", cores_per_rank=each.cores_per_rank) for each in job.commands
+    ]
+    programs = script.sized(programs[0]) if script else programs
+    return sum(each.ranks * (each.cores_per_rank or job.cores_per_rank or 1) for each in programs)

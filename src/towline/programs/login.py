@@ -1,0 +1,43 @@
+"""The variables that a login shell has on this machine. On a node it would read that site's profile instead."""
+
+import os
+import shlex
+import subprocess
+import tempfile
+from collections.abc import Mapping
+
+from towline.protocol.base import Refusal
+
+_PATIENCE_S = 120
+_OF_THE_ACCOUNT = ("HOME", "USER", "LOGNAME", "SHELL")
+_OF_THE_MODULES = ("MODULESHOME", "MODULEPATH")
+
+
+def after_login(shell: str, env: Mapping[str, str]) -> dict[str, str]:
+    """With the functions and plain variables that the profile defines, since the script would have those too."""
+    with tempfile.NamedTemporaryFile() as file:
+        code = f"/usr/bin/env -0 >>{shlex.quote(file.name)}\n"
+        command, given = ([shell, "-l"], code) if shell.endswith("csh") else ([shell, "-l", "-a", "-c", code], "")
+        try:
+            quiet = subprocess.DEVNULL
+            subprocess.run(
+                command, input=given.encode(), env=env, stdout=quiet, stderr=quiet, timeout=_PATIENCE_S, check=False
+            )
+        except (OSError, subprocess.TimeoutExpired) as error:
+            raise Refusal(f"the script needs a login's variables, and the login shell fails: {error}") from None
+        if not (variables := variables_in(file.read())):
+            raise Refusal(f"the script needs a login's variables, and your profile ends `{shell} -l` before it runs")
+        return variables
+
+
+def of_a_new_login(shell: str) -> dict[str, str]:
+    """What a queue gives a script that takes none of the submitter's variables. `module` stays at hand."""
+    kept = {name: os.environ[name] for name in (*_OF_THE_ACCOUNT, *_OF_THE_MODULES) if name in os.environ}
+    account = {name: value for name, value in kept.items() if name in _OF_THE_ACCOUNT}
+    return kept | after_login(shell or account.get("SHELL") or "/bin/sh", account | {"PATH": os.defpath})
+
+
+def variables_in(listing: bytes) -> dict[str, str]:
+    """As `env -0` prints them."""
+    entries = (each.partition("=") for each in os.fsdecode(listing).split("\0"))
+    return {name: value for name, equals, value in entries if name and equals}
