@@ -5,7 +5,7 @@ that each had the same file of 15 MB reported a need of 73 MB, and the cut fitte
 
 **Cause.** The lead adds up what each node has tried to write, and a store keeps equal chunks once.
 
-**Open.** Nothing is lost, and the job's `reason` names `towline release`. No fix was tried. Taking the largest node's share would have a wide job use up many more pilots
-before it asks for enough. An exact figure needs each node's digests in its answer to `EndCut`, which older proxies do not send.
+**Fix.** After a failed cut, each node lists the chunks that it has tried to write, by the first 8 bytes of their hashes, and the lead counts each once. A cut that is stored sends no list.
+Taking the largest node's share would have a wide job use up many more pilots before it asks for enough.
 
-**Test.** `tests/known_issues/test_stores.py`.
+**Test.** `tests/pilot/test_refused_cuts.py`.

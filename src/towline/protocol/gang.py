@@ -301,9 +301,10 @@ class NodeStored(Record):
 
 
 class EndCut(Message):
-    """-> int: the bytes that the attempt has tried to write. The ranks run on, and what was frozen is dropped."""
+    """-> dict[int, int]. The ranks run on, and what was frozen is dropped."""
 
     attempt: int
+    has_failed: bool = False  # the answer then has the sizes of the new chunks, by the start of their hashes
 
 
 EventRequest = SignalRanks | PlaceFiles | CheckHandlers

@@ -259,12 +259,12 @@ class Cutter:
         stored = Stored(root=root, sites=sorted(self._written_at))
         return Written(stored, size_bytes, written_bytes, max((node.left_behind for node in nodes), key=len))
 
-    async def end(self) -> int:
-        """Returns the bytes that the nodes have tried to write."""
-        await self.deliveries.finish_dropping()
-        tried_bytes: list[int] = await self._gang.ask_all(gang.EndCut(attempt=self._attempt), int)
+    async def end(self, *, has_failed: bool = False) -> int:
+        """For a cut that has failed, returns the bytes that the nodes have tried to write. A chunk counts once."""
+        request = gang.EndCut(attempt=self._attempt, has_failed=has_failed)
+        tried: list[dict[int, int]] = await self._gang.ask_all(request, dict[int, int])
         self._note_thaw()
-        return sum(tried_bytes)
+        return sum({key: size for sizes in tried for key, size in sizes.items()}.values())
 
     def _note_thaw(self) -> None:
         self._is_parked = False
@@ -280,7 +280,7 @@ class Cutter:
             yield
         except (CannotCut, Refusal, StoreError, TimeoutError) as error:
             self._refused_by = None if isinstance(error, TimeoutError) else self._gang.refusers.get(error)
-            tried_bytes = await self.end()
+            tried_bytes = await self.end(has_failed=True)
             self._refused_bytes = 0 if self._is_whole else tried_bytes  # or it counts what the stores have already
             if isinstance(error, CannotCut):
                 raise

@@ -170,7 +170,7 @@ class NodeCuts:
         self._cut: NodeCut | None = None
         self._steps: dict[type, asyncio.Task[Any]] = {}
         self._changing = asyncio.Lock()
-        self._tried_bytes = 0  # what this attempt has put, whether or not it was stored
+        self._tried: dict[Digest, int] = {}  # the new chunks of this attempt, whether or not they were stored
         self._sizes: dict[Digest, int] = {}  # of the chunks that the last stored cut names
         self._manifests: dict[Digest, Sequence[Digest]] = {}  # of that cut
         self.on_error: Callable[[], None] = lambda: None  # for one of a store or of the system
@@ -185,7 +185,7 @@ class NodeCuts:
         # The lead's own calls are cancelled with its tasks, which must not leave a change of attempt half made.
         task = await asyncio.shield(self._start(step))
         if isinstance(step, gang.EndCut):
-            return self._tried_bytes
+            return {int(digest[:16], 16): size for digest, size in self._tried.items()} if step.has_failed else {}
         if task:
             await asyncio.wait([task])
         if task is None or task.cancelled():
@@ -202,7 +202,7 @@ class NodeCuts:
     async def _start(self, step: gang.CutStep) -> asyncio.Task[Any] | None:
         async with self._changing:
             if step.attempt > self._attempt:
-                self._attempt, self._tried_bytes = step.attempt, 0
+                self._attempt, self._tried = step.attempt, {}
                 await self._end()
                 self._cut = await self._open_cut(step) if isinstance(step, gang.Park) else None
             if step.attempt == self._attempt and isinstance(step, gang.EndCut):
@@ -234,7 +234,7 @@ class NodeCuts:
             try:
                 stored = await cut.store(site, counting)
             finally:
-                self._tried_bytes = counting.written_bytes
+                self._tried = {digest: size for digest, size in counting.sizes.items() if digest not in self._sizes}
         hashes = step.cut >= FINAL_CUT  # a move may be racing its pilot's end
         if step.confirm_at and not await self._store.all_held(counting.only_named, step.confirm_at, hashes=hashes):
             raise CannotCut("the store has lost a part of an earlier cut, so everything is to be written again")

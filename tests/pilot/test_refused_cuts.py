@@ -1,16 +1,11 @@
-"""Room that is not freed, or is asked for in vain."""
+"""How much room a job asks for when the stores have refused its cut."""
 
 import asyncio
 
-from tests.known_issues.runner import known_issue
-from tests.known_issues.test_nodes import in_a_loop
-from tests.store.test_s3 import endpoint as endpoint
 from tests.support.rig import Rig
 from towline.protocol.orders import CutFailed, CutStored, TakeCut
 
 
-@known_issue("roomless-job-asks-for-too-much")
-@in_a_loop
 async def test_a_refused_cut_counts_data_that_its_nodes_share_only_once(tmp_path):
     async def cut_under(quota_mb):
         (gates := tmp_path / str(quota_mb) / "gates").mkdir(parents=True)
@@ -30,4 +25,4 @@ async def test_a_refused_cut_counts_data_that_its_nodes_share_only_once(tmp_path
 
     refused = await cut_under(12)
     assert refused.cause.no_room and isinstance(await cut_under(55), CutStored)
-    return refused.cause.tried_bytes <= 55 << 20
+    assert 14 << 20 < refused.cause.tried_bytes <= 55 << 20
