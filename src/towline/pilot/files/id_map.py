@@ -2,8 +2,8 @@
 
 import struct
 
-_ID, _VALUE = struct.Struct("Q"), struct.Struct("Q")
-_ENTRY_BYTES = _ID.size + _VALUE.size
+_ID, _ENTRY = struct.Struct("Q"), struct.Struct("QQ")
+_ENTRY_BYTES = _ENTRY.size
 _BUCKETS = 16381  # so that one has about a hundred entries in the largest job
 
 
@@ -22,13 +22,13 @@ class IdMap:
 
     def get(self, file_id: int) -> int | None:
         found = self._find(file_id)
-        return _VALUE.unpack_from(found[0], found[1] + _ID.size)[0] if found else None
+        return _ENTRY.unpack_from(*found)[1] if found else None
 
     def add(self, file_id: int, value: int = 0) -> None:
         """For an id that is not in the table."""
         if (bucket := self._buckets.get(file_id % _BUCKETS)) is None:
             bucket = self._buckets[file_id % _BUCKETS] = bytearray()
-        bucket += _ID.pack(file_id) + _VALUE.pack(value)
+        bucket += _ENTRY.pack(file_id, value)
 
     def discard(self, file_id: int) -> None:
         if found := self._find(file_id):
