@@ -125,7 +125,7 @@ class JobSpec(Record):
     former_content_ids: list[str] = []  # in a repeat: the `content_id` as older clients made it, which counted more
 
     def __post_init__(self) -> None:
-        if self.restart_marker:  # see `pilot/files/last_set.py`
+        if self.restart_marker:  # see `pilot/files/cuts/last_set.py`
             self.checkpoint = "process"
 
     @property
