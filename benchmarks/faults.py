@@ -18,6 +18,7 @@ _PLAYS = {
     "steered": campaign.steered_faults,
     "coupled": campaign.coupled_faults,
     "drifting": campaign.drifting_faults,
+    "delivering": campaign.delivering_faults,
 }
 
 

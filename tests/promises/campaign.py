@@ -11,6 +11,7 @@ from collections import Counter
 
 from tests.promises.coupled import add_coupled_user, coupled_shapes, wide_shape
 from tests.promises.coupled_rules import owed_signals
+from tests.promises.delivering import add_delivering_user, delivering_shapes
 from tests.promises.drifting import add_drifting_user, drifting_shapes
 from tests.promises.editor import Editor
 from tests.promises.load import REST_WITHIN_S, Load, draw_shapes
@@ -108,6 +109,17 @@ def drifting_faults(directory, seed, faults, users=3, gap_s=4.0):
             time.sleep(gap_s * luck.uniform(0.5, 1.5))
             strike()
         stage.come_to_rest(stage.load.wind_down(), REST_WITHIN_S)
+    return Record(directory)
+
+
+def delivering_faults(directory, seed, faults, users=3, gap_s=4.0):
+    """Models whose history is delivered and dropped, and later reopened, renamed and removed."""
+    shapes = delivering_shapes(seed)
+    with staged(directory, shapes, three_sites(wall_limit_s=60), coordinators=1 if seed % 4 == 3 else 3) as stage:
+        stage.load = Load(stage.users, seed, shapes, 0)
+        for number in range(users):
+            add_delivering_user(stage.load, stage.users, stage.recorder, f"historian{number}-", shapes)
+        _strike_with_calm_spells(stage, seed, faults, gap_s, rots=False)
     return Record(directory)
 
 
@@ -278,6 +290,9 @@ def tally(record):
     counts["audits that followed a chunk out of its pack"] = len(record.all("chunks followed"))
     for command, event in {"rerun": "rerunning", "signal": "signal asked", "ls": "ls", "cat": "cat"}.items():
         counts[f"requests to {command}"] = len(record.all(event))
+    arrivals = Counter((each.job, each.file) for each in record.all("arrived"))
+    counts["files delivered"], counts["files replaced"] = len(arrivals), arrivals.total() - len(arrivals)
+    counts["dropped files refused by name"] = sum(bool(each.refusal) for each in record.all("read after taking"))
     counts["sites drained"] = len(record.all("site drained"))
     counts["fetches before the end"] = len(record.all("peeked"))
     counts.update(f"fault: {each.label}" for each in record.all("struck"))

@@ -7,6 +7,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from tests.promises.coupled_rules import coupled_breaches
+from tests.promises.delivering_rules import delivering_breaches
 from tests.promises.drifting_rules import drifting_breaches
 from tests.promises.steering_rules import steering_breaches
 from tests.promises.workload import digest, own_input
@@ -14,7 +15,7 @@ from tests.promises.workload import digest, own_input
 ENDED = ("completed", "failed", "cancelled")
 LAUNCH_S = 10.0  # a gang that is placed has all started within this time, unless a fault strikes
 CALL_OFF_S = 2.0  # or the launch is called off half-way, and then what has started is dead within this time
-_USERS_RULES = steering_breaches, coupled_breaches, drifting_breaches
+_USERS_RULES = steering_breaches, coupled_breaches, drifting_breaches, delivering_breaches
 
 
 class Breach(NamedTuple):
@@ -222,6 +223,9 @@ class _Job:
         for each in self.seen:
             if audit.what != "output" and each.status["state"] in ENDED:
                 return each.unchanged_until_s
+            is_slimmed = _is_delivering(shown[-1].status) and each.at_s > shown[-1].at_s
+            if is_slimmed and _root(each.status) != audit.root:  # an output, replaced before the job is shown as ended
+                return each.unchanged_until_s
             if audit.what == "checkpoint" and _newest(each.status) >= _newest(shown[0].status) + kept:
                 return each.unchanged_until_s
         return min(self.removed_s, self.record.all("listed")[-1].asked_s)
@@ -319,6 +323,10 @@ def _by_peer(history, kinds):
         if note.kind in kinds:
             messages[note.peer].append(note.message)
     return messages
+
+
+def _is_delivering(status):
+    return status["state"] not in ENDED and status.get("snapshot") and not status.get("checkpoint", True)
 
 
 def _root(status):

@@ -1,6 +1,7 @@
 """Short versions of the campaigns that `benchmarks/faults.py` runs at length."""
 
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -44,6 +45,19 @@ def test_a_model_that_no_two_runs_repeat_gives_one_true_run_through_edits_of_the
     last = next(each for each in reversed(others) if each.job != first.job)  # a job can be fetched twice
     first.drawn, first.orders["order.drawn.0"] = last.drawn, last.orders["order.drawn.0"]
     assert "what it printed and wrote is not what one run drew" in [breach.text for breach in judge(record)]
+
+
+def test_files_are_delivered_once_and_from_counted_work_through_faults(tmp_path):
+    record = campaign.delivering_faults(tmp_path, seed=1, faults=8)
+    assert judge(record) == []
+    counts = campaign.tally(record)
+    assert counts["files replaced"] and counts["dropped files refused by name"] and counts["processes restored"]
+
+    arrivals = record.all("arrived", record.all("delivered")[0].job)
+    seen = next(each for each in arrivals if each.file.startswith("order.seen."))
+    arrivals += [seen, SimpleNamespace(file=seen.file, digest="of another life")]
+    found = " ".join(breach.text for breach in judge(record))
+    assert "more than once" in found and "rolled back" in found
 
 
 def test_every_member_outlives_a_small_storm(tmp_path):

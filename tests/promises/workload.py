@@ -38,6 +38,7 @@ class Shape:
     checkpoint_every: str | None = "2s"
     mpi: str = "mpich"  # or `openmpi`
     servers: int = 0  # of a coupler's ranks, how many are a second program with more cores and memory
+    deliver: tuple[str, ...] = ()
     takes_from: str | None = None  # the job whose `order.0` it waits for, and gets as `taken/order.0`
 
     @property
@@ -128,6 +129,7 @@ class Workload:
             sites=list(shape.sites),
             checkpoint="files" if shape.program == "restarter" else "process",
             retries=shape.retries,
+            deliver=list(shape.deliver),
             input_from=[f"{shape.takes_from}:order.0:taken"] if shape.takes_from else [],
             before=_STEP.format("before") if shape.program == "wrapper" else None,
             after=_STEP.format("after") if shape.program == "wrapper" else None,

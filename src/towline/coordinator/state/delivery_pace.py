@@ -1,7 +1,8 @@
 """Keeps a job with `--deliver` from writing faster than its files can pass through the stores.
 
 A file takes room from the cut that stores it until two more have counted. So the job is cut after each batch of output,
-which is a small share of the free room, and its lead parks the ranks once two batches have piled up.
+which is a small share of the free room, and its lead parks the ranks once two batches have piled up, or one
+within a lease.
 
 While delivery lags, cuts go on only as long as a part of the room is left for those that will drop the files. If
 delivery does not lag and there is still no room, waiting would not help, and the job runs on like any other.
@@ -16,7 +17,7 @@ from towline.coordinator.state.dependencies import Dependencies
 from towline.coordinator.state.incarnations import Incarnations
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import Job
-from towline.coordinator.state.replication import Replication
+from towline.coordinator.state.replication import Replication, Storage
 from towline.protocol.base import JobId
 from towline.protocol.delivery import DeliveryTerms
 from towline.protocol.orders import OutputPiledUp
@@ -32,7 +33,7 @@ class _Pace:
     piled: OutputPiledUp | None = None
     most_room_bytes: int = 0
     unseen_bytes: int = 0  # of its recent cuts, which the stores' figures may not show yet
-    unseen_until_s: float = 0.0
+    busy_s: float = 0.0  # when it last had a cut on its way
 
 
 class DeliveryPace:
@@ -66,12 +67,15 @@ class DeliveryPace:
             terms.batch_bytes = max(_LEAST_BATCH_BYTES, share_bytes)
         return terms
 
-    def _room_bytes(self, job: Job) -> int:
-        """At the sites that its next cut is likely to go to."""
+    def _storages(self, job: Job) -> list[Storage]:
+        """Of the sites that its next cut is likely to go to."""
         assert job.incarnation
         storage, sites = self._replication.storage, self._replication.likely_targets(list(job.incarnation.sites))
-        usable = [usage for site in sites if (usage := storage[site].usage).servers_up and not usage.failing]
-        return min((usage.free_bytes for usage in usable[: self._context.deployment.copies]), default=0)
+        usable = [each for site in sites if (each := storage[site]).usage.servers_up and not each.usage.failing]
+        return usable[: self._context.deployment.copies]
+
+    def _room_bytes(self, job: Job) -> int:
+        return min((each.usage.free_bytes for each in self._storages(job)), default=0)
 
     def note(self, job: Job, report: OutputPiledUp) -> None:
         if job.is_live:
@@ -101,14 +105,18 @@ class DeliveryPace:
             return
         pace, piled = self._pace_of(job), self._piled(job)
         pace.most_room_bytes = max(pace.most_room_bytes, self._room_bytes(job))
-        if context.now_s > pace.unseen_until_s:
-            pace.unseen_bytes = 0
         is_counting = any(each.copy_to for each in job.candidates) and not self._checkpoints.trouble(job)
+        if is_counting or job.incarnation.is_being_cut:
+            pace.busy_s = context.now_s
+        elif all(each.measured_since_s > pace.busy_s for each in self._storages(job)):
+            pace.unseen_bytes = 0
+        elif piled and piled.ranks_wait:
+            for storage in self._storages(job):  # a collection frees what has been dropped, and a probe follows it
+                storage.needs_room = True
         may_cut = piled is not None and not (is_counting or job.incarnation.is_being_cut or self._awaits_delivery(job))
         waited_s = pace.waiting.look(holds=may_cut) if piled else pace.waiting.unbroken(holds=False)
         if not piled or not may_cut or job.wanted_cut > job.incarnation.stored_cut:
             return
-        if 2 * piled.size_bytes <= self._spare_bytes(job) or waited_s > timing.patience_s / 4:
-            pace.unseen_until_s = pace.unseen_until_s if pace.unseen_bytes else context.now_s + 2 * timing.probe_gap_s
-            pace.unseen_bytes += piled.size_bytes
+        if 1.25 * piled.size_bytes <= self._spare_bytes(job) or waited_s > timing.patience_s / 4:
+            pace.unseen_bytes, pace.busy_s = pace.unseen_bytes + piled.size_bytes, context.now_s
             context.apply(job, events.SaveWanted())

@@ -105,7 +105,7 @@ class Cutter:
         """Keeps the processes still until `end` or the next capture. Raises CannotCut with them running."""
         async with self._turn, self._ended_on_refusal(), asyncio.timeout(self._timing.patience_s):
             self._attempt, self._is_parked = self._attempt + 1, True
-            await self._gang.ask_all(gang.Park(attempt=self._attempt))
+            await self._gang.ask_all(gang.Park(attempt=self._attempt), gang.CutStatus)
 
     async def capture(
         self,

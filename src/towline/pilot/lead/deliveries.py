@@ -21,7 +21,7 @@ _MOST_DROPPED_FILES, _MOST_LISTED_BYTES = 50_000, 32 << 20  # in one pause. The 
 _RESCUE_PATIENCE_S = 0.5
 _FASTEST_NODE_BYTES_S = 2e9
 _LEAST_GAP_S, _MOST_GAP_S = 0.02, 10.0  # between two measurements
-_GAP_PER_MEASURING = 10  # so they take at most a tenth of a proxy's time
+_GAP_PER_MEASURING = 4  # so they take at most a fifth of a proxy's time
 
 
 @dataclass(frozen=True)
@@ -42,7 +42,8 @@ class Deliveries:
         self._dropping: asyncio.Task[object] | None = None
         self._stored_cut = self._pauses = 0
         self._frozen_bytes = self._new_bytes = 0  # of unstored output: from before the last pause, and since
-        self._paused = Wakeup()
+        self._stored, self._stored_s = Wakeup(), now_s()
+        self._is_fast = False  # the present batch has piled up within a lease
 
     def note_start(self) -> None:
         """Before anything can change the restored files."""
@@ -73,7 +74,6 @@ class Deliveries:
         answers: list[delivery.Droppable] = await self._gang.ask_all(request, delivery.Droppable)
         self._frozen_bytes += sum(answer.new_bytes for answer in answers)
         self._offer, self._new_bytes, self._pauses = [], 0, self._pauses + 1
-        self._paused.notify()
         if agreed := set(range(len(offer))).intersection(*(answer.indexes for answer in answers)):
             drop = delivery.DropFiles(attempt=attempt, files=[offer[index] for index in sorted(agreed)])
             self._dropping = self._tasks.start(self._gang.ask_all(drop))
@@ -90,6 +90,8 @@ class Deliveries:
 
     def note_stored(self, cut: int, root: Digest, facts: DeliveryFacts) -> None:
         self._stored_cut, self._frozen_bytes, self._latest_ns[root] = cut, 0, facts.latest_ns
+        self._stored_s = now_s()
+        self._stored.notify()
         if len(self._latest_ns) > _ROOTS_REMEMBERED:
             del self._latest_ns[next(iter(self._latest_ns))]
 
@@ -99,8 +101,11 @@ class Deliveries:
 
     @property
     def must_wait(self) -> bool:
-        """Whether the ranks are to stay parked until the next cut, since more output might not fit in the stores."""
-        return self._has_batches(2)
+        """Whether the ranks are to stay parked until the next cut, since more output might not fit in the stores.
+
+        They then also stay so while that cut is written, which a fast writer would outrun.
+        """
+        return self._has_batches(1 if self._is_fast else 2)
 
     async def watch_output(self, report: Callable[[Report], None]) -> None:
         """It looks again by the time that the fastest writers could have made a batch."""
@@ -109,6 +114,8 @@ class Deliveries:
             began_s, pauses = now_s(), self._pauses
             new_bytes = sum(await self._gang.ask_all(delivery.MeasureOutput(), int))
             self._new_bytes = new_bytes if pauses == self._pauses else 0
+            if not self.must_wait:
+                self._is_fast = now_s() - self._stored_s < self._gang.own.context.home.deployment.timing.lease_s
             if self._has_batches(1) and reported != (reported := (self._stored_cut, self.must_wait)):
                 piled = OutputPiledUp(incarnation=self._gang.launch.incarnation, after_cut=self._stored_cut)
                 piled.size_bytes, piled.ranks_wait = self._frozen_bytes + self._new_bytes, self.must_wait
@@ -119,4 +126,4 @@ class Deliveries:
             is_idle = self.must_wait or not self.terms.batch_bytes
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(min(_MOST_GAP_S, max(gap_s, 0.25 * is_idle))):
-                    await self._paused.wait()
+                    await self._stored.wait()
