@@ -62,18 +62,30 @@ each step starts routers from there, which may be why. The next two runs complet
 `tests/pilot/test_random_scripts.py` compares random scripts with a real Slurm, through a restart on other nodes about every half second. Slurm runs the MPICH build also where Towline runs Open MPI's, since the results are whole numbers.
 `TOWLINE_TEST_SCRIPTS` sets how many scripts it makes.
 
+## MITgcm's own script
+
+`tools/tst_2+2` of MITgcm `ad2021c8d` runs the model in three legs, and between them edits its namelist, and renames, moves and links its pickup files. It ran unedited on `tutorial_baroclinic_gyre`, built with Debian's MPICH
+and without NetCDF. Its input `data.tst` was set to legs of 1,600, 800 and 800 time steps.
+
+```sh
+towline submit -n 4 --checkpoint-every 2s --batch -- ./tst_2+2 -mpi -command 'mpirun -np 4 ./mitgcmuv' 1
+```
+
+It met four kills and four preemptions, and so had nine incarnations at three lab sites. Of stock's 1,231 files, 1,216 had the same bytes, among them all 588 `.data` files. The other 15 are logs. Those that were compared line by line
+differ in the host's name and in timers. Stock's stdout also has a warning of MPICH 4.0's about leaked handles, and is otherwise the same.
+
 ## Wrong guesses
 
 - The stand-in first kept its connection in a local variable. After a restore the file library can get the same descriptor number, so a hook now resets it.
 - A refused launcher was left without an answer, so that it could not go on. But the proxy closed its socket before it killed the processes, and the script printed its next line. The socket now closes last.
 - At first a job that had been restored to a boundary served an order at that same boundary. That checkpoint saves nothing, and would hide a step that outlasts every pilot.
-- The first cut of a script held 23 MB on one machine. The kernel had started its `bash` with MPICH preloaded, which a command that the proxy starts is spared. It now holds 5.1 MB there, mostly copies of `bash` and the C library.
+- The first cut of a script held 23 MB on one machine. The kernel had started its `bash` with MPICH preloaded, which a command that the proxy starts is spared. That left 5.1 MB, mostly copies of `bash` and the C library. With zlib the cut is 2.5 MB. They are compressed only if a cut's copies are 16 MiB at most, since a model's libraries would take seconds.
 - What a script left running was first killed only at the job's end, so a background step kept its slots during `after`.
+- An ended step's shared memory was unmapped only by the garbage collector. That showed once the proxy's threshold was raised: 33 steps left 33 mappings. Breaking the three cycles that were found did not help, so
+  each step's end now collects. That took 1 to 4 ms in a small job, and was not measured with many files.
 - Two more are in `bugs/`: `ended-ranks-shm-file-vanishes-at-a-move` and `cut-names-an-ended-steps-topology`.
 
 ## Left open
 
-- `StepRequest.among` is honoured, but no flag sets it until the job has named nodes.
-- `TakeCut.boundary_within_s` and `BetweenSteps.memory_bytes` work, but the scheduler does not plan with them yet. The size leaves out the changed files.
 - With `--checkpoint files`, the coordinator spaces its orders, so steps of under about 2 s wait for it.
 - A step that spans nodes starts its routers anew. Ranks on a node start one after another.

@@ -22,7 +22,8 @@ SEEDS = range(int(os.environ.get("TOWLINE_TEST_SCRIPTS", "2")))  # for each MPI
 BUILDS = {"mpich": ([legs.MPICC], []), "openmpi4": (MPIS["openmpi4"].compilers[".c"], MPIS["openmpi4"].libraries)}
 # Slurm runs the MPICH build, whose whole numbers are those of any MPI. A step that had to wait sleeps a minute.
 UNDER_SLURM = ["SLURM_MPI_TYPE=pmi2", "SLURM_OVERLAP=1", "HYDRA_BOOTSTRAP=fork", f"PATH={legs.MPICC.parent}:{PATH}"]
-UNDER_SLURM += ["UCX_TLS=tcp,self"]  # or UCX takes the two nodes for one
+# The nodes share only System V memory. On the lab's network, UCX sometimes finds a bandwidth of 0 and gives up.
+UNDER_SLURM += ["UCX_TLS=sysv,self"]
 
 
 class Script:

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import gc
 import signal
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from dataclasses import dataclass
@@ -166,7 +167,7 @@ class NodeSteps:
         self.processes.forget(each)
         self._ended_traffic = _sum_of([msgspec.structs.replace(self._ended_traffic, pairs=[]), each.fabric.profile()])
         each.pipes.close()
-        self._closing.start(each.fabric.close())
+        self._closing.start(_close_and_free(each.fabric))
         del self.table.by_number[each.step.number], self._work[each.step.number]
         self._states = {number: state for number, state in self._states.items() if number != each.step.number}
         self._around.publish(self._states)
@@ -270,6 +271,12 @@ class NodeSteps:
             if each.pipes:
                 each.pipes.close()
         await together(fabric.close() for _, fabric in self._fabrics())
+
+
+async def _close_and_free(fabric: Fabric) -> None:
+    """Cycles of references keep an ended step's shared memory mapped, and a proxy seldom collects those unasked."""
+    await fabric.close()
+    asyncio.get_running_loop().call_soon(gc.collect)
 
 
 def _breaks_the_world(ending: Ending) -> bool:

@@ -40,7 +40,7 @@ _HYDRAS_VARIABLES = {
     "I_MPI_MPIEXEC_TIMEOUT": "timeout",
     "I_MPI_JOB_TIMEOUT": "timeout",
 }
-_TIMEOUT_STATUS = {"mpich": 255, "intel": 255, "openmpi4": 110, "openmpi5": 241}
+_TIMEOUT_STATUS = {"mpich": 255, "intel": 1, "openmpi4": 110, "openmpi5": 241}
 _OF_ONE_PROGRAM = ("ranks", "hosts", "directory", "path")
 _HYDRAS_FIELDS: dict[str, str | bytes] = {"r": b"%(rank)d", "p": b"%(node)d", "h": b"%(host)s", "g": "0", "%": "%"}
 
