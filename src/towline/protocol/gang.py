@@ -178,7 +178,7 @@ class Search(Message):
 Printer = Literal["a rank", "the model"]  # see pilot/lead/success.py
 
 
-class ListEarlyLines(Message):
+class SearchBeforeStart(Message):
     """-> bool: whether one of the node's ranks printed the text before the model's start."""
 
     text: str
@@ -310,6 +310,6 @@ class EndCut(Message):
 EventRequest = SignalRanks | PlaceFiles | CheckHandlers
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
 _AboutUse = AboutDelivery | CheckProgress | GetStacks | Measure | MeasurePace | ListLooks | AwaitLines
-_AboutEnding = AreLeftoversIdle | EndIdleTools | StopWaiting | Search | ListEarlyLines | ListReads
+_AboutEnding = AreLeftoversIdle | EndIdleTools | StopWaiting | Search | SearchBeforeStart | ListReads
 AboutStep = Begin | Collect | Feed | SignalStep | Kill | Forget
 Request = Prepare | Resume | AboutStep | Watch | _AboutUse | _AboutEnding | EventRequest | CatchUp | Follow | CutStep

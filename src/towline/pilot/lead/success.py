@@ -20,7 +20,7 @@ from towline.pilot.lead.copies import copied_ranges
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.old_logs import OldLogs
 from towline.pilot.node.words import holds_words
-from towline.protocol.gang import Failure, ListEarlyLines, Printer, Search
+from towline.protocol.gang import Failure, Printer, Search, SearchBeforeStart
 from towline.protocol.jobs import SuccessCheck
 from towline.protocol.levels import Since
 from towline.store.api import Reader
@@ -46,7 +46,7 @@ async def _search_output(text: str, nodes: Gang, old_logs: OldLogs) -> str | Non
     if any(await nodes.ask_all(Search(text=text), set[Printer])):
         doubt = await _may_be_copied(text, None, nodes, old_logs)
         return doubt and f"{text!r} in its output {doubt}"
-    if any(await nodes.ask_all(ListEarlyLines(text=text), bool)):
+    if any(await nodes.ask_all(SearchBeforeStart(text=text), bool)):
         return f"{text!r} was printed only before {_START}. {_IF_EARLY}"
     return f"{text!r} is not in the job's stdout or stderr, as whole words"
 

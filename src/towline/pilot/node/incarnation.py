@@ -258,8 +258,8 @@ class NodeIncarnation:
                 return self.context.looks[after:]
             case gang.Search(text=text):
                 return await self._output.contains(text)
-            case gang.ListEarlyLines(text=text):
-                return await self._output.early_lines(text)
+            case gang.SearchBeforeStart(text=text):
+                return await self._output.contained_before_start(text)
             case gang.AreLeftoversIdle():
                 return self._rank_processes.are_leftovers_idle()
             case gang.EndIdleTools():

@@ -233,7 +233,7 @@ class Output:
                 printers.add("a rank")
         return printers
 
-    async def early_lines(self, text: str) -> bool:
+    async def contained_before_start(self, text: str) -> bool:
         """Whether what `contains` leaves out has the text."""
         return any([await spool.contains(text, 0, spool.counts_from) for spool in self._spools_of_ranks()])
 
