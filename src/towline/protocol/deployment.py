@@ -94,6 +94,7 @@ class SiteConfig(Config):
     deliver_roots: list[str] = []  # the directories below which jobs may have files delivered
     kind: Literal["batch", "on_demand"] = "batch"
     network: str = "auto"  # between its nodes: "auto", "tcp" or a libfabric provider
+    exchange_us: Annotated[float, msgspec.Meta(ge=0, le=1e15)] | None = None  # that its network adds to each exchange
     slots_per_node: Count = 1
     memory_per_node_bytes: int | None = None
     cpu_flags: list[str] = []  # of its compute nodes; learned from the first pilot if left out

@@ -3,6 +3,7 @@
 import math
 
 from towline.scheduler import costs
+from towline.scheduler.legs import is_inside_leg
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 from towline.scheduler.wording import duration, rate
@@ -30,7 +31,7 @@ def at(state: State, site: Site) -> list[str]:
     help_ = "faster storage or more store servers would help"
     is_well = storage.writable and not storage.has_fault  # or else its cuts are late for that, and `sites` says so
     cut = (job for job in site.jobs if is_well and job.cuts.interval_s and not job.cuts.failures)
-    running = [job for job in cut if job.phase == "running" and not job.progress.stalled]
+    running = [job for job in cut if job.phase == "running" and not (job.progress.stalled or is_inside_leg(job))]
     unsaved_s = sum(job.done_s(state.now_s) - job.cuts.stored_s for job in running)
     if site.most_slots < site.slot_limit:
         found.append(f"{speed} can keep only {site.most_slots:.0f} of its {site.slot_limit} slots saved; {help_}")

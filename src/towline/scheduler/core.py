@@ -91,6 +91,7 @@ class Scheduler:
             queue.update_horizons(state)
             self._transfers.review()
             crowding.set_limits(state)
+            crowding.bar_futile_sites(state)
             bottlenecks.review(state)
         if is_tick or state.now_s >= state.next_departure_s:
             self._transfers.departures.plan()
@@ -135,7 +136,8 @@ class Scheduler:
             return min(self._placed_s + min(gap_s, state.timing.longest_placement_gap_s), state.next_departure_s)
         if not state.jobs and not state.pilots:
             return math.inf
-        return min(self._ticked_s + state.tick_s, state.next_departure_s, state.next_silence_s, state.next_budget_s)
+        alarms_s = state.next_departure_s, state.next_silence_s, state.next_budget_s, state.next_home_s
+        return min(self._ticked_s + state.tick_s, *alarms_s)
 
     @property
     def _provisioning_due_s(self) -> float:

@@ -7,7 +7,7 @@ from towline.protocol.deployment import Timing
 from towline.protocol.orders import Profile
 from towline.scheduler import legs
 from towline.scheduler.jobs import Gang, Job
-from towline.scheduler.sites import Link, Site
+from towline.scheduler.sites import TCP_EXCHANGE_S, Link, Site
 
 GUESSED_PAUSE_S = 0.2
 GUESSED_LAUNCH_S = 1.0
@@ -24,6 +24,8 @@ SLACK_SHARE = 0.1  # the share of its time that a job with time in hand may lose
 BUDGETED_SLACK_SHARE = 0.01  # the same for a job with no time in hand, where paid slots will run out
 HURRIED_SLACK_SHARE = 0.001  # the same where paid slots have no budget
 LATE_AFTER_MOVES = 5
+LEAST_STAY = 0.65  # of a pilot's life, that a dear move must buy where fresh pilots are at hand
+AMPLE_SUCCESSORS = 0.25  # they are, if requests for this share of the site's nodes have waited their turn
 LONGEST_REFILL_S = 600.0  # the longest wait for a lost pilot's replacement, since a slower site has spares queued
 UNWRITABLE_WORTH = 0.5
 WORST_LUCK = 4.0  # the unluckiest member of a large ensemble loses this many half-intervals more than the average
@@ -81,6 +83,12 @@ def image_delay_s(job: Job, site: Site) -> float:
     return more_bytes * (2 / write_bytes_s(job, site, job.spec.ranks) + 1 / outflow_bytes_s(site))
 
 
+def image_overhead(job: Job, site: Site) -> float:
+    """The share of its time that the job would stand still for images at a site."""
+    stops_per_s = pilots_per_gang(job, site) * site.losses.per_s + (legs.length_s(job) > site.life_s) / site.life_s
+    return stops_per_s * image_delay_s(job, site)
+
+
 def leg_life_s(job: Job, site: Site, timing: Timing, leg_s: float) -> float:
     """The time that a pilot must have left for so much of a leg, and for an image in case that takes longer."""
     return leg_s + margin_s(job, {site: job.spec.ranks}, timing) + 2 * _image_pass_s(job, site)
@@ -115,6 +123,11 @@ def usual_move_s(job: Job) -> float:
     return job.measured.move_s
 
 
+def is_dear(job: Job, timing: Timing) -> bool:
+    """Whether a move takes so long that a pilot had better stand idle than cause one."""
+    return usual_move_s(job) > timing.idle_pilot_s
+
+
 def late_after_s(job: Job, timing: Timing) -> float:
     """A cut that takes longer is held up by something that the scheduler cannot see."""
     return LATE_AFTER_MOVES * usual_move_s(job) + timing.patience_s
@@ -140,6 +153,8 @@ def least_life_s(job: Job, site: Site, timing: Timing) -> float:
     least_s = min(margin_s(job, sites, timing) + 3 * move_s(job, sites), 0.55 * site.life_s)
     if job.legs.lengths_s and fits_a_leg(job, site, timing):
         return max(least_s, leg_life_s(job, site, timing, legs.length_s(job)))
+    if site.ripe_nodes > AMPLE_SUCCESSORS * site.node_limit and is_dear(job, timing):
+        return max(least_s, min(LEAST_STAY * site.life_s, least_s + job.most_left_s(job.progress.at_s)))
     return least_s
 
 
@@ -164,7 +179,8 @@ def slowdown(job: Job, sites: dict[Site, int]) -> float:
     """Step time across these sites over step time at one: as measured there, or else by latency or spare bandwidth."""
     if len(sites) < 2:
         return 1.0
-    if job.measured.slowdowns and (measured := job.measured.slowdowns.get(frozenset(sites))):
+    measured = job.measured.slowdowns and job.measured.slowdowns.get(frozenset(sites))
+    if measured and (frozenset(sites) in job.measured.split_well) == (_crossing_share(job, sites) < 1):
         return measured
     return _estimated_slowdown(job, sites)
 
@@ -181,9 +197,16 @@ def _estimated_slowdown(job: Job, sites: dict[Site, int]) -> float:
     return max([by_latency, *(computing_share * each for each in by_bandwidth)])
 
 
+def _crossing_share(job: Job, sites: dict[Site, int]) -> float:
+    """Of the job's exchanges, those that wait for another site."""
+    components = job.measured.components
+    return components.coupling_share if components and components.share_out(sites) else 1.0
+
+
 def _latency_share(job: Job, sites: dict[Site, int]) -> float:
     """The seconds of waiting for other sites in each second of computing."""
     exchanges_per_s = traits.exchanges_per_s if (traits := job.traits) else GUESSED_EXCHANGES_PER_S
+    exchanges_per_s *= _crossing_share(job, sites)
     return exchanges_per_s * max(one.links[other].rtt_s for one, other in itertools.combinations(sites, 2)) / 2
 
 
@@ -197,6 +220,9 @@ def note_slowdown(job: Job, sites: dict[Site, int], profile: Profile) -> None:
         at_one_site = job.measured.computing_share
         measured = at_one_site / profile.computing_share if at_one_site else min(1 / profile.computing_share, most)
         job.measured.slowdowns[frozenset(sites)] = max(measured, 1.0)
+        job.measured.split_well.discard(frozenset(sites))
+        if _crossing_share(job, sites) < 1 and job.stay.knew_components:
+            job.measured.split_well.add(frozenset(sites))
 
 
 def best_interval_s(job: Job, gang: Gang) -> float:
@@ -238,7 +264,22 @@ def _risk(job: Job, sites: dict[Site, int], losses_per_s: float, surprises_per_s
     """
     refill_s = min([LONGEST_REFILL_S, *(site.waits.typical_s for site in job.per_node)])
     redone_s = _interval_s(job, sites, surprises_per_s) / 2
+    if job.cut_costs is job.measured.boundary and (leg_s := legs.length_s(job)) < math.inf:  # losses come inside legs
+        redone_s = max(redone_s, leg_s / 2)
+        refill_s += min(image_delay_s(job, next(iter(sites))), leg_s / 2)
     return losses_per_s * (move_s(job, sites) + refill_s) + surprises_per_s * redone_s
+
+
+def _exchanges_cost(job: Job, site: Site, nodes: float, pilots: int) -> float:
+    exchange_s = site.exchange_s if pilots < 2 or site.network_spans_pilots else max(site.exchange_s, TCP_EXCHANGE_S)
+    if nodes <= 1 or (traits := job.traits) is None:
+        return 0.0
+    return traits.exchanges_per_s * (exchange_s - min(each.exchange_s for each in (site, *job.per_node)))
+
+
+def step_cost(job: Job, gang: Gang) -> float:
+    """By what share the job's steps are longer on this gang's network than on the best that it could have."""
+    return _exchanges_cost(job, gang.main_site, len(gang.parts), len(gang.pilots))
 
 
 def site_overhead(job: Job, site: Site) -> float:
@@ -246,7 +287,8 @@ def site_overhead(job: Job, site: Site) -> float:
     pilots = pilots_per_gang(job, site)
     sites = {site: job.spec.ranks}
     moving = move_s(job, sites) / site.life_s
-    return moving + _risk(job, sites, pilots * site.losses.per_s, pilots * site.surprises.per_s)
+    steps = _exchanges_cost(job, site, job.spec.ranks / (job.per_node.get(site) or 1), pilots)
+    return moving + steps + _risk(job, sites, pilots * site.losses.per_s, pilots * site.surprises.per_s)
 
 
 def slack_share(job: Job, now_s: float) -> float:
@@ -290,7 +332,7 @@ def worth(job: Job, gang: Gang, now_s: float) -> float:
     life_s, left_s = gang.deadline_s - now_s, job.left_s(now_s)
     stay_s = max(min(life_s, left_s, 86400.0), one_move_s)
     overhead = (fetch_s(job, gang.sites) + (one_move_s if life_s < left_s else 0.0)) / stay_s
-    overhead += risk(job, gang)
+    overhead += risk(job, gang) + step_cost(job, gang)
     paid = sum(ranks for site, ranks in gang.sites.items() if site.on_demand) / job.spec.ranks
     value = (1 - paid * slack_share(job, now_s)) / (slowdown(job, gang.sites) * (1 + overhead))
     return value if all(site.storage.writable for site in gang.sites) else value * UNWRITABLE_WORTH

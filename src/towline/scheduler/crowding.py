@@ -1,9 +1,11 @@
 """How many jobs a site should run. Beyond some number, one more only takes storage and link time from the rest."""
 
+import itertools
 import math
 
 from towline.scheduler import costs
 from towline.scheduler.jobs import Job
+from towline.scheduler.processors import may_suit
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
@@ -12,6 +14,8 @@ OVERLOAD = 1.25  # a site is overloaded at this many times its estimated bandwid
 PASSES_PER_STAY = 4  # over storage: the write, both ends of the copy, and the restore
 FULLEST = 0.95  # the largest share of the time that storage or a link can be kept busy
 CROWDED = 0.75  # a site that can keep less than this share of its slots saved is left to members that are ahead
+FUTILE = 0.5  # a site is futile for a job that would stand still for this long, for each second that it runs there
+SAMPLED_JOBS = 8
 LAGGARDS = 0.7  # the members furthest behind wait for the other sites, until they would fill this share of them
 
 
@@ -19,7 +23,9 @@ def set_limits(state: State) -> None:
     """Sets each site's `most_slots`. Only a measured bandwidth, which more load has failed to raise, can limit it."""
     for site in state.sites.values():
         site.most_slots = math.inf
-        job = next((job for job in site.jobs or state.placed if job.state_bytes and site in job.per_node), None)
+        # The lightest stands for them all, since a cut's size includes output that no move writes or reads again.
+        sized = (job for job in site.jobs or state.placed if job.state_bytes and site in job.per_node)
+        job = min(itertools.islice(sized, SAMPLED_JOBS), key=lambda job: job.state_bytes, default=None)
         is_known = site.storage.bandwidth.is_confirmed
         if job is None or not site.storage.writable or not is_known or not job.user.is_ensemble:
             continue
@@ -28,6 +34,35 @@ def set_limits(state: State) -> None:
             best = max(range(1, most + 1), key=lambda count: _progress(job, site, count) - LEAST_GAIN * count)
             if best < most:
                 site.most_slots = best * job.slots
+
+
+def bar_futile_sites(state: State) -> None:
+    """Keeps each job off the sites where its gang would hardly outlive its own move, if a far safer one can hold it."""
+    found: dict[tuple[object, ...], tuple[Site, ...]] = {}
+    for job in state.jobs.values():
+        if job.image_bytes:
+            if (kind := (job.user, job.shape)) not in found:
+                found[kind] = _futile_sites(job)
+            job.futile_sites = found[kind]
+
+
+def _least_move_s(job: Job, site: Site) -> float:
+    """A stated bandwidth may be wrong, and nothing would show that at a site which is never used."""
+    config, storage = site.config, site.storage
+    storage_bytes_s = storage.bandwidth.bytes_s or math.inf if config.storage_bytes_s else storage.bytes_s
+    is_stated = config.storage_bytes_s or any(link.stated_bytes_s for link in site.links.values())
+    outflow_bytes_s = site.outflow.bytes_s or math.inf if is_stated else costs.outflow_bytes_s(site)
+    return job.image_bytes * (2 / storage_bytes_s + 1 / outflow_bytes_s)
+
+
+def _futile_sites(job: Job) -> tuple[Site, ...]:
+    shares = {
+        site: costs.pilots_per_gang(job, site) * site.losses.per_s * _least_move_s(job, site)
+        for site, ranks in job.per_node.items()
+        if site.open and site.node_limit * ranks >= job.spec.ranks and may_suit(job.cpu_flags, site.processors)
+    }
+    has_better = any(share < FUTILE / 2 and not site.problem and site.refusals < 2 for site, share in shares.items())
+    return tuple(site for site, share in shares.items() if has_better and share > FUTILE)
 
 
 def _is_overloaded(job: Job, site: Site, count: int) -> bool:

@@ -133,6 +133,8 @@ class Demand:
             if self._state.uncounted_since_s < math.inf and not job.gang and job.cuts.held:
                 need.least_life_s = min(need.least_life_s, uncounted.least_life_s(job, site))
                 need.takes_fresh = True
+            if job.cuts.held and need.least_life_s == math.inf and costs.is_dear(job, self._state.timing):
+                need.least_life_s = costs.least_life_s(job, site, self._state.timing)
             if (shape, site) not in self._measured and not job.gang and not job.cuts.held:
                 self._measured.add((shape, site))
                 need.least_life_s = min(need.least_life_s, costs.least_life_s(job, site, self._state.timing))
@@ -181,11 +183,19 @@ class Demand:
 
     def _split(self, job: Job, room: dict[Site, int]) -> dict[Site, int]:
         ranks, forced = job.spec.ranks, must_span(job)
-        options = [split for split in splits(ranks, room) if is_worth_spanning(job, split, self._state.now_s)]
+        options = [
+            split
+            for split in splits(ranks, room, job.measured.components)
+            if is_worth_spanning(job, split, self._state.now_s)
+        ]
         if not options and job.wait.reserved_s is not None:  # smaller jobs in its way will end or be moved out
             most = limits(job)
             yielding = [site for site in most if any(other.bulk < job.bulk for other in site.jobs)]
-            options = splits(ranks, most) if forced else [{site: ranks} for site in yielding if most[site] >= ranks]
+            options = (
+                splits(ranks, most, job.measured.components)
+                if forced
+                else [{site: ranks} for site in yielding if most[site] >= ranks]
+            )
             options = [split for split in options if is_acceptable(job, split)]
         run_s = min(job.left_s(self._state.now_s), *(site.life_s for site in job.per_node), 86400.0)
 
@@ -252,5 +262,8 @@ class Demand:
             return gain * stay_s if gain > 1.5 * min(slack_share / 2, LEAST_GAIN) else 0.0
 
         best = max((site for site in fitting if here or site is not first), key=gain_s, default=None)
-        if best and gain_s(best) > ASK_PAYBACK * costs.usual_move_s(job):
+        is_moving_anyway = best and first.life_s < best.life_s and first.life_s < job.left_s(now_s)
+        if best and gain_s(best) > (
+            1 if is_moving_anyway and costs.is_dear(job, self._state.timing) else ASK_PAYBACK
+        ) * costs.usual_move_s(job):
             self._add(job, {best: ranks - here.get(best, 0)})

@@ -6,17 +6,19 @@ import math
 import msgspec
 
 from towline.protocol.intervals import doubled
+from towline.protocol.networks import TCP
 from towline.protocol.site import UNMASKED, PilotNews, cannot_fence
 from towline.scheduler import baselines, costs, events, legs, moves, sick
 from towline.scheduler.admission import ranks_per_node, refusal
+from towline.scheduler.components import components_of
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import PassBoundary, RefuseJob
 from towline.scheduler.jobs import CutCosts, Cuts, Gang, Job, Measured, Progress, User, Wait
 from towline.scheduler.packing import described
-from towline.scheduler.sites import Node, Pilot, Site
+from towline.scheduler.sites import TCP_EXCHANGE_S, Node, Pilot, Site
 from towline.scheduler.spanning import is_regretted
 from towline.scheduler.state import State
-from towline.scheduler.transfers import Transfers
+from towline.scheduler.transfers import Transfers, rescue
 
 
 class EventHandlers:
@@ -123,6 +125,8 @@ class EventHandlers:
                 if job.gang and len(job.gang.sites) == 1:
                     job.measured.computing_share = event.profile.computing_share
                 elif job.gang and job.gang.sites:
+                    if not job.spec.sizes:
+                        job.measured.components = components_of(job.spec.ranks, event.profile.pairs)
                     costs.note_slowdown(job, job.gang.sites, event.profile)
                     state.changed |= is_regretted(job, job.gang.sites, state.now_s)
                     state.load_links(job, job.gang)
@@ -189,6 +193,7 @@ class EventHandlers:
             measured=Measured(image=CutCosts(event.state_bytes)),
         )
         baselines.choose(job)
+        legs.learn_from_siblings(job)
         user.jobs[job] = None
         state.changed, state.tick_s = True, state.timing.scheduler_tick_s
         state.refile(job)
@@ -213,6 +218,8 @@ class EventHandlers:
             state.stop(job, "one of its pilots is gone")
         elif event.started:
             self._started(job, event.age_s)
+            if event.is_being_saved:
+                rescue.inherit(state, job)
 
     def _started(self, job: Job, age_s: float) -> None:
         state = self._state
@@ -329,6 +336,9 @@ class EventHandlers:
                 site.had_memory_bytes = max(site.had_memory_bytes, memory_bytes)
             else:
                 self._learn_memory(site, memory_bytes)
+        site.network_spans_pilots = all(node.network_spans_pilots for node in news.nodes)
+        if site.config.exchange_us is None:
+            site.exchange_s = TCP_EXCHANGE_S if any(node.network == TCP for node in news.nodes) else 0.0
         pilot.node_count = len(pilot.nodes)
         pilot.slots = pilot.free_slots = sum(node.slots for node in news.nodes)
         del site.queued[pilot.id]

@@ -67,6 +67,7 @@ class JobFound(Record):
     started: bool
     age_s: float = 0.0  # since its newest checkpoint, or its start if that is later
     lent_ago_s: float | None = None  # since it was placed, if that was `on_loan`
+    is_being_saved: bool = False  # a cut for a move is under way
 
 
 class JobStarted(Record):

@@ -75,6 +75,10 @@ def _why_closed(state: State, job: Job, site: Site) -> str:
         if left > budget / 2 > 0:
             return f"{site.name} has {left:.3g} slot-hours of its budget left, too few to start this job and save it"
         return f"{site.name} has spent its budget of {budget:g} slot-hours"
+    if site in job.futile_sites:
+        return f"at {site.name} it would lose a pilot about as often as it can be saved"
+    if site.outages.flaps and may_suit(job.cpu_flags, site.processors):
+        return f"{site.name} keeps going out of reach"
     if baselines.is_inherited(job):
         return (
             f"the CPUs at {site.name} may round otherwise than those of this command's earlier runs "
@@ -176,6 +180,8 @@ def _why_running(state: State, job: Job) -> list[str]:
         lines.append(f"It will move in about {duration(job.stay.leave_at_s - now_s)}, ahead of a wall limit.")
     if not job.cuts.are_possible:
         lines.append("It cannot be checkpointed, so it starts again if it loses a pilot.")
+    elif job.legs.will_cut_at_boundary:
+        lines.append(f"It is cut and moved between its steps, which take up to {duration(max(job.legs.lengths_s))}.")
     elif job.cuts.due_s < math.inf and not job.progress.stalled:
         lines.append(f"Its next cut is due in {duration(job.cuts.due_s - now_s)}.")
     if job.left_s(now_s) < math.inf:

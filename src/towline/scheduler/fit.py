@@ -90,7 +90,11 @@ class Room:
         if sum(site.free_slots + self._extra_slots.get(site, 0) for site in sites) < job.slots:
             return None
         room = {site: self._offered_at(site) for site in sites}
-        gangs = [gang for split in splits(job.spec.ranks, room) if (gang := self._gang(split, sites))]
+        gangs = [
+            gang
+            for split in splits(job.spec.ranks, room, job.measured.components)
+            if (gang := self._gang(split, sites))
+        ]
         now_s = self._state.now_s
         gangs.sort(key=lambda gang: -costs.worth(job, gang, now_s))
         return next((gang for gang in gangs if is_worth_spanning(job, gang.sites, now_s)), None)
@@ -172,6 +176,8 @@ class Room:
         """A gang lives as long as its shortest pilot, so it takes few pilots, with deadlines close together."""
         now_s = self._state.now_s
         offers = sorted(self._best_offers_at(site, wanted), key=lambda offer: (-offer[0].deadline_s, -offer[1]))
+        if not site.network_spans_pilots:
+            offers = [offer for offer in offers if offer[1] >= wanted] or offers
         covered = 0
         for pilot, ranks, _ in offers:
             covered += ranks

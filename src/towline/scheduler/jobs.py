@@ -10,6 +10,7 @@ from typing import Literal
 
 from towline.protocol.orders import Profile
 from towline.protocol.transfers import Urgency
+from towline.scheduler.components import Components
 from towline.scheduler.events import JobSubmitted, Share
 from towline.scheduler.packing import Packed
 from towline.scheduler.processors import may_suit
@@ -17,6 +18,7 @@ from towline.scheduler.sites import Link, Node, Site
 
 Phase = Literal["waiting", "starting", "running", "stopping"]
 OVERESTIMATE = 3  # users ask for up to about this many times what a job takes
+OVERRUN = 0.03  # the share of its estimate by which a job may run longer
 LEGS_KEPT = 24
 
 
@@ -93,6 +95,7 @@ class Cut:
     copy_began_s: float = 0.0
     counts_at_s: float = 0.0  # expected
     is_worth_waiting: bool = True  # its job waits for the cut's turn on a link, even if it has slots again
+    has_yielded: bool = False  # its copy has less urgency than a restart's, until it is overdue
     was_interrupted: bool = False  # its copy was interrupted, so an unknown part of it has been sent
 
     @property
@@ -112,7 +115,9 @@ class User:
     horizon_s: float = 0.0  # how long all its work would take on its share of the slots
     longest_s: float = 0.0  # the run time left to those of its jobs that will end last
     is_ensemble: bool = True  # all its jobs have the same estimate
+    ahead_s: float = 0.0  # a job with less than this left to run is ahead of most of the others
     behind_s: float = 0.0  # a job with more than this left to run is behind most of the others
+    legs: dict[tuple[int, str], tuple[float, float]] = field(default_factory=dict)  # likewise: see `legs.py`
     profiles: dict[int, Profile] = field(default_factory=dict)  # by rank count: a first guess for similar jobs
 
 
@@ -145,6 +150,7 @@ class Stay:
     site: Site | None = None  # None if it spans
     leave_at_s: float = math.inf  # from then on it may leave, ahead of a wall limit
     lent_at_s: float = -math.inf  # when it was started in slots that another job had reserved, if by an earlier leader
+    knew_components: bool = False  # when its ranks were shared out
     slack_spent_s: float = 0.0  # run time given up so far, in moves made to save slots or money
 
 
@@ -170,6 +176,8 @@ class Cuts:
     saved_s: float = 0.0  # progress in the newest checkpoint
     is_saved_at_boundary: bool = False
     checkpoint_sites: list[Site] = field(default_factory=list)
+    former_sites: set[Site] = field(default_factory=set)  # of all its checkpoints, which may still hold some chunks
+    inherited_s: float = 0.0  # progress in a cut of this incarnation that an earlier leader has ordered for its move
     last_cut_s: float = 0.0
     written_bytes: float = 0.0  # by all its cuts
     saved_bytes: float = 0.0  # of those, by the cuts up to its newest checkpoint
@@ -211,6 +219,7 @@ class Legs:
     began_s: float = math.inf  # the progress at which the present one began
     resumed_s: float = 0.0  # and at which the present incarnation did
     is_at_boundary: bool = False  # and waits to be told whether it is cut
+    delays_departure: bool = False  # it is to leave, and runs on to its next boundary first
     will_cut_at_boundary: bool = False  # else its next cut is planned as an image
 
 
@@ -230,10 +239,12 @@ class Measured:
     """What has been measured of a job. `move_s` and `margin_s` are derived, and cached until the job's next event."""
 
     profile: Profile | None = None
+    components: Components | None = None  # if it is a coupled model
     image: CutCosts = field(default_factory=CutCosts)
     boundary: CutCosts = field(default_factory=CutCosts)
     computing_share: float | None = None  # of its time, at one site
     slowdowns: dict[frozenset[Site], float] = field(default_factory=dict)  # across the sites that it has spanned
+    split_well: set[frozenset[Site]] = field(default_factory=set)  # those of them that it spanned between components
     move_s: float | None = None
     margin_s: float | None = None
 
@@ -261,6 +272,7 @@ class Job:
     ended: bool = False
     blocked: str | None = None
     misfit: str | None = None  # why it cannot be placed again, since the deployment has changed under it
+    futile_sites: tuple[Site, ...] = ()  # where it would lose a pilot about as often as it can be saved
     counted_slots: int = 0  # its part of `user.slots`
     gang: Gang | None = None
     claim: Claim | None = None
@@ -317,7 +329,7 @@ class Job:
 
     def plan_cut(self, *, at_boundary: bool) -> None:
         if at_boundary != self.legs.will_cut_at_boundary:
-            self.legs.will_cut_at_boundary = at_boundary
+            self.legs.will_cut_at_boundary, self.legs.delays_departure = at_boundary, False
             self.measured.move_s = self.measured.margin_s = None
 
     @property
@@ -376,6 +388,10 @@ class Job:
         left_s = estimate_s - self.done_s(now_s)
         return max(left_s, 0.0) if left_s > -0.02 * estimate_s else math.inf
 
+    def most_left_s(self, now_s: float) -> float:
+        """What to plan pilots for. An estimate that is exact under `mpiexec` leaves out Towline's own costs."""
+        return self.left_s(now_s) + OVERRUN * (self.spec.time_s or 0.0)
+
     def likely_left_s(self, now_s: float) -> float:
         """What to compare jobs by.
 
@@ -407,7 +423,8 @@ class Job:
         return is_steady and spare_slots >= self.footprint(site, self.spec.ranks)
 
     def _suits(self, site: Site) -> bool:
-        return site.open and site in self.per_node and (not self.cpu_flags or may_suit(self.cpu_flags, site.processors))
+        is_allowed = site.open and site in self.per_node and site not in self.futile_sites
+        return is_allowed and (not self.cpu_flags or may_suit(self.cpu_flags, site.processors))
 
     def footprint(self, site: Site, ranks: int) -> float:
         """The slots that so many ranks take up at a site, with those that their memory or cores leave unusable."""

@@ -59,7 +59,7 @@ def _shares(job: Job, claim: Claim) -> list[Share]:
         claim.shares = sorted(shares, key=lambda share: share.ranks[0])
     elif claim.shares is None:
         pairs = job.measured.profile.pairs if job.measured.profile else []
-        claim.shares = neighbours.shares(claim.gang, job.spec.ranks, pairs)
+        claim.shares = neighbours.shares(claim.gang, job.spec.ranks, pairs, job.measured.components)
     return claim.shares
 
 
@@ -74,7 +74,7 @@ def _launch(state: State, job: Job, claim: Claim) -> None:
     job.progress.base_s = job.cuts.saved_s
     if job.wait.reserved_s is not None and not _is_wide(state, job):
         job.wait.reserved_s = None
-    job.wait.backfilled = not claim.earned
+    job.wait.backfilled, job.stay.knew_components = not claim.earned, job.measured.components is not None
     baselines.fix(job)
     state.occupy(job, claim.gang)
     order = PlaceJob(job=job.id, shares=_shares(job, claim), cpu_flags=sorted(job.cpu_flags), why=claim.why)

@@ -17,6 +17,23 @@ def note_boundary(job: Job, now_s: float, ran_s: float, unwritten_bytes: float) 
     """`ran_s` leaves out what a restored job had run of the leg before."""
     note_leg(job, ran_s + max(job.legs.resumed_s - job.legs.began_s, 0.0), job.done_s(now_s), unwritten_bytes)
     job.legs.is_at_boundary = True
+    if (kind := _kind(job)) not in job.user.legs:
+        job.user.legs[kind] = job.legs.lengths_s[-1], unwritten_bytes
+        for sibling in job.user.jobs:
+            learn_from_siblings(sibling)
+
+
+def _kind(job: Job) -> tuple[int, str]:
+    return job.spec.ranks, job.spec.command
+
+
+def learn_from_siblings(job: Job) -> None:
+    """A job that has yet to reach a boundary is taken to run like the first with its command that has."""
+    if not job.legs.lengths_s and (known := job.user.legs.get(_kind(job))):
+        length_s, unwritten_bytes = known
+        note_leg(job, length_s, job.cuts.stored_s if job.legs.began_s else 0.0, unwritten_bytes)
+        job.cuts.is_saved_at_boundary = not job.cuts.checkpoint_sites
+        job.measured.move_s = job.measured.margin_s = None
 
 
 def note_leg(job: Job, length_s: float, done_s: float, unwritten_bytes: float) -> None:

@@ -2,7 +2,7 @@
 
 import math
 
-from towline.scheduler import aiming, baselines, costs, legs, queue, reservations
+from towline.scheduler import aiming, baselines, costs, legs, queue, reservations, turns
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job
 from towline.scheduler.placement import MOVES_AT_ONCE, busy_sites
@@ -189,6 +189,8 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
         _storage_may_be_restarting(state, site) for site in gang.sites
     ):
         return False
+    if len(gang.sites) == 1 and gang.main_site.is_congested and costs.is_dear(job, state.timing):
+        return False
     slack_share = costs.slack_share(job, now_s)
     can_spend = job.stay.slack_spent_s + cost_s <= slack_share * job.done_s(now_s) or job.has_time_in_hand(now_s)
     is_leaving_soon = job.stay.leave_at_s - now_s < state.timing.idle_pilot_s
@@ -201,10 +203,14 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
     is_paid = any(site.on_demand for site in gang.sites)
     has_settled = now_s - job.stay.placed_s > queue.turn_s(job) + state.timing.idle_pilot_s
     sparse = _sparse_pilots(gang) if can_spend and has_settled and left_s > 10 * queue.turn_s(job) else []
-    is_risky = costs.risk(job, gang) * likely_stay_s(job, now_s) > PAYBACK * cost_s
-    if not (expiring or is_paid or sparse or is_risky or len(gang.sites) > 1):
+    is_costly = (costs.risk(job, gang) + costs.step_cost(job, gang)) * likely_stay_s(job, now_s) > PAYBACK * cost_s
+    safer = turns.sites_left_to_laggards(state, job)
+    if job.legs.is_at_boundary and gang.main_site in safer and _leave_to_laggard(state, job, gang, safer):
+        return True
+    if not (expiring or is_paid or sparse or is_costly or len(gang.sites) > 1):
         return False
     room = Room(state, job, avoid=[*expiring, *sparse])
+    room.keep_off(safer)
     for borrower in reservations.borrowers(state, job) if must_span(job) else ():
         if not borrower.claim:
             room.displace(borrower)
@@ -234,6 +240,18 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
     state.depart(job, why, optional=True)
     state.displace(job, Claim(better, room.displaced_by(better), why), "it was in slots reserved for job", True)
     return True
+
+
+def _leave_to_laggard(state: State, job: Job, gang: Gang, safer: list[Site]) -> bool:
+    """Members of legs cannot trade places, since their boundaries never coincide. So the one ahead goes first."""
+    if any(site.free_slots >= job.slots for site in safer) or gang.deadline_s - state.now_s <= 2 * legs.length_s(job):
+        return False
+    room, why = Room(state, job), "it had time in hand, and left its safer slots to a member that was behind"
+    room.keep_off(safer)
+    if worse := room.best():
+        state.depart(job, why, optional=True)
+        state.claim(job, Claim(worse, [], why))
+    return worse is not None
 
 
 def _storage_may_be_restarting(state: State, site: Site) -> bool:

@@ -2,16 +2,20 @@
 
 import heapq
 
+from towline.scheduler.components import Components
 from towline.scheduler.events import Share
 from towline.scheduler.jobs import Gang
 
 Pairs = list[tuple[int, int, int]]
 
 
-def shares(gang: Gang, rank_count: int, pairs: Pairs) -> list[Share]:
+def shares(gang: Gang, rank_count: int, pairs: Pairs, components: Components | None = None) -> list[Share]:
     """The node with rank 0 comes first."""
     pairs = [(a, b, size) for a, b, size in pairs if a != b and 0 <= a < rank_count and 0 <= b < rank_count]
-    by_site = _divide(list(range(rank_count)), list(gang.sites.values()), pairs)
+    if len(gang.sites) > 1 and components and (whole := components.share_out(gang.sites)):
+        by_site = [whole[site] for site in gang.sites]
+    else:
+        by_site = _divide(list(range(rank_count)), list(gang.sites.values()), pairs)
     result = []
     for site, site_ranks in zip(gang.sites, by_site, strict=True):
         parts = [(node, count) for node, count in gang.parts if node.pilot.site is site]

@@ -8,7 +8,7 @@ import math
 from collections import Counter, deque
 from collections.abc import Iterable
 
-from towline.scheduler import aiming, costs, crowding, queue, reservations, sharing, turns, uncounted
+from towline.scheduler import aiming, costs, crowding, legs, queue, reservations, sharing, turns, uncounted
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job, User
 from towline.scheduler.sites import Site
@@ -17,7 +17,8 @@ from towline.scheduler.state import State
 
 CLAIMS_PER_PASS = 10  # the coordinator answers nobody during a pass
 RESERVATIONS = 3
-MOVES_FOR_A_FETCH = 8  # a member that is behind by so many moves may trade into a site that lacks its checkpoint
+# A member that is behind by so many moves may trade into a congested site, or one without its checkpoint.
+MOVES_FOR_A_FETCH = 8
 # The further behind a member is, the more jobs may be leaving its partner's site when the two trade places.
 MOVES_PER_TRADE = 2  # one more job for each so many times the cost of a move
 MOST_TRADES = 4.0
@@ -78,6 +79,7 @@ class Placement:
     def place(self) -> bool:
         """Returns whether it has finished. If not, call it again at once."""
         state = self._state
+        state.next_home_s = math.inf
         self._no_room.clear()
         self._times.clear()
         self._spoken_for.clear()
@@ -162,6 +164,8 @@ class Placement:
         now_s, held = self._state.now_s, job.cuts.held
         if held and job.phase != "running" and not self._state.can_count(job):
             return job in job.user.seekers and uncounted.is_worth_rerunning(self._state, job, None)
+        if job.departure and job.legs.delays_departure and legs.is_inside_leg(job):
+            return False
         if awaits_silent_site(self._state, job) or is_slow_to_leave(self._state, job):
             return False
         is_queueing = held and held.is_worth_waiting and job.phase != "running"
@@ -198,6 +202,10 @@ class Placement:
         off = [*aiming.worse_than_waiting(state, job, self._wanted_back), *crowding.too_slow_for(job, state.now_s)]
         if is_uncounted := state.uncounted_since_s < math.inf:
             off = [site for site in job.per_node if not uncounted.is_worth_asking(state, job, site)]
+        if not is_uncounted and (safer := turns.sites_left_to_laggards(state, job)):
+            (modest := Room(state, job)).keep_off(safer)
+            if (gang := modest.best()) and costs.fetch_s(job, gang.sites) <= state.timing.idle_pilot_s:
+                off = safer
         room = Room(state, job)
         room.keep_off(off)
         gang = room.best()
@@ -207,6 +215,8 @@ class Placement:
         if gang is None:
             if job.cuts.are_possible and not off:
                 self._no_room.add(job.shape)
+            if off and (until_s := job.wait.ready_s + state.timing.home_wait_s + costs.LATENCY_S) > state.now_s:
+                state.next_home_s = min(state.next_home_s, until_s)
             return False
         if is_uncounted and not uncounted.is_worth_rerunning(state, job, gang):
             return False
@@ -222,7 +232,8 @@ class Placement:
             if (claim := job.claim) and site in claim.gang.sites and job.left_s(state.now_s) > job.user.behind_s:
                 changed, instructions = state.changed, len(state.instructions)
                 state.drop_claim(job)
-                if not self.trade_places(job):
+                if not (self.trade_places(job) and job.claim and job.claim.earned):  # else it would try at every pass
+                    state.drop_claim(job)
                     state.claim(job, claim)
                     state.changed, state.instructions[instructions:] = changed, []
 
@@ -231,6 +242,8 @@ class Placement:
         state, now_s = self._state, self._state.now_s
         ahead = turns.well_ahead(state, job) if self._may_displace(job) else []
         behind_moves = _moves_behind(job, now_s) if ahead else 0.0
+        if ahead and behind_moves < MOVES_FOR_A_FETCH and costs.is_dear(job, state.timing):
+            ahead = [other for other in ahead if not (other.stay.site and other.stay.site.is_congested)]
         if (with_copy := aiming.holders(job)) and behind_moves < MOVES_FOR_A_FETCH:
             ahead = [other for other in ahead if other.stay.site in with_copy]
         if not ahead:

@@ -20,6 +20,8 @@ from towline.scheduler.state import State
 
 REQUESTS_PER_GANG = 4  # at a slow site, for each gang that is missing
 CROWDED_SPARES = 1.25  # a site that is limited by its storage holds this many times the slots that it can keep saved
+WIDE_NODES = 64  # a wider pilot waits longer, and its crash or wall limit stops many ranks at once
+SUCCESSORS_FOR_LEGS = 1.6  # requests for each one that is needed
 STANDING_QUEUE = 0.25  # the share of the node limit that is kept queued at a slow site in full use
 
 
@@ -121,6 +123,7 @@ class Provisioning:
             if now_s - pilot.fits_since_s > self._state.timing.lease_s:
                 pilot.blocked_s = None  # it has not started, so it was the site's queue that held it after all
             site.dry_s = max(site.dry_s, now_s - max(pilot.fits_since_s, site.last_start_s))
+        site.ripe_nodes = sum(due_sizes)
         if due_sizes:
             site.blocked_at_s, site.due_nodes = now_s, min(due_sizes)
         if refresh:
@@ -133,7 +136,7 @@ class Provisioning:
         if idle and not site.on_demand:  # a job that is costly to move does not take its successor early
             dear = [job for job in site.jobs if costs.usual_move_s(job) > state.timing.idle_pilot_s]
             for job in dear:
-                if job.stay.leave_at_s - state.now_s < min(site.waits.long_s, job.left_s(state.now_s)):
+                if job.stay.leave_at_s - state.now_s < min(site.waits.long_s, job.most_left_s(state.now_s)):
                     surplus -= job.slots
         out_of_requests = len(site.running) >= site.config.max_pilots and need.missing_slots > 0
         in_the_way = self._in_the_way(site, need, idle)
@@ -179,7 +182,11 @@ class Provisioning:
         held = sum(pilot.node_count for pilot in staying)
         room = max(site.nodes_to_spare + sum(pilot.node_count for pilot in leaving if not pilot.retiring), 0)
         wanted = math.ceil(site.wanted_slots / config.slots_per_node - 1e-6)
-        short = min(max(wanted - held, math.ceil(need.missing_slots / config.slots_per_node), 0), room)
+        short = max(wanted - held, math.ceil(need.missing_slots / config.slots_per_node), 0)
+        if len(need.gang_nodes) == 1 and (sizing.is_slow(self._state, site) or not site.network_spans_pilots):
+            whole = min(sizing.usual_gang_nodes(need), config.max_nodes_per_pilot)
+            wanted, short = min(math.ceil(wanted / whole) * whole, site.node_limit), math.ceil(short / whole) * whole
+        short = min(short, room)
         ahead = self._nodes_ahead(site, need, staying, wanted) if site.open else 0
         hedge = REQUESTS_PER_GANG if sizing.is_slow(self._state, site) else 1
         unasked = math.inf
@@ -238,7 +245,7 @@ class Provisioning:
         if site.problem or site.refusals > 1:  # one at a time, until the queue works again
             allowed = min(allowed, 1 - len(site.queued))
         # A long way short, large pilots fill the site sooner: fewer of the requests have to come up.
-        large = max(size, min(savable, short // hedge) // gang_nodes * gang_nodes)
+        large = max(size, min(savable, short // hedge, WIDE_NODES) // gang_nodes * gang_nodes)
         if hedge > 1 and config.max_queued_pilots and short and not site.running:
             # Requests that are made together may share one wait, and then are no hedge. So the spares come later.
             first_s = min((pilot.requested_s for pilot in site.queued.values()), default=self._state.now_s)
@@ -294,15 +301,17 @@ class Provisioning:
         is_full = wanted >= site.node_limit
         expiring_slots = 0.0
         for pilot in staying:
-            if not pilot.gangs or pilot.deadline_s - state.now_s > lead_s + 0.4 * site.life_s:
+            if not pilot.gangs or pilot.deadline_s - state.now_s > lead_s + 0.5 * site.life_s:
                 continue
             for gang, job in pilot.gangs.items():
                 if gang is not job.gang or not job.counted_slots:
                     continue
                 ends_in_s = pilot.deadline_s - costs.usual_margin_s(job, gang, state.timing) - state.now_s
+                if job.legs.will_cut_at_boundary:
+                    ends_in_s = job.stay.leave_at_s - state.now_s
                 early_s = lead_s - costs.usual_move_s(job)  # a successor that starts before the copy ends only ages
                 is_due = ends_in_s <= early_s + min(state.tick_s, early_s)
-                if is_due and (need.backlog or job.left_s(state.now_s) > ends_in_s):
+                if is_due and (need.backlog or job.most_left_s(state.now_s) > ends_in_s):
                     expiring_slots += pilot.slots - (0 if need.backlog else pilot.free_slots)
                     break
         nodes: float = math.ceil(expiring_slots / site.config.slots_per_node)
@@ -312,6 +321,8 @@ class Provisioning:
             nodes += wanted * site.losses.per_s * lead_s
             if is_full:
                 nodes = max(2 * nodes, STANDING_QUEUE * site.node_limit)
+            elif any(job.legs.will_cut_at_boundary for job in site.jobs):  # they take a successor only at a boundary
+                nodes *= SUCCESSORS_FOR_LEGS
         return round(nodes)
 
     def request(self, site: Site, nodes: int, wall_s: float | None) -> Pilot:

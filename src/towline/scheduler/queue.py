@@ -14,6 +14,7 @@ from towline.scheduler.state import State
 # quantile rises with the share of its time that the busiest storage is in use.
 BEHIND_QUANTILE = 0.6
 BUSY_QUANTILE = 0.4
+AHEAD_QUANTILE = 0.4
 LATE_SHARE = 0.75  # of the time that all its user's work will take: a job that is likely to need as much goes first
 LUCK_TO_COME = 0.03  # the share of its remaining run time that a member may still lose by bad luck
 TURNS_PER_JOB = 300  # a turn lasts at least the job's run time over this
@@ -37,6 +38,7 @@ def update_horizons(state: State) -> None:
         known = [(left_s, job.slots) for job in user.jobs if (left_s := job.likely_left_s(now_s)) < math.inf]
         lefts_s = sorted(left_s for left_s, _ in known) or [0.0]
         user.behind_s = lefts_s[int(quantile * len(lefts_s))]
+        user.ahead_s = lefts_s[int(AHEAD_QUANTILE * len(lefts_s))]
         # One member that is far behind must not make the rest careless: their own bad luck is still to come.
         user.longest_s = max(user.behind_s, (1 - LUCK_TO_COME) * lefts_s[-1])
         work_slot_s = sum(left_s * slots for left_s, slots in known)

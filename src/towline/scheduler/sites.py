@@ -20,11 +20,13 @@ if TYPE_CHECKING:
 
 GUESSED_BYTES_S = 1e9
 GUESSED_RTT_S = 0.02
+TCP_EXCHANGE_S = 70e-6  # that an exchange between nodes takes longer over TCP than over a fast network
 GUESSED_LIVES_PER_CRASH = 1000
 GUESSED_SHARE_UNWARNED = 0.25
 NODE_RATE_DECAY = 0.999
 LINK_SAMPLES = 16
 STORAGE_SAMPLES = 500
+CONGESTED = 0.08  # a site is, if its jobs stand still for its uplink for this share of their time
 SHORT_S = 1.0  # a copy this short holds nothing up
 DAY_S = 86400.0
 
@@ -101,6 +103,8 @@ class Site:
         self.node_rate_is_measured = False
         self.periodic_node_bytes_s = 0.0  # the best recent rate while ranks ran on, which leave the writing few cores
         self.storage = Storage(bool(config.stores), config.storage_bytes_s or GUESSED_BYTES_S)
+        self.exchange_s = TCP_EXCHANGE_S if config.exchange_us is None else config.exchange_us / 1e6
+        self.network_spans_pilots = True  # or else ranks on two pilots talk over TCP
         self.most_slots = math.inf  # the most slots whose jobs its storage and uplink can keep saved
 
         self.links: dict[Site, Link] = {}  # outgoing
@@ -144,6 +148,7 @@ class Site:
         self.last_start_s = -math.inf
         self.dry_s = 0.0  # how long no pilot has started, although the node limit had room for one
         self.blocked_at_s = -math.inf  # when a request that had waited long enough was last held by our own limit
+        self.ripe_nodes = 0  # of all such requests
         self.due_nodes = 0  # the smallest such request
         self.wasted_at_s = -math.inf  # when a pilot was last given up unused, since the rest of a gang came too late
         self.overshot_at_s = -math.inf  # when its queue last started a request beyond that limit
@@ -161,6 +166,10 @@ class Site:
     def open(self) -> bool:
         """Whether jobs may be placed and pilots requested here."""
         return self.reachable and not self.drained and not self.over_budget
+
+    @property
+    def is_congested(self) -> bool:
+        return self.jobs_awaiting_uplink > CONGESTED * self.jobs_seen
 
     @property
     def nodes_to_spare(self) -> int:
@@ -254,6 +263,7 @@ class Storage:
     unwritable_since_s: float = -math.inf
     bandwidth: Bandwidth = field(default_factory=lambda: Bandwidth(STORAGE_SAMPLES))
     writes: dict[Cut, float] = field(default_factory=dict)  # the bytes a second that each cut under way could take
+    inherited_until_s: float = -math.inf  # when the cuts that an earlier leader has ordered should be written
     round_s: float = 0.0  # how long it would take to write all of the site's jobs once
     inbound_bytes: float = 0.0  # of recent copies to it
     busy_share: float = 0.0  # the share of its time that inbound copies and its own jobs' restarts take

@@ -4,7 +4,7 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from towline.scheduler.costs import outflow_bytes_s, pilots_per_gang
+from towline.scheduler.costs import fits_a_leg, leg_life_s, outflow_bytes_s, pilots_per_gang
 from towline.scheduler.demand import Need
 from towline.scheduler.sites import DAY_S, Site
 from towline.scheduler.spanning import must_span
@@ -12,6 +12,7 @@ from towline.scheduler.state import State
 
 LOSSES_PER_SPARE = 0.5  # a spare pilot pays once a gang loses this many pilots within one queue wait
 OFTEN_LOST = 0.2  # the chance that a pilot does not live to its wall limit
+WAITS_AHEAD = 1.3  # a successor holds a place in the queue for so many typical waits
 NOTICE_USE = 0.8
 WALL_MARGIN = 2  # the wall time requested is this many times what the jobs' estimates add up to
 SHORTEST_WALL_S = 3600
@@ -43,8 +44,8 @@ def _spare_pilot_slots(site: Site, need: Need) -> float:
 
 def usual_size(state: State, site: Site, gang_nodes: int, wanted: int, ahead: int) -> int:
     """The size of the usual gang, or a multiple if the site takes too few requests for that."""
-    generations = 1 if site.life_s == math.inf else 3
-    gangs = math.ceil(max(generations * wanted, wanted + ahead) / site.config.max_pilots / gang_nodes)
+    generations = 1 if site.life_s == math.inf else min(3, 1 + WAITS_AHEAD * site.waits.typical_s / site.life_s)
+    gangs = math.ceil(generations * wanted / site.config.max_pilots / gang_nodes)
     if is_slow(state, site) and site.config.max_queued_pilots:
         gangs = max(gangs, math.ceil(ahead / site.config.max_queued_pilots / gang_nodes))
     return max(1, min(gang_nodes * gangs, site.config.max_nodes_per_pilot, wanted))
@@ -91,6 +92,7 @@ def wall_time_s(state: State, site: Site) -> float | None:
         return limit_s
     if state.uncounted_since_s < math.inf and any(job.cuts.held or job.departure for job in state.jobs.values()):
         return limit_s  # only a longer run is of use: see `uncounted.py`
+    limit_s = _whole_legs_s(state, site, limit_s)
     longest_s = work_slot_s = gathering_s = 0.0
     for job in state.jobs.values():
         if job.spec.time_s is None or job.left_s(state.now_s) == math.inf:
@@ -104,6 +106,19 @@ def wall_time_s(state: State, site: Site) -> float | None:
             gathering_s = max(gathering_s, (pilots - 1) * max(waits_s))
     needed_s = WALL_MARGIN * (gathering_s + longest_s + work_slot_s / max(site.slot_limit, site.config.slots_per_node))
     return min(limit_s, max(math.ceil(needed_s), SHORTEST_WALL_S))
+
+
+def _whole_legs_s(state: State, site: Site, limit_s: float) -> float:
+    """Leaves out the end of the wall limit that no job could begin another leg in."""
+    needed_s = 0.0
+    for job in state.jobs.values():
+        if site in job.per_node:
+            if not (job.legs.lengths_s and fits_a_leg(job, site, state.timing)) or pilots_per_gang(job, site) > 1:
+                return limit_s
+            legs_s = limit_s // min(job.legs.lengths_s) * job.legs.longest_s
+            if (needed_s := max(needed_s, leg_life_s(job, site, state.timing, legs_s))) >= limit_s:
+                return limit_s
+    return min(math.ceil(needed_s + state.timing.idle_pilot_s), limit_s) if needed_s else limit_s
 
 
 def staggered(site: Site, wall_s: float | None) -> float | None:

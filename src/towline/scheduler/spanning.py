@@ -3,6 +3,7 @@
 import math
 
 from towline.scheduler import costs
+from towline.scheduler.components import Components
 from towline.scheduler.jobs import Job
 from towline.scheduler.sites import Site
 
@@ -28,7 +29,9 @@ def holders(job: Job) -> frozenset[Site]:
         return alone
     if sum(most.values()) < job.spec.ranks:
         return frozenset()
-    is_barred = job.spec.max_slowdown and not any(is_acceptable(job, each) for each in splits(job.spec.ranks, most))
+    is_barred = job.spec.max_slowdown and not any(
+        is_acceptable(job, each) for each in splits(job.spec.ranks, most, job.measured.components)
+    )
     return frozenset(() if is_barred else most)
 
 
@@ -36,7 +39,10 @@ def worst_slowdown(job: Job, waited_s: float, now_s: float) -> float:
     """The highest cost of spanning that the job accepts. For a job that has to span, it grows as the job waits."""
     if not must_span(job):
         return WORST_CHOSEN_SLOWDOWN
-    best = min((costs.span_cost(job, split) for split in splits(job.spec.ranks, limits(job))), default=math.inf)
+    best = min(
+        (costs.span_cost(job, split) for split in splits(job.spec.ranks, limits(job), job.measured.components)),
+        default=math.inf,
+    )
     run_s = min(job.left_s(now_s), max(job.done_s(now_s), 20 * costs.usual_move_s(job), (job.spec.time_s or 0.0)))
     return WORST_FORCED_SLOWDOWN * best + waited_s / max(run_s, 1.0)
 
@@ -55,7 +61,10 @@ def is_acceptable(job: Job, sites: dict[Site, int]) -> bool:
 
 
 def least_slowdown(job: Job) -> float:
-    return min((costs.slowdown(job, split) for split in splits(job.spec.ranks, limits(job))), default=math.inf)
+    return min(
+        (costs.slowdown(job, split) for split in splits(job.spec.ranks, limits(job), job.measured.components)),
+        default=math.inf,
+    )
 
 
 def is_worth_spanning(job: Job, sites: dict[Site, int], now_s: float) -> bool:
@@ -84,7 +93,7 @@ def _fits_only_short_sites(job: Job) -> bool:
     return bool(large) and all(site.grants.last_full_nodes * job.per_node[site] < job.spec.ranks for site in large)
 
 
-def splits(ranks: int, room: dict[Site, int]) -> list[dict[Site, int]]:
+def splits(ranks: int, room: dict[Site, int], components: Components | None = None) -> list[dict[Site, int]]:
     """Ways to share ranks among sites: from each site outwards, by round trip, by room and by bandwidth."""
     room = {site: free for site, free in room.items() if free > 0}
     if sum(room.values()) < ranks:
@@ -106,4 +115,8 @@ def splits(ranks: int, room: dict[Site, int]) -> list[dict[Site, int]]:
                 site = min(nearness, key=nearness.__getitem__)
                 split[site] = min(room[site], missing)
             found[frozenset(split.items())] = split
+    for split in list(found.values()) if components else ():
+        if components and len(split) > 1 and (whole := components.share_out({site: room[site] for site in split})):
+            shares = {site: len(each) for site, each in whole.items()}
+            found[frozenset(shares.items())] = shares
     return list(found.values())

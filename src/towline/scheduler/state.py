@@ -52,6 +52,7 @@ class State:
         self.next_departure_s = math.inf
         self.silent: dict[Pilot, None] = {}
         self.next_silence_s = math.inf  # when a job on a silent pilot will have waited long enough
+        self.next_home_s = math.inf  # when a job will have waited long enough for slots at its own site
         self.next_budget_s = math.inf  # when the jobs at a site must stop, since its budget ends
         self.uncounted_since_s = math.inf  # since when too few sites can store for any cut to count
         self.horizon_s = 0.0  # how long all work would take on all slots

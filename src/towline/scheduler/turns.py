@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from towline.scheduler import costs, legs
 from towline.scheduler.jobs import Job
 from towline.scheduler.queue import can_move, is_last, turn_s
+from towline.scheduler.sites import Site
 from towline.scheduler.spanning import limits
 from towline.scheduler.state import State
 
@@ -13,6 +14,7 @@ TAIL = 0.3  # a job may end last if it has this share of the time of all the wor
 ROUNDS_IN_HAND = 2.0  # the most unsaved work at a site, as a multiple of the time to write all its jobs
 WIDER = 8  # a job gives no turn to one that is smaller by more than this factor
 LIFE_BEFORE_TRADE = 0.1
+IMAGES_PER_LEAD = 2  # a member leaves the safer sites only to one that is behind it by the cost of so many images
 LEAD_SHARE = 0.03  # a member trades places only with one that is behind it by this share of their run time,
 MOVES_PER_LEAD = 4  # but by at least the cost of a move, and at most this many times that
 
@@ -45,16 +47,39 @@ def well_ahead(state: State, job: Job) -> list[Job]:
     now_s, left_s = state.now_s, job.likely_left_s(state.now_s)
     if not job.progress.base_s or not max(job.user.behind_s, job.user.horizon_s) <= left_s < math.inf:
         return []
-    kind = (job.slots, job.spec.time_s, job.spec.priority)
+    kind = (job.slots, job.spec.priority)
     alike = (
         each
         for each in job.user.jobs
-        if each.progress.speed and (each.slots, each.spec.time_s, each.spec.priority) == kind
+        if each.progress.speed
+        and (each.slots, each.spec.priority) == kind
+        and (each.spec.time_s == job.spec.time_s or costs.is_dear(job, state.timing))
     )
     move_s = costs.usual_move_s(job)
     lead_s = min(max(LEAD_SHARE * (job.spec.time_s or 0.0), move_s), MOVES_PER_LEAD * move_s)
     ahead = _ahead(state, alike, left_s - lead_s)
     return [other for other in ahead if now_s - other.stay.placed_s > _least_stay_s(other)]
+
+
+def sites_left_to_laggards(state: State, job: Job) -> list[Site]:
+    """For a member that is well ahead, the sites that are safer than one where members that are behind run.
+
+    It takes the worse site at a move that it makes anyway, and one of them takes its place at theirs.
+    """
+    user, left_s = job.user, job.likely_left_s(state.now_s)
+    if not (left_s < user.ahead_s and job.stay.site):
+        return []
+    if not (job.legs.lengths_s or costs.is_dear(job, state.timing)):
+        return []  # it can trade places at any time
+    losses = {site: costs.image_overhead(job, site) for site in job.per_node if job.can_use(site)}
+    least_left_s = max(user.behind_s, left_s + IMAGES_PER_LEAD * costs.image_delay_s(job, job.stay.site))
+    laggards = (
+        each
+        for each in user.jobs
+        if each.gang and each.slots == job.slots and least_left_s < each.likely_left_s(state.now_s) < math.inf
+    )
+    worst = max((losses.get(each.stay.site, 0.0) for each in laggards if each.stay.site), default=0.0)
+    return [site for site, loss in losses.items() if loss < worst / 2]
 
 
 def _least_stay_s(job: Job) -> float:

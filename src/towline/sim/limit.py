@@ -38,7 +38,8 @@ class Limit:
 def limit_of(trace: Trace, seed: int, costs: Costs) -> Limit | None:
     """The seed matters only where requests share their waits. The limit is then even allowed to foresee them."""
     kinds = {
-        (m.submit_s, m.dirty_fraction, m.ranks, m.state_bytes_per_rank, m.run_s, *_files_of(m)) for m in trace.members
+        (m.submit_s, m.dirty_fraction, m.ranks, m.state_bytes_per_rank, m.run_s, m.leg_s, m.restart_bytes_per_rank)
+        for m in trace.members
     }
     if len(kinds) != 1 or len(trace.sites) < 2 or trace.initial_pilots:
         return None
@@ -50,10 +51,6 @@ def limit_of(trace: Trace, seed: int, costs: Costs) -> Limit | None:
     if any(min(site.node_limit, site.granted_nodes) * site.slots_per_node < ranks for site in trace.sites):
         return None
     return Limit(_Ensemble(trace, seed, None).makespan_s(), _Ensemble(trace, seed, costs).makespan_s())
-
-
-def _files_of(member: Member) -> tuple[float | None, float, float]:
-    return member.leg_s, member.restart_bytes_per_rank, _output_bytes_s(member)
 
 
 def _output_bytes_s(member: Member) -> float:
@@ -151,8 +148,8 @@ class _Ensemble:
         member = trace.members[0]
         self._trace, self._is_real, self._count = trace, costs is not None, len(trace.members)
         self._size_bytes = _cut_bytes(member)
-        self._output_per_s = _output_bytes_s(member) / self._size_bytes  # in cuts
-        self._work_s = member.run_s * (costs.slowdown(member.exchanges_per_step, member.step_ms) if costs else 1.0)
+        self._output_per_s = sum(map(_output_bytes_s, trace.members)) / self._count / self._size_bytes  # in cuts
+        self._work_s = member.run_s * (min(costs.slowdown(member, site, 1) for site in trace.sites) if costs else 1.0)
         self._sites = [_Site(trace, spec, costs) for spec in trace.sites]
         self._all_gangs = sum(site.gangs for site in self._sites)
         self._step_s = member.run_s / STEPS_PER_RUN

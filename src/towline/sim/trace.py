@@ -109,6 +109,8 @@ class Site(Part, kw_only=True):
     memory_per_node_bytes: Positive | None = None
     store_hosts: Count | None = None
     gateway_hosts: Count | None = None
+    exchange_us: Amount | None = None
+    network_spans_pilots: bool = True
     nodes_bypass_store_hosts: bool = False
     price_per_slot_hour: Amount = 0.0
     price_per_gb_out: Amount = 0.0
@@ -151,6 +153,7 @@ class Site(Part, kw_only=True):
         return SiteConfig(
             kind=self.kind,
             network=self.network,
+            exchange_us=self.exchange_us,
             slots_per_node=self.slots_per_node,
             node_limit=self.node_limit,
             max_nodes_per_pilot=self.max_nodes_per_pilot,

@@ -78,6 +78,7 @@ class Incarnations:
             age_s = context.inherited_age_s(incarnation.unsaved_since_at or incarnation.placed_at)
             found = news.JobFound(job=job.id, shares=shares, started=incarnation.started_at is not None, age_s=age_s)
             found.lent_ago_s = context.inherited_age_s(incarnation.placed_at) if incarnation.on_loan else None
+            found.is_being_saved = incarnation.is_being_cut and incarnation.stay_parked
             context.tell(found)
             self._blame.note_running(job)
         if job.ranks == "stopping":

@@ -22,7 +22,7 @@ LONGEST_UNCOPIED_S = 6 * 3600.0
 COPY_TIMES_PER_INTERVAL = 20
 ROUNDS_PER_INTERVAL = 1  # and at least this many times as far apart as the site's storage needs to write all its jobs
 GRACE = 1.3  # the interval may stretch by this factor if a wall limit will soon force a copy anyway
-COPIES_PER_TRIAL = 20
+COPIES_PER_TRIAL, DEAR_COPIES_PER_TRIAL = 20, 2
 TRIAL_BACKLOG = 3  # with so many copies waiting, it costs little to try whether the uplink can carry one more
 OVERDUE = 4  # a copy that takes this many times its expected time no longer holds others up
 RELAYS_QUEUED = 2
@@ -49,6 +49,9 @@ class Copies:
             is_measured = all(link.bandwidth.bytes_s for link in cut.link_bytes)
             is_overdue = is_measured and state.now_s > cut.copy_began_s + OVERDUE * expected_s + state.timing.patience_s
             is_held_up = cut is job.cuts.writing and cut.parked and state.now_s > cut.copy_began_s + state.tick_s
+            if is_overdue and job.phase != "running" and cut in job.cuts.copying and cut.has_yielded:
+                cut.has_yielded, names = False, [site.name for site in cut.copy_to]
+                state.instructions.append(CopyCut(job=job.id, cut=cut.number, copy_to=names))
             if is_overdue or (is_held_up and cut.sites[0].link_queue_s):  # a slow write leaves its link idle
                 self._unload(cut)
 
@@ -133,6 +136,8 @@ class Copies:
         if self.is_free(job, sources, targets, periodic):
             return True
         source = sources[0]
+        if not periodic and job.cuts.held and job.cuts.held.at_boundary:
+            return True
         if not periodic and len(targets) >= self._state.copies and routes.would_leave_idle(job, sources, targets):
             return True
         if backlog < TRIAL_BACKLOG or source.copies_until_trial or source.config.uplink_bytes_s:
@@ -142,7 +147,9 @@ class Copies:
             each.is_busy(periodic) for link in links for each in link.target.links_in
         ):
             return False
-        source.copies_until_trial = COPIES_PER_TRIAL
+        source.copies_until_trial = (
+            DEAR_COPIES_PER_TRIAL if costs.is_dear(job, self._state.timing) else COPIES_PER_TRIAL
+        )
         return True
 
     def targets_with_write(self, job: Job) -> list[Site] | None:
@@ -235,6 +242,9 @@ class Copies:
         is_overworked = any(site.storage.busy_share > routes.OVERWORKED for site in cut.sites)
         if urgency == Urgency.RESTART and is_overworked and self._state.has_backlog and not job.claim:
             urgency = Urgency.MOVE  # it would only queue for slots next, while restores keep theirs standing still
+            cut.has_yielded = True
+        if cut.at_boundary and cut.urgency == Urgency.RESTART:
+            urgency = Urgency.RESCUE  # it delays an image by a little, where it would have waited for all of that
         names = [site.name for site in targets]
         self._state.instructions.append(CopyCut(job=job.id, cut=cut.number, copy_to=names, urgency=urgency))
 

@@ -54,7 +54,7 @@ class Departures:
 
     def _fits(self, job: Job, gang: Gang, leg_s: float) -> bool:
         state = self._state
-        leg_s = min(leg_s, job.left_s(state.now_s) + legs.FIRST_SPREAD * leg_s) * costs.slowdown(job, gang.sites)
+        leg_s = min(leg_s, job.most_left_s(state.now_s)) * costs.slowdown(job, gang.sites)
         return costs.leg_life_s(job, gang.main_site, state.timing, leg_s) <= gang.deadline_s - state.now_s
 
     def leave_unless_leg_fits(self, job: Job) -> None:
@@ -167,5 +167,8 @@ def _spare_bytes_s(state: State) -> dict[Site, float]:
         # Where storage is the limit, departures that piled up would starve the restores, so they begin earlier.
         is_storage_bound = PASSES_PER_MOVE * costs.outflow_bytes_s(site) > site.storage.bytes_s
         use = least_use if is_storage_bound else max(LINK_USE - load, least_use)
+        # Where each move takes the link for long, a shorter stay costs more than a queue of copies does.
+        if not is_storage_bound and all(costs.is_dear(job, state.timing) for job in site.jobs):
+            use = LINK_USE
         spare_bytes_s[site] = use * max(most - site.unplanned_bytes_s, most / 2)
     return spare_bytes_s

@@ -49,6 +49,7 @@ class Transfers:
 
     def started(self, job: Job, age_s: float) -> None:
         job.cuts.last_cut_s = self._state.now_s - age_s
+        job.cuts.inherited_s = 0.0
         legs.note_start(job)
         self._state.set_pace(job)
         self.departures.expect(job)
@@ -147,6 +148,7 @@ class Transfers:
             cuts.saved_bytes = max(cuts.saved_bytes, cut.written_bytes)
             cuts.saved_cut_s = max(cuts.saved_cut_s, cut.asked_s)
             self._drop(job, cut)
+        cuts.former_sites.update(cuts.checkpoint_sites)
         cuts.checkpoint_sites, job.wait.ready_s = holders, state.now_s
         state.changed |= job.phase != "running" and not job.claim
 

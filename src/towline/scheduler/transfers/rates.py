@@ -34,7 +34,8 @@ def copied(state: State, job: Job, cut: Cut, holders: list[Site]) -> None:
         return
     source, target = cut.sites[0], targets[0]
     # A site that holds an earlier checkpoint is sent at least what changed.
-    size_bytes = cut.new_bytes if target in job.cuts.checkpoint_sites or cut.at_boundary else cut.size_bytes
+    has_earlier = target in job.cuts.checkpoint_sites or target in job.cuts.former_sites
+    size_bytes = cut.new_bytes if has_earlier or cut.at_boundary else cut.size_bytes
     target.storage.inbound_bytes += size_bytes
     if cut.was_interrupted or target not in cut.copy_to[:2]:
         return

@@ -61,6 +61,7 @@ def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) 
     next_sites = partly_at if periodic else aiming.next_sites(job)
     is_bound = bool(partly_at if periodic else job.claim)
     here, size_bytes = job.gang.sites if job.gang else {}, job.copy_bytes(sources)
+    changed_bytes = job.cut_costs.written_bytes or size_bytes
 
     def preference(site: Site) -> tuple[float, ...]:
         storage = site.storage
@@ -77,7 +78,8 @@ def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) 
             -here.get(site, 0),
         )
         links = [source.links[site] for source in sources if source is not site]
-        copy_s = max((link.copy_s(size_bytes) for link in links), default=0.0)
+        sent_bytes = changed_bytes if site in job.cuts.checkpoint_sites else size_bytes
+        copy_s = max((link.copy_s(sent_bytes) for link in links), default=0.0)
         if all(link.is_short(size_bytes) for link in links):
             return (
                 *first,

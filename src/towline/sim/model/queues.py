@@ -174,7 +174,8 @@ class Queues:
             news.state, news.end = "ended", pilot.end
         elif pilot.joined and pilot.span:
             news.state, news.warned = "running", pilot.span.warned_s is not None
-            news.nodes = [NodeInfo(endpoint=Endpoint(site.name, ""), slots=site.slots_per_node)] * pilot.nodes
+            node = NodeInfo(endpoint=Endpoint(site.name, ""), slots=site.slots_per_node)
+            node.network_spans_pilots, news.nodes = site.network_spans_pilots, [node] * pilot.nodes
             news.launched_ago_s = now_s - pilot.span.start_s
             news.silent_for_s = now_s - pilot.frozen_s if pilot.frozen else None
             news.ends_in_s = pilot.ends_s - now_s if pilot.ends_s < math.inf else None

@@ -7,6 +7,7 @@ from towline.sim.model.members import Cut, Job
 from towline.sim.model.world import World
 
 RECOUNT_S = 15.0  # room comes free only with the store's next collection
+AMPLE = 0.8  # a store that is less full than this is heard from less often, to save the simulator's time
 
 
 class Quotas:
@@ -14,6 +15,7 @@ class Quotas:
         self._world, self._jobs = world, jobs
         self._bytes = {name: site.storage_quota_bytes for name, site in world.sites.items() if site.storage_quota_bytes}
         self._counted: dict[str, tuple[float, float]] = {}  # when, and the bytes in use
+        self._told_s: dict[str, float] = {}
         if self._bytes:
             self._report_regularly()
 
@@ -72,6 +74,9 @@ class Quotas:
         world = self._world
         is_stale = world.clock.now_s < world.flows.changed_s + RECOUNT_S + 2 * world.timing.lease_s
         for site in self._bytes if is_stale or world.faults else ():
-            if world.in_touch([site]):
+            _, used_bytes = self._counted.get(site, (-math.inf, 0.0))
+            is_recent = world.clock.now_s < self._told_s.get(site, -math.inf) + world.timing.idle_pilot_s
+            if world.in_touch([site]) and not (is_recent and used_bytes < AMPLE * self._bytes[site]):
+                self._told_s[site] = world.clock.now_s
                 world.tell(self.news(site))
         world.clock.after(world.timing.lease_s, self._report_regularly)

@@ -1,0 +1,46 @@
+"""Jobs whose moves take many minutes."""
+
+from tests.support.traces import HOUR_S, member, site, trace
+from towline.scheduler import turns
+from towline.sim.simulate import simulate
+
+
+def run(sites, members):
+    outcome = simulate(trace(sites, members), timeline=True)
+    assert not outcome.ended_wrongly
+    return outcome
+
+
+def test_a_gang_keeps_off_a_site_where_it_would_not_outlive_its_own_move():
+    pool = site("pool", 8, preemption={"per_pilot_hour": 0.5, "notice_s": 30})
+    centre = site("centre", 8, wall_s=24 * HOUR_S, wait_s=(6 * HOUR_S, 7 * HOUR_S))
+
+    def pool_hours(rank_bytes):
+        return (
+            run([pool, centre], [member(1, 32, 10 * HOUR_S, state_bytes_per_rank=rank_bytes)]).summary.pool_slot_hours
+            / 32
+        )
+
+    assert pool_hours(3e10) < 1 and pool_hours(1e7) > 5
+
+
+def test_few_places_in_the_queue_still_give_each_gang_its_own_pilot():
+    centre = site("a", 16, wall_s=12 * HOUR_S, wait_s=(HOUR_S, 2 * HOUR_S), max_pilots_queued_or_running=12)
+    pilots = run([centre, site("b", 1, slots=1)], [member(each, 8, 60 * HOUR_S) for each in range(8)]).timeline.pilots
+    assert {pilot.nodes for pilot in pilots if pilot.site == "a" and pilot.start_s > 30 * HOUR_S} == {2}
+
+
+def test_wall_times_end_with_the_last_leg_that_could_fit():
+    job = member(1, 4, 60 * HOUR_S, state_bytes_per_rank=1e9, leg_s=3 * HOUR_S)
+    outcome = run([site(name, 1, wall_s=7.9 * HOUR_S) for name in "ab"], [job])
+    last = outcome.timeline.pilots[-1]
+    assert last.deadline_s - last.start_s < 7 * HOUR_S and len(outcome.members[0].spans) <= 11
+
+
+def test_members_of_legs_take_turns_at_the_risky_site(monkeypatch):
+    risky = site("risky", 4, wall_s=6 * HOUR_S, wait_s=(900, 3600), preemption={"per_pilot_hour": 0.2})
+    members = [member(each, 4, 100 * HOUR_S, state_bytes_per_rank=5e10, leg_s=HOUR_S) for each in range(10)]
+    sites = [site("safe", 7, wall_s=12 * HOUR_S), risky]
+    lost_s = run(sites, members).summary.makespan_s - 100 * HOUR_S
+    monkeypatch.setattr(turns, "sites_left_to_laggards", lambda *_: [])
+    assert lost_s < 0.9 * (run(sites, members).summary.makespan_s - 100 * HOUR_S)
