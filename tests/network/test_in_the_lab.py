@@ -67,7 +67,7 @@ def test_a_job_moves_between_sites_with_different_networks_or_none(tmp_path):
 def test_the_other_mpis(tmp_path, name):
     MPIS[name].build("features.c", tmp_path / "in")
     with lab_with(tmp_path, kestrel="shm", marlin="shm") as lab, Client(lab.home) as client:
-        job = submit(lab, tmp_path, command := ["./model", "300", "wit"])
+        job = submit(lab, tmp_path, command := ["./model", "300", "wit"], "--site", "kestrel")
         until_measured(client, job, "shm")
         job.suffer(lab.preempt)
         status, stdout, files = job.finish(tmp_path / "out")

@@ -107,9 +107,10 @@ class _Job:
         return any(since_s < each.at_s < until_s for each in losses)
 
     def epochs_are_unique(self):
+        """All that is listed of an incarnation is fixed at its placement, but for its network, which is measured."""
         shown, highest = {}, 0
         for seen in self.seen:
-            listed = {each["epoch"]: each for each in seen.status["incarnations"]}
+            listed = {each["epoch"]: each | {"network": None} for each in seen.status["incarnations"]}
             for epoch, incarnation in listed.items():
                 if shown.get(epoch, None if epoch <= highest else incarnation) != incarnation:
                     yield 2, f"its epoch {epoch} was used again, or out of order, at {seen.at_s:.1f}"

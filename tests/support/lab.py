@@ -27,6 +27,7 @@ def site(name, *, wait_s=(0.1, 0.3), notice_s=3.0, **fields):
     return {
         "name": name,
         "kind": "batch",
+        "network": os.environ.get("TOWLINE_TEST_NETWORK", "auto"),
         "slots_per_node": 2,
         "node_limit": 4,
         "max_nodes_per_pilot": 1 if fields.get("kind") == "on_demand" else 2,
