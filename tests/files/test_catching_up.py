@@ -38,7 +38,7 @@ class Nodes:
         self.files_at[type(request)] = [len(list(space.cwd.iterdir())) for space in self.job.spaces]
         if isinstance(request, gang.CatchUp):
             await asyncio.gather(*(space.flush() for space in self.job.spaces))
-        return [0 if answer is int else gang.CutStatus(parts={})]
+        return [{} if isinstance(request, gang.EndCut) else gang.CutStatus(parts={})]
 
 
 async def test_the_ranks_are_parked_only_once_all_nodes_have_caught_up(job):
