@@ -30,7 +30,7 @@ class Nodes:
         self.own = SimpleNamespace(
             context=context, lingered_s=0.0, stuck_s=0.0, steps_begun=1, steps=SimpleNamespace(current=1)
         )
-        self.own.sights = []
+        self.own.sights, self.own.desk = [], SimpleNamespace(frozen=lambda: None)
         self.own.parts = lambda final: {}
         self.launch = job.spaces[0]._context.launch
 
