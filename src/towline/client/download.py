@@ -4,10 +4,13 @@ import asyncio
 import contextlib
 import functools
 import os
+import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from towline.client.fetching.destination import Fetch, Part, write_job
 from towline.client.fetching.merging import OnConflict
@@ -24,7 +27,7 @@ from towline.store.api import Reader, StoreError
 from towline.store.tree import Progress, Tree, read_tree
 from towline.store.tree_patterns import Patterns
 
-_PIN_S = 120.0
+_PIN_S, _UNPIN_PATIENCE_S = 120.0, 1.0
 _JOBS_AT_ONCE = 8
 
 T = TypeVar("T")
@@ -34,7 +37,7 @@ T = TypeVar("T")
 async def open_snapshot(session: Session, job: JobStatus) -> AsyncIterator[tuple[Reader, Snapshot]]:
     """Keeps the snapshot from being collected while it is read, should a newer checkpoint replace it."""
     assert job.snapshot
-    pin = Pin(id=job.id, root=job.snapshot.root, for_s=_PIN_S)
+    pin = Pin(id=job.id, root=job.snapshot.root, for_s=_PIN_S, reader=secrets.token_hex(8))
 
     async def keep_pinned() -> None:
         while True:
@@ -50,6 +53,9 @@ async def open_snapshot(session: Session, job: JobStatus) -> AsyncIterator[tuple
         yield reader, decode_snapshot(f"the stored data of job {job.id}", payload)
     finally:
         pinning.cancel()
+        if job.state not in ENDED:  # or a user who keeps looking would hold the room of all its recent checkpoints
+            with contextlib.suppress(OSError, Refusal):
+                await asyncio.wait_for(session.leader.call(replace(pin, for_s=0.0)), _UNPIN_PATIENCE_S)
 
 
 async def at_newest(session: Session, job: JobStatus, read: Callable[[JobStatus], Awaitable[T]]) -> tuple[JobStatus, T]:

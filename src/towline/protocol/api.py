@@ -160,6 +160,7 @@ class Pin(Message):
     id: JobId
     root: Digest
     for_s: float
+    reader: str = ""  # random. Its next request replaces this one, so with `for_s` 0 it lets go
 
 
 class Drain(Message):

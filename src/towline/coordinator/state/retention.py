@@ -24,6 +24,7 @@ _AGE_STEP_S = 600.0  # an upload's age is stored this often, so that a new term 
 MAX_PIN_S = 24 * 3600.0
 MAX_UPLOADS_PER_USER = 1000
 MAX_PINS = 20_000
+_MOST_NAMED_READERS, _READER_CHARS = 64, 32  # of one pin
 
 
 def submission_name(user: str, key: str) -> str:
@@ -52,7 +53,7 @@ class Retention:
         # Stored instants mean nothing on this clock, so each pin gets its full time again.
         self._upload_ends_s = {name: context.now_s + UPLOAD_S - each.age_s for name, each in tables.uploads.items()}
         self._used_at_s = dict.fromkeys(tables.uploads, context.now_s)  # of uploads
-        self._pin_ends_s = {root: context.now_s + pin.for_s for root, pin in tables.pins.items()}
+        self._pin_ends_s = {root: {"": context.now_s + pin.for_s} for root, pin in tables.pins.items()}  # by reader
         self._gone: dict[Incarnation, Stopwatch] = {}  # those that still have a hold
         self._look_at_s = context.now_s
 
@@ -96,15 +97,17 @@ class Retention:
         self._upload_ends_s.pop(name, None)
         self._used_at_s.pop(name, None)
 
-    def pin(self, job: Job, root: Digest, for_s: float) -> None:
+    def pin(self, job: Job, root: Digest, for_s: float, reader: str = "") -> None:
         if root not in self._tables.pins and root not in counted_roots(job, self._tables.specs[job.id]):
             raise Refusal(f"that checkpoint of job {job.id} has been replaced by newer ones", "gone")
         if root not in self._tables.pins and len(self._tables.pins) >= MAX_PINS:
             raise Refusal("too many fetches are under way; try again later", "busy")
         now_s = self._context.now_s
-        for_s = max(min(MAX_PIN_S, for_s), self._pin_ends_s.get(root, now_s) - now_s)
-        self._tables.pins.put(root, Pin(root=root, for_s=for_s))
-        self._pin_ends_s[root] = now_s + for_s
+        ends_s = {name: end_s for name, end_s in self._pin_ends_s.get(root, {}).items() if end_s > now_s}
+        name = reader[:_READER_CHARS] if len(ends_s) < _MOST_NAMED_READERS else ""  # "" stands for any number of them
+        ends_s[name] = max(now_s + min(MAX_PIN_S, for_s), now_s if name else ends_s.get("", now_s))
+        self._tables.pins.put(root, Pin(root=root, for_s=max(ends_s.values()) - now_s))
+        self._pin_ends_s[root] = ends_s
 
     def keep(self, site: str) -> Keep:
         """Each root names every site that may have a part of it which no other site has."""
@@ -191,7 +194,7 @@ class Retention:
             if (age_s := now_s + UPLOAD_S - self._upload_ends_s[name]) > upload.age_s + _AGE_STEP_S:
                 upload.age_s = age_s
                 self._tables.uploads.put(name, upload)
-        for root in [root for root, end_s in self._pin_ends_s.items() if end_s < now_s]:
+        for root in [root for root, ends_s in self._pin_ends_s.items() if max(ends_s.values()) < now_s]:
             self._tables.pins.drop(root)
             del self._pin_ends_s[root]
             self._context.garbage_marks += 1

@@ -107,7 +107,7 @@ class UserRequests:
             case api.Remove():
                 self._remove(who, request.ids)
             case api.Pin():
-                self.retention.pin(self._find_one(who, request.id), request.root, request.for_s)
+                self.retention.pin(self._find_one(who, request.id), request.root, request.for_s, request.reader)
             case api.Drain():
                 self._drain(who, request)
             case api.AcceptLoss():
