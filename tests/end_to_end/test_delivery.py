@@ -1,0 +1,220 @@
+"""`--deliver` on real daemons and processes. Each job runs the scripts that the test puts into it, in turn."""
+
+import os
+import random
+import subprocess
+
+import pytest
+
+from tests.support.lab import running_lab, site, trace, wait_until
+from tests.support.scenario import files_of
+from towline.client import Client, Job, Refusal
+from towline.protocol import waits
+from towline.protocol.deployment import Timing
+
+QUOTA_BYTES = 120_000_000
+TIMING = Timing(lease_s=6.0, patience_s=30.0)
+DATA = random.Random(1).randbytes(9_000_000)
+RUNS_SCRIPTS = """
+i=0
+until [ -e END ]; do
+  if [ -e do.$i ]; then . ./do.$i; touch done.$i.$PMI_RANK; i=$((i + 1)); else sleep 0.05; fi
+done
+"""
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory):
+    sites = [site(name, slots_per_node=1, storage_quota_bytes=QUOTA_BYTES) for name in ("east", "west")]
+    with running_lab(tmp_path_factory.mktemp("delivery") / "lab", trace(*sites), stores=1, timing=TIMING) as lab:
+        yield lab
+        print(lab.logs())
+
+
+@pytest.fixture
+def client(lab, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    with Client(lab.home) as client:
+        yield client
+        client.cancel(ids := [job.id for job in client.jobs()])
+        wait_until(lambda: lab.towline("remove", *ids, check=False).returncode == 0 or not ids)
+
+
+class Puppet:
+    def __init__(self, client, top, ranks=1, **options):
+        (top / "in").mkdir(exist_ok=True)
+        (top / "in/data").write_bytes(DATA)
+        self.client, self.top, self.there, self.ranks, self.steps = client, top, top / "there", ranks, 0
+        options = {"deliver": f"hist.*:west:{self.there}", "checkpoint_every": "1h", "sites": "east", **options}
+        [self.id] = client.submit(Job(ranks=ranks, command=["bash", "-ec", RUNS_SCRIPTS], input=top / "in", **options))
+
+    def status(self):
+        return self.client.status(self.id)
+
+    def begin(self, script, rank=0):
+        (file := self.top / f"do.{self.steps}").write_text(f"if [ $PMI_RANK = {rank} ]; then {script}; fi")
+        self.client.put(self.id, file)
+        self.steps += 1
+
+    def is_done(self):
+        assert (status := self.status()).state not in ("failed", "completed"), status.reason
+        return sum(each.name.startswith(f"done.{self.steps - 1}.") for each in self.client.ls(self.id)) == self.ranks
+
+    def do(self, script, rank=0):
+        self.begin(script, rank)
+        wait_until(self.is_done, 200)
+
+    def checkpoint_until(self, condition):
+        wait_until(lambda: self.client.checkpoint(self.id) and condition())
+
+    def is_dropped(self, name):
+        """Only then does reading it need the delivered copy."""
+        if not (self.there / name).exists():
+            return False
+        (self.there / name).rename(self.top / "away")
+        try:
+            self.cat(name)
+        except Refusal as refusal:
+            return f"{self.there / name} at west" in str(refusal)
+        finally:
+            (self.top / "away").rename(self.there / name)
+
+    def drop(self, *names):
+        self.checkpoint_until(lambda: all(map(self.is_dropped, names)))
+
+    def cat(self, name):
+        return b"".join(self.client.cat(self.id, name))
+
+    def move(self):
+        self.client.hold(self.id), self.client.release(self.id)
+
+    def end(self):
+        (self.top / "END").touch()
+        self.client.put(self.id, self.top / "END")
+
+    def finish(self):
+        """Returns the files that match, as they are fetched."""
+        self.end()
+        [status] = self.client.wait(self.id, 120)
+        assert status.state == "completed", status.reason
+        self.client.fetch(self.id, self.top / "out", include="hist.*")
+        return files_of(self.top / "out")
+
+
+def stored_bytes(client):
+    return max(each.stored_bytes for each in client.sites())
+
+
+def test_dropped_files_are_read_changed_renamed_and_removed_on_any_node(lab, client, tmp_path):
+    job, names = Puppet(client, tmp_path, ranks=2), [f"hist.{number}" for number in range(6)]
+    job.do(f"sleep {2 * TIMING.probe_gap_s}")  # until the sites' figures show the whole submission
+    submitted_bytes = stored_bytes(client)
+    job.do("for n in 0 1 2 3 4 5; do { echo $n; head -c 5000000 data; } > hist.$n; done")
+    first = {name: f"{name[-1]}\n".encode() + DATA[:5_000_000] for name in names}
+    job.drop(*names)
+    assert {name: (job.there / name).read_bytes() for name in names} == first
+    on_nodes = list(lab.files.scratch.rglob("hist.0"))
+    wait_until(lambda: len(on_nodes) == 2 and all(path.stat().st_blocks < 100 for path in on_nodes))
+
+    job.do("tail -n +2 hist.0 | cmp -n 5000000 - data; echo more >> hist.1; mv hist.2 hist.old; echo new > hist.2", 1)
+    job.do("mv hist.3 $TMPDIR/kept; echo other > hist.3; rm hist.4; printf X | dd of=hist.5 conv=notrunc status=none")
+    job.checkpoint_until(lambda: (job.there / "hist.5").read_bytes()[:1] == b"X")
+    job.move()
+    job.do("mv $TMPDIR/kept hist.back")
+    expected = {"hist.0": first["hist.0"], "hist.1": first["hist.1"] + b"more\n", "hist.old": first["hist.2"]}
+    expected |= {"hist.2": b"new\n", "hist.3": b"other\n", "hist.back": first["hist.3"]}
+    expected["hist.5"] = b"X" + first["hist.5"][1:]
+    assert job.finish() == expected
+    assert files_of(job.there) == expected | {"hist.4": first["hist.4"]}
+    assert sorted(os.listdir(job.there)) == sorted([*expected, "hist.4"])
+    assert all(map(job.is_dropped, expected))
+    wait_until(lambda: stored_bytes(client) < submitted_bytes + 3_000_000)
+
+
+def test_what_is_open_read_back_or_taken_stays_in_the_stores(client, tmp_path):
+    job = Puppet(client, tmp_path)
+    taking = Job(ranks=1, command=["cat", "hist.taken"], input=tmp_path / "in", input_from=f"{job.id}:hist.taken")
+    client.hold(heir := client.submit(taking))
+    job.do("for n in read taken plain; do echo $n > hist.$n; done; cat hist.read; exec 7> hist.open; echo open >&7")
+    job.drop("hist.plain")
+    assert sorted(path.name for path in job.there.glob("hist.*")) == ["hist.plain", "hist.read", "hist.taken"]
+    (job.there / "hist.read").unlink(), (job.there / "hist.taken").unlink()
+    job.move()
+    assert job.finish() == {f"hist.{name}": f"{name}\n".encode() for name in ("read", "taken", "plain", "open")}
+    assert sorted(os.listdir(job.there)) == ["hist.open", "hist.plain"]  # the others do not come a second time
+    client.release(heir), client.wait(heir, 60)
+    assert b"".join(client.logs(heir[0])) == b"taken\n"
+
+    taking.input_from, taking.command = f"{job.id}:hist.*", ["cat", "hist.plain", "hist.open"]
+    client.wait(late := client.submit(taking), 60)
+    assert b"".join(client.logs(late[0])) == b"plain\nopen\n"
+
+
+def test_a_dropped_file_that_the_user_has_taken_fails_only_its_readers(lab, client, tmp_path):
+    (tmp_path / "in").mkdir()
+    source = b"#include <stdio.h>\nint main(int n, char **v) { return getc(fopen(v[1], \"r\")) != '2'; }"
+    subprocess.run(["gcc", "-static", "-xc", "-", "-o", tmp_path / "in/static"], input=source, check=True)
+    job = Puppet(client, tmp_path)
+    job.do("echo 1 > hist.1; echo 2 > hist.2")
+    job.drop("hist.1", "hist.2")
+    (job.there / "hist.1").write_text("x\n")
+    job.move()
+    job.do("./static hist.2; [ -s hist.1 ]")
+    assert [each.size_bytes for each in client.ls(job.id, "hist.1")] == [2]
+    job.begin("cat hist.1")
+    [status] = client.wait(job.id, 60)
+    assert status.state == "failed" and f"{job.there}/hist.1 at west has been changed" in status.reason
+    for words in (["fetch", job.id, tmp_path / "out"], ["cat", job.id, "hist.1"]):
+        done = lab.towline(*words, check=False)
+        assert done.returncode == 1 and f"{job.there}/hist.1" in done.stderr and "Traceback" not in done.stderr
+
+    (job.there / "hist.1").write_text("1\n")
+    [job.id] = client.rerun(job.id, from_checkpoint=True)
+    job.do("echo 3 >> hist.2")
+    assert job.finish() == files_of(job.there) == {"hist.1": b"1\n", "hist.2": b"2\n3\n"}
+
+
+def test_work_that_is_rolled_back_is_never_delivered(lab, client, tmp_path):
+    job = Puppet(client, tmp_path)
+    job.do("head -c 8 /dev/urandom > hist.drawn")
+    lab.kill(lab.wait_for_pilot().id)
+    wait_until(lambda: len(job.status().incarnations) > 1 and job.status().state == "running" and job.is_done())
+    assert not list(job.there.glob("hist.*"))
+    job.checkpoint_until((job.there / "hist.drawn").exists)
+    first = (job.there / "hist.drawn").read_bytes()
+    assert job.finish() == files_of(job.there) == {"hist.drawn": first}
+
+
+def test_a_fast_writer_waits_for_a_missing_destination_and_then_outgrows_the_quota(client, tmp_path):
+    (tmp_path / "there").touch()
+    job = Puppet(client, tmp_path)
+    job.begin(
+        "for n in $(seq 100); do head -c 3000000 /dev/urandom | tee hist.$n | md5sum | sed s/-/hist.$n/; done >sums"
+    )
+    wait_until(lambda: isinstance(job.status().cause, waits.AwaitsDelivery) and job.status().cause.problem, 120)
+    assert f"{job.there} at west: Not a directory" in job.status().reason
+    job.there.unlink()
+    wait_until(lambda: (job.there / "hist.40").exists(), 200)
+    job.move()
+    wait_until(job.is_done, 200)
+    job.end()
+    assert client.wait(job.id, 120)[0].state == "completed"
+    subprocess.run(["md5sum", "--check", "--quiet"], input=job.cat("sums"), cwd=job.there, check=True)
+    assert sum(each.sent_bytes for each in client.sites() if each.name == "east") > 300e6
+
+
+def test_a_job_is_not_shown_complete_while_a_file_of_the_users_is_in_the_way(lab, client, tmp_path):
+    (tmp_path / "in").mkdir()
+    for member in "12":
+        (tmp_path / member).mkdir(), (tmp_path / member / "a").write_text("mine")
+    words = "-n", 1, "--array", "1-2", "--deliver", f"[ab]:east:{tmp_path}/{{member}}"
+    ids = lab.towline("submit", *words, "--", "sh", "-c", "echo job | tee a b", cwd=tmp_path / "in").stdout.split()
+    wait_until(lambda: all(job.state == "paused" and "in the way" in job.reason for job in client.jobs(ids)))
+    assert [(tmp_path / "1" / name).read_text() for name in "ab"] == ["mine", "job\n"]
+    assert "cancel it first" in lab.towline("remove", ids[0], check=False).stderr
+    (tmp_path / "1/a").unlink()
+    client.cancel(ids[1])
+    moved_away, given_up = client.wait(ids, 60)
+    assert (moved_away.state, moved_away.reason, (tmp_path / "1/a").read_text()) == ("completed", None, "job\n")
+    assert given_up.state == "completed" and "not all of its files have been delivered" in given_up.reason
+    assert b"".join(client.cat(ids[1], "a")) == b"job\n" and (tmp_path / "2/a").read_text() == "mine"
