@@ -84,6 +84,8 @@ passed the routers, which are Python processes that start anew. Next I would ope
 | Run | Result |
 |---|---|
 | `tests.network.campaign`, seed 0, before the changes for speed | 1,000 cuts and 513 moves, with every message right and nothing left. 299 cuts had traffic on `shm`, 286 on `tcp;ofi_rxm`, and the rest only on TCP or one node |
+| The same after them, seed 1 | 1,000 cuts and 510 moves, likewise |
+| Five campaigns of `tests/promises`, with every site on `shm` | No breach. At first the checker took an incarnation whose measured `network` had changed for a second one of that epoch. A value fixed at placement would please it, but would say `shm` of ranks that had all stayed on TCP |
 | The same with libfabric 2.6 from conda-forge, seed 7 | 120 cuts and 59 moves, likewise |
 | Verbs on Soft-RoCE | Cuts, a move to TCP and back, and a stale sender, with a soft limit of 64 KB on locked memory. No campaign has run on it |
 
