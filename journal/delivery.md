@@ -53,6 +53,11 @@ The scheduler's interval knows nothing of output, so the lead measures it and as
 
 With quotas of a few hundred MB the rate is set by the round of cut, count, collect and probe, about a second, and not by any disk or link. At real quotas a batch takes hours.
 
+The first benchmark, before those changes, wrote 20 times a quota of 100 MB at 6 MB/s. After them it wrote 20 times 200 MB at 14 MB/s, with the stores under half full.
+The rate goes with the quota, so the changes bought room and not speed.
+
+One run on three sites delivered all of 20 times the quota, but restarted seven times at one site. Its code was being updated under it, its logs are gone, and a second run did not repeat that.
+
 ## Not done
 
 - Each round reads the whole tree and ledger, so it costs what the job has, and not what has changed. The pages of a tree have stable digests, which would allow that.
