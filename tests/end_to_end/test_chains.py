@@ -27,6 +27,13 @@ def test_each_leg_starts_from_the_final_directory_with_its_callers_variables(me)
     assert (me.cwd / f"slurm-{job}.out").exists()
 
 
+@pytest.mark.parametrize("output", [[], ["--output", "../out"]])
+def test_run_follows_the_chain_to_its_end(me, output):  # noqa: F811
+    write(me, '#!/bin/sh\n#SBATCH -n 1\necho leg$1 | tee -a legs\n[ "$1" != xx ] && sbatch -Q job.slurm x$1')
+    assert me("run", *output, "job.slurm", status=1).stdout == "leg\nlegx\nlegxx\n"
+    assert (me.cwd / "".join(output[1:]) / "legs").read_text() == "leg\nlegx\nlegxx\n"
+
+
 def test_a_script_submits_members_and_their_analysis(me):  # noqa: F811
     write(
         me,

@@ -48,6 +48,12 @@ def test_a_failure_gives_its_status_and_the_end_of_the_output(me):
     assert status["exit_status"] == 3 and "no restart file" in status["reason"]
 
 
+def test_a_step_that_counts_on_the_centres_cores_fails_the_job_with_a_remedy(me):
+    write(me, "#!/bin/sh\n#SBATCH -N 1\nsrun -n $((SLURM_NNODES * 2)) echo a; echo done")
+    assert "give the job's slots with -n" in me("run", "job.slurm", status=1).stderr
+    assert me("run", "-n", 2, "job.slurm").stdout == "a\na\ndone\n"
+
+
 def test_pbs_gives_its_own_variables_and_files_and_only_the_variables_asked_for(me):
     write(
         me,
@@ -61,7 +67,8 @@ def test_pbs_gives_its_own_variables_and_files_and_only_the_variables_asked_for(
         sh -c 'echo trouble >&2'""",
         "job.pbs",
     )
-    ids = completed(me, "job.pbs", NAMED="2", OTHER="3")
+    ids = completed(me, "--key", "pbs", "job.pbs", NAMED="2", OTHER="3")
+    assert completed(me, "--key", "pbs", "job.pbs", NAMED="2", OTHER="4") == ids
     for job, member in zip(ids, (3, 5), strict=True):
         wanted = f"rank-0\nrank-1\n{member} 1 2 0 0 0 27\n2\n2\n"
         assert me("logs", job).stdout == me("cat", job, f"tide.o{ids[0]}.{member}").stdout == wanted

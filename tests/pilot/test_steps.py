@@ -207,7 +207,7 @@ async def test_a_steps_ranks_can_spawn(two_sites):
     [
         ("srun --gres=gpu:1 true", "`srun --gres=gpu:1 true`, but Towline's srun does not take the flag --gres"),
         ("srun -n 1 srun true", "rank 0 of `srun srun` ran srun"),
-        ("{queue}/sbatch next.sh", "sbatch"),
+        ("{queue}/sbatch --wait next.sh", "sbatch"),
         ("PATH={queue}:$PATH; echo 7 | xargs scancel", "scancel"),
     ],
 )

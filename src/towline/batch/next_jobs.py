@@ -99,7 +99,7 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
 
 def _slots_for_nodes(request: Request, caller: JobSpec) -> int:
     """Whole nodes are as large as the caller's."""
-    return (request.part.nodes or 0) * max(caller.programs[0].slots_by_node, default=0)
+    return (request.part.nodes or 0) * max(caller.programs[0].slots_by_node, default=0) * caller.size_at(0).cores
 
 
 def _variables(request: Request, caller: Caller) -> tuple[dict[str, str], list[str], list[str]]:

@@ -1,5 +1,6 @@
 """Turns a request into a job's slots, nodes and files."""
 
+import math
 import os
 import re
 from collections.abc import Sequence
@@ -11,21 +12,30 @@ from towline.protocol.base import Refusal
 from towline.protocol.jobs import Program
 from towline.protocol.queue_job import QueueJob
 
-_WIDTH = re.compile(r"\b(?:srun|mpiexec|mpirun)\b[^\n#]{0,500}?\s(?:-np|-n|--ntasks)[ \t=]*[\"']?\$?\{?(\w+)")
+_LAUNCH = re.compile(r"\b(?:srun|mpiexec|mpirun)\b[^\n#;|&]{0,500}")
+_SIZES = [
+    re.compile(rf"""\s(?:{flags})[ \t=]*["']?\$?\{{?(\w+)""") for flags in ("-np|-n|--ntasks", "-c|--cpus-per-task")
+]
 
 
 def widest_step(script: str) -> int:
-    """The most ranks that a launcher is seen to ask for, by a number or by a variable that is set to one."""
+    """The most cores that a launcher is seen to ask for, by numbers or by variables that are set to numbers."""
     code = re.sub(r"(?m)^[ \t]*#.*", "", script).replace("\\\n", " ")
     values = dict(re.findall(r"\b(\w+) ?= ?[\"']?([0-9]{1,5})\b", code))
-    counts = (values.get(word, word) for word in _WIDTH.findall(code))
-    return max((int(each) for each in counts if re.fullmatch("[0-9]{1,5}", each)), default=0)
+
+    def number(found: re.Match[str] | None) -> int:
+        word = str(found[1]) if found else ""
+        return int(text) if re.fullmatch("[0-9]{1,5}", text := values.get(word) or word) else 1
+
+    return max((math.prod(number(size.search(line)) for size in _SIZES) for line in _LAUNCH.findall(code)), default=0)
 
 
 def slots_by_node(part: Component, widest: int = 0) -> list[int]:
     """A script that names only nodes counts on its centre's cores, so it gets enough for its `widest` step."""
     least, per_node = part.nodes or 1, part.tasks_per_node
-    tasks = part.tasks or least * (per_node or max(1, -(-widest // least) * bool(part.nodes)))
+    tasks = part.tasks or least * (
+        per_node or max(1, -(-widest // least // (part.cores_per_task or 1)) * bool(part.nodes))
+    )
     nodes = min(tasks, max(least, -(-tasks // (per_node or tasks))))
     if part.most_nodes and nodes > part.most_nodes:
         raise Refusal(f"{tasks} tasks do not fit on {part.most_nodes} nodes of {per_node}, as the directives ask")

@@ -33,4 +33,4 @@ def command_for(interpreter: list[str], script: str, modules_home: str = "") -> 
     start = shlex.quote(f"{modules_home}/init/{shell.replace('dash', 'sh')}")
     if shell.endswith("csh"):
         return [*interpreter, "-c", f"shift\nsource {start}\nsource {shlex.quote(script)}", script]
-    return [*interpreter, "-c", f'. {start} 2>/dev/null || true\n. "$0"', script]
+    return [*interpreter, "-c", f'. {start} || true\n. "$0"', script]

@@ -49,6 +49,7 @@ from towline.host.home import Home
 from towline.programs.environment import Shell
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import JobSpec, JobStatus
+from towline.protocol.queue_calls import caller_of
 
 _MOST_HISTORIES_READ = 10
 
@@ -81,20 +82,33 @@ def run(output: str | None, **options: Any) -> None:
         with custody.submitting(), progress_bar("Sending") as progress:
             ids = client.submit_members(members, job.key, progress)
         by_id, places = dict(zip(ids, members, strict=True)), dict(zip(ids, destinations, strict=True))
-        following = Following(places, note, mirrors=not output, with_outputs=False)
-        # A file that is written here early could be in the way of its own delivery.
-        following.postponed = {id: [each.pattern for each in member.spec.deliveries] for id, member in by_id.items()}
-        attendant = Attendant(client, {id: member.directory for id, member in by_id.items()}, following)
-        stack.enter_context(attendant.taking_signals())
-        with custody.running(ids):
-            jobs, output_was_shown = attendant.wait()
-        with custody.delivering(ids, output_was_shown=output_was_shown):
-            has_missed_input = note_missed_inputs(client, jobs, began_at)
-            _name_killed_processes(client, jobs)
-            _bring_back(client, places, whole=bool(output))
+        jobs, is_whole = list[JobStatus](), True
+        while ids:  # then those that these have submitted, and so on
+            following = Following(places, note, mirrors=not output, with_outputs=False)
+            # A file that is written here early could be in the way of its own delivery.
+            following.postponed = {
+                id: [each.pattern for each in member.spec.deliveries] for id, member in by_id.items()
+            }
+            attendant = Attendant(client, {id: member.directory for id, member in by_id.items()}, following)
+            stack.enter_context(attendant.taking_signals())
+            with custody.running(ids):
+                ended, output_was_shown = attendant.wait()
+            with custody.delivering(ids, output_was_shown=output_was_shown):
+                has_missed_input = note_missed_inputs(client, ended, began_at)
+                _name_killed_processes(client, ended)
+                _bring_back(client, places, whole=bool(output))
+                callers = _submitted_by(client, ids) if job.batch or job.before or job.after else {}
+            jobs, is_whole = jobs + ended, is_whole and output_was_shown and not has_missed_input
+            by_id, places = (
+                {id: by_id[by] for id, by in callers.items()},
+                {id: places[by] for id, by in callers.items()},
+            )
+            if ids := list(callers):
+                with custody.submitting():
+                    note(f"going on with job{'s' * (len(ids) > 1)} {as_ranges(ids)}, which the script has submitted")
         if may_come_late:
             refuse_late_stdin()
-        exit_by_outcome(jobs, delivered=output_was_shown and not has_missed_input)
+        exit_by_outcome(jobs, delivered=is_whole)
 
 
 @click.command(cls=OptionsFirst)
@@ -216,6 +230,12 @@ def _output_of(member: Member, output: str) -> Path:
     return path if member.spec.member is None or has_member else path / str(member.spec.member)
 
 
+def _submitted_by(client: Client, ids: Sequence[JobId]) -> dict[JobId, JobId]:
+    """The jobs that these have submitted with `sbatch` or `qsub`, each with its caller."""
+    callers, wanted = {job.id: caller_of(job.alias) for job in client.jobs() if job.alias}, set(ids)
+    return {job: caller for job, caller in callers.items() if caller in wanted}
+
+
 def _name_killed_processes(client: Client, jobs: Sequence[JobStatus]) -> None:
     """With no deployment, the history that names them ends with this command."""
     with contextlib.suppress(Refusal):  # this must not keep the results from being delivered
@@ -226,7 +246,10 @@ def _name_killed_processes(client: Client, jobs: Sequence[JobStatus]) -> None:
 
 def _bring_back(client: Client, destinations: dict[JobId, Path], *, whole: bool) -> None:
     with progress_bar("Fetching") as progress:
-        if whole:
+        if whole and len(set(destinations.values())) == len(destinations):
             return note_fetched(client.fetch_all(destinations, progress))
         for job, directory in destinations.items():
-            note_set_aside(client.update_inputs(job, directory, progress, note))
+            if whole:
+                note_fetched(client.fetch_all({job: directory}, progress))
+            else:
+                note_set_aside(client.update_inputs(job, directory, progress, note))

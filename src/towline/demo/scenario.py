@@ -1,4 +1,4 @@
-"""Runs the ocean example for each member of a trace in the lab, and checks each against an uninterrupted run."""
+"""Runs the ocean example's batch script for each member of a trace in the lab, and checks it against a calm run."""
 
 import contextlib
 import shutil
@@ -19,6 +19,7 @@ from towline.sim.trace import Trace
 
 OCEAN = Path(__file__).with_name("ocean")
 _COMPILER = "mpifort.mpich"
+_SCRIPT = "gyre.slurm"
 _POLL_S = 0.25
 
 Results = dict[str, bytes]  # by file name, with the job's stdout under the empty one
@@ -83,13 +84,14 @@ def _compile(scratch: Path) -> Path:
     command = [_COMPILER, "-O2", "-o", str(inputs / "ocean"), str(OCEAN / "ocean.f90")]
     if (done := subprocess.run(command, cwd=scratch, capture_output=True, text=True)).returncode:
         raise Refusal(f"{_COMPILER} failed. Are gfortran and libmpich-dev installed?\n{done.stderr}")
+    shutil.copy(OCEAN / _SCRIPT, inputs)
     return inputs
 
 
 def _jobs(trace: Trace, inputs: Path, settings: Sequence[str], *, paced: bool) -> Iterator[Job]:
     for number, member in enumerate(trace.members, 1):
         steps, pace_ms = round(member.run_s * 1000 / member.step_ms), round(member.step_ms) if paced else 0
-        command = ["./ocean", "member={member}", f"steps={steps}", f"pace_ms={pace_ms}", *settings]
+        command = [_SCRIPT, f"steps={steps}", f"pace_ms={pace_ms}", *settings]
         estimate = f"{member.requested_s}s" if paced else None
         yield Job(command=command, ranks=member.ranks, input=str(inputs), array=str(number), time=estimate)
 

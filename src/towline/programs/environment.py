@@ -99,6 +99,8 @@ _PATHS = re.compile(r"PATH|HOME|USER|LOGNAME|SHELL|PYTHON(HOME|USERBASE)|VIRTUAL
 _SEARCH_PATHS = ("LD_LIBRARY_PATH", "PYTHONPATH")  # of these, only the entries of the system and of Python stay behind
 _OF_THE_SYSTEM = re.compile(r"/usr/.*/(site|dist)-packages|/(usr/)?lib\w*(/.*)?")
 _PACKAGES = re.compile(r"(.*)/lib\w*/python[\d.]*/(site|dist)-packages")
+# In base64, which looks random. The second holds an earlier value of the variable whose name follows.
+_LMODS_STATE, _LMODS_STACK = re.compile(r"_ModuleTable\d+_"), "__LMOD_STACK_"
 _SECRET_NAME = re.compile(
     r"SECRET|PASS(WORD|WD|PHRASE)|CREDENTIAL|TOKEN(?!IZE)|(API|ACCESS|PRIVATE)KEY|^AWS_"
     r"|(^|_)(KEY|AUTH|AUTHORIZATION|COOKIE|WEBHOOK|JWT|BEARER)($|_)|_(PASS|PWD?|PAT|DSN)$|^(BW|OP)_SESSION",
@@ -130,9 +132,10 @@ _LIMITS = (
 
 
 def looks_secret(name: str, value: str) -> bool:
-    if _TOO_PLAIN_FOR_A_SECRET.fullmatch(value):
+    if _TOO_PLAIN_FOR_A_SECRET.fullmatch(value) or _LMODS_STATE.fullmatch(name):
         return False
-    return bool(_SECRET_NAME.search(name) or _SECRET_VALUE.search(value)) or _looks_random(value)
+    is_random = _looks_random(value) and not name.startswith(_LMODS_STACK)
+    return bool(_SECRET_NAME.search(name) or _SECRET_VALUE.search(value)) or is_random
 
 
 def holds_secret(text: str) -> bool:

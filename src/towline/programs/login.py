@@ -1,6 +1,7 @@
 """The variables that a login shell has on this machine. On a node it would read that site's profile instead."""
 
 import os
+import re
 import shlex
 import subprocess
 import tempfile
@@ -10,6 +11,11 @@ from towline.protocol.base import Refusal
 
 _PATIENCE_S = 120
 _OF_THE_ACCOUNT = ("HOME", "USER", "LOGNAME", "SHELL")
+# The option -a exports a shell's own variables too.
+_OF_THE_SHELL = re.compile(
+    r"BASH(?!_FUNC_|_ENV$)(_\w+|OPTS|PID)?|[KZ]SH_\w+|SHELLOPTS|IFS|PS\d|PPID|E?UID|OPT(IND|ERR)"
+    r"|PIPESTATUS|EPOCH(REALTIME|SECONDS)|SECONDS|S?RANDOM|LINENO|POSIXLY_CORRECT"
+)
 _OF_THE_MODULES = ("MODULESHOME", "MODULEPATH")
 
 
@@ -27,7 +33,7 @@ def after_login(shell: str, env: Mapping[str, str]) -> dict[str, str]:
             raise Refusal(f"the script needs a login's variables, and the login shell fails: {error}") from None
         if not (variables := variables_in(file.read())):
             raise Refusal(f"the script needs a login's variables, and your profile ends `{shell} -l` before it runs")
-        return variables
+        return {name: value for name, value in variables.items() if name in env or not _OF_THE_SHELL.fullmatch(name)}
 
 
 def of_a_new_login(shell: str) -> dict[str, str]:

@@ -61,15 +61,15 @@ class ModuleSystem:
             states = self._try([*known, *self._loads_of_any_word(states)]) + states
         values: dict[str, dict[str, None]] = {}
         for name, value in (each for state in reversed(states) for each in state.items()):
-            if value != self._env.get(name) and (name not in values or value.startswith("/")):
+            if name not in values or value.startswith("/"):
                 values.setdefault(name, {}).update(dict.fromkeys(value.split(":")))
-        return {name: ":".join(entries) for name, entries in values.items() if not name.startswith("BASH_")}
+        joined = ((name, ":".join(entries)) for name, entries in values.items() if not name.startswith("BASH_"))
+        return {name: value for name, value in joined if value != self._env.get(name)}
 
     @property
     def library_dirs(self) -> list[str]:
-        """Those that the calls add. Their libraries all travel, since each step may find another of one name."""
-        added, before = (env.get("LD_LIBRARY_PATH", "").split(":") for env in (self.variables, self._env))
-        return [each for each in added if each.startswith("/") and each not in before]
+        """If the calls change them. Their libraries all travel, since each step may find another of one name."""
+        return list(filter(os.path.isabs, self.variables.get("LD_LIBRARY_PATH", "").split(":")))
 
     def _try(self, calls: list[str]) -> list[dict[str, str]]:
         """The variables after each call."""

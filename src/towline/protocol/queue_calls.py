@@ -41,6 +41,10 @@ def alias_of(job: str, call: int) -> str:
     return str(_FIRST_ALIAS + 1000 * int(job) + call + 1)
 
 
+def caller_of(alias: str) -> str:
+    return str((int(alias) - _FIRST_ALIAS) // 1000)
+
+
 def is_alias(word: str) -> bool:
     return word.isdecimal() and len(word) == len(str(_FIRST_ALIAS))
 

@@ -69,6 +69,7 @@ MACHINES_PATH = re.compile(
     r"|terminfo|libibverbs\.d|libnl(-3)?|rdma|ucx|OpenCL|hwloc|mpich\.conf|openmpi|pmix|libfabric\.conf|slurm|munge"
     r"|pbs\.conf|towline)(/.*)?"
     rf"|.*/(\.terminfo|{_REBUILT_CACHE})(/.*)?"
+    r"|.*/share/man"  # `manpath` looks for one beside each folder on PATH
 )
 # These suit only the C library that they were made for.
 LIBC_DATA = re.compile(r"/usr/(lib|share)/locale(-langpack)?(/.*)?|/etc/locale\.alias|.*/gconv(/.*)?")

@@ -23,7 +23,7 @@ from towline.pilot.lead.launcher_calls import PendingCall
 from towline.pilot.lead.linger import awaited_names
 from towline.pilot.lead.step_streams import ModelsWords, Outlets, StepInput, StepOutput
 from towline.pilot.node.saved_steps import FrozenSteps
-from towline.pilot.node.stand_ins import Action, Call, Instruction, Launcher
+from towline.pilot.node.stand_ins import Action, Call, CannotLaunch, Instruction, Launcher
 from towline.pilot.node.step_places import StepPlaces
 from towline.protocol import gang
 from towline.protocol.base import Record, Refusal
@@ -156,9 +156,11 @@ class LaunchedSteps:
             saved.words = ModelsWords(text=self._spec.success.text)
         if not slots.choose_slots(request, self._nodes, []):
             cores = count_list(node.cores for node in self._nodes)
-            self._conclude(
-                saved, Failure(text=f"its {request.ranks} ranks do not fit, as asked, on nodes with {cores} cores")
-            )
+            text = f"its {request.ranks} ranks do not fit, as asked, on nodes with {cores} cores"
+            if (queue := self._spec.queue) and queue.queue == "slurm" and "SLURM_NTASKS" not in queue.variables:
+                remedy = "The directives leave the size of a node to the centre, so give the job's slots with -n"
+                raise CannotLaunch(f"a script ran {saved.name}, but {text}. {remedy}")
+            self._conclude(saved, Failure(text=text))
         self._add(_Live(saved))
 
     def exchange(self, step: int, signals: list[int], data: bytes | None) -> tuple[Instruction, bool]:
