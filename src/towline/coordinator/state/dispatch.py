@@ -44,7 +44,8 @@ class Dispatch:
         launch.resume = self._replication.stored(incarnation.resume) if incarnation.resume else None
         launch.repeats = sum(each.resumed_from == job.incarnations[-1].resumed_from for each in job.incarnations[:-1])
         launch.early, launch.placed_at = incarnation.early, incarnation.placed_at
-        launch.events, launch.delivery = due_events(job), self.delivery_terms(job)
+        launch.events = due_events(job)
+        launch.delivery = self.delivery_terms(job)
         launch.lost_position = job.lost_work.position if job.lost_work else None
         return launch
 
