@@ -1,10 +1,11 @@
 """A promise is shown once it is replicated, even while a newer one is not, and any number of jobs can be listed."""
 
+import asyncio
 from types import SimpleNamespace
 
 from tests.simulation.users import User, Wish
 from tests.support.scene import Scene
-from towline.client import Client
+from towline.client.names import all_jobs
 from towline.coordinator.state import committed_statuses
 from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.instructions import Batch
@@ -32,9 +33,10 @@ def test_all_jobs_are_listed_a_page_at_a_time(monkeypatch):
     scene.until(lambda: user.jobs)
     pages = []
 
-    def call(request, _):
+    async def call(request, _):
         pages.append(scene.ask(request))
         return pages[-1]
 
-    assert [job.id for job in Client.jobs(SimpleNamespace(_call=call))] == user.jobs
+    session = SimpleNamespace(leader=SimpleNamespace(call=call))
+    assert [job.id for job in asyncio.run(all_jobs(session))] == user.jobs
     assert 1 < max(map(len, pages)) < 6

@@ -18,6 +18,7 @@ import msgspec
 
 from tests.support.agent_rig import RUN, Rig, launch_of
 from tests.support.lab import trace
+from towline.batch.arrays import parse_members
 from towline.client import table, units
 from towline.client.fetching.view import View
 from towline.client.job import Job
@@ -259,7 +260,7 @@ def parameter_table():
 
 @decoder
 def durations_sizes_members():
-    parsers = [from_text(each) for each in (units.parse_duration, units.parse_size, units.parse_members)]
+    parsers = [from_text(each) for each in (units.parse_duration, units.parse_size, parse_members)]
     examples = [b"\x001h30m", b"\x001-06:00:00", b"\x011.5GiB", b"\x021,5,9-30:7"]
     return Decoder(lambda data: parsers[sum(data[:1]) % 3](data[1:]), ValueError, examples)
 

@@ -103,8 +103,9 @@ class Resolver:
         command = command_of(argv, path, start)
         if start.modules.home and self._bundle.scope.elsewhere:
             interpreters, data = start.modules.own_files
-            for interpreter in sorted(interpreters):
-                self._bundle.add_asked_for(Path(interpreter))
+            for interpreter in filter(is_elf, map(Path, sorted(interpreters))):
+                self._bundle.add_asked_for(interpreter)
+                self._bundle.add_needs(self._machine.binary(interpreter, self._bundle.library_path).libraries)
             self._bundle.add_data(sorted(data))
             self._bundle.add_all(map(self._machine.installations.libraries_in, start.modules.library_dirs))
         self._add_script(path, must_name_interpreter=False, is_run=True)
