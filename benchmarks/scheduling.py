@@ -127,11 +127,14 @@ def show(label, runs):
 
 
 def start(pool, args, trace, policy="towline", **told):
-    return [pool.submit(measure, trace, seed, policy, args.only, **told) for seed in range(1, args.seeds + 1)]
+    seeds = range(args.first_seed, args.first_seed + args.seeds)
+    return [pool.submit(measure, trace, seed, policy, args.only, **told) for seed in seeds]
 
 
 def traces(pool, args):
     loaded = {name: load_trace(TRACES / f"{name}.json") for name in args.names or USUAL}
+    for site in (site for trace in loaded.values() for site in trace.sites):
+        site.nodes_bypass_store_hosts |= args.bypass_store_hosts
     started = {
         (name, policy): start(pool, args, trace, policy, **({"max_queued_pilots": args.queued} if args.queued else {}))
         for name, trace in loaded.items()
@@ -355,6 +358,8 @@ def main():
     )
     parser.add_argument("--policies", nargs="+", default=["towline"])
     parser.add_argument("--seeds", type=int, default=5)
+    parser.add_argument("--first-seed", type=int, default=1)
+    parser.add_argument("--bypass-store-hosts", action="store_true", help="nodes write and read the storage themselves")
     parser.add_argument("--queued", type=int, help="the most requests that may wait at once at a batch site")
     parser.add_argument("--only", nargs="+", default=(), metavar="SITE", help="run jobs at these sites alone")
     parser.add_argument("--waits", action="store_true", help="list the waits of each user, for the first seed")

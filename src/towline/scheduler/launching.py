@@ -27,10 +27,14 @@ def launch(state: State) -> list[Job]:
         elif job.gang or claim.displaced or _awaits(state, job):
             if claim.shares is None and (cuts.stored or cuts.writing):
                 state.instructions.append(PrepareJob(job=job.id, shares=_shares(job, claim)))
-        elif in_rescue.isdisjoint(claim.gang.sites) or job.state_bytes <= claim.gang.main_site.storage.bytes_s:
+        elif in_rescue.isdisjoint(claim.gang.sites) or _is_quick_to_restore(job, claim):
             _launch(state, job, claim)  # otherwise its restore would take the bandwidth that saves others
             launched.append(job)
     return launched
+
+
+def _is_quick_to_restore(job: Job, claim: Claim) -> bool:
+    return job.cuts.is_saved_at_boundary or job.state_bytes <= claim.gang.main_site.storage.bytes_s
 
 
 def _awaits(state: State, job: Job) -> bool:

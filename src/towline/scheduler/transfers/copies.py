@@ -261,7 +261,7 @@ class Copies:
         for link, size_bytes in cut.link_bytes.items():
             if cut.is_periodic:
                 link.periodic_copies[cut] = size_bytes
-            elif cut.sites == [link.source]:
+            elif cut.sites == [link.source] and not cut.at_boundary:  # a boundary's is small, and goes beside others
                 # No event says when a spanning job's part arrives, or a second hop begins, so neither is waited for.
                 link.urgent_bytes += size_bytes
                 cut.booked_bytes[link] = size_bytes
