@@ -13,7 +13,7 @@ import pytest
 from tests.files.nodes import Puppet
 from tests.files.test_random_operations import SEEDS, describe, outcome
 from towline.pilot.contracts import CannotCut
-from towline.pilot.files import audit, idle_files
+from towline.pilot.files import idle_files
 from towline.pilot.files.cuts import frozen, layout, pages, parts
 from towline.pilot.files.id_map import IdMap
 from towline.pilot.files.inode_records import InodeRecords
@@ -33,7 +33,6 @@ def tiny_sizes(monkeypatch):
     monkeypatch.setattr(parts, "MOST_FLAT_WEIGHT", 0)
     monkeypatch.setattr(frozen, "_MOST_WAITING_RECORDS", 50)
     monkeypatch.setattr(layout, "_FEW_FILES", 0)
-    monkeypatch.setattr(audit, "UNCHANGED_FILES", 10)
 
 
 def operation(rng):
@@ -208,16 +207,31 @@ async def test_a_purge_of_an_unchanged_file_stops_the_next_cut(job, is_restored)
     job.failures.pop()
 
 
-@pytest.mark.parametrize("reason", ["output", "raw calls", "its turn"])
-async def test_an_unseen_change_to_an_old_file_is_found(job, reason):
-    await make_files(job)
-    (job.spaces[0].cwd / "b/50").chmod(0o700)
-    job.spaces[0]._replica.may_change_unseen |= reason == "raw calls"
-    for space in job.spaces if reason == "output" else ():
-        space.prepare_output()
-    with pytest.raises(CannotCut, match="b/50 was given another mode"):
-        for _ in range(22 if reason == "its turn" else 1):
-            await job.cut()
+TRUNCATE_BY_NEW_CODE = """
+import mmap
+code = mmap.mmap(-1, 4096, prot=7)
+code.write(bytes.fromhex('b84d000000 0f05 c3'))
+ctypes.CFUNCTYPE(*[ctypes.c_long] * 3)(ctypes.addressof(ctypes.c_char.from_buffer(code)))(os.open('z', os.O_RDWR), 2)
+"""
+
+
+@pytest.mark.parametrize("change", ["code made at run time", "content from outside", "mode from outside"])
+async def test_an_unseen_change_to_one_of_many_old_files_stops_the_very_next_cut(job, change):
+    """The job could otherwise move, and go on with the old bytes after it has read the new ones."""
+    for number in range(3000):
+        (job.inputs / str(number)).touch()
+    (job.inputs / "z").write_text("content")
+    (a,) = await job.start(1)
+    await a.shell("cat z")
+    await job.cut()
+    if change == "code made at run time":
+        await a(TRUNCATE_BY_NEW_CODE)
+    elif change == "content from outside":
+        (job.spaces[0].cwd / "z").write_text("garbage")
+    else:
+        (job.spaces[0].cwd / "z").chmod(0o700)
+    with pytest.raises(CannotCut, match="z was given another mode" if "mode" in change else "z was changed"):
+        await job.cut()
     job.failures.pop()
 
 

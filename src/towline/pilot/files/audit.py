@@ -1,29 +1,25 @@
 """Compares the disk with the model, so that a cut never counts with changes that bypassed the shim.
 
-Every audit finds any name that was made or removed unseen, by the job or by anyone else, since that moves the change
-time of its directory. Looking at every file takes too long for that. It is done for the output, and at each cut if the
-job has code that could change a file unseen. Otherwise an audit takes the changed files, and some others in turn.
+A directory is listed again only if its change time has moved. A change to a file leaves no such sign above it, so every
+audit looks at every file: any cut may be the last on this disk, and the job may already have read the changed bytes.
 """
 
 import asyncio
 import contextlib
-import itertools
 import os
 import stat
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Mapping
 
 from towline.pilot.files.errors import Unseen
 from towline.pilot.files.mounts import COPY
 from towline.pilot.files.replica import Replica
 
-UNCHANGED_FILES = 1000
 _FILES_PER_TURN = 128
 
 
 class Audit:
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
-        self._in_turn: Iterator[int] = iter(())
         # By directory: its path, and its inode and change time on the disk when its names were last known to be right.
         self._listed: dict[int, tuple[bytes, tuple[int, int]]] = {}
 
@@ -32,24 +28,17 @@ class Audit:
         for directory, path in directories.items():
             self._note_listed(directory, path, self._version_at(path), now_ns)
 
-    async def run(self, changed: Iterable[int], *, is_final: bool) -> None:
+    async def run(self) -> None:
         """Raises CannotFollow. The processes may run on meanwhile."""
-        replica, inodes = self._replica, self._replica.model.inodes
-        if replica.fault:
-            raise replica.fault
+        if self._replica.fault:
+            raise self._replica.fault
         await self._check_directories()
-        is_in_doubt = replica.may_change_unseen or replica.file_table.header.unwatched
-        if is_final or is_in_doubt or len(inodes) <= UNCHANGED_FILES:
-            return await self._check_files(inodes)
-        if len(others := list(itertools.islice(self._in_turn, UNCHANGED_FILES))) < UNCHANGED_FILES:
-            self._in_turn = iter(inodes)
-            others += itertools.islice(self._in_turn, UNCHANGED_FILES - len(others))
-        await self._check_files(itertools.chain(changed, others))
+        await self._check_files()
 
-    async def _check_files(self, file_ids: Iterable[int]) -> None:
+    async def _check_files(self) -> None:
         """It takes no lock, so what looks wrong is looked at again under one."""
         replica, folder, start = self._replica, 0, b""
-        for count, file_id in enumerate(file_ids):
+        for count, file_id in enumerate(replica.model.inodes):
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
             if (file := replica.idle.glance(file_id)) and stat.S_ISREG(file.mode):

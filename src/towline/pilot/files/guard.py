@@ -119,7 +119,6 @@ class Guard:
                 error = 0
                 return
             changes = number not in CHANGES_DIRECTORY and not only_looks(number, arguments)
-            self._replica.may_change_unseen |= changes and number not in READS
             refusal = await self._judge(thread, Call(number), arguments) if changes else 0
             error = refusal or await self._judge_path(thread, address, number, arguments)
         except PermissionError:

@@ -15,7 +15,6 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.files import filters, tracer
 from towline.pilot.files.errors import readable
 from towline.pilot.files.glibc_calls import GlibcCalls, part_at
-from towline.pilot.files.replica import Replica
 from towline.pilot.files.traced_owner import TracedOwner
 from towline.pilot.files.unobserved import reads_by_itself
 from towline.pilot.image import procfs
@@ -23,17 +22,13 @@ from towline.protocol.levels import Since
 
 _USE_FILES = {*filters.PATH_CALLS, filters.Call.MMAP}
 _WATCHED = {*_USE_FILES, *filters.ASKS_FOR_ACCOUNT}
-# The calls that set a file's size, mode or times, and that no filter hands to the guard
-_CHANGE_UNWATCHED = {77, 285, 90, 91, 268, 452, 132, 235, 261, 280}
 _LISTS_LIBRARIES = "ldconfig"  # glibc's own static tool, which Python runs to find a library. It needs no id or signal
 
 
 class RawCalls:
-    def __init__(self, context: NodeContext, glibc_calls: GlibcCalls, replica: Replica) -> None:
+    def __init__(self, context: NodeContext, glibc_calls: GlibcCalls) -> None:
         self._context, self._glibc_calls, launch = context, glibc_calls, context.launch
         self._is_checked = launch.level >= Since.CHECKED_RAW_CALLS and not launch.spec.allows_raw_calls
-        self._replica = replica
-        replica.may_change_unseen |= not self._is_checked
         self.watches_account = self._lacks_listener = False
         self._admitted: dict[filters.CallSite, bytes] = {}
         self._files: set[tuple[int, int, int]] = set()  # those that have been admitted, by device, inode and change
@@ -60,8 +55,6 @@ class RawCalls:
         is_traced = os.path.basename(shown) != _LISTS_LIBRARIES and _is_static_or_go(real)
         if is_traced and not await asyncio.to_thread(_can_trace):
             self._leave_site(f"{shown} is a static or Go program, which needs ptrace, and the node forbids that")
-        if is_traced or any(call.number in _CHANGE_UNWATCHED for call in raw_calls(real)):
-            self._replica.may_change_unseen = True
         watched = ((call.number, call.page_offset) for call in raw_calls(real) if call.number in _WATCHED)
         self.readmit((number or 0, offset, os.fsencode(shown)) for number, offset in watched)
 

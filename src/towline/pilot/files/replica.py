@@ -81,7 +81,6 @@ class Replica:
         self.outbox: list[Change] = []
         self.fresh = Fresh(0)
         self.keeps_all_current = False
-        self.may_change_unseen = False  # some code of the job's could change a file with no record: see `audit.py`
         self.fault: CannotFollow | None = None  # that the disk may not show, and for which no cut may count
         self.mapped_elsewhere: set[int] = set()
         self.on_written: Callable[[int, bool], None] = lambda file_id, appended: None  # once a drain, for each file

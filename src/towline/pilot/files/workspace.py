@@ -75,7 +75,6 @@ from towline.store.tree import Entry
 log = logging.getLogger(__name__)
 
 _MANY_FILES = 10_000
-_BRING_ALL_BELOW_BYTES = 16 << 20
 _SMALL_BYTES, _SMALL_BYTES_ACROSS_SITES = 16 << 10, 1 << 10  # a file up to this size is sent to every node unasked
 
 
@@ -109,7 +108,7 @@ class Workspace:
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
         file_table.set_changeable(self._outside.changeable)
         self._glibc_calls, self._has_own_system = GlibcCalls(), False
-        self._raw_calls = RawCalls(context, self._glibc_calls, replica)
+        self._raw_calls = RawCalls(context, self._glibc_calls)
         self._raw_paths = RawPaths(replica, self._outside, self._inputs, self._raw_calls.admit)
         self._restored_ids: Collection[int] = ()
         self.add_glibcs([SYSTEMS_LOADER])
@@ -149,7 +148,6 @@ class Workspace:
         for remark in files.remarks:
             context.note(remark)
         self._raw_calls.readmit(facts.raw_calls)
-        replica.may_change_unseen |= facts.may_change_unseen
         self._outside.memory.abandoned.update(facts.abandoned_names)
         self._laying_out = asyncio.get_running_loop().run_in_executor(None, self._lay_out, files)
         try:
@@ -344,7 +342,6 @@ class Workspace:
     async def freeze(self) -> Frozen:
         self._outside.memory.check(final=self._cuts.final)
         facts = Facts(PART_VERSION, self._identities.exceptions(), self._raw_calls.admitted)
-        facts.may_change_unseen = self._replica.may_change_unseen
         facts.abandoned_names = sorted(self._outside.memory.abandoned)
         facts.outside = self._inputs.fingerprints if self._context.node == 0 else {}
         return self._cuts.freeze(self._unlinked.unwanted(), facts)

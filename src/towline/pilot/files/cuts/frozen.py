@@ -220,7 +220,7 @@ class FrozenFiles:
             try:
                 await self._put_changed(itertools.chain(*logs, self._unlogged(draft)), draft, packer)
                 self._stop_guarding()
-                await cuts.audit.run(itertools.chain(*logs), is_final=self._is_final)
+                await cuts.audit.run()
             except CannotFollow as error:
                 cuts.on_error(error)
                 raise CannotCut(str(error), lasting=not self._replica.file_table.names.torn) from None

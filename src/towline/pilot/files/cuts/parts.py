@@ -29,7 +29,6 @@ class Facts(Versioned):
     # Each node has its own:
     outside_ids: dict[bytes, int] = {}  # by path: the inode numbers that `identities.py` could not work out again
     raw_calls: list[tuple[int, int, bytes]] = []  # see `RawCalls.admitted`
-    may_change_unseen: bool = False  # as in `Replica`
     abandoned_names: list[bytes] = []  # see `SharedMemory.abandon`
     # Only the first node's count:
     outside: dict[bytes, bytes] = {}  # by path: the fingerprints of what the job has read from elsewhere
@@ -88,7 +87,6 @@ def join(payloads: Sequence[bytes]) -> PagedTree:
     tree.sought = newest_looks(part.tree.sought for part in parts)
     facts.outside_ids = {path: file_id for part in parts for path, file_id in part.facts.outside_ids.items()}
     facts.raw_calls = list({each: None for part in parts for each in part.facts.raw_calls})
-    facts.may_change_unseen = any(part.facts.may_change_unseen for part in parts)
     facts.abandoned_names = sorted({path for part in parts for path in part.facts.abandoned_names})
     tree.for_restore = msgspec.msgpack.encode(facts)
     return tree
