@@ -24,10 +24,11 @@ from towline.sim.trace import Trace
 
 def site(name, *, wait_s=(0.1, 0.3), notice_s=3.0, **fields):
     """A site that is quick and takes nothing away, unless `fields` (those of a trace) say otherwise."""
+    if network := os.environ.get("TOWLINE_TEST_NETWORK"):  # the labs of earlier releases refuse this field
+        fields.setdefault("network", network)
     return {
         "name": name,
         "kind": "batch",
-        "network": os.environ.get("TOWLINE_TEST_NETWORK", "auto"),
         "slots_per_node": 2,
         "node_limit": 4,
         "max_nodes_per_pilot": 1 if fields.get("kind") == "on_demand" else 2,
