@@ -6,13 +6,13 @@ each other. Such a file keeps its name, size and times, and a read brings its co
 
 import asyncio
 import contextlib
-import ctypes
 import fcntl
 import os
 import stat
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator
 
+from towline.host.holes import punch_holes
 from towline.host.tasks import Tasks
 from towline.pilot.files.disk import is_in_use
 from towline.pilot.files.model import InChunk, Inode, is_changed_input, is_library
@@ -26,14 +26,11 @@ from towline.store.paged.records import Record
 from towline.store.tree_patterns import Patterns
 
 _FILES_PER_TURN = 256
-_PUNCH_HOLE = 0x01 | 0x02  # FALLOC_FL_KEEP_SIZE and FALLOC_FL_PUNCH_HOLE
-_libc = ctypes.CDLL(None)
 
 
 def _punch_holes(fd: int, ranges: list[tuple[int, int]]) -> None:
     """Closes `fd`. A file system that has no holes keeps the bytes until the job leaves the node."""
-    for start, end in ranges:
-        _libc.fallocate(fd, _PUNCH_HOLE, ctypes.c_int64(start), ctypes.c_int64(end - start))
+    punch_holes(fd, ranges)
     os.close(fd)
 
 
