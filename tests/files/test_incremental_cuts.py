@@ -13,8 +13,8 @@ import pytest
 from tests.files.nodes import Puppet
 from tests.files.test_random_operations import SEEDS, describe, outcome
 from towline.pilot.contracts import CannotCut
-from towline.pilot.files import idle_files
-from towline.pilot.files.cuts import frozen, layout, pages, parts
+from towline.pilot.files import idle_files, workspace
+from towline.pilot.files.cuts import frozen, pages, parts
 from towline.pilot.files.id_map import IdMap
 from towline.pilot.files.inode_records import InodeRecords
 from towline.pilot.files.model import AtNode, Fresh, InChunk, Inode
@@ -32,7 +32,7 @@ def tiny_sizes(monkeypatch):
     monkeypatch.setattr(idle_files, "MOST_AWAKE", 3)
     monkeypatch.setattr(parts, "MOST_FLAT_WEIGHT", 0)
     monkeypatch.setattr(frozen, "_MOST_WAITING_RECORDS", 50)
-    monkeypatch.setattr(layout, "_FEW_FILES", 0)
+    monkeypatch.setattr(workspace, "_FEW_FILES", 0)
 
 
 def operation(rng):

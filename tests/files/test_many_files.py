@@ -1,10 +1,14 @@
 """Jobs with many files. The limits and sizes are lowered, or the count is only said to be high."""
 
 import asyncio
+import errno
 
+from tests.files.test_unobserved import raw  # noqa: F401
 from tests.support.lab import wait_until
 from tests.support.rig import Rig
+from towline.pilot.files import filters
 from towline.pilot.files.file_table import FIRST_FILES, SLOTS, FileTable
+from towline.protocol.levels import Since
 from towline.protocol.orders import Exited
 
 
@@ -64,3 +68,24 @@ async def test_pages_of_files_last_through_cuts_and_moves_between_sites(tmp_path
     expected = {f"{leg}.{rank}/{n}": f"{n}\n" for leg in range(3) for rank in (0, 1) for n in range(1, 601)}
     expected |= dict.fromkeys(("0.0/1", "0.1/1"), "1\n0\n1\n2\n")
     assert {str(path.relative_to(output)): path.read_text() for path in output.glob("*/*")} == expected
+
+
+async def test_a_job_of_an_earlier_release_keeps_its_limit_and_has_a_small_directory_brought(job, monkeypatch):
+    monkeypatch.setattr("tests.files.nodes.LEVEL", Since.MORE_FILES - 1)
+    for number in range(200):
+        (job.inputs / str(number)).write_text("A")
+    (a,) = await job.start(1)
+    assert not job.spaces[0]._replica.missing
+    job.header(0).files = FIRST_FILES
+    assert (await a.attempt("open('f', 'w')")).errno == errno.ENOSPC
+    assert "only 750,000" in job.failures.pop()
+
+
+async def test_on_an_old_kernel_a_raw_read_of_one_of_many_small_inputs_works(job, raw, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(filters, "can_notify", lambda: False)
+    for number in range(200):
+        (job.inputs / str(number)).write_text("A")
+    (job.inputs / "data").write_text("A" * 99999)
+    (a,) = await job.start(1)
+    assert await a.shell(f"{raw}/dynamic r data || echo $?") == "65\n"
+    await job.cut()

@@ -5,6 +5,7 @@ import itertools
 import random
 import shutil
 import threading
+import zlib
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -115,6 +116,22 @@ async def test_a_damaged_part_is_refused_or_still_a_valid_tree(payloads):
     for _ in range(3000):
         try:
             check_tree(entry for _, entry in Pages(join([damaged(payloads[0], rng), payloads[1]]), {}).listing())
+        except StoreError:
+            refused += 1
+    assert refused > 1000
+
+
+@pytest.mark.parametrize("kind", ["directories", "files", "shares"])
+async def test_so_is_a_page_that_was_damaged_before_it_was_compressed(payloads, kind):
+    """zlib's checksum stops almost any later damage before a record is read."""
+    rng, refused, tree = random.Random(1), 0, join(payloads)
+    assert b"work/hard" in [entry.path for _, entry in Pages(tree, {}).listing()]
+    (page,) = getattr(tree, kind)
+    plain = zlib.decompress(page.payload)
+    for _ in range(3000):
+        page.payload = zlib.compress(damaged(plain, rng))
+        try:
+            check_tree(entry for _, entry in Pages(tree, {}).listing())
         except StoreError:
             refused += 1
     assert refused > 1000

@@ -13,6 +13,7 @@ from towline.host.native import NATIVE_DIR
 from towline.host.tasks import Tasks
 from towline.pilot.contracts import Frozen, NodeContext, RankSetup
 from towline.pilot.directories import remove_tree
+from towline.pilot.files import filters
 from towline.pilot.files.changes import (
     Change,
     Claimed,
@@ -41,7 +42,6 @@ from towline.pilot.files.dropping import Dropping
 from towline.pilot.files.errors import CannotFollow, Unseen, disk_is_full
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import FIRST_FILES, MAX_FILES, OUTSIDE, FileTable
-from towline.pilot.files.filters import filters
 from towline.pilot.files.glibc_calls import SYSTEMS_LOADER, GlibcCalls
 from towline.pilot.files.guard import Guard
 from towline.pilot.files.hub import Grant, Note, Probe, Probed, Revoke
@@ -74,7 +74,8 @@ from towline.store.tree import Entry
 
 log = logging.getLogger(__name__)
 
-_MANY_FILES = 10_000
+_FEW_FILES, _MANY_FILES = 100, 10_000
+_LITTLE_BYTES = 16 << 20
 _SMALL_BYTES, _SMALL_BYTES_ACROSS_SITES = 16 << 10, 1 << 10  # a file up to this size is sent to every node unasked
 
 
@@ -172,10 +173,15 @@ class Workspace:
         if context.launch.level >= Since.MENDED_NAMES:
             self._tasks.start(self._mending.run())
 
-        await self._content.bring_all(replica.missing if laid.is_little else laid.libraries)
+        await self._content.bring_all(replica.missing if self._brings_all_at_once(laid) else laid.libraries)
         for program in spec.programs:
             if program.source == "input":
                 await self.materialize(self.cwd / program.executable)
+
+    def _brings_all_at_once(self, laid: LaidOut) -> bool:
+        """That is quicker for a few small files. Many are left until they are read, if all readers are sure to ask."""
+        all_ask = filters.can_notify() and self._context.launch.level >= Since.MORE_FILES
+        return laid.size_bytes <= _LITTLE_BYTES and (laid.count <= _FEW_FILES or not all_ask)
 
     def _lay_out(self, files: SavedFiles) -> LaidOut:
         context = self._context
@@ -260,7 +266,7 @@ class Workspace:
     def _set_filters(self) -> None:
         loaders = self._glibc_calls.of_loaders() if self._context.launch.level >= Since.LOADER_FILTERS else None
         glibcs = self._glibc_calls.of_all() if loaders and self._has_own_system else None
-        chosen = filters(loaders, glibcs, self._restored_ids, watches_account=self._raw_calls.watches_account)
+        chosen = filters.filters(loaders, glibcs, self._restored_ids, watches_account=self._raw_calls.watches_account)
         self._replica.file_table.set_filters(chosen)
 
     def all_readable(self) -> contextlib.AbstractContextManager[None]:

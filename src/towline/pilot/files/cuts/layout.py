@@ -32,7 +32,6 @@ from towline.store.paged.records import Record
 _LAID = struct.Struct("QQqqqqq???29x")
 _MOST_THREADS = 8
 _OWNERS_RIGHTS = 0o600
-_LITTLE_BYTES, _FEW_FILES = 16 << 20, 100
 
 
 @dataclass
@@ -44,11 +43,6 @@ class LaidOut:
     size_bytes: int = 0
     libraries: list[int] = field(default_factory=list)
     small_in_chunk: dict[Digest, "array[int]"] = field(default_factory=lambda: defaultdict(lambda: array("Q")))
-
-    @property
-    def is_little(self) -> bool:
-        """Whether it is quicker to bring all content at once than each file's when it is read."""
-        return self.size_bytes <= _LITTLE_BYTES and self.count <= _FEW_FILES
 
 
 @dataclass
