@@ -15,6 +15,9 @@ The new ones are from three runs at loads of 35 to 85. They were not alternated,
 | The first checkpoint, with all files new | 19.5 core-s | 26, 28, 29 | |
 | The last checkpoint and the output | 38 core-s | 10, 12, 13 | |
 
+**The first four rows no longer hold.** The audit in turns, described below, gave a silent wrong result and was taken out again ([the bug](bugs/audit-in-turns-lost-a-change.md)). With every file looked at, one run
+at a load of about 40 gave 9.9 core-s for a checkpoint with no change, and 11 s for a hold.
+
 ## Design
 
 The model logs the id of each file when it first changes after a cut. A cut makes records of only those. Records lie in pages of about a thousand, each of which is a manifest that names its chunks, so an

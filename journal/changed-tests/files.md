@@ -1,0 +1,15 @@
+# Changed tests of paged trees, idle files and /dev/shm
+
+A model that wrote none of the changes read each line that these tests lost or changed since `a94d4b02`.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `files/test_pieces.py`, a damaged part | Reads through `join` and `Pages` | Weaker: the records now lie behind zlib's checksum, so the damage hardly reached them. A new test damages pages of directories, files and shares before they are compressed. |
+| `files/test_pieces.py`, a missing part | `join` for `combine` | As strict. |
+| `files/test_refusals.py`, the limit on files | 2,000,000 for 750,000 | Right, but the old limit, which jobs of earlier releases keep, had lost its test. `test_many_files.py` now has one. |
+| `files/test_small_disk.py`, `test_unseen_names.py` | Imports | As strict. |
+| `files/test_catching_up.py` | Its stand-ins follow the cutter | As strict: no assertion changed. |
+| `files/test_shared_memory.py` | Six more uses | Stricter. |
+| `store/test_trees.py` | The unknown version is 4 | As strict. |
+| `fuzz/decoders.py` | `saved_files` reads the former parts, and `pages_of_files` is new | As strict. |
+| `files/test_incremental_cuts.py`, an unseen change | It was new, and allowed 22 cuts | It held a [bug](../bugs/audit-in-turns-lost-a-change.md) in place. Its replacement allows one cut. |
