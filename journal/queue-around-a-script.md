@@ -12,8 +12,8 @@ None of the alternatives below was built. Each was dropped for the reason given,
 **One pure reader, `batch/`, for the client and the proxy.** A job's `sbatch` must read a script as `submit` does.
 
 **The output file is the script's real stdout.** Scripts `grep`, append to, copy and rename it. With a `tee` behind a pipe, what they saw would depend on timing. A parent process of 80 lines of C copies the file to `logs`. It is
-checkpointed like any other, so the proxy needs no record of the file. Had `logs` read the file by name, a rename would have lost it. The cost: `logs` lags by up to 25 ms, and lacks what a background process writes more than a second
-after the script's end. A script that leaves one running ends that second later.
+checkpointed like any other, so the proxy needs no record of the file. Had `logs` read the file by name, a rename would have lost it. The cost: `logs` lags by up to 25 ms.
+At first it also [lacked late lines of background processes](bugs/logs-lacks-late-background-output.md).
 
 **`sbatch` only adds to a record that each cut holds.** The report of the cut or output carries all calls, and the commit that counts it makes the jobs. Submitting at the call, under a key, would give real ids, but a call that is
 rolled back and not repeated would have submitted. Reserving an id would need the coordinator during the call, and ids out of order. So the call prints an alias, which every command takes. Reading the calls from the store would keep
@@ -74,5 +74,4 @@ So 19 of 21 ran, and 17 did before the two fixes. Of the longer ones that were o
 ## Left open
 
 - `scontrol requeue`, `sinfo` and `sshare` have no stand-in.
-- A dependency on a job from a directory above or beside brings no files.
-- A job that another submits without its variables still has those of the first submission.
+- A dependency on a job from a directory above or beside is [refused](bugs/dependency-brings-stale-files.md).

@@ -12,7 +12,7 @@
 #include <unistd.h>
 
 enum { DIRECTORY = 1, UMASK, FLAGS, FILES, PROGRAM = FILES + 3 };
-enum { LOOK_MS = 25, LAST_LINES_MS = 1000, UNUSED_FD = 700 };
+enum { LOOK_MS = 25 };
 
 static _Noreturn void give_up(const char *what) {
     dprintf(2, "towline: the batch script cannot start: %s: %m\n", what);
@@ -43,10 +43,10 @@ static void copy_news(const int readers[3]) {
 }
 
 int main(int argc, char **argv) {
-    int files[] = {0, 1, 2}, readers[3] = {0}, alive[2], status;
+    int files[] = {0, 1, 2}, readers[3] = {0}, status;
     char **names = argv + FILES;
     sigset_t all, usual;
-    if (argc <= PROGRAM || chdir(argv[DIRECTORY]) || pipe2(alive, O_CLOEXEC)) give_up(argv[DIRECTORY]);
+    if (argc <= PROGRAM || chdir(argv[DIRECTORY])) give_up(argv[DIRECTORY]);
     if (*argv[UMASK]) umask(atoi(argv[UMASK]));
     for (int fd = 0; fd < 3; fd++) {
         int is_joined = fd == 2 && !strcmp(names[1], names[2]);
@@ -59,18 +59,17 @@ int main(int argc, char **argv) {
     if (script < 0) give_up("fork");
     if (!script) {
         for (int fd = 0; fd < 3; fd++) dup2(files[fd], fd);
-        dup2(alive[1], UNUSED_FD);
         sigprocmask(SIG_SETMASK, &usual, 0);
         execvp(argv[PROGRAM], argv + PROGRAM);
         give_up(argv[PROGRAM]);
     }
-    close(alive[1]);
     while (waitpid(script, &status, WNOHANG) != script) {
         copy_news(readers);
         poll(0, 0, LOOK_MS);
     }
-    poll(&(struct pollfd){alive[0], POLLIN}, 1, LAST_LINES_MS); /* for a `tee` in the background */
     copy_news(readers);
+    pid_t copier = fork(); /* for what background processes still write. pilot/image/leftovers.py ends it after them */
+    for (; !copier; poll(0, 0, LOOK_MS)) copy_news(readers);
     if (WIFEXITED(status)) return WEXITSTATUS(status);
     sigdelset(&all, WTERMSIG(status));
     sigprocmask(SIG_SETMASK, &all, 0);

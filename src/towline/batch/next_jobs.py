@@ -19,6 +19,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.queue_calls import CALLER, SubmitCall
 from towline.protocol.queue_job import Queue
+from towline.protocol.settings import Submitter
 from towline.protocol.software import RUN_PATH
 
 SCRIPT_FILE = "batch-script"  # in the run directory of such a job
@@ -32,6 +33,7 @@ class Caller:
     directory: str
     env: Mapping[str, str]
     changed: Mapping[str, str | None]  # since the job's start. None: unset
+    submitter: Submitter
 
 
 def operands_of(queue: Queue, words: Sequence[str]) -> tuple[Request, list[str]]:
@@ -76,6 +78,7 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
     follows = {CALLER if job == caller.id and not is_arrays_id else job: how for job, how in request.follows.items()}
     new_queue.follows = {CALLER: "any", **follows}
     env, new_queue.exported, new_queue.unset = _variables(request, caller)
+    new_queue.from_login = not request.exports_all or bool(own and own.from_login)
     argv = [*command_for(interpreter, f"{RUN_PATH}/{SCRIPT_FILE}", new_queue.modules_home), *arguments]
     script = Program(ranks=1, argv=argv, executable=argv[0], source="site")
     spec = replace(
@@ -109,6 +112,13 @@ def _variables(request: Request, caller: Caller) -> tuple[dict[str, str], list[s
     passed = dict[str, str | None]()
     if request.exports_all:
         passed = {**dict.fromkeys(unset), **{name: caller.spec.env.get(name) for name in exported}, **caller.changed}
+    elif caller.submitter.login_env is None:
+        raise Refusal(
+            "the new job needs a login's variables, and none came with this one, since your profile failed or no script"
+            " was seen to name that command. Pass the job's own, with --export=ALL or -V"
+        )
+    else:
+        exported = [*exported, *caller.submitter.tuning]
     for name, value in request.exports.items():
         passed[name] = caller.changed.get(name, caller.env.get(name)) if value is None else value
     lasting = {name: value for name, value in caller.spec.env.items() if name not in exported and name not in passed}

@@ -71,6 +71,7 @@ def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str =
     machine.shell.set_queue(is_batch=bool(script), has_directives=bool(request), has_key=bool(job.key))
     machine.shell.set_array(numbers)
     machine.shell.withheld_stdin = withheld_stdin
+    machine.shell.given = job.env.keys()
     if script:
         script.members = numbers
     for number, parameters in rows.items():

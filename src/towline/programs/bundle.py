@@ -360,7 +360,9 @@ def notes_for(contents: Collection[Contents], inputs: Collection[Path], machine:
     surveyed, mounts = _survey_for(contents, inputs, machine), _mount_points()
     for each in contents:
         is_sites = each.scope.elsewhere and not each.scope.own_system
-        submitter = shell.notes(each.command_dirs if is_sites else (), with_home=each.scope.own_system)
+        submitter = shell.notes(
+            each.command_dirs if is_sites else (), with_home=each.scope.own_system, with_paths=not is_sites
+        )
         submitter.watches_modules, submitter.lacks_mpi = each.watches_modules, each.lacks_mpi
         parts = each.parts | each.spare
         others = neighbours(parts, inputs, shell.umask)

@@ -18,6 +18,7 @@ import msgspec
 
 from towline.batch.variables import WITHOUT_VALUE
 from towline.host.elf import ELF_MAGIC
+from towline.programs.login import of_a_new_login
 from towline.programs.queue_names import QueueNames
 from towline.programs.text_inputs import text_inputs
 from towline.programs.tools import preloaded
@@ -203,6 +204,8 @@ class Shell:
         self.umask, self.is_batch, self.broadcasts = _umask(), False, False
         self.array: list[int] = []  # this and the next are as in `Submitter`
         self.withheld_stdin = ""
+        self.submits = False  # the job is seen to name `sbatch` or `qsub`
+        self.given: Collection[str] = ()  # the names of `--env`
         self._kept = self._of_the_queue = self._of_two_arrays = frozenset[str]()
         self._queue_names = QueueNames(frozenset())
         self._modules_in = functools.cache(_modules_in)
@@ -244,18 +247,28 @@ class Shell:
             env |= {name: value} if (value := ":".join(own)) else {}
         return env
 
+    def _variables(self, *, with_paths: bool) -> dict[bytes, bytes]:
+        env = self.env if with_paths else self.for_sites_software
+        return {os.fsencode(name): os.fsencode(env[name]) for name in sorted(env)}
+
+    @functools.cached_property
+    def login(self) -> "Shell | None":
+        """A new one, if the job may need it. If the profile fails, so does only a call that asks for its variables."""
+        with contextlib.suppress(Refusal):
+            return Shell(of_a_new_login("")) if self.submits else None
+        return None
+
     def settings(self, *, with_paths: bool) -> bytes:
         """The content of a bundle's SETTINGS_FILE."""
-        env = dict(self.env) if with_paths else self.for_sites_software
         settings = ProcessSettings(
             version=SETTINGS_VERSION,
-            env={os.fsencode(name): os.fsencode(env[name]) for name in sorted(env)},
+            env=self._variables(with_paths=with_paths),
             umask=self.umask,
             soft_limits={limit: resource.getrlimit(limit)[0] for limit in _LIMITS},
         )
         return msgspec.msgpack.encode(settings)
 
-    def notes(self, command_dirs: Iterable[str], *, with_home: bool) -> Submitter:
+    def notes(self, command_dirs: Iterable[str], *, with_home: bool, with_paths: bool) -> Submitter:
         """The content of a bundle's SUBMITTER_FILE."""
         signs = map(os.fsencode, sorted(self._kept.intersection(os.environ) - OF_THE_NODES))
         submitter = Submitter(
@@ -269,6 +282,9 @@ class Shell:
             watches_python=True,
             command_dirs=list(map(os.fsencode, command_dirs)),
         )
+        if self.login:
+            submitter.login_env = self.login._variables(with_paths=with_paths)
+            submitter.tuning = [name for name in self.tuning if name not in self.given]
         with contextlib.suppress(KeyError):  # a container's account may have no entry
             if with_home and (account := pwd.getpwuid(os.getuid())):
                 submitter.user, submitter.home = os.fsencode(account.pw_name), os.fsencode(account.pw_dir)

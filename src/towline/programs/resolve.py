@@ -127,10 +127,15 @@ class Resolver:
     def add_command_line(self, texts: Sequence[str], *, is_python: bool = False) -> None:
         """Adds to the bundle what these arguments or shell commands name."""
         self._command_lines += texts
+        self._note_submitters("\n".join(texts))
         self._refuse_modules("\n".join(texts), "the job's command")
         self._add_shells_scripts("" if is_python else "\n".join(texts))
         self._add_mentioned(texts)
         self._commands.add_script("\n".join(["", *texts]), is_python=is_python)
+
+    def _note_submitters(self, text: str) -> None:
+        if re.search(r"\b(sbatch|qsub)\b", text):
+            self._submits = self._machine.shell.submits = True
 
     def own_builds(self) -> set[Path]:
         """The job's programs, and those of their libraries that the system did not bring."""
@@ -279,7 +284,7 @@ class Resolver:
         if not (is_run or text.startswith("#!") or path.suffix in (".sh", ".py")):
             return False
         self.code.add(self._real(path))
-        self._submits |= bool(re.search(r"\b(sbatch|qsub)\b", text))
+        self._note_submitters(text)
         self._machine.shell.broadcasts |= "sbcast" in text
         if path.suffix != ".py" and not self._script and (launch := _LAUNCH_LINE.search(text)):
             line = text.count("\n", 0, launch.start()) + 1

@@ -38,4 +38,5 @@ class QueueJob(Record, omit_defaults=True):
     submitter: JobId = ""  # it is among `follows`, and this job starts from its final directory
     alias: str = ""  # the id that the call printed, before the job existed
     script: bytes = b""  # as it was at the call
+    from_login: bool = False  # it has `Submitter.login_env` in the place of the bundle's variables
     unset: list[str] = []  # variables of the bundle that the caller lacked

@@ -38,10 +38,15 @@ class Output:
 
     def removed(self, start: Sequence[bytes]) -> Iterator[tuple[bytes, list[Named]]]:
         """Paths along `start` that the job ended without, parents first, with each version that it had been given."""
-        before, versions = self._before
+        before, _ = self._before
         for path in before.all_paths(start) if self._gone else ():
-            if (real := before.place_of(path)) in self._gone:
-                yield path, [before.entries[real], *versions.get(real, ())]
+            if before.place_of(path) in self._gone:
+                yield path, self.given_at(path)
+
+    def given_at(self, path: bytes) -> list[Named]:
+        before, versions = self._before
+        real = before.place_of(path)
+        return [before.entries[real], *versions.get(real, ())] if real in before.entries else []
 
     @functools.cached_property
     def _gone(self) -> set[bytes]:
@@ -117,6 +122,8 @@ class Join:
             if patterns.choose(path) and (pattern or not output.has_left_alone(entry)):
                 has_matched = True
                 place = self._behind_shared_link(top + path, output.files, path)
+                if not pattern and self._is_outdated(output, path, entry, place):
+                    continue
                 if not (os.path.isabs(place) and output.is_as_submitted(entry)):  # the job's own may be newer
                     self._put(giver, place, self._copy_of(giver, top, path, entry, output.files), output)
         if not has_matched:
@@ -131,6 +138,13 @@ class Join:
                         f"{giver} filled the template {_shown(top + path)} and removed it, and the file of that name"
                         " may be the same template. Name it with --template again, or leave it out of the inputs"
                     )
+
+    def _is_outdated(self, output: Output, path: bytes, entry: Named, place: bytes) -> bool:
+        """Whether the job's own file was written later. On a shared file system that one would be there."""
+        own = self._joined.entries.get(real := place if os.path.isabs(place) else self._joined.place_of(place))
+        if not (isinstance(own, File) and isinstance(entry, File) and self._is_own(real)):
+            return False
+        return own.mtime_ns > entry.mtime_ns and not any(_looks_the_same(own, each) for each in output.given_at(path))
 
     def _refuse_if_perhaps_removed(self, giver: str, patterns: Patterns, top: bytes) -> None:
         for path in self._joined.all_paths():

@@ -9,13 +9,12 @@
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
 from dataclasses import dataclass
-from pathlib import PurePath
 
 from msgspec.structs import replace
 
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.followed import changes_followed, why_not_followed
 from towline.coordinator.state.instructions import GatherInputs, Source
 from towline.coordinator.state.machine.events import CannotRun
 from towline.coordinator.state.records import Job
@@ -25,7 +24,7 @@ from towline.protocol import stops, waits
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.job_names import as_ranges
-from towline.protocol.jobs import InputFrom, JobSpec, Stored
+from towline.protocol.jobs import JobSpec, Stored
 from towline.store.api import StoreError
 
 _MOST_REASON_CHARS = 200
@@ -48,6 +47,9 @@ def check_needs(context: Context, who: Identity, specs: list[JobSpec]) -> None:
     for name in {name: None for spec in specs if spec.waits for name in spec.needs}:
         if (job := context.tables.jobs.get(name)) is None or not who.may_see(job.user):
             raise Refusal(f"you have no job {name[:80]}, which this one needs", "unknown_job")
+    for spec in specs:
+        if spec.waits and (problem := why_not_followed(context, spec)):
+            raise Refusal(problem, "invalid")
 
 
 class Dependencies:
@@ -107,6 +109,8 @@ class Dependencies:
         if (waiting := self._waiting.get(job.id)) is None:
             needs = self._context.tables.specs[job.id].needs
             waiting = self._waiting[job.id] = _Waiting(set(needs), waits.AwaitsJobs(_jobs(needs)))
+            if problem := why_not_followed(self._context, self._context.tables.specs[job.id]):
+                waiting.failure = stops.InputsRefused(problem)
             for name in needs:
                 self._needed_by[name][job.id] = None
                 self._note(job.id, name)
@@ -142,6 +146,7 @@ class Dependencies:
         spec = tables.specs[name]
         outputs = [tables.jobs[giver].output for taken in spec.input_from for giver in taken.jobs]
         outputs += [tables.jobs[giver].output for giver in spec.queue.follows] if spec.queue else []
+        outputs += [tables.jobs[each.job].output for each in changes_followed(self._context, spec)]
         for root in filter(None, [*outputs, spec.inputs]):
             for site in self._replication.holders(root):
                 held[site] += 1
@@ -154,13 +159,21 @@ class Dependencies:
         if start is None or (submitter and replication.is_lost(start)):
             context.apply(job, CannotRun(stops.NeededOutputDestroyed(submitter)))
             return
-        for taken in (*spec.input_from, *self._changes_followed(spec)):
-            for giver in taken.jobs:
-                if (output := context.tables.jobs[giver].output) is None or replication.is_lost(output):
-                    context.apply(job, CannotRun(stops.NeededOutputDestroyed(giver)))
-                    return
-                inputs = replication.stored(context.tables.specs[giver].inputs)
-                sources.append(Source(giver, replication.stored(output), taken.pattern, taken.directory, inputs))
+        taken = [(giver, giver, each.pattern, each.directory) for each in spec.input_from for giver in each.jobs]
+        taken += [(each.job, each.since, "", each.directory) for each in changes_followed(context, spec)]
+        for giver, since, pattern, directory in taken:
+            if (output := context.tables.jobs[giver].output) is None or replication.is_lost(output):
+                context.apply(job, CannotRun(stops.NeededOutputDestroyed(giver)))
+                return
+            if since not in context.tables.specs:
+                problem = (
+                    f"job {since} is removed, so nothing shows what its chain has changed. Fetch job {giver}, and"
+                    " submit this one without the dependency"
+                )
+                context.apply(job, CannotRun(stops.InputsRefused(problem)))
+                return
+            inputs = replication.stored(context.tables.specs[since].inputs)
+            sources.append(Source(giver, replication.stored(output), pattern, directory, inputs))
         sites = list(dict.fromkeys([*self._sites_with_parts(job.id), *replication.storage]))
         sites.sort(key=lambda site: not replication.storage[site].reachable or replication.storage[site].usage.full)
         self._retention.open_upload(_hold_of(job), _hold_of(job))
@@ -169,22 +182,6 @@ class Dependencies:
             waiting.obstacle = waits.GatheringInputs(_jobs(spec.needs))
         stored = replication.stored(start)
         context.instruct(GatherInputs(waiting.ticket, job.id, _hold_of(job), stored, sources, sites, bool(submitter)))
-
-    def _changes_followed(self, spec: JobSpec) -> Iterator[InputFrom]:
-        """Under a queue, a job finds what those before it have done in its directory."""
-        if not spec.queue:
-            return
-        jobs, specs = self._context.tables.jobs, self._context.tables.specs
-        ran = (name for name in spec.queue.follows if jobs[name].incarnations and name != spec.queue.submitter)
-        givers = [name for name in ran if PurePath(specs[name].input_path).is_relative_to(spec.input_path)]
-        passed_on, queues = set[JobId](), [specs[name].queue for name in givers]
-        for queue in queues:  # a job's output has the changes of those that it followed
-            earlier = queue.follows.keys() - passed_on if queue else set()
-            passed_on |= earlier
-            queues += [specs[name].queue for name in earlier if name in specs]
-        for name in (name for name in givers if name not in passed_on):
-            directory = PurePath(specs[name].input_path).relative_to(spec.input_path)
-            yield InputFrom(jobs=[name], pattern="", directory=str(directory))
 
     def _follow_copy(self, job: Job, waiting: _Waiting, copying: Copying) -> None:
         if copying.durable:

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from towline.pilot.image import procfs
-from towline.pilot.image.standard_tools import follows_names, is_behind, is_idle_tool
+from towline.pilot.image.standard_tools import follows_names, is_behind, is_copier, is_idle_tool
 from towline.protocol.jobs import JobSpec
 
 POLL_S = 0.05
@@ -33,17 +33,18 @@ def names_of(pids: Iterable[int]) -> list[str]:
     names = set()
     for pid in pids:
         with contextlib.suppress(OSError):
-            if not procfs.stat(pid).ended:
+            if not (procfs.stat(pid).ended or is_copier(pid)):
                 names.add(procfs.name(pid))
     return sorted(names)
 
 
 async def let_catch_up(pids: list[int]) -> None:
-    """Gives a `tail -f` among them time to copy what was written last. It looks twice, since a write may be under way.
+    """Gives a `tail -f` or a script's copier among them time to copy what was written last.
 
-    The time is limited, since a `tail` that relies on inotify never hears of what another node has written.
+    It looks twice, since a write may be under way. The time is limited, since a `tail` that relies on inotify never
+    hears of what another node has written.
     """
-    followers, calm_looks = list(filter(is_idle_tool, pids)), 0
+    followers, calm_looks = [pid for pid in pids if is_idle_tool(pid) or is_copier(pid)], 0
     needed_looks = round(_NEW_FILE_S / POLL_S) if any(map(follows_names, followers)) else 2
     for _ in range(round(_CATCH_UP_S / POLL_S)):
         calm_looks = 0 if any(map(is_behind, followers)) else calm_looks + 1
@@ -58,6 +59,14 @@ async def let_filters_finish(find: Callable[[], list[int]]) -> None:
         if not any(map(_input_has_ended, find())):
             return
         await asyncio.sleep(POLL_S)
+
+
+async def next_to_kill(pids: list[int]) -> list[int]:
+    """A script's copier comes last, once it has copied all that the others wrote."""
+    if others := [pid for pid in pids if not is_copier(pid)]:
+        return others
+    await let_catch_up(pids)
+    return pids
 
 
 def _input_has_ended(pid: int) -> bool:

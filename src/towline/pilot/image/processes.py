@@ -31,7 +31,15 @@ from towline.pilot.image.capture import (
 from towline.pilot.image.copies import Copies
 from towline.pilot.image.frozen import FrozenImages, StoredPages
 from towline.pilot.image.isolation import Isolation
-from towline.pilot.image.leftovers import POLL_S, Leftovers, names_of, waits_for_all
+from towline.pilot.image.leftovers import (
+    POLL_S,
+    Leftovers,
+    let_catch_up,
+    let_filters_finish,
+    names_of,
+    next_to_kill,
+    waits_for_all,
+)
 from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.open_files import Identity, NodeFiles, OpenFiles, identity
 from towline.pilot.image.parking import Parked, park_all
@@ -42,6 +50,7 @@ from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages
 from towline.pilot.image.refusals import RESTARTS_IN_VAIN, Patience, StandsStill
 from towline.pilot.image.restore import Restoration, SavedNodes, read_images, read_nodes
 from towline.pilot.image.shared_memory import SharedMemoryNames
+from towline.pilot.image.standard_tools import is_copier
 from towline.pilot.image.suspended import Suspensions
 from towline.pilot.image.tasks import to_the_end
 from towline.pilot.software import JobSoftware
@@ -319,6 +328,9 @@ class Processes:
                 await self._finish_before(rank, is_output_held)
             elif status == 0:
                 await self._ranks[rank].leftovers.wait(lambda: self._left_by(rank), is_output_held)
+            elif self._context.launch.spec.queue and not self._are_dead and any(map(is_copier, self.leftovers([rank]))):
+                await let_filters_finish(lambda: self.leftovers([rank]))  # the script's last lines say why it failed
+                await let_catch_up(self.leftovers([rank]))
             return status
         finally:
             for fd in read_ends:
@@ -388,7 +400,7 @@ class Processes:
             living = _with_offspring([*(entry.pid for entry in entries if not entry.ending.done()), *orphans])
             if not living and (is_sure or (unsure_looks := unsure_looks + 1) > _MOST_UNSURE_LOOKS):
                 break
-            for pid in living:
+            for pid in await next_to_kill(living):
                 with contextlib.suppress(ProcessLookupError, PermissionError):
                     os.kill(pid, signal.SIGKILL)
             await asyncio.sleep(_KILL_POLL_S)

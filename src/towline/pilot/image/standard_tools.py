@@ -21,6 +21,7 @@ _HELP_TEXTS = {
     b"tail": (b"lines of each FILE to standard output.\nWith more than", b"BusyBox is a multi-call binary"),
 }
 _NO_FILE = re.compile(rb"-|\+?[\d.]+$")  # an option of `tail`, or its number
+_WRITE_CALL = b"1 "
 _BY_NAME = re.compile(rb"-\w*F|--retry|--follow=n")
 
 
@@ -83,8 +84,18 @@ def follows_names(pid: int) -> bool:
     return False
 
 
-def is_behind(pid: int) -> bool:
-    """Whether it is a `tail` that has yet to copy some of what its files hold."""
+def is_copier(pid: int) -> bool:
+    """Whether it copies a batch script's files to the job's output. See native/launcher/script.c."""
     with contextlib.suppress(OSError):
-        return _tool_of(pid) == b"tail" and not (_has_read_all(pid) and procfs.stat(pid).state == b"S")
+        return procfs.read(pid, "cmdline").startswith(b"towline-script\0")
+    return False
+
+
+def is_behind(pid: int) -> bool:
+    """Whether it is a `tail` or a script's copier that has yet to copy some of what its files hold."""
+    with contextlib.suppress(OSError):
+        if is_copier(pid) and procfs.read(pid, "syscall").startswith(_WRITE_CALL):
+            return True
+        copies = is_copier(pid) or _tool_of(pid) == b"tail"
+        return copies and not (_has_read_all(pid) and procfs.stat(pid).state == b"S")
     return False

@@ -58,7 +58,9 @@ def build_environment(
     env = {"PATH": os.defpath} | {name: inherited[name] for name in names if name in inherited}
     if settings:
         env.pop("TZ", None)
-        submitters = {os.fsdecode(name): os.fsdecode(value) for name, value in settings.env.items()}
+        login = read_submitter(bundle).login_env if bundle and spec.queue and spec.queue.from_login else None
+        first = settings.env if login is None else login
+        submitters = {os.fsdecode(name): os.fsdecode(value) for name, value in first.items()}
         for name in submitters.keys() & env.keys() & {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH"}:  # the site's come last
             both = _search_path(submitters[name], *env[name].split(":"))  # an empty entry means the current directory
             submitters[name] = ":".join(dict.fromkeys(both.split(":")))

@@ -30,6 +30,7 @@ from towline.protocol.queue_calls import MOST_CALLS, MOST_CALLS_BYTES, ScriptSta
 from towline.protocol.queue_commands import BROADCAST, SUBMITTERS
 from towline.protocol.queue_job import EarlySignal
 from towline.protocol.queue_variables import QUEUE_VARIABLE
+from towline.protocol.settings import Submitter
 from towline.protocol.sizes import check_size
 from towline.protocol.software import RUN_PATH
 
@@ -51,9 +52,13 @@ class QueueDesk:
     def __init__(self, context: NodeContext) -> None:
         self._context, self._spec = context, context.launch.spec
         self.state = ScriptState(id=known_id(self._spec, context.launch.incarnation.job))
+        self._submitter = Submitter()
 
-    def open(self, tasks: Tasks, first_variables: Callable[[int], Mapping[str, str] | None]) -> None:
+    def open(
+        self, tasks: Tasks, submitter: Submitter, first_variables: Callable[[int], Mapping[str, str] | None]
+    ) -> None:
         """`first_variables` takes a pid. It gives those that its script began with, or None if it is a rank's."""
+        self._submitter = submitter
         if self._spec.queue and self._spec.queue.script:
             (self._context.run_dir / SCRIPT_FILE).write_bytes(self._spec.queue.script)
         listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
@@ -82,7 +87,9 @@ class QueueDesk:
                 return
             first = first_variables(pid)
             try:
-                described = Caller(self._spec, self.state.id, directory, env, _changes(first or env, env))
+                described = Caller(
+                    self._spec, self.state.id, directory, env, _changes(first or env, env), self._submitter
+                )
                 command = self._answer(argv[0], argv[1:], described, is_rank=first is None)
                 if len(answer := os.fsencode("\0".join([*command, ""]))) > _ANSWER_BYTES:
                     raise Refusal(f"its answer would exceed {_ANSWER_BYTES >> 10} KiB")

@@ -30,6 +30,7 @@ from towline.pilot.image.leftovers import (
 )
 from towline.pilot.image.limits import lowered
 from towline.pilot.image.pids import rank_of
+from towline.pilot.image.standard_tools import is_copier
 from towline.pilot.node import step_notes
 from towline.pilot.node.cores import CoreClaim
 from towline.pilot.node.diagnosis import Diagnosis
@@ -51,6 +52,7 @@ from towline.protocol.base import Digest
 from towline.protocol.gang import Failure
 from towline.protocol.levels import Since
 from towline.protocol.queue_commands import STAND_INS
+from towline.protocol.settings import Submitter
 from towline.protocol.spawned import is_spawned, root_rank_of
 from towline.protocol.steps import MAIN, Step
 
@@ -209,7 +211,7 @@ class RankProcesses:
                 return None
             return self._environment(each.step, process, self._setups(each, process))
 
-        desk.open(self._desks_tasks, first_variables)
+        desk.open(self._desks_tasks, read_submitter(self._bundle) if self._bundle else Submitter(), first_variables)
 
     async def _identify(self, pid: int) -> Launcher:
         process = rank_of(pid)
@@ -370,6 +372,8 @@ class RankProcesses:
         if each and each.step.background == "killed":
             await let_filters_finish(lambda: self.processes.leftovers(self._members_of(each)))
         await let_catch_up(self.processes.leftovers(ranks) if self._statuses else [])
+        if not each and self._statuses and not self._parked and any(map(is_copier, self.processes.leftovers())):
+            await self.processes.kill(self._steps.by_number[MAIN].processes)  # what a failed script has left
 
     def are_leftovers_idle(self) -> bool:
         return only_wait_for_idle_tools(self._awaited_pids())
