@@ -141,3 +141,15 @@ def test_no_spelling_of_sbatch_reaches_the_centres_queue(me, tmp_path):  # noqa:
     ids = me("logs", *completed(me, "job.slurm")).stdout.split()
     assert len(ids) == len(calls) and all(map(str.isdecimal, ids))
     me("wait", *ids)
+
+
+def test_the_next_job_has_its_callers_functions_and_settings_but_its_own_size(me):  # noqa: F811
+    write(me, '#!/bin/bash\ntide $SLURM_KILL_BAD_EXIT $SLURM_NTASKS; [ "$1" ] || sbatch -Q -n 1 next.sh 3', "next.sh")
+    write(
+        me,
+        """#!/bin/bash
+        #SBATCH -n 1
+        tide() { echo "high: $*"; }; head() { false; }; export -f tide head
+        SLURM_KILL_BAD_EXIT=1 SLURM_NTASKS=7 sbatch -Q -n 2 next.sh""",
+    )
+    assert me("run", "job.slurm").stdout == "high: 1 2\nhigh: 1 1\n"

@@ -72,6 +72,7 @@ def build_environment(
     env |= spec.env
     for name in spec.queue.unset if spec.queue else ():
         env.pop(name, None)
+    env.setdefault("PATH", os.defpath)
     env["PWD"] = str(cwd)
     if bundle and read_submitter(bundle).watches_modules:
         env["PATH"] = _search_path(env["PATH"], f"{RUN_PATH}/{NO_MODULES}")
@@ -122,7 +123,8 @@ def _with_queue_variables(
     elif submitter.node_variables:
         described = node_variables(nodes_of(spec), rank or 0)
         ours |= {name: described[name] for name in submitter.node_variables}
-    env = true_variables(facts) | env | {name: value for name, value in ours.items() if name not in spec.env}
+    given = spec.env.keys() - (spec.queue.exported if spec.queue else ())
+    env = true_variables(facts) | env | {name: value for name, value in ours.items() if name not in given}
     return {name: value for name, value in env.items() if value or not QUEUE_VARIABLE.fullmatch(name)}
 
 

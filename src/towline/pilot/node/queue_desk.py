@@ -29,7 +29,6 @@ from towline.protocol.base import Refusal
 from towline.protocol.queue_calls import MOST_CALLS, MOST_CALLS_BYTES, ScriptState, alias_of, pack, unpack
 from towline.protocol.queue_commands import BROADCAST, SUBMITTERS
 from towline.protocol.queue_job import EarlySignal
-from towline.protocol.queue_variables import QUEUE_VARIABLE
 from towline.protocol.settings import Submitter
 from towline.protocol.sizes import check_size
 from towline.protocol.software import RUN_PATH
@@ -44,7 +43,7 @@ _MOST_POLLS = 5
 # Towline or the shell gives each job these anew.
 _NOT_PASSED_ON = re.compile(
     r"TOWLINE_\w+|LD_PRELOAD|GLIBC_TUNABLES|OPENSSL_ia32cap|GCONV_PATH|LOCPATH|TMPDIR|NUMBA_CACHE_DIR|(OLD)?PWD|SHLVL|_"
-    rf"|NCPUS|HOST|HOSTNAME|{QUEUE_VARIABLE.pattern}|.*\W.*"
+    r"|NCPUS|HOST|HOSTNAME|(?!BASH_FUNC_).*\W.*"
 )
 
 
@@ -127,7 +126,9 @@ class QueueDesk:
         text, words = (words[1], words[2:]) if words[:1] == [_WITH_SCRIPT] and words[1:] else (None, words)
         options, operands = operands_of(queue, words)
         if text is None and (text := wrapped(options, operands, words)) is None:
-            return ["/bin/sh", "-c", _READ_SCRIPT, f"{RUN_PATH}/launchers/{name}", *(operands or "-")[:1], *words]
+            has_functions = any(each.startswith("BASH_FUNC_") for each in caller.env)
+            shell = ["/bin/bash", "-p"] if has_functions else ["/bin/sh"]  # dash drops them, and -p leaves them unread
+            return [*shell, "-c", _READ_SCRIPT, f"{RUN_PATH}/launchers/{name}", *(operands or "-")[:1], *words]
         if len(os.fsencode(text)) > _SCRIPT_BYTES:
             raise Refusal(f"a job can submit a script of at most {_SCRIPT_BYTES:,} bytes. Let a short one call it")
         alias = alias_of(self._context.launch.incarnation.job, len(state.calls))
