@@ -16,6 +16,7 @@ import pytest
 from tests.site.test_slurm import directory as directory
 from tests.support.slurm import DEFAULTS, needs_slurm, slurm_clusters
 from towline import lab
+from towline.cli.launcher_line import CannotHonour, TakesLauncherFlags, UnknownFlag, _words_of_flag
 from towline.cli.main import towline
 
 ROOT = Path(__file__).parents[2]
@@ -99,6 +100,13 @@ def test_a_pages_links_lead_somewhere(page):
             assert anchor in [re.sub(r"[^\w -]", "", each).lower().replace(" ", "-") for each in headings]
 
 
+def is_sruns(flag):
+    try:
+        return _words_of_flag("srun", [flag, "1", "program"])
+    except (UnknownFlag, CannotHonour):
+        return False
+
+
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
 def test_a_pages_commands_and_options_exist(page):
     context = click.Context(towline)
@@ -109,6 +117,8 @@ def test_a_pages_commands_and_options_exist(page):
         if command.name == "exec":  # the options are another program's
             continue
         known = {name for parameter in command.get_params(context) for name in parameter.opts} | {"--help"}
+        if isinstance(command, TakesLauncherFlags):
+            known |= {word for word in words if word.startswith("--") and is_sruns(word)}
         assert {word for word in words if word.startswith("--")} <= known, line
 
 

@@ -387,7 +387,7 @@ def _end(
     exit, output, loss = job.exit, None, None
     if exit and sites is not None:
         output, exit = exit.root, None
-    elif job.incarnation and (unsaved or not job.is_all_in(job.incarnation.counted_cut, change.spec)):
+    elif job.incarnation and (unsaved or not _is_all_kept(change)):
         loss = _book_loss(change, unsaved)
         if exit is None and job.candidates:
             exit = _as_they_stood((cut := job.candidates[-1]).root, cut.sources, cut.taken_at)
@@ -405,6 +405,13 @@ def _end(
         exit=exit if exit and exit.root else None,
     )
     change.narrate(outcome, str(job.state) or f"its output is durable at {' and '.join(sites or ())}")
+
+
+def _is_all_kept(change: Change) -> bool:
+    """Whether all of the job's work is in a checkpoint that it still has."""
+    job = change.job
+    has_newest = not job.checkpoints or any(each.number == job.checkpoints[-1].number for each in job.kept)
+    return has_newest and job.is_all_in(change.incarnation.counted_cut, change.spec)
 
 
 def _book_loss(change: Change, unsaved: Unsaved | None) -> Loss:
