@@ -6,6 +6,7 @@ import pytest
 
 from tests.end_to_end.test_directives import completed, me, write  # noqa: F401
 from tests.support.command import shared_home  # noqa: F401
+from tests.support.lab import wait_until
 
 
 @pytest.mark.parametrize("other", [".", "beside"])
@@ -97,6 +98,17 @@ def test_logs_has_all_that_background_processes_write_to_the_output_file(me, sta
     assert "towline-script" not in me("history", job).stdout
 
 
+def test_late_output_survives_a_move_after_the_scripts_end(lab, tmp_path):
+    (inputs := tmp_path / "in").mkdir()
+    (inputs / "job.slurm").write_text("#!/bin/bash\n#SBATCH -o out\necho end; exec > >(sleep 8; sort); echo b; echo a")
+    lab.towline("submit", "job.slurm", cwd=inputs)
+    wait_until(lambda: "end" in lab.towline("cat", "1", "out", check=False).stdout, 120, "the script's end")
+    for command in ("hold", "release"):  # on a slow machine the job may have ended
+        lab.towline(command, "1", check=False)
+    lab.towline("wait", "1", "--timeout", "200s")
+    assert lab.towline("logs", "1").stdout == lab.towline("cat", "1", "out").stdout == "end\na\nb\n"
+
+
 def test_singleton_runs_namesakes_in_turn_each_with_the_files_of_the_last(me):  # noqa: F811
     write(
         me,
@@ -107,6 +119,18 @@ def test_singleton_runs_namesakes_in_turn_each_with_the_files_of_the_last(me):  
     last = me("logs", *completed(me, "job.slurm")).stdout.split()[-1]
     me("wait", last)
     assert me("cat", last, "legs").stdout == "1\n2\n3\n"
+
+
+def test_singleton_brings_the_files_of_a_namesake_that_has_ended_unless_they_were_fetched(me):  # noqa: F811
+    write(me, "#!/bin/sh\n#SBATCH -J ended -d singleton\necho $1 >> legs; cat legs")
+    for leg in (1, 2, 3):
+        [job] = completed(me, "--key", f"leg-{leg}", "job.slurm", leg)
+    assert me("logs", job).stdout == "1\n2\n3\n"
+    assert completed(me, "--key", "leg-3", "job.slurm", 3) == [job]
+    me("fetch", job, ".")
+    for _ in range(2):
+        (me.cwd / "legs").unlink()
+        assert me("run", "job.slurm", "anew").stdout == "anew\n"
 
 
 def test_qstat_describes_the_job_and_what_it_has_submitted(me):  # noqa: F811

@@ -10,6 +10,7 @@ import msgspec
 from blake3 import blake3
 
 from towline.batch.request import Request
+from towline.client.fetching.record import load_record, written_by_runs
 from towline.client.names import NUMBERS
 from towline.client.placeholders import Values, fill
 from towline.protocol.base import JobId, Refusal
@@ -70,9 +71,7 @@ class Needs:
             spec.queue.follows = {
                 each.id: ending for word, ending in self._follows.items() for each in _meant(word, jobs[word], own)
             }
-            namesakes = (
-                each.id for each in own if self.is_singleton and each.name == spec.name and each.state not in ENDED
-            )
+            namesakes = _namesakes(spec, own) if self.is_singleton else []
             spec.queue.follows = dict.fromkeys(namesakes, _ANY) | spec.queue.follows
         named = (job.id for word in self.words for job in jobs[word])
         spec.needs = list(dict.fromkeys((*named, *(spec.queue.follows if spec.queue else ()))))
@@ -89,6 +88,18 @@ class Needs:
 def _meant(word: str, named: list[JobStatus], own: Sequence[JobStatus]) -> list[JobStatus]:
     """To a queue, the id of an array's first member stands for all of them."""
     return [each for each in own if each.array_id == word] or named
+
+
+def _namesakes(spec: JobSpec, own: Sequence[JobStatus]) -> list[JobId]:
+    """Those that have yet to end. Also the last from this directory, until its files have been fetched to there."""
+    namesakes = [each for each in own if each.name == spec.name]
+    followed = [each.id for each in namesakes if each.state not in ENDED]
+    if from_here := [each for each in namesakes if each.input_path == spec.input_path]:
+        last, directory = max(from_here, key=lambda each: int(each.id)), os.fsencode(spec.input_path)
+        written = written_by_runs(directory) | load_record(directory).written
+        if not any(each.job.partition(" ")[0] == last.id and not each.is_interim for each in written.values()):
+            followed += [each.id for each in _meant(last.array_id or last.id, [last], own)]
+    return followed
 
 
 def _directory_for(text: str, giver: JobStatus) -> str:

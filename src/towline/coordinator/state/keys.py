@@ -73,7 +73,8 @@ def _in_detail(spec: JobSpec, old: JobSpec) -> list[str]:
     elif old.content_id in spec.former_content_ids:
         spec = replace(spec, content_id=old.content_id)
     # A needed job that has been removed since is missing from `spec`. But a name may have come to mean another job.
-    other_needs = ["the jobs that it needs"] if spec.needs_id and not set(spec.needs) <= set(old.needs) else []
+    named = set(spec.needs).difference(spec.queue.follows if spec.queue else ())  # `singleton` finds the job itself
+    other_needs = ["the jobs that it needs"] if spec.needs_id and not named <= set(old.needs) else []
     spec, old = _comparable(spec), _comparable(old)
     names = _differing(spec, old) if spec != old else []
     variables = sorted({name for name, _ in spec.env.items() ^ old.env.items()})
