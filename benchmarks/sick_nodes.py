@@ -1,7 +1,7 @@
 """What sick nodes, slow nodes, unheard notices and flapping sites cost, with the default time-outs.
 
 .venv/bin/python -m benchmarks.sick_nodes lab [FAULT...]
-.venv/bin/python -m benchmarks.sick_nodes ensemble [SICKNESS...] [--seed 1]
+.venv/bin/python -m benchmarks.sick_nodes ensemble [SICKNESS...] [--seed 1] [--steps 1800]
 
 `lab` runs one real job on two nodes through each fault, all at once, and gives how much later it ends than with none.
 `ensemble` runs the real daemons in the deterministic simulation, on a site of 20 nodes of which one is sick and cannot
@@ -110,12 +110,12 @@ def run_in_lab(fault):
         return status.ended_at - status.submitted_at, len(status.incarnations)
 
 
-def run_ensemble(sickness, seed):
+def run_ensemble(sickness, seed, steps):
     nodes = 20 if sickness else 19
     provider = LabConfig(address="", poll_s=5)
     scene = Scene("ab", "b", seed=seed, timing=Timing(), provider=provider, node_limit=nodes, max_nodes_per_pilot=nodes)
     (queue := scene.queues["b"]).can_exclude = False
-    wish = Wish(ranks=6, steps=1800, retries=int(sickness == "crashes"), checkpoint_every_s=120)
+    wish = Wish(ranks=6, steps=steps, retries=int(sickness == "crashes"), checkpoint_every_s=120)
     scene.users.append(user := User(scene, "ada", [wish] * 12))
     scene.wait(200)
     if sickness:
@@ -131,6 +131,7 @@ def main():
     parser.add_argument("tier", choices=["lab", "ensemble"])
     parser.add_argument("faults", nargs="*")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--steps", type=int, default=1800, help="of each member, about a second each")
     args = parser.parse_args()
     if args.tier == "lab":
         faults = ["none", *(args.faults or list(FAULTS)[1:])]
@@ -139,9 +140,9 @@ def main():
         for fault, (took_s, launches) in zip(faults, results, strict=True):
             print(f"{fault}: {took_s:.1f} s, which is {took_s - results[0][0]:+.1f}, in {launches} launches")
         return
-    sound_s, _, _ = run_ensemble(None, args.seed)
+    sound_s, _, _ = run_ensemble(None, args.seed, args.steps)
     for sickness in args.faults or SICKNESSES:
-        makespan_s, failed, launches = run_ensemble(sickness, args.seed)
+        makespan_s, failed, launches = run_ensemble(sickness, args.seed, args.steps)
         text = f"{makespan_s:.0f} s against {sound_s:.0f} ({makespan_s / sound_s - 1:+.1%})"
         print(f"{sickness}: {text}, {failed} of 12 members failed, {launches} launches", flush=True)
 

@@ -40,10 +40,18 @@ The campaign `disks` was run once (seed 9700, two labs of 30 faults) with its de
 
 A wrong guess: that giving up on a hung server after 20 s would suit every request of the coordinator. It also beat the answer to the probe, and `sites` then said "out of reach".
 
+## A node's own calls
+
+A node reads and writes packs on the shared file system itself, where no server can speak for it. It now gives a call up once none of its calls there has ended for 3 s (a read) or 10 s (a write), and uses the servers until that call returns.
+A limit on each call would have failed cuts in every storm, when single writes take long but others still end. A write that is given up fails its cut: the memory of the chunks before it has been reused, and they cannot be read back.
+The pack is never handed over, since the late write may read memory that holds something else by then.
+
+## What the simulation found
+
+The lab's `disk_hung` stops only syncs. The simulation's fault stops all that a server gives to a thread, and with it a cut waited for ever. The probe by which callers learn of a hang was an empty read, which also went to a thread.
+It is now answered at once. The simulation's wire had also left out how long a server has been hung.
+
 ## Left
 
-- A node's own write to a hung shared file system still waits. Its chunks' memory has been reused by then, so the whole cut would have to be made again.
 - A fetch that is already reading from a server when that server's reads hang waits too. New ones ask that server last.
 - A file system that blocks `stat` freezes the server, which is then silent, and costs a cut half a lease.
-- `status` says that no checkpoint can count while the job's own site takes no writes, even though they count at two others.
-- The deterministic simulation and the committed decks of the random campaigns do not have this fault.

@@ -16,6 +16,8 @@ If the fault is not the nodes', such as a wrong `python`, every node is excluded
 | Exclude all nodes of a failed pilot | One sick node would take a hundred sound ones with it. |
 | `srun --kill-on-bad-exit` | It ends the pilot sooner, but would also kill proxies that are saving their jobs when another fails. |
 
-**Left.** PBS has no plain way to exclude a node. A `setup` line that fails on one node names none. A new agent forgets the list, which costs one pilot for each node.
+**Left.** PBS has no plain way to exclude a node. A `setup` line that fails on one node names none.
+
+**Since.** The provider only names the nodes, and the coordinator stores them, so a new agent forgets nothing. A proxy whose disk is full or read-only now joins and says so. See [sick-nodes.md](../sick-nodes.md).
 
 **Test.** `tests/site/test_bad_nodes.py`.

@@ -1,4 +1,4 @@
-"""A proxy's checks of its own node, on real directories."""
+"""A proxy's checks of its own node, on real directories, and which node a failure is charged to."""
 
 import asyncio
 import errno
@@ -9,10 +9,14 @@ from types import SimpleNamespace
 
 import pytest
 
+from tests.pilot.test_steps import outcome
 from towline.host.tasks import cancel_all
 from towline.pilot.directories import NodeDirectories
 from towline.pilot.node.health import Health, MachineChecks
+from towline.pilot.proxy.proxy import Proxy
+from towline.pilot.software.cache import MOST_IDLE, SoftwareCache, bundle_name
 from towline.protocol.deployment import Timing
+from towline.protocol.site import Ailment, NodeInfo
 
 
 def refusing(code):
@@ -58,3 +62,21 @@ async def test_a_hung_disk_and_a_failing_fork_are_told_as_they_come_and_go(tmp_p
     monkeypatch.undo()
     assert await told.get() is None
     await cancel_all([watching])
+
+
+async def test_a_scripts_failure_is_charged_to_the_node_on_which_its_step_failed(rig):
+    exited, _, _ = await outcome(rig, 2, "srun -n 2 sh -c 'exit $SLURM_PROCID' || exit 7", sites="aa")
+    assert (exited.exit_status, exited.cause.node.pilot) == (7, "a-1")
+
+
+async def test_a_node_whose_disk_is_full_drops_idle_software_and_checks_again(tmp_path):
+    software, doubted = SoftwareCache(), asyncio.Event()
+    for bundle in map(str, range(MOST_IDLE + 1)):
+        (tmp_path / bundle_name(bundle)).mkdir()
+        software.use(bundle)()
+    resources = SimpleNamespace(software=software, cache_dir=tmp_path, health=SimpleNamespace(doubt=doubted.set))
+    proxy = Proxy(None, resources, "p", 0, 0.0)
+    proxy._info = NodeInfo(endpoint=None, slots=1)
+    proxy._note_ailment(Ailment("disk", "it is full"))
+    await doubted.wait()
+    assert not (tmp_path / bundle_name("0")).exists()

@@ -262,11 +262,11 @@ class Faults:
             node.machine.sick_with, node.machine.sick_until_s = "slow", self._kernel.now_s + 4 * for_s
 
     def _suspend_rank(self, site: str, for_s: float) -> None:
-        """For good. Only a cut finds that out, so a job that is cut only between its steps is left alone."""
+        """For good."""
         for _, _, node in self._victims(site) if self._ranks_killed < MAX_RANKS_KILLED else ():
             self._ranks_killed += 1
             for hosted in node.hosted_launches.values():
-                hosted.is_suspended |= hosted.begun and hosted.launch.spec.checkpoint == "process"
+                hosted.is_suspended |= hosted.begun
 
     def _flap(self, site: str, for_s: float) -> None:
         for number in range(3):

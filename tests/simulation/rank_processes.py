@@ -62,7 +62,7 @@ class RankProcesses:
         self._hosted = output.hosted = hosted = tenant_of(context)
         self.processes = self.diagnosis = self
         self._statuses: dict[int, asyncio.Future[int]] = {}
-        self._unreleased, self._patience = False, Patience(0)
+        self._unreleased, self._patience, self._looks = False, Patience(0), 0
         self._page_table: dict[bytes, Digest] = {}
         hosted.on_exit = lambda rank, status: hosted.node.host.after(0.001, self._statuses[rank].set_result, status)
 
@@ -115,7 +115,9 @@ class RankProcesses:
         pass
 
     def look_for_suspended(self) -> None:
-        """Only a cut finds a suspended rank here."""
+        self._looks += self._hosted.is_suspended
+        if self._looks > 3:
+            self._context.break_off("a rank is suspended")
 
     def stderr_tail(self, rank: int) -> str:
         return ""

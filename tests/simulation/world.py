@@ -32,7 +32,7 @@ from towline.protocol.deployment import (
     Timing,
 )
 from towline.protocol.orders import Launch
-from towline.protocol.providers import LocalConfig
+from towline.protocol.providers import LabConfig
 
 TIMING = Timing(lease_s=10.0, patience_s=25.0, idle_pilot_s=10.0, orphan_s=120.0)
 STORM_S = 100.0
@@ -63,7 +63,7 @@ def draw_deployment(draw: random.Random) -> Deployment:
     def site(name: str) -> SiteConfig:
         batch = draw.random() < 0.6
         return SiteConfig(
-            provider=LocalConfig(),
+            provider=LabConfig(address="", poll_s=1.0),
             agents=[AgentConfig(address=f"agent{index}", path="") for index in range(draw.choice([1, 1, 2]))],
             stores=store_configs(draw.choice([0, 1, 2, 2] if name == "c" else [1, 2]), direct=draw.random() < 0.6),
             kind="batch" if batch else "on_demand",

@@ -37,6 +37,9 @@ class SickNodes:
     def __init__(self, context: Context) -> None:
         self._context, self._rests = context, context.tables.rests
         self._ailing: dict[tuple[PilotId, int], _Ailing] = {}
+        self._passing_until_s: dict[
+            Place, float
+        ] = {}  # an ailment is taken to be a passing one, whichever pilot has it
         self._seen: dict[str, set[str]] = {}  # the hosts that each site has granted in this term
         self._stores_up_s: dict[str, tuple[float, float]] = {}  # the first and last probe of an unbroken good run
         self.idled: dict[Place, str] = {}  # the nodes that get no work, and why
@@ -63,11 +66,14 @@ class SickNodes:
             has_changed |= node.ailment != (known and known.ailment)
             if node.ailment is None:
                 self._ailing.pop(key, None)
+                self._passing_until_s.pop(place, None)
                 rest = self._rest_of(place)
                 if rest and not rest.gets_no_work and rest.since_at < context.unix_s - news.age_s:
                     self._end_rest(place, rest)
             elif not known or known.ailment != node.ailment:
                 self._ailing[key] = _Ailing(place, node.ailment, context.now_s)
+                if node.ailment.kind != "disk":  # which the job may have filled
+                    self._passing_until_s.setdefault(place, context.now_s + context.timing.patience_s)
         return has_changed
 
     def probed(self, site: str, *, is_up: bool) -> None:
@@ -188,10 +194,11 @@ class SickNodes:
         return {each.place: each.ailment.text for each in self._ailing.values() if self._is_believed(each)}
 
     def _is_only_node(self, place: Place) -> bool:
-        """Jobs had better fail there with the cause than wait for ever."""
+        """Jobs had better fail there with the cause than wait for ever. What may pass is given `patience_s` first."""
+        may_pass = self._context.now_s < self._passing_until_s.get(place, -math.inf)
         sites = [name for name, config in self._context.deployment.sites.items() if config.provider]
         is_local = sites == [place[0]] and isinstance(self._context.deployment.sites[place[0]].provider, LocalConfig)
-        return is_local and not self.has_other_nodes(place[0], [place[1]])
+        return is_local and not self.has_other_nodes(place[0], [place[1]]) and not may_pass
 
     def _announce(self) -> None:
         places = (_place(key) for key, rest in self._rests.items() if rest.gets_no_work)

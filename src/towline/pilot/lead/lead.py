@@ -93,6 +93,7 @@ class Lead:
         )
         self._states = [NodeState(version=-1) for _ in self._gang.nodes]
         self._failure: Failure | None = None
+        self._failed_step = -1, 0  # the newest launched step that has failed, and the node on which it first did
         self._launched_s = now_s()
         self._must_terminate = self._has_begun = False
         self._connected_by_s = 0.0
@@ -142,8 +143,16 @@ class Lead:
         while True:
             watch = gang.Watch(since=self._states[node].version, wait_s=self._beat_s)
             self._states[node] = await self._gang.ask(node, watch, NodeState)
-            self._fail(self._states[node].failure)
+            self._fail(self._with_origin(node, self._states[node]))
             self._launched.note_states()
+
+    def _with_origin(self, node: int, state: NodeState) -> Failure | None:
+        """A script fails on the lead's node, wherever its step did. That failure is charged to the step's node."""
+        if (number := max((n for n, step in state.steps.items() if step.failure), default=-1)) > self._failed_step[0]:
+            self._failed_step = number, node
+        if state.failure and node == 0:
+            return msgspec.structs.replace(state.failure, node=self._gang.name(self._failed_step[1]))
+        return state.failure
 
     async def _run(self) -> None:
         terminated = False

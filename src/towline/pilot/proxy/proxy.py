@@ -1,6 +1,7 @@
 """The daemon on one node of a pilot: it takes its agent's orders, and keeps the reports that answer them."""
 
 import asyncio
+import contextlib
 import logging
 import secrets
 
@@ -75,6 +76,16 @@ class Proxy:
     def _note_ailment(self, ailment: Ailment | None) -> None:
         self._info = replace(self._info, ailment=ailment)
         self._uplink.send(Checked(ailment=ailment))
+        if ailment and ailment.kind == "disk":
+            self._tasks.start(self._try_to_recover())
+
+    async def _try_to_recover(self) -> None:
+        """Jobs' files and software may be what fills the disk, and no launch will come to clear that away."""
+        resources = self._node_resources
+        with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
+            stack.callback(resources.software.use(None))
+            await resources.software.make_room(resources.cache_dir)
+        resources.health.doubt()
 
     def warn(self, killed_in_s: float) -> None:
         self._node_resources.warned_at_s = self._node_resources.warned_at_s or now_s()
@@ -186,8 +197,8 @@ class Proxy:
         self._early.advance()
         log.info("stopped", extra=hosted.on_node.facts)
         await hosted.on_node.clean_up()
-        if health.ailment:  # the job may have filled the disk itself
-            health.doubt()
+        if health.ailment and health.ailment.kind == "disk":
+            await self._try_to_recover()
 
     def _evicted(self, stopping: asyncio.Task[None]) -> None:
         self._stops.discard(stopping)
