@@ -287,7 +287,7 @@ def queue_listings():
 def manifests():
     def read(data):
         stored = manifest._decode(data)
-        return [manifest._unpack(packed) for packed in (stored.chunks, stored.manifests, stored.pieces)]
+        return [manifest.unpack_digests(packed) for packed in (stored.chunks, stored.manifests, stored.pieces)]
 
     return Decoder(read, StoreError, [encode(manifest._Stored(manifest.MANIFEST_VERSION, b"x", bytes(64), bytes(32)))])
 
