@@ -4,10 +4,13 @@
 #include <asm/prctl.h>
 #include <elf.h>
 #include <fcntl.h>
+#include <setjmp.h>
 #include <sys/mman.h>
+#include <ucontext.h>
 
 enum { PAGE_BYTES = 4096, STACK_BYTES = 1 << 20, LOADER_BYTES = 4 << 20, RED_ZONE_BYTES = 128 };
 enum { SET_SYSCALL_USER_DISPATCH = 59, DEFAULT_MXCSR = 0x1f80 };
+enum { SIG_SET_IDS = 33 }; /* by which libc has every thread repeat a call such as setgid */
 
 static struct {
     long pid; /* of the process that has it, or 0 */
@@ -17,6 +20,7 @@ static struct {
     volatile char *volatile dispatches; /* the calling thread's */
 } half;
 static struct sigaction displaced[_NSIG]; /* for FAULT_SIGNALS: what the kernel would have without the half */
+static void (*set_ids)(int, siginfo_t *, void *); /* libc's handler for SIG_SET_IDS */
 static TLS volatile char dispatches; /* the kernel reads it at each of the thread's system calls */
 static TLS int dispatching_since; /* `restores` + 1 when the thread told the kernel of that */
 TLS volatile int may_block_faults;
@@ -73,6 +77,8 @@ static void serve_system_call(long number, greg_t *r) {
 __attribute__((noinline)) static void take_signal(int signal, siginfo_t *info, ucontext_t *frame) {
     if (signal == SIG_PARK)
         cut_deferred = 1;
+    else if (signal == SIG_SET_IDS)
+        set_ids(signal, info, frame);
     else if (!(FAULT_SIGNALS & BIT(signal)) || info->si_code <= 0)
         put_off(signal, info, frame);
     else if (signal == SIGSYS)
@@ -106,6 +112,21 @@ __attribute__((optimize("no-stack-protector"))) static void on_fault(int signal,
     die_of(signal);
 }
 
+__attribute__((optimize("no-stack-protector"))) static void on_set_ids(int signal, siginfo_t *info, void *frame) {
+    (is_in_half() ? take_signal_in_half : set_ids)(signal, info, frame);
+}
+
+void shield_half_from_libc(void) {
+    enum { HANDLER = 0, MASK = 3 };
+    long action[4];
+    if (!half.pid || SYS(rt_sigaction, SIG_SET_IDS, 0, action, sizeof(long))) return;
+    if (action[HANDLER] <= (long)SIG_IGN || action[HANDLER] == (long)on_set_ids) return;
+    set_ids = (void *)action[HANDLER];
+    action[HANDLER] = (long)on_set_ids;
+    action[MASK] = -1;
+    SYS(rt_sigaction, SIG_SET_IDS, action, 0, sizeof(long));
+}
+
 int set_kernels_action(int signal, const struct sigaction *action, struct sigaction *old) {
     struct sigaction before = displaced[signal], ours = {.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO};
     int is_needed = half.pid && action && FAULT_SIGNALS & BIT(signal) && (signal == SIGSYS || !is_handler(action));
@@ -125,6 +146,23 @@ static void set_owner(long pid) {
     for (int signal = 1; signal < _NSIG; signal++)
         if (FAULT_SIGNALS & BIT(signal) && !set_kernels_action(signal, 0, &action))
             set_kernels_action(signal, &action, 0);
+}
+
+/* These bring back a saved mask of signals. */
+EXPORT _Noreturn void siglongjmp(sigjmp_buf target, int value) {
+    may_block_faults = 1;
+    NEXT(siglongjmp)(target, value);
+    __builtin_unreachable();
+}
+
+EXPORT int setcontext(const ucontext_t *next) {
+    may_block_faults = 1;
+    return NEXT(setcontext)(next);
+}
+
+EXPORT int swapcontext(ucontext_t *saved, const ucontext_t *next) {
+    may_block_faults = 1;
+    return NEXT(swapcontext)(saved, next);
 }
 
 /* ---- calls ---- */
@@ -282,6 +320,7 @@ void *shim_half_start(const char *command, long bytes) {
     pthread_once(&once, register_hooks);
     half.restores = restores;
     set_owner(SYS(getpid));
+    shield_half_from_libc();
     long result = start_program(command, bytes);
     if (result != HALF_HAS_DIED) return (void *)result;
     shim_half_drop();

@@ -9,7 +9,7 @@
 
 enum { MAX_MAPPINGS = MAX_EXCLUDED / 2, PAGE_BYTES = 4096, MAX_DESCRIPTORS = 512 };
 static const short WITHOUT_TRACE[] = {
-    SYS_read, SYS_readv, SYS_pread64, SYS_pwrite64, SYS_lseek, SYS_getdents64, SYS_ftruncate, SYS_fallocate, SYS_flock,
+    SYS_read, SYS_readv, SYS_pread64, SYS_pwrite64, SYS_lseek, SYS_getdents64, SYS_flock,
     SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx, SYS_statfs, SYS_fstatfs, SYS_access, SYS_faccessat,
     SYS_readlink, SYS_readlinkat, SYS_getcwd, SYS_unlink, SYS_unlinkat, SYS_link, SYS_fchmod, SYS_mprotect, SYS_msync,
     SYS_mincore, SYS_mlock, SYS_munlock, SYS_mbind, SYS_get_mempolicy, SYS_bind, SYS_listen, SYS_connect, SYS_shutdown,
@@ -169,6 +169,12 @@ static long open_file(long number, const long *a, const char *path) {
     return adopt(make(number, a), strstr(path, "/infiniband/uverbs") != 0);
 }
 
+/* Beyond the job's `ulimit -f` the kernel would also kill the process. */
+static long grow_file(long number, const long *a, unsigned long bytes) {
+    struct rlimit limit;
+    return !SYS(getrlimit, RLIMIT_FSIZE, &limit) && bytes > limit.rlim_cur ? -EFBIG : make(number, a);
+}
+
 static long pretend(long old, size_t bytes) {
     if (old) memset((void *)old, 0, bytes);
     return 0;
@@ -205,6 +211,8 @@ static long dispatch(long number, long *a, char paths[2][PATH_MAX]) {
     case SYS_write:
     case SYS_writev:
     case SYS_ioctl: return write_or_control(number, a);
+    case SYS_ftruncate: return grow_file(number, a, a[1]);
+    case SYS_fallocate: return grow_file(number, a, a[2] + a[3]);
     case SYS_set_tid_address: return SYS(gettid);
     case SYS_rt_sigaction: return pretend(a[2], 4 * sizeof(long));
     case SYS_rt_sigprocmask: return pretend(a[2], sizeof(long));

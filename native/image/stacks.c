@@ -80,6 +80,7 @@ EXPORT int sigaltstack(const stack_t *wanted, stack_t *old) {
 /* This fortified longjmp asks the kernel whether it is leaving an alternate stack, and aborts the program if not. */
 EXPORT _Noreturn void __longjmp_chk(sigjmp_buf target, int value) {
     if (is_on_program_stack()) siglongjmp(target, value);
+    may_block_faults = 1;
     NEXT(__longjmp_chk)(target, value);
     __builtin_unreachable();
 }

@@ -1,5 +1,6 @@
 """Real ranks on libfabric's providers, through cuts, moves and the faults of a provider."""
 
+import asyncio
 import os
 import signal
 
@@ -9,11 +10,12 @@ from tests.network import campaign
 from tests.network.campaign import until_carried
 from tests.network.stale_sender import send_as_rank_0
 from tests.support.memory_store import MemoryStore
-from tests.support.mesh import Mesh, spec_of, until
+from tests.support.mesh import PATIENCE_S, Mesh, spec_of, until
 from towline.pilot.contracts import CannotCut
 from towline.pilot.fabric.network import links, watch
 from towline.pilot.fabric.network.rank_file import RankFile
 from towline.pilot.node.memory_use import use_above
+from towline.pilot.node.progress import ProgressWatch
 
 pytestmark = pytest.mark.usefixtures("on_loopback")
 PROVIDERS = ["shm", "tcp;ofi_rxm"]
@@ -180,3 +182,63 @@ async def test_a_port_opens_in_a_rank_from_which_the_processor_is_hidden(on_shm,
         await until_carried(mesh)
         await mesh.cut()
         await mesh.finish()
+
+
+async def test_a_rank_that_works_on_after_its_peers_have_ended_can_be_cut(on_shm, tmp_path):
+    async with on_shm("unruly", "outlives") as mesh:
+        await until_carried(mesh)
+        (tmp_path / "stop").touch()
+        assert await mesh.status(1) == 0
+        link = mesh.network_files()[1].links[0]
+        link.confirmed, link.unneeded = link.sent - 1, link.sent  # as whenever rank 0 is the first to leave MPI
+        await mesh._cut_once(give_up=True)
+        await mesh.cut()
+        (tmp_path / "work/leave").touch()
+        await mesh.finish()
+
+
+async def test_a_cut_does_not_wait_for_the_confirmations_of_a_rank_that_has_died(on_shm):
+    async with on_shm("chatter", network="tcp;ofi_rxm") as mesh:
+        await until_carried(mesh)
+        os.kill(mesh.rank_processes[1].pids()[1], signal.SIGKILL)
+        await mesh.status(1)
+        mesh.network_files()[1].links[0].sent += 1  # as in most runs anyway
+        with pytest.raises(CannotCut, match="rank 1 has ended"):
+            await mesh._cut_once(give_up=True)
+
+
+@pytest.mark.parametrize("case", ["sets_group", "probes_descriptors", "jumps"])
+async def test_a_program_may_change_its_process_under_the_provider(on_shm, case):
+    async with on_shm("unruly", case, store=(store := MemoryStore()), network="tcp;ofi_rxm") as mesh:
+        await until_carried(mesh)
+        await mesh.rounds(20)
+        assert all(file.holder() for file in mesh.network_files().values())
+        saved = await mesh.cut()
+    async with on_shm("unruly", case, store=store, saved=saved) as mesh:
+        await until_carried(mesh)
+        await mesh.rounds(20)
+        await mesh.finish()
+
+
+async def test_a_limit_on_the_size_of_files_kills_no_rank(on_shm, quick_looks, monkeypatch):
+    store, drained, read = MemoryStore(), [b""], RankFile.read_drained
+    monkeypatch.setattr(RankFile, "read_drained", lambda self: drained.append(read(self)) or drained[-1])
+    async with on_shm("unruly", "limits_files", store=store, network="tcp;ofi_rxm") as mesh:
+        async with asyncio.timeout(PATIENCE_S):
+            while len(drained[-1]) < 10_000:
+                await until_carried(mesh)
+                saved = await mesh.cut()
+    async with on_shm("unruly", "limits_files", store=store, saved=saved) as mesh:  # shm needs a large file
+        await until(lambda: mesh.check_health() or mesh.notes)
+        await mesh.finish()
+        assert "could not open it" in mesh.notes[0]
+
+
+async def test_the_thread_that_polls_does_not_make_a_blocked_rank_seem_to_work(on_shm, tmp_path):
+    async with on_shm("unruly", "blocks") as mesh:
+        await until_carried(mesh)
+        (tmp_path / "stop").touch()
+        progress = ProgressWatch(mesh.rank_processes[1], mesh.fabrics[1].mailboxes)
+        async with asyncio.timeout(PATIENCE_S):
+            while not (found := await progress.look()) or found.ranks != {"blocked"}:
+                await asyncio.sleep(0.1)

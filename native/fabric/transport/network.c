@@ -10,6 +10,8 @@
 #include "carriers.h"
 #include <fcntl.h>
 #include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 enum { FIRST_RETRY_NS = 2000, LAST_RETRY_NS = 2000000, LAST_UNPROVEN_RETRY_NS = 500000000 };
 
@@ -33,7 +35,7 @@ static struct pair {
 static struct network_file *file; /* null unless this incarnation has a provider */
 static size_t file_bytes;
 static struct port *port; /* null unless it is open */
-static int pair_count, own_pid, lock_fd;
+static int pair_count, own_pid;
 static uint64_t orders_seen;
 static bool is_to_open, may_owe, may_deliver, needs_shield;
 
@@ -169,7 +171,10 @@ static void hold(struct pair *pair, const struct packet *packet) {
     memcpy(held->record.bytes, packet->bytes, packet->length);
     *at = held;
     if (!held->next) pair->last_held = held;
-    for (; held && held->number == pair->received; held = held->next) pair->received++;
+    for (; held && held->number == pair->received; held = held->next) {
+        pair->received++;
+        file->unread_bytes += record_span(held->record.length);
+    }
     may_deliver = true;
 }
 
@@ -185,6 +190,7 @@ static bool deliver_held(void) {
     EACH_PAIR(pair) {
         for (; pair->reads_stream && pair->delivered < pair->received; pair->delivered++) {
             stream_read(pair->link->peer, pair->first_held->record.bytes, pair->first_held->record.length);
+            file->unread_bytes -= record_span(pair->first_held->record.length);
             drop_first_held(pair);
             any = true;
         }
@@ -263,16 +269,29 @@ void network_follows(int peer, uint64_t epoch) {
 
 static bool write_held(void) {
     struct sockaddr_un path = run_path("drained.", self_id, -1);
-    long fd = SYS(open, path.sun_path, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
-    bool is_whole = fd >= 0;
-    EACH_PAIR(pair) {
-        for (struct held *held = pair->first_held; held && held->number < pair->received; held = held->next) {
-            long bytes = record_span(held->record.length);
-            is_whole = is_whole && SYS(write, fd, &held->record, bytes) == bytes;
-        }
-    }
+    long fd = SYS(open, path.sun_path, O_RDWR | O_CLOEXEC), bytes = file->unread_bytes;
+    long start = SYS(lseek, fd, 0, SEEK_END) == bytes ? SYS(mmap, 0, bytes, PROT_WRITE, MAP_SHARED, fd, 0) : -1;
     SYS(close, fd);
-    return is_whole;
+    if (start < 0) return !bytes;
+    char *end = (char *)start;
+    EACH_PAIR(pair) {
+        for (struct held *held = pair->first_held; held && held->number < pair->received; held = held->next)
+            end = mempcpy(end, &held->record, record_span(held->record.length));
+    }
+    SYS(munmap, start, bytes);
+    return true;
+}
+
+/* Maps the file anew, with a lock of that type. Only the mapping keeps the lock, so that goes at an exec or an exit,
+ * whatever the program has done with its descriptors, and no child has it. */
+static bool map_with_lock(short type) {
+    struct sockaddr_un path = run_path("network.", self_id, -1);
+    long fd = SYS(open, path.sun_path, O_RDWR | O_CLOEXEC);
+    bool is_done = !SYS(fcntl, fd, F_OFD_SETLK, &(struct flock){type}) &&
+                   SYS(mmap, file, file_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, fd, 0) == (long)file;
+    SYS(madvise, file, file_bytes, MADV_DONTFORK);
+    SYS(close, fd);
+    return is_done;
 }
 
 static bool is_own_network(void) { return file && own_pid == SYS(getpid); }
@@ -312,7 +331,7 @@ __attribute__((destructor)) EXPORT void fabric_before_exit(void) {
     if (port) call_port(port->close, 0, 0);
     if (port) shim_half_drop();
     port = NULL;
-    shim_close_fd(lock_fd);
+    map_with_lock(F_UNLCK);
     fabric_leave();
 }
 
@@ -331,9 +350,8 @@ static void open_port(void) {
     if (__asan_init || __tsan_init) return port_failed("the program is built with a sanitizer");
     if (!has_hooks) shim_on_cut(&hooks);
     has_hooks = true;
-    lock_fd = shim_hide_fd(SYS(open, path.sun_path, O_RDWR | O_CLOEXEC));
-    if (SYS(fcntl, lock_fd, F_SETLK, &(struct flock){F_WRLCK})) return port_failed("it has too many open files");
-    own_pid = SYS(getpid);
+    if (!map_with_lock(F_WRLCK)) return port_failed("it has too many open files");
+    file->pid = own_pid = SYS(getpid);
     file->state = PORT_OPENING;
     if (!(port = shim_half_start(file->command, file_bytes - sizeof *file))) return port_failed("it did not start");
     needs_shield = true;

@@ -28,17 +28,19 @@ struct network_file {
     uint64_t secret; /* a packet without it is dropped. It is drawn anew for each step of each incarnation */
     _Atomic uint64_t orders; /* at each change the rank takes up new links, and asks for what is unconfirmed */
     _Atomic uint64_t link_count;
-    _Atomic int64_t hand_over; /* a new number: the parked rank is to write `drained.RANK` */
+    _Atomic int64_t hand_over; /* a new number: the parked rank is to fill `drained.RANK` */
     /* The rank writes these. */
-    _Atomic int64_t handed_over; /* that number, or minus it if the file could not be written */
+    _Atomic int64_t handed_over; /* that number, or minus it if the file could not be filled */
     _Atomic uint64_t state;
+    uint64_t pid;
     uint64_t calls; /* twice those of the port, and one more during a call */
+    uint64_t unread_bytes; /* of the records that it would hand over */
     uint64_t is_finishing;
     char name[PORT_NAME_BYTES], problem[PORT_PROBLEM_BYTES];
     struct link links[MAX_LINKS];
     char command[]; /* for shim_half_start */
 };
-SIZE_IN_PYTHON(sizeof(struct network_file), 27072, towline.pilot.fabric.network.rank_file.Shared);
+SIZE_IN_PYTHON(sizeof(struct network_file), 27088, towline.pilot.fabric.network.rank_file.Shared);
 
 /* How much of the check one rank has seen of another. */
 enum { HEARD_NOTHING, HEARD_GREETING, HEARD_CHECK };

@@ -4,6 +4,7 @@
 #include "messages.h"
 #include <pthread.h>
 #include <signal.h>
+#include <sys/prctl.h>
 
 enum { SHORTEST_NAP_NS = 20000, LONGEST_NAP_NS = 10000000 };
 
@@ -23,6 +24,7 @@ static bool serve(bool *has_moved) {
 }
 
 static void *stand_by(void *unused) {
+    SYS(prctl, PR_SET_NAME, "towline-standby"); /* pilot/node/progress.py knows it by that */
     for (long nap_ns = LONGEST_NAP_NS;;) {
         bool has_moved = false;
         SYS(nanosleep, &((struct timespec){0, nap_ns}));

@@ -3,9 +3,12 @@
 #include <fcntl.h>
 #include <fenv.h>
 #include <pthread.h>
+#include <setjmp.h>
 #include <signal.h>
+#include <sys/resource.h>
 #include <sys/time.h>
 #include <sys/wait.h>
+#include <ucontext.h>
 
 enum { WORDS = 40000 };
 static __thread volatile long own_mark;
@@ -123,6 +126,69 @@ static void crashes(void) {
     swap_with_neighbours(20);
 }
 
+static void blocks(void) {
+    while (go_on()) swap_with_neighbours(20);
+    if (me == 1) pause();
+    swap_with_neighbours(20);
+}
+
+static void outlives(void) {
+    while (go_on()) swap_with_neighbours(20);
+    MPI_Finalize();
+    while (me == 0 && access("leave", F_OK)) usleep(1000);
+    exit(0);
+}
+
+static void *set_group_for_ever(void *unused) {
+    for (;; usleep(300)) CHECK(!setgid(getgid()));
+}
+
+static void sets_group(void) {
+    pthread_t thread;
+    CHECK(!pthread_create(&thread, NULL, set_group_for_ever, NULL));
+    while (go_on()) swap_with_neighbours(20);
+}
+
+static void probes_descriptors(void) {
+    while (go_on()) {
+        swap_with_neighbours(20);
+        for (int fd = 3; fd < 1024; fd++) close(dup(fd));
+    }
+}
+
+/* Both jumps bring back a mask that blocks all signals. */
+static void jumps(void) {
+    static sigjmp_buf target;
+    static ucontext_t context;
+    static sigset_t all;
+    static volatile int has_jumped;
+    sigfillset(&all);
+    for (volatile int turn = 0; go_on(); turn++) {
+        sigprocmask(SIG_BLOCK, &all, NULL);
+        has_jumped = 0;
+        getcontext(&context);
+        sigsetjmp(target, 1);
+        if (!has_jumped) sigprocmask(SIG_UNBLOCK, &all, NULL);
+        swap_with_neighbours(5);
+        if (has_jumped++) continue;
+        if (turn % 2) siglongjmp(target, 1);
+        setcontext(&context);
+    }
+}
+
+/* Rank 1 is slow to receive, so most cuts find more in flight than a file may hold. */
+static void limits_files(void) {
+    static char bytes[20000];
+    setrlimit(RLIMIT_FSIZE, &(struct rlimit){1000, 1000});
+    for (char turn = 0; go_on(); turn++) {
+        if (me == 0) MPI_Send(memset(bytes, turn, sizeof bytes), sizeof bytes, MPI_CHAR, 1, 0, WORLD);
+        if (me == 1) usleep(20000), MPI_Recv(bytes, sizeof bytes, MPI_CHAR, 0, 0, WORLD, MPI_STATUS_IGNORE);
+        CHECK(bytes[0] == turn && bytes[sizeof bytes - 1] == turn);
+        if (turn % 10 == 0) MPI_Barrier(WORLD);
+        if (me == 0) usleep(5000);
+    }
+}
+
 int main(int argc, char **argv) {
     join(MPI_THREAD_SERIALIZED);
 #define CASE(name) \
@@ -134,5 +200,11 @@ int main(int argc, char **argv) {
     CASE(lingers);
     CASE(executes);
     CASE(crashes);
+    CASE(blocks);
+    CASE(outlives);
+    CASE(sets_group);
+    CASE(probes_descriptors);
+    CASE(jumps);
+    CASE(limits_files);
     MPI_Finalize();
 }

@@ -21,6 +21,7 @@ _LEAST_WAITING_OF_WALL, _LEAST_WAITING_OF_CPU, _MOST_IDLE_CPU = 0.25, 0.9, 0.02
 _TICK_S = 1 / os.sysconf("SC_CLK_TCK")
 _READ, _PAUSE, _WAIT4, _SIGSUSPEND, _FUTEX, _WAITID = 0, 34, 61, 130, 202, 247
 _PRIVATE_FUTEX, _JOIN = 128, 265  # operations. Other futexes may be Towline's own waits for a file or a lease
+_STANDBY_THREAD = b"towline-standby"  # native/fabric/transport/standby.c: its polling is none of the program's work
 
 
 @dataclass(frozen=True)
@@ -101,8 +102,9 @@ def _cpu_s(families: Mapping[int, Sequence[int]]) -> dict[tuple[int, int], float
     for pid in (pid for pids in families.values() for pid in pids):
         with contextlib.suppress(OSError):
             for thread in map(int, os.listdir(f"/proc/{pid}/task")):
-                state, *fields = procfs.read(pid, f"task/{thread}/stat").rpartition(b") ")[2].split()
-                if state not in b"ZX":
+                head, _, rest = procfs.read(pid, f"task/{thread}/stat").rpartition(b") ")
+                state, *fields = rest.split()
+                if state not in b"ZX" and head.partition(b"(")[2] != _STANDBY_THREAD:
                     used_s[pid, thread] = (int(fields[10]) + int(fields[11])) * _TICK_S
     return used_s
 

@@ -136,27 +136,45 @@ class NetworkLinks:
         except TimeoutError:
             raise CannotCut(f"the messages on {self._provider.name} did not drain within {limit_s:.0f} s") from None
 
+    def _running(self) -> dict[int, RankFile]:
+        return {rank: file for rank, file in self.files.items() if file.holder() is not None}
+
     async def settle(self) -> None:
         """Returns once all that this node's ranks have sent is in the memory of the ranks that it is for."""
-        for file in self.files.values():
+        running = self._running()
+        for file in running.values():
             file.give_orders()
+        for rank in self.files.keys() - running.keys():
+            await self._check_nothing_is_lost(rank)
         async with self._time_limit():
             for polls in itertools.count(1):
-                if not (peers := _unconfirming(self.files.values())):
+                if not (peers := _unconfirming(running.values())):
                     return
                 await (asyncio.sleep(_POLL_S) if polls % _POLLS_PER_QUESTION else self._neighbours.ask_after(peers))
+
+    async def _check_nothing_is_lost(self, ended: int) -> None:
+        """A rank that has ended gets no more confirmations. MPI_Finalize has waited for all that matter."""
+        links = self.files[ended].links
+        peers = [peer for peer, link in links.items() if link.is_unconfirmed and link.unneeded < link.sent]
+        await self._neighbours.ask_after(peers)
+        if any(links[peer].is_unconfirmed for peer in peers):
+            raise CannotCut(f"rank {ended} has ended inside MPI, and its last messages may be lost")
 
     async def freeze(self) -> dict[int, bytes]:
         """The records that each rank has yet to read. Call it once every node has settled."""
         number = next(self._hand_overs)
-        files = {rank: file for rank, file in self.files.items() if file.links and file.holder() is not None}
+        files = {rank: file for rank, file in self._running().items() if file.links}
         for file in files.values():
+            try:
+                file.make_drained()
+            except OSError:
+                raise CannotCut("this node's /dev/shm has no room for the messages in flight") from None
             file.shared.hand_over = number
         async with self._time_limit():
             while any(abs(file.shared.handed_over) != number for file in files.values()):
                 await asyncio.sleep(_POLL_S)
         if any(file.shared.handed_over < 0 for file in files.values()):
-            raise CannotCut("this node's /dev/shm has no room for the messages in flight")
+            raise CannotCut("a rank could not hand over its messages in flight")
         return {rank: file.read_drained() for rank, file in files.items()}
 
     def thaw(self) -> None:

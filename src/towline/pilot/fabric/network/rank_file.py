@@ -40,7 +40,7 @@ class Shared(ctypes.Structure):
     _fields_ = (
         *((name, c_uint64) for name in ("secret", "orders", "link_count")),
         *((name, c_int64) for name in ("hand_over", "handed_over")),
-        *((name, c_uint64) for name in ("state", "calls", "is_finishing")),
+        *((name, c_uint64) for name in ("state", "pid", "calls", "unread_bytes", "is_finishing")),
         ("name", _Name),
         ("problem", ctypes.c_char * PROBLEM_BYTES),
         ("links", Link * MAX_LINKS),
@@ -87,10 +87,17 @@ class RankFile:
         """The process that has the port. None before it begins to open that, and after its end."""
         fd = os.open(self._path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
         try:
-            kind, *_, pid = _LOCK.unpack(fcntl.fcntl(fd, fcntl.F_GETLK, _LOCK.pack(fcntl.F_RDLCK, 0, 0, 0, 0)))
+            kind, *_ = _LOCK.unpack(fcntl.fcntl(fd, fcntl.F_GETLK, _LOCK.pack(fcntl.F_RDLCK, 0, 0, 0, 0)))
         finally:
             os.close(fd)
-        return None if kind == fcntl.F_UNLCK else int(pid)
+        return None if kind == fcntl.F_UNLCK else int(self.shared.pid)
+
+    def make_drained(self) -> None:
+        """The rank only fills it, since growing a file beyond its `ulimit -f` would kill it."""
+        self.drained.unlink(missing_ok=True)
+        with open(os.open(self.drained, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+            if self.shared.unread_bytes:
+                os.posix_fallocate(file.fileno(), 0, self.shared.unread_bytes)
 
     def read_drained(self) -> bytes:
         with open(os.open(self.drained, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK), "rb") as file:
