@@ -14,7 +14,7 @@ from towline.protocol.api import MOVING_BEHIND_FENCES
 from towline.protocol.base import Digest, Incarnation, JobId, Refusal
 from towline.protocol.causes import Failure
 from towline.protocol.jobs import ENDED, JobSpec, JobStatus
-from towline.protocol.stops import DataDestroyed, StepTooLong, TieLost
+from towline.protocol.stops import DataDestroyed, StepTooLong
 
 if TYPE_CHECKING:
     from tests.simulation.ranks import Gang, HostedLaunch
@@ -220,5 +220,5 @@ class Checker:
         assert job.incarnation
         gangs = [gang for gang in self._world.gangs if gang.launch.incarnation == job.incarnation.id]
         saved = self._stores.contents[job.kept[-1].root].state.files.get(0, EMPTY_LOG)[0] if job.kept else 0
-        is_told = job.state.loss or isinstance(job.state.cause, DataDestroyed | TieLost)
+        is_told = job.state.loss or isinstance(job.state.cause, DataDestroyed)
         require(is_told or all(gang.steps <= saved for gang in gangs), f"job {job.id} lost work in silence")
