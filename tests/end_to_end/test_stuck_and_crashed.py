@@ -120,6 +120,11 @@ def test_a_crash_gives_its_frames_and_keeps_its_status(towline, wrapper, mode, n
     assert status.exit_status == 128 + number
 
 
+def test_a_crash_in_a_second_thread_gives_its_frames(towline):
+    said = towline("run", "-n", 2, "./troubled", "fault in a thread", status=1).stderr
+    assert f"crashed in fault ({place_of('(volatile int *)16')})" in " ".join(said.split())
+
+
 def test_a_crash_that_a_batch_script_passes_over_is_in_the_history(towline):
     towline.script("job.sh", "srun ./troubled fault; echo $?")
     job = towline("submit", "-n", 2, "--batch", "job.sh").stdout.strip()

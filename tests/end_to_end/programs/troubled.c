@@ -16,6 +16,8 @@ static void *compute(void *seconds) {
     return 0;
 }
 
+static void wake(int signal) {}
+
 __attribute__((noinline)) void go_wrong(long seconds) {
     static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
     struct sigaction action;
@@ -29,18 +31,42 @@ __attribute__((noinline)) void go_wrong(long seconds) {
     while (is("lock")) pthread_mutex_lock(&lock);
     if (is("compute")) compute((void *)seconds);
     if (is("sleep")) sleep(seconds);
+    if (is("alarm") && signal(SIGALRM, wake) != SIG_ERR && !alarm(seconds)) pause();
     if (is("stop")) raise(SIGSTOP);
     if (is("fault") && !sigaction(SIGSEGV, 0, &action) && action.sa_handler == SIG_DFL) *(volatile int *)8 = 1;
     if (is("abort")) abort();
 }
 
+static void *fault(void *unused) {
+    *(volatile int *)16 = 1;
+    return unused;
+}
+
+static void *receive(void *word) {
+    MPI_Recv(word, 1, MPI_INT, 1, 8, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    return 0;
+}
+
+/* A second thread waits in MPI meanwhile. */
+static void go_wrong_beside_a_receiver(long seconds) {
+    pthread_t thread;
+    int sent = 0, received;
+    pthread_create(&thread, 0, receive, &received);
+    go_wrong(seconds);
+    MPI_Send(&sent, 1, MPI_INT, 1, 8, MPI_COMM_WORLD);
+    pthread_join(thread, 0);
+}
+
 int main(int argc, char **argv) {
     int rank, provided;
     mode = argv[1];
-    MPI_Init_thread(&argc, &argv, MPI_THREAD_FUNNELED, &provided);
+    MPI_Init_thread(&argc, &argv, argc > 3 ? MPI_THREAD_MULTIPLE : MPI_THREAD_FUNNELED, &provided);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Barrier(MPI_COMM_WORLD);
-    if (rank == 1) go_wrong(argc > 2 ? atol(argv[2]) : 0);
+    pthread_t thread;
+    if (rank == 1 && is("fault in a thread") && !pthread_create(&thread, 0, fault, 0)) pthread_join(thread, 0);
+    if (rank == 1 && argc > 3) go_wrong_beside_a_receiver(atol(argv[2]));
+    if (rank == 1 && argc <= 3) go_wrong(argc > 2 ? atol(argv[2]) : 0);
     MPI_Barrier(MPI_COMM_WORLD);
     return MPI_Finalize();
 }

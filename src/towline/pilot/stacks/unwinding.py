@@ -6,18 +6,19 @@ import logging
 import os
 import subprocess
 import sys
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
 from towline.pilot.fence import NoFence
-from towline.pilot.image import procfs
+from towline.pilot.image import layout, procfs
 from towline.pilot.image.remote_process import RemoteProcess
 from towline.pilot.stacks.work import Binary, Stopped, Unwound
 
 log = logging.getLogger(__name__)
 
 _LIMIT_S = 15.0
+_MOST_COPIED_BYTES = 1 << 20
 
 
 async def unwind(first_threads: Mapping[RemoteProcess, int], fence: NoFence) -> dict[int, list[Unwound]]:
@@ -26,6 +27,10 @@ async def unwind(first_threads: Mapping[RemoteProcess, int], fence: NoFence) -> 
     for remote, first_thread in first_threads.items():
         with contextlib.suppress(OSError):  # it has died, or has asked not to be looked at
             stopped[remote.pid] = await asyncio.to_thread(_describe, remote, first_thread, fence)
+    return await unwind_stopped(stopped)
+
+
+async def unwind_stopped(stopped: Mapping[int, Stopped]) -> dict[int, list[Unwound]]:
     if not stopped:
         return {}
     try:
@@ -37,7 +42,8 @@ async def unwind(first_threads: Mapping[RemoteProcess, int], fence: NoFence) -> 
 
 
 async def _run_unwinder(stopped: list[Stopped]) -> bytes:
-    command, channels = [sys.executable, "-m", "towline.pilot.stacks"], [each.channel for each in stopped]
+    command = [sys.executable, "-m", "towline.pilot.stacks"]
+    channels = [each.memory for each in stopped if isinstance(each.memory, int)]
     unwinder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, pass_fds=channels)
     try:
         return (await asyncio.to_thread(unwinder.communicate, msgspec.msgpack.encode(stopped), _LIMIT_S))[0]
@@ -46,7 +52,27 @@ async def _run_unwinder(stopped: list[Stopped]) -> bytes:
 
 
 def _describe(remote: RemoteProcess, first_thread: int, fence: NoFence) -> Stopped:
-    regions = procfs.regions(procfs.read_smaps(remote.pid))
+    regions = procfs.outline(remote.pid)
+    return Stopped(
+        memory=remote.fileno(),
+        first_thread=first_thread,
+        readable=[(each.start, each.end) for each in regions if each.permissions.startswith(b"r")],
+        binaries=_binaries(regions, fence),
+    )
+
+
+def copy_and_dismiss(remote: RemoteProcess, thread: int, fence: NoFence) -> Stopped:
+    """The `struct thread` lies on that thread's stack, below all its frames."""
+    try:
+        regions, start = procfs.outline(remote.pid), thread - thread % layout.PAGE_BYTES
+        end = min([start + _MOST_COPIED_BYTES, *(each.end for each in regions if each.end > thread)])
+        stack = remote.read(start, end - start)
+    finally:
+        remote.dismiss()
+    return Stopped(memory=stack, first_thread=thread, readable=[(start, end)], binaries=_binaries(regions, fence))
+
+
+def _binaries(regions: Sequence[procfs.Region], fence: NoFence) -> list[Binary]:
     binaries, heads = [], dict[bytes, procfs.Region]()
     for region in regions:
         if region.inode and not region.offset:
@@ -56,9 +82,4 @@ def _describe(remote: RemoteProcess, first_thread: int, fence: NoFence) -> Stopp
                 if os.stat(path := fence.on_node(region.path)).st_ino == region.inode:
                     name = os.path.basename(region.path).decode()
                     binaries.append(Binary(path=path.decode(), name=name, start=head.start, end=region.end))
-    return Stopped(
-        channel=remote.fileno(),
-        first_thread=first_thread,
-        readable=[(each.start, each.end) for each in regions if each.permissions.startswith(b"r")],
-        binaries=list({each.start: each for each in binaries}.values()),  # patched code is in several mappings
-    )
+    return list({each.start: each for each in binaries}.values())  # patched code is in several mappings

@@ -12,9 +12,9 @@ class Binary(Record):
 
 
 class Stopped(Record):
-    """A process that serves the proxy's requests from a signal handler."""
+    """A process that serves the proxy's requests from a signal handler, or a copy of one's stack."""
 
-    channel: int  # a descriptor
+    memory: int | bytes  # the descriptor of its channel, or all of the only readable range
     first_thread: int  # the address of a `struct thread`
     readable: list[tuple[int, int]]  # ascending ranges of addresses
     binaries: list[Binary]
