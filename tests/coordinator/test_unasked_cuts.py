@@ -51,6 +51,19 @@ def test_the_ranks_go_on_where_they_are_if_orders_come_back_in_time(away):
     scene.settle()
 
 
+@pytest.mark.parametrize("away", ["coordinator", "agent"])
+@pytest.mark.parametrize("seed", range(0, 40, 8))
+def test_signals_and_puts_come_once_whenever_the_outage_begins(seed, away):
+    scene = Scene(sites="ab", compute="b", max_nodes_per_pilot=1, seed=seed)
+    job = scene.submit(ranks=4, steps=100, checkpoint_every_s=1000, events=6, before=True, after=True)
+    scene.until(lambda: scene.gangs and any(each.state == "waiting" for each in scene.record(job).events), step_s=0.01)
+    scene.wait(0.15 * seed)
+    scene.faults.strike(f"{away}_crash", "b", 100)
+    scene.queues["b"].preempt(scene.queues["b"].running[0], "preempted", TIMING.lease_s)
+    scene.settle()
+    assert scene.record(job).outcome == "completed"
+
+
 def test_an_outage_alone_takes_no_cut():
     scene, job = running_job()
     scene.faults.strike("coordinator_crash", "b", 300)

@@ -56,7 +56,7 @@ class Checkpoints:
         self._answered = self._unasked = -1
         self._answer: Report | None = None
         self._unparked = -1
-        self._is_writing = False
+        self._is_writing = self._awaits_unpark = False
         self._trials_s: list[float] = []
         self.keeps_parked = False  # no process may start meanwhile, since a user's event may be tied to the cut
 
@@ -81,11 +81,15 @@ class Checkpoints:
     @property
     def is_saving(self) -> bool:
         """Whether a cut that leaves the ranks parked is due, under way or stored."""
-        return self.keeps_parked or bool((order := self._waiting()) and order.stay_parked)
+        return self._awaits_unpark or bool((order := self._waiting()) and order.stay_parked)
 
     def cut_unasked(self) -> None:
+        """It drops no delivered file, since only the coordinator knows which may go."""
         self._unasked = max(self._ordered.cut if self._ordered else 0, self._unparked) + 1
-        self.order(TakeCut(incarnation=self._incarnation, cut=self._unasked, stay_parked=True, urgency=Urgency.RESCUE))
+        order = TakeCut(incarnation=self._incarnation, cut=self._unasked, stay_parked=True, urgency=Urgency.RESCUE)
+        if terms := self._cutter.deliveries.terms:
+            order.delivery = replace(terms, delivered=None)
+        self.order(order)
 
     def _waiting(self) -> TakeCut | None:
         return self._ordered if self._ordered and self._ordered.cut > self._answered else None
@@ -171,6 +175,9 @@ class Checkpoints:
                 self._leg_began_s = now_s()
         finally:
             self._held_starts -= 1
+            if self._waits_until_s == math.inf and not self._only_between_steps:
+                self._waits_until_s = 0.0  # an order that has missed this boundary must not wait a whole step
+                self._changes.notify()
 
     async def _ask(self, boundary: BetweenSteps) -> None:
         """Gives the scheduler the chance to cut or move the job here. Only the newest report is ever sent again."""
@@ -223,10 +230,11 @@ class Checkpoints:
 
     async def _take(self, order: TakeCut) -> None:
         self.keeps_parked = order.stay_parked or self._must_wait()  # or a fast writer would outrun the cut
+        self._awaits_unpark = order.stay_parked
         try:
             await self._cut_and_go_on(order)
         finally:
-            self.keeps_parked = False
+            self.keeps_parked = self._awaits_unpark = False
             self._changes.notify()
 
     async def _cut_and_go_on(self, order: TakeCut) -> None:
