@@ -137,14 +137,15 @@ def test_a_job_falls_back_when_every_copy_is_destroyed_and_its_story_says_so(des
     assert "every copy of checkpoint 3 has been destroyed" in scene.story(job)
 
 
-def test_inputs_and_output_are_rebuilt_as_each_site_loses_its_storage_in_turn():
+@pytest.mark.parametrize(("marking_rate", "gap_s"), [(3.0, 20), (0.2, 120)])
+def test_inputs_and_output_are_rebuilt_as_each_site_loses_its_storage_in_turn(marking_rate, gap_s):
     scene = Scene()
     job = scene.submit(steps=5)
     scene.settle()
-    scene.marking_rates = [3.0]  # an audit at the slow rate takes these 20 s by itself
+    scene.marking_rates = [marking_rate]
     for site in "abcab":
         scene.stores.damage(site, 1.0)
-        scene.wait(20)
+        scene.wait(gap_s)
     status = scene.status(job)
     for stored in (status.inputs, status.snapshot):
         assert sum(scene.stores.is_whole(stored.root, site) for site in "abc") >= 2

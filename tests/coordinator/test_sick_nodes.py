@@ -3,10 +3,12 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from tests.simulation.users import User, Wish
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
+from towline.coordinator.state.blame import Blame
 from towline.protocol import api
 from towline.protocol.providers import LabConfig
 from towline.protocol.stops import RepeatedFault
@@ -107,6 +109,18 @@ def test_a_program_that_always_fails_condemns_no_node_and_is_retried_on_others(r
         hosts = [host for each in scene.record(job).incarnations for host in each.nodes]
         assert len(hosts) == 1 + retries and len(set(hosts)) > bool(retries)
     assert finish(scene, [sound]) == ({"completed"}, {})
+
+
+def test_a_command_that_fails_only_with_more_ranks_fails_once_and_condemns_no_node(monkeypatch):
+    for module in ("ranks", "checker"):
+        monkeypatch.setattr(f"tests.simulation.{module}.arguments", lambda spec: (20, 1 if spec.ranks == 4 else -1))
+    program_of = Blame.program_of  # each simulated user submits only once
+    monkeypatch.setattr(Blame, "program_of", lambda blame, job: program_of(blame, replace(job, user="one")))
+    scene = scene_with(nodes=2)
+    assert finish(scene, [scene.submit(steps=20), scene.submit(steps=20)]) == ({"completed"}, {})
+    for _ in range(3):
+        assert finish(scene, [job := scene.submit(ranks=4, steps=20)]) == ({"failed"}, {})
+        assert len(scene.record(job).incarnations) == 1
 
 
 def test_towlines_faults_fail_a_job_only_once_they_have_come_on_three_nodes():

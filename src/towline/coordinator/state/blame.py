@@ -83,8 +83,9 @@ class Blame:
         return [each for each in self._running.get(self.program_of(job), {}).values() if each is not job]
 
     def program_of(self, job: Job) -> Program:
+        """A command that runs with one number of ranks may well fail with another."""
         spec = self._context.tables.specs[job.id]
-        words = (word for program in spec.programs for word in program.argv)
+        words = (word for program in spec.programs for word in (str(program.ranks), *program.argv))
         return (job.origin,) if spec.member is not None else (job.user, *words)
 
     def tick(self) -> None:
