@@ -144,3 +144,9 @@ async def test_a_program_or_an_archive_without_a_log_is_no_old_log(rig, inputs):
         "./model done && echo NORMAL END > log",
     ]
     assert await failures_of(rig, inputs, IN_LOG, scripts) == dict.fromkeys(scripts)
+
+
+async def test_the_trace_of_a_scripts_own_check_shows_no_success(rig, inputs):
+    checks = ["grep -q 'NORMAL END' log || :", "wanted='NORMAL END'", """[ "$(tail -n 1 log)" = 'NORMAL END' ] || :"""]
+    scripts = [f"set -x; srun ./model WORDS | tee log; {check}" for check in checks]
+    await assert_only_the_model_decides(rig, inputs, PRINTED, scripts, batch=True)

@@ -3,9 +3,11 @@
 import re
 from collections.abc import Iterable
 
-_BEFORE_BYTES = 64  # enough for a character and the colour codes after it
+_BEFORE_BYTES = 256  # enough for a character and the colour codes after it, or for the start of a traced command
 _AFTER_BYTES = 4  # the longest character
 _TRAILING_COLOURS = re.compile(rb"(\x1b\[[0-9;]*[mK])+\Z")
+# Under `set -x` a shell prints each command, also the one with which the script itself looks for the text.
+_IN_TRACED_COMMAND = re.compile(r"^\++ (\w+=|(\S*/)?(\w*grep|\w?awk|sed|echo|printf|test|\[\[?|'\[') ).*\Z", re.M)
 
 
 def _is_in_word(character: str) -> bool:
@@ -37,7 +39,7 @@ class WordSearch:
         after = window[end : end + _AFTER_BYTES].decode(errors="replace")
         joined_before = _is_in_word(before[-1:]) and _is_in_word(self._text[:1])
         joined_after = _is_in_word(self._text[-1:]) and _is_in_word(after[:1])
-        return not (joined_before or joined_after)
+        return not (joined_before or joined_after or _IN_TRACED_COMMAND.search(before))
 
 
 def holds_words(pieces: Iterable[bytes], text: str) -> bool:
