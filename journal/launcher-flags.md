@@ -29,7 +29,7 @@ Most of these went against the first guess.
 | `srun --ntasks-per-node=1` with no `-n` | 22.05 warns, and starts all of the job's tasks. | One on each node, which is what the manual says that the flag means. |
 | `srun -x NODE` with no `-N` | Fails, since it inherits the job's count. | Takes the other nodes. |
 | `srun -N 2` where the job asked only for `-n` | Depends on the centre's nodes. | The job has no such nodes, so only the count of ranks holds. |
-| `srun -t` | Kills the step. | Like the job's own limit it ends nothing, since a step that spans sites may be slower. `--timeout` is obeyed, since scripts use it to stop a model. |
+| `srun -K`, where one rank exits 3 | Gave 143, from the ranks that it ended. | Gives 3, which names the cause. |
 | `srun` without `--exact` | Takes whole nodes. | Takes only its cores. |
 | A directory that is missing | `srun` goes to `/tmp`, and Intel's launcher stays where it is. | The step fails. |
 | `-wdir a x : -wdir b y` under Intel MPI | Both ran in `a` on one host. | Each in its own, as under the other MPIs. |

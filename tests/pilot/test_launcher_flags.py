@@ -68,6 +68,9 @@ def test_srun_sends_both_streams_to_its_output_file_unless_it_has_another():
         ("srun --n 1 a", "the flag --n,"),
         ("srun -n", "a value after -n"),
         ("srun -n 0 a", "'0'"),
+        ("srun -m cylic a", "-m=cylic"),
+        ("srun --open-mode=keep a", "--open-mode=keep"),
+        ("srun -t 5m a", "'5m'"),
         ("mpirun -np a b", "'a'"),
         ("mpiexec -prepend-pattern %t a", "%t in the pattern"),
         ("srun -n 2", "no program"),
@@ -113,6 +116,11 @@ def test_srun_obeys_its_variables():
     assert [read(line, SLURM_KILL_BAD_EXIT="1").ends_at_failure for line in ("srun a", "srun -K0 a")] == [True, False]
 
 
+def test_sruns_time_limit_is_in_whole_minutes():
+    minutes = {"5": 5, "0:05": 1, "2:30": 3, "1:02:00": 62, "1-2": 1560, "1-0:3": 1443, "0": 0, "UNLIMITED": 0}
+    assert {text: read(f"srun -t {text} a").limit_s / 60 for text in minutes} == minutes
+
+
 def with_file(line, content):
     return read_request(shlex.split(line), {}, b"/work", Allocation(8, "mpich", files={"map": content}))
 
@@ -131,6 +139,7 @@ def test_a_file_reads_the_same_however_it_was_saved(content):
         ("srun --multi-prog map", b"0-999999999 a", "has 8 ranks"),
         ("srun --multi-prog map", b"0-7 a\n3 b", "two programs for rank 3"),
         ("srun --multi-prog map", "* a".encode("utf-16"), "not text in UTF-8"),
+        ("srun -n1 --multi-prog map : -n2 --multi-prog map", b"* a", "only one component"),
         ("mpiexec -configfile map", b"-configfile map", "the flag -configfile"),
         ("mpiexec -configfile map", b"-n 1 'a", "cannot read map"),
     ],

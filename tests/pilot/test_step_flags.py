@@ -13,11 +13,12 @@ async def test_a_heterogeneous_step_is_one_world_on_its_components(two_sites, tm
     script = """
         srun -n 1 ./legs tide 12 40 : -n 2 ./legs tide 12 40
         srun -l --het-group=1 -n 2 hostname : --het-group=0 -n 1 hostname | sort
+        SLURM_CPUS_PER_TASK=8 srun --het-group=1 -n 1 printenv SLURM_CPUS_PER_TASK
     """
     spec = await batch(two_sites, 3, script, legs.prepare(tmp_path / "in"))
     spec.programs = [msgspec.structs.replace(spec.programs[0], ranks=n, slots_by_node=[1] * n) for n in (1, 2)]
     exited, _ = await through_restarts(two_sites, spec, 0)
-    assert await two_sites.printed(exited) == legs.leg("tide", 3)[0] + "0: rank-1\n1: rank-2\n2: rank-0\n"
+    assert await two_sites.printed(exited) == legs.leg("tide", 3)[0] + "0: rank-1\n1: rank-2\n2: rank-0\n1\n"
 
 
 async def test_a_steps_limits_count_its_run_time_through_restarts(two_sites):

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import click
 
+from towline.client.job import Job
 from towline.pilot.lead.launcher_flags import Allocation, CannotHonour, NeedsFile, UnknownFlag, read_request
 from towline.pilot.lead.launchers import mpiexec, srun
 from towline.pilot.lead.launchers.mpiexec_flags import flags_of
@@ -39,9 +40,8 @@ class TakesLauncherFlags(click.Command):
 
 def in_own_terms(args: list[str], values: Mapping[str, int]) -> list[str]:
     """`values` has Towline's options, with how many values each takes. A line that no launcher knows is left alone."""
-    has_sruns_meaning = any(re.fullmatch(r"-[cN]\d*", word) for word in args)
     errors = []
-    for launcher in ("srun", "mpiexec") if has_sruns_meaning else ("mpiexec", "srun"):
+    for launcher in ("srun", "mpiexec") if _has_sruns_meaning(args, values) else ("mpiexec", "srun"):
         try:
             with contextlib.suppress(UnknownFlag):
                 return _translated(launcher, args, values)
@@ -57,7 +57,18 @@ def is_launchers_line(command: Sequence[str]) -> bool:
     return list(command[:2]) in (["env", "mpiexec"], ["env", "srun"])
 
 
-def _translated(launcher: str, args: list[str], values: Mapping[str, int]) -> list[str]:
+def _has_sruns_meaning(args: list[str], values: Mapping[str, int]) -> bool:
+    """Both launchers have `-c` and `-N`, but only those of `srun` are in common use."""
+    with contextlib.suppress(CannotHonour):
+        _, flags, command = _split("mpiexec", args, values)
+        for at in (at for at, word in enumerate(command) if word == ":"):
+            flags += _split("mpiexec", command[at + 1 :], {})[1]
+        return any(re.fullmatch(r"-c\d*" if "-np" in flags else r"-[cN]\d*", word) for word in flags)
+    return False
+
+
+def _split(launcher: str, args: list[str], values: Mapping[str, int]) -> tuple[list[str], list[str], list[str]]:
+    """Into Towline's options, that launcher's flags, and the command."""
     own, flags, rest = list[str](), list[str](), list(args)
     while rest and rest[0].startswith("-") and rest[0] != "--":
         if is_own := (name := rest[0].partition("=")[0]) in values:
@@ -66,11 +77,21 @@ def _translated(launcher: str, args: list[str], values: Mapping[str, int]) -> li
             count = _words_of_flag(launcher, rest)
         (own if is_own else flags).extend(rest[:count])
         del rest[:count]
-    command = rest[rest[:1] == ["--"] :]
+    return own, flags, rest[rest[:1] == ["--"] :]
+
+
+def _translated(launcher: str, args: list[str], values: Mapping[str, int]) -> list[str]:
+    own, flags, command = _split(launcher, args, values)
+    flags = ["-n" if (launcher, word) == ("srun", "-np") else word for word in flags]
     has_others = any(each.startswith("-") and each.rstrip("0123456789=") not in (*_RANKS, "-") for each in flags)
     if not (has_others or _has_flags_after_a_colon(command)):
         return args
     directory = Path(dict(itertools.pairwise(each for word in own for each in word.split("=", 1))).get("--input", "."))
+    if command and _is_a_whole_job(command[0], own, directory):
+        raise click.UsageError(
+            f"{command[0]} describes a whole job, so it takes no flags of {launcher}: {' '.join(flags)}. Write them as"
+            " its directives, or use Towline's own options. If each rank is to run that script, give --no-batch"
+        )
     request = _read([launcher, *flags, *command], directory)
     given = srun.take_flags(list(flags)) if launcher == "srun" else _mpiexecs_options(list(flags))
     if given.keys() <= {"ranks", HINT} and ":" not in command:
@@ -79,6 +100,15 @@ def _translated(launcher: str, args: list[str], values: Mapping[str, int]) -> li
     size = ["-n", str(request.ranks), *(["--cores-per-rank", str(max(cores))] * (cores != {1}))]
     name = os.path.basename(os.fsdecode(request.programs[0].argv[0]))
     return ["--name", name, *size, *own, "--batch", "--", "env", launcher, *flags, *command]
+
+
+def _is_a_whole_job(program: str, own: Sequence[str], directory: Path) -> bool:
+    """A launcher would run it once for each rank, and read none of its directives."""
+    if "--batch" in own or program.lower().endswith(".toml"):
+        return True
+    with contextlib.suppress(ValueError):  # which is reported when the job is built
+        return "--no-batch" not in own and Job(command=[program], ranks=1, input=str(directory)).is_batch
+    return False
 
 
 def _mpiexecs_options(words: list[str]) -> Options:

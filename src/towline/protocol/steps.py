@@ -85,6 +85,7 @@ class StepRequest(Record):
     ends_at_failure: bool = False  # any rank's failure ends it, even where no other rank can be waiting for that one
     limit_s: float = 0.0  # if not 0, it is killed when it has run this long...
     limit_status: int = 0  # ...and gives this status
+    grace_s: float = 0.0  # if not 0, its ranks get SIGTERM at that limit, and are killed only this much later
     wait_s: float = 0.0  # if not 0, it is killed this long after the first of its ranks has ended
     waits_for_background: bool = False  # as for a plain job. If not, what its ranks leave behind is killed
     killed_by: list[int] = []  # the signals to the launcher that kill the ranks. Others are passed on to them

@@ -11,6 +11,7 @@ import shlex
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
+from signal import SIGTERM
 from typing import Any
 
 import msgspec
@@ -50,6 +51,7 @@ class Launched(Record):
     step: Step | None = None  # while it is on its nodes
     ran_s: float = 0.0  # over all incarnations
     first_end_s: float | None = None  # its `ran_s` when a rank first ended, if it has a `wait_s`
+    warned_s: float | None = None  # its `ran_s` when its time limit brought SIGTERM
     status: int | None = None  # once it has ended
 
     @property
@@ -292,11 +294,18 @@ class LaunchedSteps:
         saved, request, ran_s = live.saved, live.saved.request, now_s() - live.began_s
         if saved.first_end_s is None and any(state.has_ended_rank for state in self._states_of(live)):
             saved.first_end_s = ran_s
-        if saved.first_end_s is not None:
+        limit_s = request.limit_s or math.inf
+        if request.grace_s:
+            limit_s = (saved.warned_s or math.inf) + request.grace_s
+        if saved.first_end_s is not None and saved.first_end_s + request.wait_s < limit_s:
             text = f"it was killed {request.wait_s:g} s after its first rank had ended"
             return saved.first_end_s + request.wait_s - ran_s, Failure(text=text, exit_status=_KILLED_STATUS)
         text = f"it was killed at its time limit of {request.limit_s:g} s"
-        return (request.limit_s or math.inf) - ran_s, Failure(text=text, exit_status=request.limit_status)
+        return limit_s - ran_s, Failure(text=text, exit_status=request.limit_status)
+
+    async def _signal_ranks(self, live: _Live, number: int) -> None:
+        await self._ask_nodes(live, gang.SignalStep(step=live.saved.number, number=number, index=live.signals_sent))
+        live.signals_sent += 1
 
     async def _run(self, live: _Live, step: Step) -> None:
         saved = live.saved
@@ -304,10 +313,12 @@ class LaunchedSteps:
         while not (live.is_cancelled or self._has_ended(live) or self._time_left(live)[0] <= 0):
             if saved.signals:
                 async with self._around.between_cuts():
-                    signal = gang.SignalStep(step=step.number, number=saved.signals[0], index=live.signals_sent)
-                    await self._ask_nodes(live, signal)
-                    live.signals_sent += 1
+                    await self._signal_ranks(live, saved.signals[0])
                     del saved.signals[0]
+            if saved.request.grace_s and not saved.warned_s and 0 < saved.request.limit_s <= now_s() - live.began_s:
+                async with self._around.between_cuts():
+                    await self._signal_ranks(live, SIGTERM)
+                    saved.warned_s = now_s() - live.began_s
             await live.changes.until(
                 lambda: live.is_cancelled or saved.signals or self._has_ended(live),
                 _LIMIT_CHECK_S if saved.request.limit_s or saved.request.wait_s else None,

@@ -1,5 +1,6 @@
 """Slurm's `srun`, within a job. journal/launcher-flags.md says where this differs from it, and why."""
 
+import math
 import os
 import re
 import signal
@@ -43,6 +44,7 @@ FLAGS = table(
         "-e --error": Flag("error"),
         "--open-mode": Flag("open mode"),
         "-W --wait": Flag("wait"),
+        "-t --time": Flag("time"),
         "--gres -G --gpus --gpus-per-node --gpus-per-task": Flag("devices"),
         "--ntasks-per-socket": Flag("per socket"),
         "--multi-prog": Flag("multi-prog", 0),
@@ -56,7 +58,7 @@ FLAGS = table(
         " --extra-node-info --sockets-per-node --cores-per-socket -S --core-spec --thread-spec --mincpus --mpi"
         " --network --switches --mem --mem-per-cpu --tmp --gres-flags --bcast-exclude -T --threads": Flag(HINT),
         # What only a queue looks at.
-        "-p --partition -A --account -q --qos -C --constraint --prefer --reservation -t --time --time-min --comment"
+        "-p --partition -A --account -q --qos -C --constraint --prefer --reservation --time-min --comment"
         " --wckey --profile --acctg-freq --mail-type --mail-user -L --licenses --jobid --slurmd-debug"
         " --msg-timeout": Flag(HINT),
         "--exact --exclusive -s --oversubscribe -u --unbuffered -v --verbose -Q --quiet -X --disable-status"
@@ -95,6 +97,9 @@ _KEPT_AFTER_A_COLON = ("directory", "export", "name", "input", "output", "error"
 _ALWAYS_EXPORTED = re.compile(r"(SLURMD?|SRUN|TOWLINE)_\w+|TMPDIR")
 _NO_DEVICES = re.compile(r"none|0|(craynetwork:\d+,?|[\w:]+:0,?)+", re.IGNORECASE)
 _NO_ARRAY_MEMBER = str(2**32 - 2)
+_DISTRIBUTION = re.compile(r"(\*|block|cyclic|arbitrary|plane(=\w*)?|(no)?pack|)([:,].*)?")
+_TIME = re.compile(r"(?:(\d{1,9})-)?(\d{1,9}(?::\d{1,9}){0,2})", re.ASCII)
+_KILL_WAIT_S = 30.0  # Slurm's default
 
 
 def read(request: StepRequest, words: list[str], env: Mapping[str, str], directory: bytes, job: Allocation) -> None:
@@ -110,6 +115,8 @@ def read(request: StepRequest, words: list[str], env: Mapping[str, str], directo
             request.layouts.append(layout := _layout(options, given, component, job))
             request.programs += _programs(options, command, layout, env, directory, job)
             of_all.update(options)
+    if "multi-prog" in of_all and len(request.layouts) > 1:
+        raise CannotHonour("takes --multi-prog for only one component, as Slurm's does. Write the programs as `a : b`")
     _read_common(request, of_all)
 
 
@@ -165,6 +172,8 @@ def _layout(options: Options, given: Options, component: int, job: Allocation) -
     for option in ("ranks' hosts", "host file", "hosts"):
         listed = nodes_listed(options[option], job, is_file=option != "hosts") if option in options else listed
     distribution = options.text("distribution").lower() or "arbitrary" * ("ranks' hosts" in options)
+    if not _DISTRIBUTION.fullmatch(distribution):
+        raise CannotHonour(f"cannot take {options['distribution']}. It knows block, cyclic, plane and arbitrary")
     layout = Layout(ranks=options.number("ranks"), among=spans_of(among), cores=options.number("cores"))
     if distribution.startswith("arbitrary"):
         layout.ranks = given.number("ranks") or len(listed)
@@ -186,7 +195,7 @@ def _layout(options: Options, given: Options, component: int, job: Allocation) -
     if job.has_asked_for_nodes:
         layout.least_nodes, layout.most_nodes = min(counts[0], layout.ranks) if "nodes" in given else 1, most_nodes
         layout.most_per_node = per_node if "per node" in given and per_node * most_nodes >= layout.ranks else 0
-    layout.packs = distribution.endswith(",pack")
+    layout.packs = "pack" in distribution.split(",")
     if distribution.startswith(("cyclic", "plane")):
         layout.plane = Given("a plane", re.split("[:,]", distribution)[0].partition("=")[2] or "1").number()
     return layout
@@ -199,6 +208,8 @@ def _programs(
     directory, changed = enter(directory, options.text("directory"))
     name = options.text("name") or os.path.basename(command[0])
     ours = {"SLURM_JOB_NAME": name} | dict.fromkeys(("SLURM_STEP_ID", "SLURM_STEPID"), str(job.step_id))
+    if layout.among and (node := job.nodes[layout.among[0][0]]).component:  # the script has the first one's value
+        ours["SLURM_CPUS_PER_TASK"] = str(node.cores_per_slot)
     ours |= {"SLURM_CPUS_PER_TASK": str(layout.cores)} if layout.cores else {}
     for variable, value in (_exported(options.text("export"), env) | ours).items():
         changed[os.fsencode(variable)] = None if value is None else os.fsencode(value)
@@ -250,6 +261,18 @@ def _file(text: str, name: str, env: Mapping[str, str], step_id: int) -> bytes:
     return pattern_of(text, field)
 
 
+def _limit_s(given: Given) -> int:
+    """Rounded up to whole minutes, as in Slurm. 0 is no limit."""
+    if given.text.lower() in ("-1", "infinite", "unlimited"):
+        return 0
+    if not (found := _TIME.fullmatch(given.text)):
+        raise CannotHonour(f"needs minutes or a time such as 1-06:00:00 for {given.flag}, and was given {given.text!r}")
+    fields = found[2].split(":")
+    units_s = (3600, 60, 1) if found[1] or len(fields) == 3 else (60, 1)
+    total_s = int(found[1] or 0) * 86400 + sum(int(each) * unit for each, unit in zip(fields, units_s, strict=False))
+    return math.ceil(total_s / 60) * 60
+
+
 def _read_common(request: StepRequest, options: Options) -> None:
     def is_on(option: str) -> bool:
         return option in options and options.text(option).lstrip("=").lower() not in ("0", "no", "off")
@@ -262,7 +285,12 @@ def _read_common(request: StepRequest, options: Options) -> None:
     request.overlaps, request.overcommits = is_on("overlap") or is_on("overcommit"), is_on("overcommit")
     request.label = b"%%(rank)%dd: " % len(str(request.ranks - 1)) * is_on("label")
     request.wait_s = options["wait"].number(0, 1 << 31) if "wait" in options else 0
-    request.appends = options.text("open mode").lower().startswith("a")
+    if "time" in options:
+        request.limit_s, request.grace_s = _limit_s(options["time"]), _KILL_WAIT_S
+        request.limit_status = 128 + signal.SIGKILL
+    if (mode := options.text("open mode").lower()[:1]) not in ("", "a", "t"):
+        raise CannotHonour(f"cannot take {options['open mode']}. It knows append and truncate")
+    request.appends = mode == "a"
     request.only_printer = one_rank("output")
     if one_rank("error") not in (None, request.only_printer):
         raise CannotHonour(f"takes {options['error']} only beside the same --output")
