@@ -30,6 +30,8 @@ Now a site hashes a cut's new chunks, any that it has not hashed for a day, and 
 
 **The trade: damage may cost time, never an answer.** A large checkpoint can now count while one site's copy of an old chunk has been silently damaged for up to a day.
 
+- The same holds for a new chunk that a server hashed as it arrived. It is not read back, even if the cut has taken longer than a lease. A cut of 160 MB counted with a bit flipped in its newest file.
+  Reading those chunks back would have the second site read most of every long cut once more. Chunks that a node wrote straight into a pack have had no such check, and are read.
 - Every read checks the hash, so a restore takes that chunk from the other site. A file that was deleted, cut or rewritten is still noticed at each cut, by its stamp.
 - If both copies rot within a day, every checkpoint that names the chunk is lost, and the job goes back to an earlier one or to its start. Before, the window was the time between two checkpoints.
 - An output is hashed whole after its sites are asked, so no job completes on damage. Inputs cannot be made again, and a repair follows a sign of damage, so both keep the rule of one lease.

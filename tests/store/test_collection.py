@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from tests.store.steps import CUT, SIZES, assert_readable, failure, keeping, write
+from tests.store.test_ownership import store_with_roots
 from tests.support.full_store import chunks_worth_after_a_collection
 from tests.support.stores import Stores
 from towline.net.credentials import issue
@@ -171,6 +172,16 @@ async def test_a_sweep_deletes_nothing_unless_it_follows_its_own_marks(site):
         await asyncio.gather(server.call(sweep, int), server.call(sweep, int), return_exceptions=True)
     await admin.collect("a", keeping(roots), audit=False)
     await assert_readable(site.client("a"), chunks)
+
+
+async def test_a_sweep_that_runs_twice_does_not_expose_a_lasting_chunk_to_the_next(tmp_path):
+    store, jobs = await store_with_roots(tmp_path, 1)
+    [chunks], collection = jobs.values(), store.collector.begin(audit=True)
+    for _ in range(2):
+        await store.collector.sweep(collection, [])
+    await store.collector.sweep(store.collector.begin(), [])
+    assert await store.read(list(chunks)) == chunks
+    await store.close()
 
 
 async def spanning_cut(stores, cut, chunks):

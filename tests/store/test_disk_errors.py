@@ -6,6 +6,8 @@ import os
 import random
 import shutil
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing
 
 import pytest
@@ -279,7 +281,8 @@ async def test_a_folder_that_cannot_be_listed_puts_only_its_own_chunks_in_doubt(
 
 async def test_no_statement_has_more_variables_than_an_old_sqlite_takes(tmp_path):
     store, chunks = await opened(tmp_path), {digest_of(data): data for data in map(os.urandom, [10] * 1100)}
-    store.index._reader.setlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER, 999)
+    for db in (store.index._reader, store.index._scanner, store.index._writer):
+        db.setlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER, 999)
     await store.write(chunks, None)
     assert sorted(await store.sizes(list(chunks))) == sorted(chunks)
     assert await store.collector.sweep(store.collector.begin(), []) == 11_000
@@ -328,3 +331,24 @@ async def test_an_audit_leaves_one_whole_copy_of_what_two_servers_of_a_site_have
         os.utime(first, ns=(status.st_atime_ns, status.st_mtime_ns))
     await admin.collect("a", keeping([Stored(root=root, sites=["a"])]))
     assert site.blobs("a") == [second if first_is_damaged else first]
+
+
+UPGRADE_ON_A_FULL_DISK = """
+import contextlib, os, pathlib, subprocess, sys
+from towline.store.server import index
+
+subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", disk := pathlib.Path(sys.argv[1])], check=True)
+with contextlib.closing(index.connect(disk / "index.sqlite")) as db:
+    db.create_function("checksum", 2, index.checksum)
+    db.executescript("PRAGMA auto_vacuum = 1; PRAGMA journal_mode = WAL; PRAGMA user_version = 2")
+    db.executescript("".join(index._MIGRATIONS[:2]) + "INSERT INTO chunks VALUES ('kept', 0, NULL, NULL, x'')")
+(disk / "index.ballast").write_bytes(os.urandom(4 << 20))
+with contextlib.suppress(OSError):
+    (disk / "filler").write_bytes(os.urandom(8 << 20))
+assert index.Index(disk / "index.sqlite", lambda: None).query("SELECT digest FROM chunks") == [("kept",)]
+"""
+
+
+def test_an_index_of_an_earlier_release_opens_on_a_full_disk(tmp_path):
+    own_mounts = ["unshare", "--map-root-user", "--mount"]
+    subprocess.run([*own_mounts, sys.executable, "-c", UPGRADE_ON_A_FULL_DISK, tmp_path], check=True)

@@ -125,6 +125,12 @@ def set_aside_if_damaged(path: Path, prepare: Change[object]) -> None:
         log.error("%s is damaged, and is kept as %s; starting a new one", path, move_aside(path))
 
 
+def _migrate(db: sqlite3.Connection, version: int) -> None:
+    db.create_function("checksum", 2, checksum)
+    with db:
+        db.executescript(f"BEGIN; {''.join(_MIGRATIONS[version:])} PRAGMA user_version = {INDEX_VERSION}; COMMIT")
+
+
 def _prepare(db: sqlite3.Connection, path: Path) -> None:
     """Writes nothing to an index that is up to date, so that it opens on a full disk."""
     if db.execute("PRAGMA auto_vacuum").fetchone()[0] != _FULL_VACUUM:
@@ -134,8 +140,7 @@ def _prepare(db: sqlite3.Connection, path: Path) -> None:
     version = db.execute("PRAGMA user_version").fetchone()[0]
     check_version(path, version, INDEX_VERSION, oldest=0)
     if version < INDEX_VERSION:
-        db.create_function("checksum", 2, checksum)
-        db.executescript(f"BEGIN; {''.join(_MIGRATIONS[version:])} PRAGMA user_version = {INDEX_VERSION}; COMMIT")
+        Ballast(path).commit(db, lambda: _migrate(db, version))  # only a server that runs can empty a full disk
     # A damaged schema can still be a valid one, with a wrong name in it.
     db.execute("SELECT digest, size, blob, stamp, data FROM chunks LIMIT 0")
     db.execute("SELECT name, epoch, cut, digest FROM held LIMIT 0")

@@ -4,8 +4,10 @@ A site confirms a root only if it has hashed each of the root's chunks lately:
 
 - For an output, since the site was asked.
 - For inputs or a repair, since a lease before that.
-- For a cut, within a day. Its new chunks and the 64 MB that have gone longest unchecked are treated like inputs, so
-  silent damage is not reused in one checkpoint after another. journal/reused-chunks.md has the trade.
+- For a cut, within a day. The 64 MB that have gone longest unchecked are treated like inputs, so silent damage is not
+  reused in one checkpoint after another. journal/reused-chunks.md has the trade.
+
+A server hashes a chunk as it receives it, and that counts as a check.
 """
 
 import asyncio
