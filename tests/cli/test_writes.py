@@ -71,3 +71,12 @@ def test_changes_roll_back_with_the_job(lab, towline, tmp_path, monkeypatch):
 def test_a_directory_that_is_missing_or_not_named_is_refused(towline, tmp_path):
     assert "nowhere is none" in towline("submit", "-n", 1, "--writes", "nowhere", "true", status=1).stderr
     assert "--writes" in towline("run", "-n", 1, "--", "touch", "/tmp/unnamed", status=1).stderr
+
+
+def test_fetching_again_restores_a_result_that_is_missing(towline, tmp_path):
+    words = "submit", "-n", 1, "--writes", "../project", "--", "sh", "-c", "cd ../project; mkdir 3; echo new > 3/new"
+    towline("wait", job := towline(*words).stdout.strip())
+    towline("fetch", job, tmp_path / "out")
+    shell(tmp_path / "project", "rm -r 1 2 3 kept")
+    towline("fetch", job, tmp_path / "out")
+    assert files_in(tmp_path / "project") == {"3/new": "new", "table": "head"}

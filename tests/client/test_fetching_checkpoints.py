@@ -53,6 +53,14 @@ async def test_the_users_files_stay_until_the_output_and_edits_for_good(top):
     assert files_in(job.directory) == {"log": "2", "log.yours": "mine", "tmp": "edited"}
 
 
+async def test_a_result_that_has_gone_since_it_was_shown_comes_with_the_output(top):
+    job = await played(top, "", "mkdir d; echo 1 | tee d/result log", "true", appended="log")
+    await job.fetch(0, mirrors=True, interim=True)
+    shell(job.directory, "rm -r d log")
+    await job.fetch(mirrors=True)
+    assert files_in(job.directory) == {"d/result": "1", "log": "1"}
+
+
 async def test_what_a_plain_fetch_has_drained_stays(top, tmp_path):
     job = await played(top, "", "echo 1 > first", "rm first; echo 2 > second")
     await job.fetch(0, tmp_path / "out")

@@ -218,3 +218,38 @@ def test_a_job_is_not_shown_complete_while_a_file_of_the_users_is_in_the_way(lab
     assert (moved_away.state, moved_away.reason, (tmp_path / "1/a").read_text()) == ("completed", None, "job\n")
     assert given_up.state == "completed" and "not all of its files have been delivered" in given_up.reason
     assert b"".join(client.cat(ids[1], "a")) == b"job\n" and (tmp_path / "2/a").read_text() == "mine"
+
+
+def test_a_rerun_delivers_again_what_the_user_has_cleared_away(client, tmp_path):
+    job = Puppet(client, tmp_path)
+    job.begin("cat data > hist.1; exit 1")
+    assert client.wait(job.id, 60)[0].state == "failed"
+    (job.there / "hist.1").unlink()
+    [job.id], job.steps = client.rerun(job.id), 0
+    job.do("cat data > hist.1")
+    assert job.finish() == files_of(job.there) == {"hist.1": DATA}
+
+
+LEG = """#!/bin/bash
+#SBATCH -n 1
+echo leg >> legs; n=$(wc -l < legs)
+echo $n >> hist.all; echo $n > hist.last; echo $n > hist.$n
+[ $n = 3 ] || sbatch leg.sh
+"""
+
+
+def test_legs_change_the_files_that_earlier_legs_have_delivered(lab, client, tmp_path):
+    (tmp_path / "in").mkdir(), (tmp_path / "in/leg.sh").write_text(LEG)
+    lab.towline("submit", "--deliver", f"hist.*:west:{tmp_path}/there", "--batch", "leg.sh", cwd=tmp_path / "in")
+    wait_until(lambda: len(client.jobs()) == 3, 90)
+    ids = sorted((job.id for job in client.jobs()), key=int)
+    assert [job.state for job in client.wait(ids, 90)] == ["completed"] * 3
+    arrived = {path.name: path.read_text().split() for path in tmp_path.glob("there/hist.*")}
+    assert arrived == {"hist.all": [*"123"], "hist.last": ["3"]} | {f"hist.{n}": [n] for n in "123"}
+    assert [b"".join(client.cat(leg, "hist.last")) for leg in ids] == [b"1\n", b"2\n", b"3\n"]
+
+
+def test_run_does_not_append_the_lines_that_were_delivered_to_its_own_directory(lab, client, tmp_path):
+    (here := tmp_path / "in").mkdir()
+    lab.towline("run", "-n", 1, "--deliver", f"hist.*:west:{here}", "--", "sh", "-c", "echo 1 >> hist.log", cwd=here)
+    assert files_of(here) == {"hist.log": b"1\n"}

@@ -89,6 +89,11 @@ class _Job:
                 yield 1, f"it was acknowledged, but is not listed at {listing.at_s:.1f}"
         if len(ids) > 1:
             yield 1, f"one key made the jobs {sorted(ids)}"
+        since_output = itertools.dropwhile(lambda each: not _is_delivering(each.status), self.seen)
+        if len(outputs := {_root(each.status) for each in since_output}) > 1 + bool(
+            getattr(self.submission, "deliver", ())
+        ):
+            yield 4, f"it had {len(outputs)} outputs, though only a delivery may replace one, and only once"
         for before, after in itertools.pairwise(self.seen):
             old, new = before.status, after.status
             if old["state"] in ENDED and new["state"] != old["state"]:

@@ -25,7 +25,7 @@ from towline.store.server.delivery.content import CountedFiles
 from towline.store.server.delivery.destination import Destination
 from towline.store.server.delivery.round import DeliveryRound
 from towline.store.server.in_place_reads import read_checked
-from towline.store.tree import Directory, Extent, File, Tree, put_tree
+from towline.store.tree import Directory, Extent, File, Symlink, Tree, put_tree
 from towline.store.tree_content import StoredContent
 
 
@@ -46,19 +46,20 @@ class Site(MemoryStore):
         extents = [Extent(at + start, len(piece), await self.put(piece)) for start, piece in pieces]
         return File(path.encode(), 0o640, 10**18 + len(self.chunks) * 10**9, at + len(data), [*before, *extents])
 
-    async def deliver(self, *versions, owner="one"):
+    async def deliver(self, *versions, owner="one", job="1", given=()):
         """The first of `versions` is delivered. Returns the result, and the files that may be dropped."""
         roots = []
         for entries in versions:
             snapshot = Snapshot(version=SNAPSHOT_VERSION, files=await put_tree(self, Tree(entries)), output=[])
             roots.append(Stored(root=await self.put_manifest(msgspec.msgpack.encode(snapshot)), sites=[]))
-        target = Target(owner=owner, job="1", user="ann", site="a", directory=str(self.there), patterns=["*.nc"])
+        target = Target(owner=owner, job=job, user="ann", site="a", directory=str(self.there), patterns=["*.nc"])
         with contextlib.ExitStack() as descriptors:
             destination, counted = (
                 Destination(target, [str(self.root)], descriptors),
                 CountedFiles(roots, lambda _: self),
             )
-            order = Round(target=target, ticket=1, roots=roots)
+            inputs = Stored(root=await put_tree(self, Tree(list(given))), sites=[])
+            order = Round(target=target, ticket=1, roots=roots, inputs=inputs)
             result, offer = await DeliveryRound(order, destination, counted, asyncio.Semaphore(4)).deliver()
         return result, {file.path: file for _, file in offer if file.site}
 
@@ -146,6 +147,57 @@ async def test_nothing_of_a_user_or_of_another_job_is_overwritten(site):
     result, offer = await site.deliver([await site.file(each.path.decode(), b"three") for each in first])
     assert "edited.nc and 1 more file" in result.problem and list(offer) == [b"other.nc"]
     assert site.arrived() == {"edited.nc": b"two", "other.nc": b"three", "shared.nc": b"one"}
+
+
+@pytest.mark.parametrize("calls", range(12))
+async def test_bytes_that_are_made_anew_come_again_and_whole_if_their_copy_has_gone(site, calls):
+    await site.deliver([file := await site.file("a.nc", b"same")])
+    for version in (file, msgspec.structs.replace(file, mtime_ns=file.mtime_ns + 1)):
+        (site.there / "a.nc").unlink()
+        with failing_from(calls, RuntimeError("killed"), ("pwrite", "fsync", "link", "rename", "unlink")):
+            await site.deliver([version], job="2")
+        assert (await site.deliver([version], job="2"))[0].problem is None
+        assert site.arrived() == {"a.nc": b"same"}
+
+
+async def test_a_rerun_does_not_drop_a_file_whose_copy_was_edited(site):
+    await site.deliver([file := await site.file("a.nc", b"same")])
+    (site.there / "a.nc").write_text("edit")
+    result, offer = await site.deliver([file], job="2")
+    assert "in the way" in result.problem and not offer and site.arrived() == {"a.nc": b"edit"}
+
+
+@pytest.mark.parametrize("calls", range(28))
+async def test_one_heir_replaces_a_file_that_it_was_given_and_the_old_one_stays_readable(site, calls):
+    old = await site.file("a.nc", b"first")
+    in_place = dropped(old, (await site.deliver([old]))[1])
+    await site.deliver([old], owner="heir", given=[old])
+    new = await site.file("a.nc", b", more", 5, in_place.extents)
+    with failing_from(calls, RuntimeError("killed")):
+        await site.deliver([new], owner="heir", given=[old])
+    if any(map(os.path.islink, site.there.glob(".towline-delivery/*/*"))):
+        assert (
+            "in the way" in (await site.deliver([await site.file("a.nc", b"x")], owner="rival", given=[old]))[0].problem
+        )
+    await site.deliver([new], owner="heir", given=[old])
+    assert site.arrived() == {"a.nc": b"first, more"}
+    await site.deliver([await site.file("a.nc", b"last")], owner="heir", given=[old])
+    assert site.arrived() == {"a.nc": b"last"} and await StoredContent([site]).read(in_place, 0, 99) == b"first"
+
+
+async def test_an_heir_leaves_an_edited_file_alone_and_does_not_miss_a_sparse_one(site):
+    files = [await site.file("edited.nc", b"one"), await site.file("sparse.nc", b"end", at=9_000_000)]
+    offer = (await site.deliver(files))[1]
+    given = [dropped(file, offer) for file in files]
+    (site.there / "sparse.nc").unlink(), (site.there / "edited.nc").write_text("two")
+    assert (await site.deliver(given, owner="heir", given=given))[0].problem is None
+    assert (await site.deliver([await site.file("edited.nc", b"new")], owner="heir", given=given))[0].problem
+    assert site.arrived() == {"edited.nc": b"two"}
+
+
+async def test_a_file_is_offered_with_the_links_that_gave_it_its_place(site):
+    entries = [await site.file("a", b"a"), Symlink(b"b", b"a"), Symlink(b"latest.nc", b"b")]
+    assert (await site.deliver(entries))[1][b"a"].links == [b"latest.nc", b"b"]
 
 
 async def test_no_link_leads_a_write_or_a_read_out_of_the_roots(site, tmp_path):

@@ -25,6 +25,7 @@ from towline.protocol.jobs import ENDED, JobStatus
 from towline.protocol.snapshot import Snapshot, decode_snapshot
 from towline.store.api import Reader, StoreError
 from towline.store.tree import Progress, Tree, read_tree
+from towline.store.tree_namespace import Namespace
 from towline.store.tree_patterns import Patterns
 
 _PIN_S, _UNPIN_PATIENCE_S = 120.0, 1.0
@@ -170,6 +171,8 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
             inputs, reader = _without_inputs(shared, job, output, root, error), output_reader
         if inputs.paths and identity not in shared.own_jobs:  # another user's job must not choose where files go
             inputs.paths.written = []
+        if job.deliveries:
+            output.rewritten += await asyncio.to_thread(_delivered_whole, job, output)
         write = functools.partial(write_job, shared, output_reader, identity, inputs, output)
         goes_on = job.state not in ENDED
         written = written_directories(inputs.paths, root) if inputs.paths else []
@@ -179,6 +182,15 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
             part = Part(is_interim=goes_on, is_written_directory=True)
             set_aside += await write(Path(os.fsdecode(top)), "", reader, part=part)
         return set_aside
+
+
+def _delivered_whole(job: JobStatus, output: Tree) -> list[int]:
+    """The entries whose lines a delivery may have put in the directory, so that they must not be appended there."""
+    patterns = Patterns([each.pattern for each in job.deliveries])
+    paths = {
+        each.path for path, each in Namespace(output).walk(lambda _: False, lambda _: False) if patterns.choose(path)
+    }
+    return [at for at, entry in enumerate(output.entries) if entry.path in paths]
 
 
 def _without_inputs(shared: Fetch, job: JobStatus, output: Tree, root: bytes, error: StoreError) -> Tree:

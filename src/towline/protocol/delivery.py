@@ -65,6 +65,7 @@ class DeliveredFile(Record, array_like=True):
     place: bytes = b""  # the copy's real path
     size_bytes: int = 0
     pieces: bytes = b""  # see `store/in_place.py`
+    links: list[bytes] = []  # the symbolic ones by which it got that place. If one changes, another file may take it
 
 
 class Delivered(Record):
@@ -97,6 +98,7 @@ class Round(Record):
     target: Target
     ticket: int  # of two rounds in one term, the one with the higher number is the later
     roots: list[Stored]  # the job's output and checkpoints. The first is to be delivered, and all stay readable
+    inputs: Stored | None = None  # if they have other jobs' files. It may then replace a file that equals its input
     closes: bool = False  # all has been delivered for good, so the server only clears up
 
 

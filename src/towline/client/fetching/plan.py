@@ -295,7 +295,8 @@ class Planner:
         if not status and self.record.removed.get(real) == self.job:  # the job has removed it, and brought it back
             return False
         if last := self._last_fetched(real):
-            return last.entry == item.entry and not (status and self._is_undone(item, last, status))
+            is_undone = self._is_undone(item, last, status) if status else self._comes_again(item, last)
+            return last.entry == item.entry and not is_undone
         if not status and any(map(self._last_fetched, parents_of(real))):  # it was a fetch that removed it
             return False
         if item.source is Source.GIVEN:
@@ -308,6 +309,11 @@ class Planner:
         if written and self._repeats(written.job) and self.known(real, status) is written.entry:
             return False  # an earlier try's change goes, though this one has left the input alone
         return item.is_same(self.sent.get(real))
+
+    def _comes_again(self, item: Item, last: Written) -> bool:
+        """Of a file that has gone since it was written. The end of `run` may be the last chance to get a result."""
+        is_result = item.source is Source.OWN and not item.is_same(self.sent.get(item.entry.path))
+        return is_result and (not self.is_run or (last.is_interim and not self.is_interim))
 
     def _is_undone(self, item: Item, last: Written, status: os.stat_result) -> bool:
         """Whether the job's work at the path has been overwritten here since it was fetched."""

@@ -113,7 +113,14 @@ class Deliveries:
         roots = list(map(self._replication.stored, dict.fromkeys([root, *(each.root for each in job.kept)])))
         progress.ticket = ticket = self._context.new_ticket()
         progress.begun, closes = root, job.delivery.stage == "slim"
-        rounds = [Round(target=target, ticket=ticket, roots=roots, closes=closes) for target in self._targets(job)]
+        spec = self._context.tables.specs[job.id]
+        inputs = (
+            self._replication.stored(spec.inputs) if spec.submitted_inputs and (spec.input_from or spec.queue) else None
+        )
+        rounds = [
+            Round(target=target, ticket=ticket, roots=roots, inputs=inputs, closes=closes)
+            for target in self._targets(job)
+        ]
         self._context.instruct(DeliverFiles(ticket, job.id, rounds))
 
     def _answered(self, name: JobId, ticket: int) -> _Progress | None:

@@ -61,6 +61,7 @@ class JobStatuses:
             array_id=spec.queue.array_id if spec.queue else "",
             alias=spec.queue.alias if spec.queue else "",
             input_path=spec.input_path,
+            deliveries=spec.deliveries,
             events=job.events,
         )
         if job.kept:

@@ -84,6 +84,11 @@ class Dropping:
                 return
             yield (inode := self._model.inodes[inode.children[name]])
 
+    def _unchanged_at(self, path: bytes, kind: int, since_ns: int) -> Inode | None:
+        *folders, inode = self._way_to(path)
+        changed_ns = max([inode.changed_ns, *(self._model.moved_ns.get(each.id, 0) for each in folders)])
+        return inode if changed_ns <= since_ns and stat.S_IFMT(inode.mode) == kind else None
+
     def _is_read_back(self, inode: Inode | Record) -> bool:
         """Reads before the last write do not count, since HDF5 reads each file that it makes."""
         read_ns = self._replica.read_ns(inode.id) or inode.atime_ns
@@ -103,9 +108,10 @@ class Dropping:
         for index, file in enumerate(request.files):
             if index % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
-            *folders, inode = self._way_to(file.path)
-            changed_ns = max([inode.changed_ns, *(self._model.moved_ns.get(each.id, 0) for each in folders)])
-            if changed_ns > since_ns or not stat.S_ISREG(inode.mode) or inode.size != file.size_bytes:
+            inode = self._unchanged_at(file.path, stat.S_IFREG, since_ns)
+            if not inode or inode.size != file.size_bytes:
+                continue
+            if not all(self._unchanged_at(link, stat.S_IFLNK, since_ns) for link in file.links):
                 continue
             is_stored_anyway = is_input(inode.id) and not is_changed_input(inode)
             if is_stored_anyway or self._is_read_back(inode) or any(is_library(name) for _, name in inode.links):

@@ -15,6 +15,7 @@ from towline.store.in_place import PIECE_BYTES, Piece, digest_in, is_in_place
 from towline.store.paged.tree import Pages, decode_paged_tree
 from towline.store.tree import TREE_VERSION, Extent, File, Tree, cut_extent, read_tree, version_of
 from towline.store.tree_content import extents_within
+from towline.store.tree_namespace import Namespace
 
 _CHUNKS_KEPT = 8  # neighbouring small files share one
 
@@ -38,6 +39,7 @@ def hash_piece(parts: Parts, number: int, size_bytes: int) -> bytes:
 class CountedFiles:
     def __init__(self, roots: Sequence[Stored], reader_for: Callable[[Sequence[str]], Reader]) -> None:
         self._roots, self._reader = roots, reader_for(roots[0].sites)
+        self._given: asyncio.Future[Namespace] | None = None
         self._chunks: OrderedDict[str, asyncio.Future[Data]] = OrderedDict()
         self._named: asyncio.Future[dict[bytes, set[Piece]]] | None = None
 
@@ -45,6 +47,17 @@ class CountedFiles:
         """The tree, and the paths in it that are open."""
         snapshot = decode_snapshot("the checkpoint", await self._reader.get_manifest(root.root))
         return await read_tree(self._reader, snapshot.files), snapshot.in_use or []
+
+    async def given_at(self, inputs: Stored, path: bytes) -> File | None:
+        """The file that the job started with under this name."""
+
+        async def read() -> Namespace:
+            return await asyncio.to_thread(Namespace, await read_tree(self._reader, inputs.root))
+
+        self._given = self._given or asyncio.ensure_future(read())
+        files = await asyncio.shield(self._given)
+        found = files.entries.get(files.resolve(files.directory + b"/" + path))
+        return found if isinstance(found, File) else None
 
     async def read_piece(self, file: File, number: int) -> Parts:
         extents = extents_within(file, number * PIECE_BYTES, (number + 1) * PIECE_BYTES)
@@ -87,4 +100,4 @@ class CountedFiles:
         return (extent for file in files if isinstance(file, File) for extent in file.extents)
 
     async def close(self) -> None:
-        await cancel_all([*self._chunks.values(), *filter(None, [self._named])])
+        await cancel_all([*self._chunks.values(), *filter(None, [self._named, self._given])])

@@ -6,6 +6,7 @@ has been delivered, whatever the user has done with the file since, and one whos
 
 import contextlib
 import errno
+import itertools
 import os
 from collections.abc import Collection, Iterable
 
@@ -23,6 +24,8 @@ from towline.store.tree_out import FILE_MODE_BITS, write_all
 
 _DRAFTS = b"drafts"
 _SHARED = b"shared"  # beside the jobs' own folders: it names the files on which more than one of them relies
+_TAKEN_OVER = b"earlier-jobs"  # likewise: what those need of the files that later jobs have replaced
+_UNFINISHED = b".part"  # ends the name of a draft, until an entry may rely on it
 _NO_HARD_LINKS = (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS)
 
 
@@ -32,6 +35,10 @@ def in_the_way() -> OSError:
 
 def draft_name(path: bytes, mark: bytes) -> bytes:
     return blake3(path + b"\0" + mark).hexdigest(16).encode()
+
+
+def _digests_in(pieces: bytes) -> Iterable[str]:
+    return itertools.takewhile(bool, (digest_at(pieces, number) for number in itertools.count()))
 
 
 def _set_attributes(fd: int, entry: Entry) -> None:
@@ -88,6 +95,18 @@ class Destination:
         with closing(open_file(self._top, path)) as fd:
             os.fsync(fd)
 
+    def take_over(self, path: bytes, stamp: Stamp) -> None:
+        """Lets this job, and no other, replace that version. `install` then keeps it readable for all others."""
+        with closing(open_directory(self._all_states, _TAKEN_OVER, made_with=0o777)) as at:
+            claim = draft_name(path, repr(stamp).encode())
+            with contextlib.suppress(FileExistsError):
+                os.symlink(self._owner, claim, dir_fd=at)  # made in one step with its text
+            if os.readlink(claim, dir_fd=at) != self._owner:
+                raise in_the_way()
+            sync_names(at)
+        with contextlib.suppress(FileNotFoundError), closing(open_directory(self._all_states, _SHARED)) as at:
+            os.unlink(draft_name(path, b""), dir_fd=at)
+
     def digest_of_piece(self, path: bytes, number: int) -> str:
         with closing(open_file(self._top, path)) as fd:
             return digest_of(site_files.read_piece(fd, number))
@@ -102,11 +121,12 @@ class Destination:
         return [entered[name] for name in drafts & entered.keys()]
 
     def begin_draft(self, name: bytes) -> int:
-        return open_file(self._drafts, name, os.O_RDWR | os.O_CREAT | os.O_EXCL)
+        return open_file(self._drafts, name + _UNFINISHED, os.O_RDWR | os.O_CREAT | os.O_EXCL)
 
     def discard_draft(self, name: bytes) -> None:
-        with contextlib.suppress(FileNotFoundError):
-            os.unlink(name, dir_fd=self._drafts)
+        for each in (name, name + _UNFINISHED):
+            with contextlib.suppress(FileNotFoundError):
+                os.unlink(each, dir_fd=self._drafts)
 
     def finish_draft(self, fd: int, entry: Entry) -> None:
         """Syncs it, and reads it back from the disk."""
@@ -114,11 +134,11 @@ class Destination:
         _set_attributes(fd, entry)
         os.fsync(fd)
         os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)
-        number = 0
-        while digest := digest_at(entry.pieces, number):
+        for number, digest in enumerate(_digests_in(entry.pieces)):
             if digest_of(site_files.read_piece(fd, number)) != digest:
                 raise OSError(errno.EIO, "The disk gave back other bytes than were written")
-            number += 1
+        name = draft_name(entry.path, entry.marks[0])
+        os.rename(name + _UNFINISHED, name, src_dir_fd=self._drafts, dst_dir_fd=self._drafts)
 
     def enter(self, entries: list[Entry]) -> None:
         sync_names(self._drafts)
@@ -133,7 +153,11 @@ class Destination:
                 if status := status_at(at, name):
                     if not self.is_own(entry.path, status, entry.earlier):
                         raise in_the_way()
-                    self._keep_pieces(entry, needed)
+                    self._keep_pieces(entry, ((each.number, each.digest) for each in needed), self._pieces)
+                    if entry.taken_over:
+                        folder = _TAKEN_OVER + b"/" + KEPT_PIECES
+                        with closing(open_directory(self._all_states, folder, made_with=0o777)) as lasting:
+                            self._keep_pieces(entry, enumerate(_digests_in(entry.taken_over)), lasting)
                 if status or not self._link_if_free(draft, at, name):
                     os.rename(draft, name, src_dir_fd=self._drafts, dst_dir_fd=at)
         self.discard_draft(draft)
@@ -148,15 +172,17 @@ class Destination:
             raise in_the_way() if error.errno == errno.EEXIST else error from None
         return True
 
-    def _keep_pieces(self, entry: Entry, needed: Iterable[Piece]) -> None:
-        for piece in (each for each in needed if each.digest != digest_at(entry.pieces, each.number)):
+    def _keep_pieces(self, entry: Entry, needed: Iterable[tuple[int, str]], folder: int) -> None:
+        for number, digest in needed:
+            if digest == digest_at(entry.pieces, number):
+                continue
             with closing(open_file(self._top, entry.path)) as old:
-                data = site_files.read_piece(old, piece.number)
-            if digest_of(data) == piece.digest:
-                with closing(open_file(self._pieces, piece.digest.encode(), os.O_WRONLY | os.O_CREAT)) as fd:
+                data = site_files.read_piece(old, number)
+            if digest_of(data) == digest:
+                with closing(open_file(folder, digest.encode(), os.O_WRONLY | os.O_CREAT)) as fd:
                     write_all(fd, memoryview(data), 0)
                     os.fsync(fd)
-                sync_names(self._pieces)
+                sync_names(folder)
 
     def update_attributes(self, entry: Entry) -> None:
         if (status := self.status_of(entry.path)) and self.is_own(entry.path, status, entry.earlier):

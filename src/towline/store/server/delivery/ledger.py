@@ -32,6 +32,7 @@ class Entry(msgspec.Struct, array_like=True, gc=False):
     marks: tuple[bytes, bytes]  # of the extents that it was written from, and of those that name this copy
     is_own: bool  # otherwise an equal file was there already, and the job may not replace it
     earlier: Stamp | None = None  # of the job's own version before, which a crash may have left in place
+    taken_over: bytes = b""  # the pieces of an earlier job's version that lay here, which must stay readable
 
 
 class _Batch(Versioned):
@@ -52,6 +53,7 @@ class Ledger:
     def __init__(self, at: int, job: int) -> None:
         self._at, self._job, self._size_bytes = at, job, 0
         self.entries: dict[bytes, Entry] = {}
+        self.of_earlier_tries: set[bytes] = set()  # the entries that were made before this rerun
         self.newest_job = job
         with open(open_file(at, LEDGER_NAME, os.O_RDONLY | os.O_CREAT), "rb") as file:
             most_bytes = os.fstat(file.fileno()).st_size
@@ -59,7 +61,7 @@ class Ledger:
                 if file.read(_HASH_BYTES) != blake3(data := file.read(length)).digest(_HASH_BYTES):
                     break
                 batch = decode_versioned("a list of delivered files", data, _Batch, LEDGER_VERSION, error=invalid)
-                self.entries.update((entry.path, entry) for entry in batch.entries)
+                self._note(batch.job, batch.entries)
                 self.newest_job, self._size_bytes = max(self.newest_job, batch.job), file.tell()
 
     def add(self, entries: Sequence[Entry]) -> None:
@@ -73,4 +75,12 @@ class Ledger:
         if not self._size_bytes:
             sync_names(self._at)
         self._size_bytes += len(data)
-        self.entries.update((entry.path, entry) for entry in entries)
+        self._note(self._job, entries)
+
+    def _note(self, job: int, entries: Sequence[Entry]) -> None:
+        for entry in entries:
+            self.entries[entry.path] = entry
+            if job == self._job:
+                self.of_earlier_tries.discard(entry.path)
+            else:
+                self.of_earlier_tries.add(entry.path)

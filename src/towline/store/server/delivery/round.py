@@ -10,12 +10,12 @@ from dataclasses import dataclass
 from towline.host.tasks import for_each
 from towline.protocol.delivery import Delivered, DeliveredFile, Round
 from towline.store.api import StoreError
-from towline.store.in_place import Piece, count_pieces, data_ranges, digest_at, digest_in, extents_in_place, is_in_place
+from towline.store.in_place import Piece, count_pieces, data_ranges, digest_at, extents_in_place, is_in_place
 from towline.store.server.delivery.content import CountedFiles, Parts, hash_piece, mark_of
 from towline.store.server.delivery.destination import Destination, draft_name, in_the_way
 from towline.store.server.delivery.ledger import Entry, Stamp, has_stamp
 from towline.store.server.site_files import closing, in_thread, shown
-from towline.store.tree import File, Tree
+from towline.store.tree import File, Symlink, Tree, follow_links
 from towline.store.tree_namespace import Namespace
 from towline.store.tree_out import write_all
 from towline.store.tree_patterns import Patterns
@@ -33,17 +33,32 @@ class _Match:
     file: File
     mark: bytes
     is_open: bool
+    links: list[bytes]  # as in `DeliveredFile`
 
     @property
     def stamp(self) -> Stamp:
         return self.file.size_bytes, self.file.mtime_ns
 
 
+def _links_to(files: Namespace, path: bytes, file: File) -> list[bytes]:
+    links = []
+
+    def link_at(place: bytes) -> bytes | None:
+        if not isinstance(link := files.entries.get(place), Symlink):
+            return None
+        links.append(link.path)
+        return link.target
+
+    if path != file.path:
+        follow_links(files.directory + b"/" + path, link_at)
+    return links
+
+
 def _matches(tree: Tree, in_use: list[bytes], patterns: Patterns) -> list[_Match]:
     files = Namespace(tree)
     held = {id(files.entries.get(files.resolve(os.path.join(files.directory, path)))) for path in in_use}
     return [
-        _Match(path, file, mark_of(file.size_bytes, file.extents), id(file) in held)
+        _Match(path, file, mark_of(file.size_bytes, file.extents), id(file) in held, _links_to(files, path, file))
         for path, file in files.walk(lambda _: False, lambda _: False)
         if isinstance(file, File) and patterns.choose(path)
     ]
@@ -66,6 +81,7 @@ class DeliveryRound:
         self._entries = destination.ledger.entries
         self._problems: dict[bytes, str] = {}
         self._unnamed: dict[bytes, Entry] = {}  # the entries whose drafts have yet to get their names
+        self._taken_over: dict[bytes, bytes] = {}  # as in `Entry`, until that has been made
         self._no_room: OSError | None = None
         self._result = Delivered()
 
@@ -97,13 +113,15 @@ class DeliveryRound:
         return self._destination.real + b"/" + path
 
     def _delivered(self, match: _Match) -> Entry | None:
-        """The entry which shows that this very content has been delivered."""
-        entry = self._entries.get(match.path)
-        return entry if entry and match.mark in entry.marks and match.path not in self._unnamed else None
+        """The entry which shows that this very job has delivered this very version."""
+        entry = self._entries.get(path := match.path)
+        if not entry or path in self._unnamed or path in self._destination.ledger.of_earlier_tries:
+            return None
+        is_same = match.mark in entry.marks and (entry.stamp, entry.mode) == (match.stamp, match.file.mode)
+        return entry if is_same else None
 
     def _is_due(self, match: _Match) -> bool:
-        entry = self._delivered(match)
-        return not match.is_open and not (entry and (entry.stamp, entry.mode) == (match.stamp, match.file.mode))
+        return not match.is_open and not self._delivered(match)
 
     def _note_problem(self, path: bytes, error: OSError | StoreError) -> None:
         """Only a failure that concerns this one file is noted. Any other ends the round."""
@@ -147,39 +165,65 @@ class DeliveryRound:
             stamps = [old.earlier] if path in self._unnamed else [old.stamp, old.earlier]
             if await in_thread(lambda: destination.is_own(path, status, *stamps)):
                 earlier = next(stamp for stamp in stamps if has_stamp(status, stamp))
-        if old and path not in self._unnamed:
+        if old and path not in self._unnamed and (earlier or self._is_in_users_keeping(match, old)):
             # A cut may have packed the same bytes into other chunks.
             is_same = match.mark in old.marks or (old.stamp == match.stamp and await self._copy(match) == old.pieces)
             if is_same:
                 return earlier, self._entry(match, old.pieces, old.is_own, earlier)
         is_plausible = not status or status.st_size == match.file.size_bytes
-        if not old and is_plausible and (pieces := self._pieces_if_from_here(match)):
+        if not old and is_plausible and (pieces := await asyncio.to_thread(self._pieces_if_from_here, match, status)):
             return None, self._entry(match, pieces, False, None)
         if status and not earlier:
-            return None, self._entry(match, await self._require_equal(match, status), False, None)
+            if (equal := await self._pieces_if_equal(path, match.file, status)) is None:
+                return await self._take_over(path, status), None
+            await in_thread(destination.share, path)
+            now = await in_thread(destination.status_of, path)
+            if not now or (now.st_ino, now.st_mtime_ns) != (status.st_ino, status.st_mtime_ns):
+                raise in_the_way()
+            return None, self._entry(match, equal, False, None)
         return earlier, None
 
-    def _pieces_if_from_here(self, match: _Match) -> bytes:
-        """For a file whose content is that of its own place, as when an earlier job has delivered it there."""
-        file = match.file
-        pieces = bytes.fromhex("".join(digest_in(extent.chunk) for extent in file.extents))
-        return pieces if file.extents == extents_in_place(self._copy_of(match, pieces), [(0, file.size_bytes)]) else b""
+    def _is_in_users_keeping(self, match: _Match, old: Entry) -> bool:
+        """Bytes that the job or its rerun has made anew are not, so they come again if the old copy has gone."""
+        if old.stamp == match.stamp and match.path not in self._destination.ledger.of_earlier_tries:
+            return True
+        return bool(self._named_here(match))
 
-    async def _require_equal(self, match: _Match, status: os.stat_result) -> bytes:
-        """Gives the pieces of a file that the job has not delivered, if it is just what the job would write."""
-        destination, (path, file), pieces = self._destination, (match.path, match.file), list[bytes]()
-        if not stat.S_ISREG(status.st_mode) or status.st_size != file.size_bytes:
+    def _named_here(self, match: _Match) -> dict[int, bytes]:
+        """By number: the digests of the pieces that the file takes from its own place."""
+        pieces = (Piece.at(each.chunk) for each in match.file.extents if is_in_place(each.chunk))
+        return {each.number: bytes.fromhex(each.digest) for each in pieces if each.path == self._place_of(match.path)}
+
+    async def _take_over(self, path: bytes, status: os.stat_result) -> Stamp:
+        """Gives the stamp of what lies there, if the job goes on from others and started with that very file."""
+        given = await self._counted.given_at(self._order.inputs, path) if self._order.inputs else None
+        if not given or (pieces := await self._pieces_if_equal(path, given, status)) is None:
             raise in_the_way()
+        await in_thread(self._destination.take_over, path, stamp := (status.st_size, status.st_mtime_ns))
+        self._taken_over[path] = pieces
+        return stamp
+
+    def _pieces_if_from_here(self, match: _Match, status: os.stat_result | None) -> bytes:
+        """For a file whose content is that of its own place, as when an earlier job has delivered it there."""
+        file, named = match.file, self._named_here(match)
+        if not named:
+            return b""
+        numbers = range(count_pieces(file.size_bytes))
+        pieces = b"".join(named.get(number) or hash_piece([], number, file.size_bytes) for number in numbers)
+        ranges = [(0, file.size_bytes)] if status else data_ranges(file)  # holes may be new, so a copy is compared
+        return pieces if file.extents == extents_in_place(self._copy_of(match, pieces), ranges) else b""
+
+    async def _pieces_if_equal(self, path: bytes, file: File, status: os.stat_result) -> bytes | None:
+        """Compares what lies at the path with a file of the job's."""
+        destination, pieces = self._destination, list[bytes]()
+        if not stat.S_ISREG(status.st_mode) or status.st_size != file.size_bytes:
+            return None
         for number in range(count_pieces(file.size_bytes)):
             async with self._room:
                 parts = await self._counted.read_piece(file, number)
                 pieces.append(await in_thread(hash_piece, parts, number, file.size_bytes))
                 if pieces[-1].hex() != await in_thread(destination.digest_of_piece, path, number):
-                    raise in_the_way()
-        await in_thread(destination.share, path)
-        now = await in_thread(destination.status_of, path)
-        if not now or (now.st_ino, now.st_mtime_ns) != (status.st_ino, status.st_mtime_ns):
-            raise in_the_way()
+                    return None
         return b"".join(pieces)
 
     async def _write_draft(self, match: _Match, earlier: Stamp | None) -> Entry:
@@ -215,12 +259,16 @@ class DeliveryRound:
 
     def _copy_of(self, match: _Match, pieces: bytes) -> DeliveredFile:
         file, site, place = match.file, self._order.target.site, self._place_of(match.path)
-        return DeliveredFile(path=file.path, site=site, place=place, size_bytes=file.size_bytes, pieces=pieces)
+        return DeliveredFile(
+            path=file.path, site=site, place=place, size_bytes=file.size_bytes, pieces=pieces, links=match.links
+        )
 
     def _entry(self, match: _Match, pieces: bytes, is_own: bool, earlier: Stamp | None) -> Entry:
         in_place = extents_in_place(self._copy_of(match, pieces), data_ranges(match.file))
         marks = match.mark, mark_of(match.file.size_bytes, in_place)
-        return Entry(match.path, match.stamp, match.file.mode, pieces, marks, is_own, earlier)
+        old = self._entries.get(match.path)
+        taken_over = self._taken_over.get(match.path, old.taken_over if old else b"")
+        return Entry(match.path, match.stamp, match.file.mode, pieces, marks, is_own, earlier, taken_over)
 
     async def _install(self, entries: list[Entry]) -> None:
         async def install(entry: Entry) -> None:

@@ -73,7 +73,8 @@ class DeliveryService:
                 return error
 
     async def _carry_out(self, order: Round, offers: dict[Digest, Offer]) -> Delivered:
-        target, counted = order.target, CountedFiles(order.roots, self._reader_for)
+        target, others = order.target, order.inputs.sites if order.inputs else []
+        counted = CountedFiles(order.roots, lambda sites: self._reader_for(list(dict.fromkeys([*sites, *others]))))
         roots = roots_for(self._fleet.network.deployment, self._site, target.user)
         with contextlib.ExitStack() as descriptors:
             destination = await in_thread(Destination, target, roots, descriptors)
