@@ -73,4 +73,8 @@ void cancel_wake_up(void); /* for a thread that is ending */
 /* Before a handler of the program's runs: leaves the call as this signal would have left it without any parking. */
 void interrupt_call(ucontext_t *frame, int handler_flags);
 
+/* park.c, for a thread that has crashed. */
+void halt_other_threads(void);
+void end_halting(void);
+
 #endif

@@ -11,8 +11,10 @@ void on_crash(int signal, siginfo_t *info, void *frame) {
     struct thread self = {.frame = frame, .is_main = 1};
     long news[] = {signal, (long)&self};
     block_signals();
+    halt_other_threads(); /* or one might end the process with status 0 */
     long channel = SYS(socket, AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC);
     if (!SYS(connect, channel, &proxy, sizeof proxy) && transfer(SYS_sendto, channel, news, sizeof news)) serve(channel);
+    end_halting();
     long default_action[4] = {0};
     SYS(rt_sigaction, signal, default_action, 0, sizeof(long));
     SYS(rt_tgsigqueueinfo, SYS(getpid), SYS(gettid), signal, info);

@@ -87,6 +87,18 @@ static int signal_running_threads(void) {
     return running;
 }
 
+/* Not a flag, since a child of vfork shares it with its parent. */
+static volatile long dying_pid;
+
+/* They stay in the signal's handler. Signalled twice, because a listing can miss a thread that is being born. */
+void halt_other_threads(void) {
+    dying_pid = SYS(getpid);
+    signal_running_threads();
+    signal_running_threads();
+}
+
+void end_halting(void) { dying_pid = 0; }
+
 static int gather(void) {
     long limit_ns = program_ns(CLOCK_MONOTONIC) + GATHER_LIMIT_NS;
     /* Twice, because a listing can miss a thread that is being born. */
@@ -164,6 +176,8 @@ static void park(struct thread *self, const siginfo_t *info) {
 }
 
 static void on_park(int signal, siginfo_t *info, void *frame) {
+    if (dying_pid && dying_pid == SYS(getpid))
+        for (;;) SYS(pause);
     if (is_in_half()) return take_signal_in_half(signal, info, frame);
     if (finish_return(frame)) return;
     struct thread self = {.frame = frame};

@@ -90,11 +90,6 @@ def regions(smaps: bytes) -> list[Region]:
     return found
 
 
-def outline(pid: int) -> list[Region]:
-    """Regions without their counts and flags, for which the kernel would have to walk all of the memory."""
-    return [_region(heading, 0, b"") for heading in read(pid, "maps").split(b"\n")[:-1]]
-
-
 @lru_cache(maxsize=1 << 15)  # nearly all regions are as they were at the last cut
 def _region(heading: bytes, own_kb: int, flags: bytes) -> Region:
     span, permissions, offset, device, inode, *path = heading.split(None, 5)

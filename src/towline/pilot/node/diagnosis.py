@@ -22,7 +22,7 @@ class Diagnosis:
     def __init__(self, context: NodeContext, processes: Ranks, steps: StepTable, tasks: Tasks) -> None:
         self._context, self._steps = context, steps
         self._reader, self._watch = StackReader(context, processes), ProgressWatch(processes, self._mailboxes)
-        self._crashes, self._has_noted_crash = Crashes(context, tasks, self._note), False
+        self._crashes, self._has_noted_crash = Crashes(context, self._note), False
         tasks.start(self._crashes.serve())
 
     def _mailboxes(self) -> dict[int, Mailbox]:

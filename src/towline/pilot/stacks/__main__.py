@@ -13,7 +13,7 @@ import re
 import socket
 import struct
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import drgn
@@ -45,9 +45,9 @@ def _new_program() -> drgn.Program:
 
 
 class _Process:
-    def __init__(self, stopped: Stopped, read: Callable[[int, int], bytes]) -> None:
+    def __init__(self, stopped: Stopped, remote: RemoteProcess) -> None:
         self._stopped, self._program = stopped, _new_program()
-        self._read_page = functools.cache(lambda page: read(page, layout.PAGE_BYTES))
+        self._read_page = functools.cache(lambda page: remote.read(page, layout.PAGE_BYTES))
         self._program.add_memory_segment(0, layout.USER_SPACE_END, self._read)
         for index, binary in enumerate(stopped.binaries):
             module = self._program.extra_module(binary.name, index, create=True)
@@ -89,22 +89,12 @@ class _Process:
         return _Spot("", "", 0)
 
 
-@contextlib.contextmanager
-def _reader_of(stopped: Stopped) -> Iterator[Callable[[int, int], bytes]]:
-    if isinstance(memory := stopped.memory, bytes):
-        [(start, _)] = stopped.readable
-        yield lambda address, count: memory[address - start : address - start + count]
-        return
-    with socket.socket(fileno=memory) as channel:
+def _read_stacks(stopped: Stopped) -> list[tuple[bool, list[_Spot]]]:
+    with socket.socket(fileno=stopped.channel) as channel, contextlib.suppress(OSError, drgn.FaultError):
         try:
-            yield RemoteProcess(channel, 0).read
+            return list(itertools.islice(_Process(stopped, RemoteProcess(channel, 0)).threads(), _MOST_THREADS))
         finally:
             channel.shutdown(socket.SHUT_RDWR)
-
-
-def _read_stacks(stopped: Stopped) -> list[tuple[bool, list[_Spot]]]:
-    with contextlib.suppress(OSError, drgn.FaultError), _reader_of(stopped) as read:
-        return list(itertools.islice(_Process(stopped, read).threads(), _MOST_THREADS))
     return []
 
 

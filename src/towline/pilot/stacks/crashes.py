@@ -1,8 +1,4 @@
-"""Reads the frames of a process that is about to die of a fault. native/image/crashes.c is the other end.
-
-Only the faulty thread waits meanwhile. Any others run on, and might end the process with status 0. So a process that
-has others is let die as soon as that thread's stack has been copied.
-"""
+"""Reads the frames of a process that is about to die of a fault. native/image/crashes.c is the other end."""
 
 import asyncio
 import contextlib
@@ -11,14 +7,13 @@ import struct
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from towline.host.tasks import Tasks
 from towline.net.sockets import short_path
 from towline.pilot.contracts import NodeContext
 from towline.pilot.image import procfs
 from towline.pilot.image.pids import rank_of
 from towline.pilot.image.remote_process import RemoteProcess
-from towline.pilot.stacks.unwinding import copy_and_dismiss, unwind, unwind_stopped
-from towline.protocol.stacks import Frame, in_a_sentence
+from towline.pilot.stacks.unwinding import unwind
+from towline.protocol.stacks import in_a_sentence
 
 _SOCKET_NAME = "crash.sock"
 _NEWS = struct.Struct("2q")  # the signal, and the address of a `struct thread`
@@ -33,9 +28,8 @@ class Crash:
 
 
 class Crashes:
-    def __init__(self, context: NodeContext, tasks: Tasks, on_crash: Callable[[Crash], None]) -> None:
-        self._fence, self._tasks, self._on_crash = context.fence, tasks, on_crash
-        self._turn, self._begun, self._finished = asyncio.Lock(), 0, 0
+    def __init__(self, context: NodeContext, on_crash: Callable[[Crash], None]) -> None:
+        self._fence, self._on_crash = context.fence, on_crash
         self._latest: dict[int, asyncio.Future[Crash | None]] = {}
         self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         with short_path(context.run_dir / _SOCKET_NAME) as address:
@@ -43,41 +37,26 @@ class Crashes:
         self._listener.listen(socket.SOMAXCONN)
 
     async def serve(self) -> None:
+        """Processes that crash together wait their turn, so the first to die is one whose frames are known."""
         with self._listener, contextlib.suppress(OSError):  # a lack of descriptors costs only the frames
-            while self._finished < _MOST_READS:
+            for _ in range(_MOST_READS):
                 channel, _ = await asyncio.get_running_loop().sock_accept(self._listener)
-                self._tasks.start(self._hear(channel))
+                with channel, contextlib.suppress(OSError, struct.error):  # it was killed meanwhile
+                    await self._read(channel)
 
-    async def _hear(self, channel: socket.socket) -> None:
-        loop, crash = asyncio.get_running_loop(), None
-        with channel, contextlib.suppress(OSError, struct.error):  # it was killed meanwhile
-            pid = struct.unpack("3i", channel.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
-            number, thread = _NEWS.unpack(await loop.sock_recv(channel, _NEWS.size))
-            if (owner := rank_of(pid)) is None:
-                return
-            program = procfs.name(pid)
-            self._latest[owner] = known = loop.create_future()
-            try:
-                if frames := await self._frames(RemoteProcess(channel, pid), thread):
-                    self._on_crash(crash := Crash(owner, number, f"{program} crashed {in_a_sentence(frames)}"))
-            finally:
-                known.set_result(crash)
-
-    async def _frames(self, remote: RemoteProcess, thread: int) -> list[Frame]:
-        """Processes that crash together take turns, so the first to be explained is one whose frames are known."""
-        self._begun += 1
-        is_wanted, copy = self._begun <= _MOST_READS, None
+    async def _read(self, channel: socket.socket) -> None:
+        loop = asyncio.get_running_loop()
+        pid = struct.unpack("3i", channel.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
+        number, thread = _NEWS.unpack(await loop.sock_recv(channel, _NEWS.size))
+        if (owner := rank_of(pid)) is None:
+            return
+        program, crash = procfs.name(pid), None
+        self._latest[owner] = known = loop.create_future()
         try:
-            if procfs.stat(remote.pid).threads > 1:
-                copy = await asyncio.to_thread(copy_and_dismiss, remote, thread, self._fence) if is_wanted else None
-                remote.dismiss()
-            async with self._turn:
-                if not is_wanted:
-                    return []
-                found = await (unwind_stopped({remote.pid: copy}) if copy else unwind({remote: thread}, self._fence))
-                return threads[0].frames if (threads := found.get(remote.pid)) else []
+            if threads := (await unwind({RemoteProcess(channel, pid): thread}, self._fence)).get(pid):
+                self._on_crash(crash := Crash(owner, number, f"{program} crashed {in_a_sentence(threads[0].frames)}"))
         finally:
-            self._finished += 1
+            known.set_result(crash)
 
     async def explain(self, owner: int, number: int) -> str:
         """For a rank or script that has ended with this signal, or with a shell's status for it. Empty if unknown."""

@@ -6,19 +6,18 @@ import logging
 import os
 import subprocess
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 import msgspec
 
 from towline.pilot.fence import NoFence
-from towline.pilot.image import layout, procfs
+from towline.pilot.image import procfs
 from towline.pilot.image.remote_process import RemoteProcess
 from towline.pilot.stacks.work import Binary, Stopped, Unwound
 
 log = logging.getLogger(__name__)
 
 _LIMIT_S = 15.0
-_MOST_COPIED_BYTES = 1 << 20
 
 
 async def unwind(first_threads: Mapping[RemoteProcess, int], fence: NoFence) -> dict[int, list[Unwound]]:
@@ -27,10 +26,6 @@ async def unwind(first_threads: Mapping[RemoteProcess, int], fence: NoFence) -> 
     for remote, first_thread in first_threads.items():
         with contextlib.suppress(OSError):  # it has died, or has asked not to be looked at
             stopped[remote.pid] = await asyncio.to_thread(_describe, remote, first_thread, fence)
-    return await unwind_stopped(stopped)
-
-
-async def unwind_stopped(stopped: Mapping[int, Stopped]) -> dict[int, list[Unwound]]:
     if not stopped:
         return {}
     try:
@@ -42,8 +37,7 @@ async def unwind_stopped(stopped: Mapping[int, Stopped]) -> dict[int, list[Unwou
 
 
 async def _run_unwinder(stopped: list[Stopped]) -> bytes:
-    command = [sys.executable, "-m", "towline.pilot.stacks"]
-    channels = [each.memory for each in stopped if isinstance(each.memory, int)]
+    command, channels = [sys.executable, "-m", "towline.pilot.stacks"], [each.channel for each in stopped]
     unwinder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, pass_fds=channels)
     try:
         return (await asyncio.to_thread(unwinder.communicate, msgspec.msgpack.encode(stopped), _LIMIT_S))[0]
@@ -52,27 +46,7 @@ async def _run_unwinder(stopped: list[Stopped]) -> bytes:
 
 
 def _describe(remote: RemoteProcess, first_thread: int, fence: NoFence) -> Stopped:
-    regions = procfs.outline(remote.pid)
-    return Stopped(
-        memory=remote.fileno(),
-        first_thread=first_thread,
-        readable=[(each.start, each.end) for each in regions if each.permissions.startswith(b"r")],
-        binaries=_binaries(regions, fence),
-    )
-
-
-def copy_and_dismiss(remote: RemoteProcess, thread: int, fence: NoFence) -> Stopped:
-    """The `struct thread` lies on that thread's stack, below all its frames."""
-    try:
-        regions, start = procfs.outline(remote.pid), thread - thread % layout.PAGE_BYTES
-        end = min([start + _MOST_COPIED_BYTES, *(each.end for each in regions if each.end > thread)])
-        stack = remote.read(start, end - start)
-    finally:
-        remote.dismiss()
-    return Stopped(memory=stack, first_thread=thread, readable=[(start, end)], binaries=_binaries(regions, fence))
-
-
-def _binaries(regions: Sequence[procfs.Region], fence: NoFence) -> list[Binary]:
+    regions = procfs.regions(procfs.read_smaps(remote.pid))
     binaries, heads = [], dict[bytes, procfs.Region]()
     for region in regions:
         if region.inode and not region.offset:
@@ -82,4 +56,9 @@ def _binaries(regions: Sequence[procfs.Region], fence: NoFence) -> list[Binary]:
                 if os.stat(path := fence.on_node(region.path)).st_ino == region.inode:
                     name = os.path.basename(region.path).decode()
                     binaries.append(Binary(path=path.decode(), name=name, start=head.start, end=region.end))
-    return list({each.start: each for each in binaries}.values())  # patched code is in several mappings
+    return Stopped(
+        channel=remote.fileno(),
+        first_thread=first_thread,
+        readable=[(each.start, each.end) for each in regions if each.permissions.startswith(b"r")],
+        binaries=list({each.start: each for each in binaries}.values()),  # patched code is in several mappings
+    )

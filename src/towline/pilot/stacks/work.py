@@ -12,9 +12,9 @@ class Binary(Record):
 
 
 class Stopped(Record):
-    """A process that serves the proxy's requests from a signal handler, or a copy of one's stack."""
+    """A process that serves the proxy's requests from a signal handler."""
 
-    memory: int | bytes  # the descriptor of its channel, or all of the only readable range
+    channel: int  # a descriptor
     first_thread: int  # the address of a `struct thread`
     readable: list[tuple[int, int]]  # ascending ranges of addresses
     binaries: list[Binary]
