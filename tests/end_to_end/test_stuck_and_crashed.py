@@ -109,6 +109,11 @@ def test_long_serial_work_is_not_stuck(towline, script):
     towline("run", "-n", 2, "--fail-if-stuck", "3s", "--batch", "job.sh")
 
 
+@pytest.mark.parametrize("words", ["alarm 12", "compute 12 thread-receives", "sleep 12 main-receives"])
+def test_a_rank_is_not_stuck_while_any_of_its_threads_works_or_sleeps(towline, words):
+    towline("run", "-n", 2, "--fail-if-stuck", "3s", "./troubled", *words.split())
+
+
 @pytest.mark.parametrize(("mode", "number", "code"), [("fault", 11, "(volatile int *)8"), ("abort", 6, "abort()")])
 @pytest.mark.parametrize("wrapper", [(), ("sh", "-c", '"$@"; exit $?', "sh")])
 def test_a_crash_gives_its_frames_and_keeps_its_status(towline, wrapper, mode, number, code):
@@ -123,6 +128,12 @@ def test_a_crash_gives_its_frames_and_keeps_its_status(towline, wrapper, mode, n
 def test_a_crash_in_a_second_thread_gives_its_frames(towline):
     said = towline("run", "-n", 2, "./troubled", "fault in a thread", status=1).stderr
     assert f"crashed in fault ({place_of('(volatile int *)16')})" in " ".join(said.split())
+
+
+def test_no_thread_runs_on_while_a_crashed_ones_frames_are_read(towline):
+    subprocess.run(["gcc", "-pthread", SOURCE.with_name("outrun.c"), "-o", towline.cwd / "outrun"], check=True)
+    towline.script("job.sh", "./outrun; echo $?; ./outrun main; echo $?")
+    assert towline("run", "-n", 1, "--batch", "job.sh").stdout.split() == ["139", "139"]
 
 
 def test_a_crash_that_a_batch_script_passes_over_is_in_the_history(towline):

@@ -42,18 +42,23 @@ static void *fault(void *unused) {
     return unused;
 }
 
-static void *receive(void *word) {
-    MPI_Recv(word, 1, MPI_INT, 1, 8, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+static void *receive(void *unused) {
+    int word;
+    MPI_Recv(&word, 1, MPI_INT, 1, 8, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    return unused;
+}
+
+static void *go_wrong_and_send(void *seconds) {
+    int word = 0;
+    go_wrong((long)seconds);
+    MPI_Send(&word, 1, MPI_INT, 1, 8, MPI_COMM_WORLD);
     return 0;
 }
 
-/* A second thread waits in MPI meanwhile. */
-static void go_wrong_beside_a_receiver(long seconds) {
+static void go_wrong_beside_a_receiver(long seconds, int main_receives) {
     pthread_t thread;
-    int sent = 0, received;
-    pthread_create(&thread, 0, receive, &received);
-    go_wrong(seconds);
-    MPI_Send(&sent, 1, MPI_INT, 1, 8, MPI_COMM_WORLD);
+    pthread_create(&thread, 0, main_receives ? go_wrong_and_send : receive, (void *)seconds);
+    (main_receives ? receive : go_wrong_and_send)((void *)seconds);
     pthread_join(thread, 0);
 }
 
@@ -65,7 +70,7 @@ int main(int argc, char **argv) {
     MPI_Barrier(MPI_COMM_WORLD);
     pthread_t thread;
     if (rank == 1 && is("fault in a thread") && !pthread_create(&thread, 0, fault, 0)) pthread_join(thread, 0);
-    if (rank == 1 && argc > 3) go_wrong_beside_a_receiver(atol(argv[2]));
+    if (rank == 1 && argc > 3) go_wrong_beside_a_receiver(atol(argv[2]), !strcmp(argv[3], "main-receives"));
     if (rank == 1 && argc <= 3) go_wrong(argc > 2 ? atol(argv[2]) : 0);
     MPI_Barrier(MPI_COMM_WORLD);
     return MPI_Finalize();

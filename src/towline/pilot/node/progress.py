@@ -7,6 +7,7 @@ serial work for which all the others wait.
 import asyncio
 import contextlib
 import os
+import signal
 import stat
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -20,6 +21,7 @@ from towline.protocol.gang import Activity, Progress
 _LEAST_WAITING_OF_WALL, _LEAST_WAITING_OF_CPU, _MOST_IDLE_CPU = 0.25, 0.9, 0.02
 _TICK_S = 1 / os.sysconf("SC_CLK_TCK")
 _READ, _PAUSE, _WAIT4, _SIGSUSPEND, _FUTEX, _WAITID = 0, 34, 61, 130, 202, 247
+_EVENT_WAITS = (b"7", b"43", b"232", b"281", b"288")  # poll, epoll and accept. A wait in MPI is in ppoll
 _PRIVATE_FUTEX, _JOIN = 128, 265  # operations. Other futexes may be Towline's own waits for a file or a lease
 _STANDBY_THREAD = b"towline-standby"  # native/fabric/transport/standby.c: its polling is none of the program's work
 
@@ -85,7 +87,7 @@ class _Change:
         return progress
 
     def _activity(self, owner: int, pids: Sequence[int]) -> Activity:
-        """Of a rank or a script, with all that it has started. One main thread may be busy polling for messages."""
+        """Of a rank or a script, with all that it has started. It awaits messages only if other threads are idle."""
         wall_s = self.now.at_s - self.last.at_s
         if (cpu_s := self._cpu_s(pids)) is None:
             return "works"
@@ -93,7 +95,8 @@ class _Change:
         waited_s = self.now.waited_s.get(owner, 0.0) - self.last.waited_s.get(owner, 0.0)
         only_polls = len(busy) <= 1 and all(pid == thread for pid, thread in busy)
         if only_polls and waited_s >= max(_LEAST_WAITING_OF_WALL * wall_s, _LEAST_WAITING_OF_CPU * sum(busy.values())):
-            return "awaits messages"
+            active = [each for each in cpu_s if each in busy or not _is_idle(*each)]
+            return "awaits messages" if len(active) <= 1 else "works"
         return "blocked" if not busy and all(_waits_without_limit(*each) for each in cpu_s) else "works"
 
 
@@ -109,6 +112,14 @@ def _cpu_s(families: Mapping[int, Sequence[int]]) -> dict[tuple[int, int], float
     return used_s
 
 
+def _is_idle(pid: int, thread: int) -> bool:
+    """MPI libraries have threads that wait for events for as long as the process lives."""
+    with contextlib.suppress(OSError):
+        if procfs.read(pid, f"task/{thread}/syscall").partition(b" ")[0] in _EVENT_WAITS:
+            return True
+    return _waits_without_limit(pid, thread)
+
+
 def _waits_without_limit(pid: int, thread: int) -> bool:
     """Whether only another of the job's threads or processes can wake it."""
     with contextlib.suppress(OSError, ValueError):  # it runs, or the node does not let the proxy look
@@ -117,5 +128,7 @@ def _waits_without_limit(pid: int, thread: int) -> bool:
             return stat.S_ISFIFO(os.stat(f"/proc/{pid}/fd/{arguments[0] & 0xFFFF_FFFF}").st_mode)
         if number == _FUTEX:
             return not arguments[3] and bool(arguments[1] & _PRIVATE_FUTEX or arguments[1] == _JOIN)
-        return number in (_PAUSE, _WAIT4, _SIGSUSPEND, _WAITID)
+        if number == _PAUSE:  # a process that handles alarms may have set one
+            return not int(procfs.table(pid, "status")[b"SigCgt"], 16) & 1 << (signal.SIGALRM - 1)
+        return number in (_WAIT4, _SIGSUSPEND, _WAITID)
     return False
