@@ -134,3 +134,17 @@ def test_a_call_submits_once_however_often_it_is_repeated(lab, tmp_path):
     wanted = "Submitted batch job 1000001001\nat one\nSubmitted batch job 1000001002\nat two\n"
     assert lab.towline("logs", "1").stdout == lab.towline("cat", "3", "slurm-1.out").stdout == wanted
     assert lab.towline("logs", "3").stdout == "at three\nrank-0\nat three\nrank-1\n1000001002 all\n"
+
+
+def test_each_leg_is_submitted_once_through_crashes_of_the_coordinator(lab, tmp_path):
+    (inputs := tmp_path / "in").mkdir()
+    (inputs / "job.slurm").write_text(
+        "#!/bin/sh\n#SBATCH -n 1\n[ $1 = 4 ] || sbatch job.slurm $(($1 + 1))\nsleep 2; echo $1 >> legs\n"
+    )
+    lab.towline("submit", "--checkpoint-every", "1s", "job.slurm", "1", cwd=inputs)
+    for leg in "234":
+        wait_until(lambda leg=leg: lab.towline("status", leg, check=False).returncode == 0, 200, f"leg {leg}")
+        lab.fault("coordinator_crash", duration_s=1)
+    lab.towline("wait", "4", "--timeout", "200s")
+    assert lab.towline("cat", "4", "legs").stdout == "1\n2\n3\n4\n"
+    assert len(json.loads(lab.towline("status", "--json").stdout)) == 4
