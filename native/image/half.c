@@ -20,7 +20,7 @@ static struct {
     volatile char *volatile dispatches; /* the calling thread's */
 } half;
 static struct sigaction displaced[_NSIG]; /* for FAULT_SIGNALS: what the kernel would have without the half */
-static void (*set_ids)(int, siginfo_t *, void *); /* libc's handler for SIG_SET_IDS */
+static void (*libcs_set_ids)(int, siginfo_t *, void *); /* libc's handler for SIG_SET_IDS */
 static TLS volatile char dispatches; /* the kernel reads it at each of the thread's system calls */
 static TLS int dispatching_since; /* `restores` + 1 when the thread told the kernel of that */
 TLS volatile int may_block_faults;
@@ -73,6 +73,11 @@ static void serve_system_call(long number, greg_t *r) {
     }
 }
 
+__attribute__((noinline)) static void set_ids(int signal, siginfo_t *info, void *frame) {
+    info->si_pid = SYS(getpid); /* or libc would ignore one that was sent before a move, and its sender would hang */
+    libcs_set_ids(signal, info, frame);
+}
+
 /* Never inlined, since the compiler takes the thread pointer for a constant. */
 __attribute__((noinline)) static void take_signal(int signal, siginfo_t *info, ucontext_t *frame) {
     if (signal == SIG_PARK)
@@ -116,12 +121,12 @@ __attribute__((optimize("no-stack-protector"))) static void on_set_ids(int signa
     (is_in_half() ? take_signal_in_half : set_ids)(signal, info, frame);
 }
 
-void shield_half_from_libc(void) {
+void wrap_set_ids_handler(void) {
     enum { HANDLER = 0, MASK = 3 };
     long action[4];
-    if (!half.pid || SYS(rt_sigaction, SIG_SET_IDS, 0, action, sizeof(long))) return;
+    if (SYS(rt_sigaction, SIG_SET_IDS, 0, action, sizeof(long))) return;
     if (action[HANDLER] <= (long)SIG_IGN || action[HANDLER] == (long)on_set_ids) return;
-    set_ids = (void *)action[HANDLER];
+    libcs_set_ids = (void *)action[HANDLER];
     action[HANDLER] = (long)on_set_ids;
     action[MASK] = -1;
     SYS(rt_sigaction, SIG_SET_IDS, action, 0, sizeof(long));
@@ -320,7 +325,7 @@ void *shim_half_start(const char *command, long bytes) {
     pthread_once(&once, register_hooks);
     half.restores = restores;
     set_owner(SYS(getpid));
-    shield_half_from_libc();
+    wrap_set_ids_handler();
     long result = start_program(command, bytes);
     if (result != HALF_HAS_DIED) return (void *)result;
     shim_half_drop();

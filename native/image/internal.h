@@ -95,7 +95,7 @@ int is_in_half(void);
 void take_signal_in_half(int signal, siginfo_t *info, void *frame);
 /* libc's sigaction, but it keeps the handlers that a half needs, and hides them. */
 int set_kernels_action(int signal, const struct sigaction *action, struct sigaction *old);
-void shield_half_from_libc(void); /* which installs a handler of its own as it starts a second thread */
+void wrap_set_ids_handler(void); /* libc installs that as it starts a second thread */
 
 /* half_calls.c */
 enum { HALF_MAPPINGS = 1, HALF_DESCRIPTORS = 2 };

@@ -87,7 +87,7 @@ EXPORT int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, v
     if (attributes && restores) keep_to_rank_cores((pthread_attr_t *)attributes);
     int error = NEXT(pthread_create)(thread, attributes, start_thread, start);
     if (error) free(start);
-    shield_half_from_libc();
+    wrap_set_ids_handler();
     return error;
 }
 

@@ -112,10 +112,13 @@ class _Job:
         return any(since_s < each.at_s < until_s for each in losses)
 
     def epochs_are_unique(self):
-        """All that is listed of an incarnation is fixed at its placement, but for its network, which is measured."""
+        """All that is listed of an incarnation is fixed at its placement, but for its network while it is the newest."""
         shown, highest = {}, 0
         for seen in self.seen:
-            listed = {each["epoch"]: each | {"network": None} for each in seen.status["incarnations"]}
+            listed = {each["epoch"]: each for each in seen.status["incarnations"]}
+            if highest in shown and highest in listed:
+                shown[highest] = {name: value for name, value in shown[highest].items() if name != "network"}
+                shown[highest] |= {name: value for name, value in listed[highest].items() if name == "network"}
             for epoch, incarnation in listed.items():
                 if shown.get(epoch, None if epoch <= highest else incarnation) != incarnation:
                     yield 2, f"its epoch {epoch} was used again, or out of order, at {seen.at_s:.1f}"
