@@ -1,6 +1,7 @@
 """Real ranks on libfabric's providers, through cuts, moves and the faults of a provider."""
 
 import asyncio
+import contextlib
 import os
 import signal
 
@@ -92,11 +93,9 @@ async def test_nothing_of_a_provider_reaches_the_program_its_image_or_its_memory
         await until_carried(mesh)
         saved, pid = await mesh.cut(), mesh.rank_processes[0].pids()[0]
         assert 0 < await use_above(1, [pid], mesh.contexts[0]) < 64 << 20
-        assert not [
-            fd
-            for fd in map(int, os.listdir(f"/proc/{pid}/fd"))
-            if os.readlink(f"/proc/{pid}/fd/{fd}") == "/dev/null" and 2 < fd < 900
-        ]
+        for fd in range(3, 900):
+            with contextlib.suppress(FileNotFoundError):
+                assert os.readlink(f"/proc/{pid}/fd/{fd}") != "/dev/null"
         assert b"device state 42" in memory_of(pid)
     async with on_shm("unruly", "signals", store=store, saved=saved, network="tcp") as mesh:
         await mesh.rounds(2)
