@@ -112,7 +112,7 @@ class _Job:
         return any(since_s < each.at_s < until_s for each in losses)
 
     def epochs_are_unique(self):
-        """All that is listed of an incarnation is fixed at its placement, but for its network while it is the newest."""
+        """An incarnation is listed as it was placed. Only its network may change, while it is the newest."""
         shown, highest = {}, 0
         for seen in self.seen:
             listed = {each["epoch"]: each for each in seen.status["incarnations"]}
