@@ -4,4 +4,6 @@
 
 **Cause.** The copier in `native/launcher/script.c` looks every 25 ms, and starts again only if the file has become shorter than what it has read.
 
-**Why it is open.** The copier would have to compare the file's start at each look, and the C is at its size limit. The output file is right.
+**Fix.** It also compares the file's first 4 KiB at each look.
+
+**Test.** `tests/end_to_end/test_as_under_a_queue.py`.

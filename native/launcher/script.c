@@ -12,7 +12,7 @@
 #include <unistd.h>
 
 enum { DIRECTORY = 1, UMASK, FLAGS, FILES, PROGRAM = FILES + 3 };
-enum { LOOK_MS = 25 };
+enum { LOOK_MS = 25, COMPARED_BYTES = 4096 };
 
 static _Noreturn void give_up(const char *what) {
     dprintf(2, "towline: the batch script cannot start: %s: %m\n", what);
@@ -30,14 +30,18 @@ static int open_file(char *path, int flags) {
 }
 
 static void copy_news(const int readers[3]) {
-    static char data[1 << 16];
+    static char data[1 << 16], starts[3][COMPARED_BYTES];
     struct stat file;
     for (int to = 1; to < 3; to++) {
         if (!readers[to] || fstat(readers[to], &file)) continue;
         off_t at = lseek(readers[to], 0, SEEK_CUR);
-        if (file.st_size < at) at = lseek(readers[to], 0, SEEK_SET);
-        for (long bytes; at < file.st_size && (bytes = read(readers[to], data, sizeof data)) > 0; at += bytes)
+        long known = at < COMPARED_BYTES ? at : COMPARED_BYTES;
+        if (file.st_size < at || pread(readers[to], data, known, 0) != known || memcmp(data, starts[to], known))
+            at = lseek(readers[to], 0, SEEK_SET); /* it has been written anew */
+        for (long bytes; at < file.st_size && (bytes = read(readers[to], data, sizeof data)) > 0; at += bytes) {
+            if (at < COMPARED_BYTES) memcpy(starts[to] + at, data, COMPARED_BYTES - at);
             fwrite(data, 1, bytes, to == 1 ? stdout : stderr);
+        }
     }
     fflush(stdout);
 }

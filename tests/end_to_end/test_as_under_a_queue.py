@@ -5,7 +5,10 @@ import os
 import pytest
 
 from tests.end_to_end.test_directives import completed, me, write  # noqa: F401
-from tests.support.command import shared_home  # noqa: F401
+from tests.support.command import (
+    shared_home,  # noqa: F401
+    towline,  # noqa: F401
+)
 from tests.support.lab import wait_until
 
 
@@ -177,3 +180,8 @@ def test_the_next_job_has_its_callers_functions_and_settings_but_its_own_size(me
         SLURM_KILL_BAD_EXIT=1 SLURM_NTASKS=7 sbatch -Q -n 2 next.sh""",
     )
     assert me("run", "job.slurm").stdout == "high: 1 2\nhigh: 1 1\n"
+
+
+def test_logs_has_the_text_that_overwrites_the_output_file(towline):  # noqa: F811
+    towline.script("job.slurm", "#SBATCH -n 1\necho ebb; sleep 1; echo high water >/dev/stderr")
+    assert towline("run", "job.slurm").stdout.endswith("high water\n")
