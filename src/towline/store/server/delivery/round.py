@@ -170,6 +170,8 @@ class DeliveryRound:
             is_same = match.mark in old.marks or (old.stamp == match.stamp and await self._copy(match) == old.pieces)
             if is_same:
                 return earlier, self._entry(match, old.pieces, old.is_own, earlier)
+            if earlier == old.stamp != old.earlier and not await in_thread(self._is_unedited, old):
+                earlier = None
         is_plausible = not status or status.st_size == match.file.size_bytes
         if not old and is_plausible and (pieces := await asyncio.to_thread(self._pieces_if_from_here, match, status)):
             return None, self._entry(match, pieces, False, None)
@@ -182,6 +184,11 @@ class DeliveryRound:
                 raise in_the_way()
             return None, self._entry(match, equal, False, None)
         return earlier, None
+
+    def _is_unedited(self, old: Entry) -> bool:
+        """Before the file is replaced, since an edit may have kept its size and time."""
+        numbers = range(count_pieces(old.stamp[0]))
+        return all(self._destination.digest_of_piece(old.path, each) == digest_at(old.pieces, each) for each in numbers)
 
     def _is_in_users_keeping(self, match: _Match, old: Entry) -> bool:
         """Bytes that the job or its rerun has made anew are not, so they come again if the old copy has gone."""
