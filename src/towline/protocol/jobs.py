@@ -115,6 +115,7 @@ class JobSpec(Record):
     needs: list[JobId] = []  # the jobs that it waits for, including those in `input_from`
     input_from: list[InputFrom] = []
     deliveries: list[Delivery] = []
+    datasets: list[str] = []  # names in `[datasets]` of the deployment
     submitted_inputs: Digest | None = None  # set once `needs` are met, when `inputs` gains the files that it takes
     # These tell a repeat from other work, and are set only under a key that the user chose.
     content_id: str = ""  # a hash of all the bundle's bytes, in the place of `software_id`
