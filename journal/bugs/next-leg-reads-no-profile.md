@@ -1,14 +1,26 @@
-# A login script that a job submits does not read the profile
+# A login script that a job submits did not read the profile
 
-Open. Found by a model that read `batch/next_jobs.py`.
+Found by a model that read `batch/next_jobs.py`.
 
-**Cause.** The profile lies on the submitter's machine, and runs there once, at the first submission. A `#!/bin/bash -l` script that a job submits with its own variables gets only those. Under a queue the profile would run
-again, and could set back a variable that the job had changed.
+**Cause.** The profile lies on the submitter's machine, and ran there once, at the first submission. A `#!/bin/bash -l` script that a job submitted with its own variables got only those. Under a queue the profile runs
+again, and can set back a variable that the job has changed.
 
-| Option, by reasoning | Why not yet |
+**Fix.** If a job names `sbatch` or `qsub` and has a login script among its files, the first submission runs the profile with marked values (`programs/profile_trials.py`), and the call fills the job's values in
+(`batch/login_profile.py`).
+
+- A variable that the job's scripts assign, and that the profile sets or reads, is tried alone: extended, replaced and unset. That tells `X=a` from `X=${X:-a}`, `X=a:$X`, a guarded block, and `Y=$X/out`.
+  Halving finds the variables that the profile only reads.
+- The profile's other variables can be changed only by a tool such as `module`. They are tried in one run, since a centre's profile has a hundred and takes a second.
+- If the profile decides or computes something from a marked value, a call that has changed that variable is refused.
+- One case is neither learnt nor refused: a tool has taken away what the profile gives only on a condition, and the new script runs such a tool itself. That is every chain with `module purge`, so it keeps the job's values.
+
+| Option, by reasoning | Why not |
 |---|---|
 | Lay the login's variables over the job's | A profile that adds to `PATH` would then replace it. |
 | Refuse the call where the two differ | `PATH` nearly always differs, so ordinary chains would stop. |
-| Run the profile twice at the first submission, to learn which variables it sets and which it extends | Not tried. |
+| Run the profile only twice, with all variables marked in the second run | A marked guard such as `PROFILE_DONE` changes what the profile does to all the others. |
+| Run the profile on the node | It would read that site's `/etc/profile`, and its secrets would have to travel. |
 
-**Test.** `tests/known_issues/test_later_legs.py`.
+**Limits.** Trials cannot see a branch that only one untried value takes, or that needs two changes at once. The profile runs about ten times for such a submission, with any side effects that it has.
+
+**Tests.** `tests/programs/test_profile_trials.py` compares the result with the profile's own. `tests/end_to_end/test_as_under_a_queue.py` runs a chain of three legs.

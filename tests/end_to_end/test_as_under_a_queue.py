@@ -69,6 +69,14 @@ def test_a_job_that_is_submitted_without_variables_has_those_of_a_login(me, tmp_
     assert printed == "first:1:1G:1:changed:1\n::::login:1\nlast::::login:1\n"
 
 
+def test_a_login_script_that_a_job_submits_reads_the_profile(me, tmp_path):  # noqa: F811
+    (tmp_path / ".profile").write_text("export TIDE=profile SEAS=north:$SEAS\n")
+    write(me, "#!/bin/sh\n#SBATCH -n 1\nTIDE=script SEAS=$SEAS:red LEG=2 sbatch -Q next.sh")
+    write(me, "#!/bin/bash -l\necho $TIDE $SEAS $LEG; [ $LEG = 3 ] || TIDE=again LEG=3 sbatch -Q next.sh", "next.sh")
+    printed = me("run", "job.slurm", HOME=str(tmp_path), SHELL="/bin/bash", SEAS="black").stdout
+    assert printed == "profile north:black:red 2\nprofile north:north:black:red 3\n"
+
+
 def test_a_profile_that_fails_stops_only_a_call_that_needs_it(me, tmp_path):  # noqa: F811
     (tmp_path / ".profile").write_text("exit\n")
     write(me, "#!/bin/sh\n#SBATCH -n 1\nsbatch --export=$1 --wrap true")

@@ -12,9 +12,10 @@ from msgspec.structs import replace
 
 from towline.batch.arrays import parse_array
 from towline.batch.directives import OPTIONS, directives_in, read_directives, refuse_misspelt
+from towline.batch.login_profile import after_profile
 from towline.batch.plan import programs_for, queue_job, widest_step
 from towline.batch.request import Request, take_options
-from towline.batch.shells import command_for, interpreter_of
+from towline.batch.shells import command_for, interpreter_of, is_login, shell_among
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.queue_calls import CALLER, SubmitCall
@@ -77,8 +78,16 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
     is_arrays_id = own and own.array_id == caller.id
     follows = {CALLER if job == caller.id and not is_arrays_id else job: how for job, how in request.follows.items()}
     new_queue.follows = {CALLER: "any", **follows}
-    env, new_queue.exported, new_queue.unset = _variables(request, caller)
     new_queue.from_login = not request.exports_all or bool(own and own.from_login)
+    lasting, passed = _variables(request, caller)
+    if is_login(interpreter):
+        profile = caller.submitter.profiles.get(shell_among(interpreter))
+        login = caller.submitter.login_env if new_queue.from_login else None
+        if profile or passed or login is None:
+            given = lasting.keys() - caller.submitter.tuning  # as in the first job, `--env` has the last word
+            passed |= {k: v for k, v in after_profile(profile, login, passed, text).items() if k not in given}
+    env = {name: value for name, value in {**lasting, **passed}.items() if value is not None}
+    new_queue.exported, new_queue.unset = sorted(passed.keys() & env.keys()), sorted(passed.keys() - env.keys())
     argv = [*command_for(interpreter, f"{RUN_PATH}/{SCRIPT_FILE}", new_queue.modules_home), *arguments]
     script = Program(ranks=1, argv=argv, executable=argv[0], source="site")
     spec = replace(
@@ -105,8 +114,8 @@ def _slots_for_nodes(request: Request, caller: JobSpec) -> int:
     return (request.part.nodes or 0) * max(caller.programs[0].slots_by_node, default=0) * caller.size_at(0).cores
 
 
-def _variables(request: Request, caller: Caller) -> tuple[dict[str, str], list[str], list[str]]:
-    """The new job's `env`, and its queue's `exported` and `unset`."""
+def _variables(request: Request, caller: Caller) -> tuple[dict[str, str], dict[str, str | None]]:
+    """The variables that the new job keeps from Towline's settings, and those that the call passes on or unsets."""
     own = caller.spec.queue
     exported, unset = (own.exported, own.unset) if own else ([], [])
     passed = dict[str, str | None]()
@@ -122,8 +131,7 @@ def _variables(request: Request, caller: Caller) -> tuple[dict[str, str], list[s
     for name, value in request.exports.items():
         passed[name] = caller.changed.get(name, caller.env.get(name)) if value is None else value
     lasting = {name: value for name, value in caller.spec.env.items() if name not in exported and name not in passed}
-    given = {name: value for name, value in passed.items() if value is not None}
-    return lasting | given, sorted(given), sorted(passed.keys() - given.keys())
+    return lasting, passed
 
 
 def wrapped(request: Request, operands: Sequence[str], words: Sequence[str]) -> str | None:

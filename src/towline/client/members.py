@@ -194,6 +194,7 @@ def _member(
     _refuse_empty_cells(parameters, texts, resolver.code, directory, job.parameters or "")
     machine.shell.refuse_secrets(resolver.code, lambda: resolver.imported(texts), directory, texts, env)
     machine.shell.refuse_queue_variables(resolver.code, directory, texts, env)
+    machine.shell.code |= resolver.code
     env = machine.shell.tuning | resolver.variables() | env
     success = optional(job.success_text)
     writable = [*(fill(path, values) for path in job.writes), *filter(None, env.get(WRITABLE_VARIABLE, "").split(":"))]

@@ -1,6 +1,7 @@
 """The files that travel with one job, besides its input directory. protocol/software.py has their layout."""
 
 import contextlib
+import functools
 import os
 import stat
 from collections.abc import Collection, Iterable, Mapping
@@ -358,12 +359,14 @@ def notes_for(contents: Collection[Contents], inputs: Collection[Path], machine:
     """What each bundle says about the rest of this machine. It may differ in a repeat of the same submission."""
     shell, notes = machine.shell, dict[Contents, Files]()
     surveyed, mounts = _survey_for(contents, inputs, machine), _mount_points()
+    profiles = functools.cache(functools.partial(shell.profiles, inputs))
     for each in contents:
         is_sites = each.scope.elsewhere and not each.scope.own_system
         submitter = shell.notes(
             each.command_dirs if is_sites else (), with_home=each.scope.own_system, with_paths=not is_sites
         )
         submitter.watches_modules, submitter.lacks_mpi = each.watches_modules, each.lacks_mpi
+        submitter.profiles = profiles(with_paths=not is_sites)
         parts = each.parts | each.spare
         others = neighbours(parts, inputs, shell.umask)
         notes[each] = {

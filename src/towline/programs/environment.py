@@ -17,12 +17,15 @@ from pathlib import Path
 import msgspec
 
 from towline.batch.variables import WITHOUT_VALUE
-from towline.host.elf import ELF_MAGIC
+from towline.host.elf import ELF_MAGIC, is_elf
 from towline.programs.login import of_a_new_login
+from towline.programs.profile_trials import assigned_in, learn_profile, login_shells_in
 from towline.programs.queue_names import QueueNames
+from towline.programs.shell_text import read_script
 from towline.programs.text_inputs import text_inputs
 from towline.programs.tools import preloaded
 from towline.protocol.base import Refusal
+from towline.protocol.login_profile import Profile
 from towline.protocol.queue_variables import (
     ALWAYS_TRUE,
     JOB_IDS,
@@ -205,6 +208,7 @@ class Shell:
         self.array: list[int] = []  # this and the next are as in `Submitter`
         self.withheld_stdin = ""
         self.submits = False  # the job is seen to name `sbatch` or `qsub`
+        self.code: set[Path] = set()  # the binaries and scripts that it is seen to run
         self.given: Collection[str] = ()  # the names of `--env`
         self._kept = self._of_the_queue = self._of_two_arrays = frozenset[str]()
         self._queue_names = QueueNames(frozenset())
@@ -257,6 +261,24 @@ class Shell:
         with contextlib.suppress(Refusal):
             return Shell(of_a_new_login("")) if self.submits else None
         return None
+
+    def profiles(self, inputs: Collection[Path], *, with_paths: bool) -> dict[str, Profile]:
+        """For the login scripts that the job may submit. If a profile fails, so does only a call that needs it."""
+        if not self.submits:
+            return {}
+        scripts = {read_script(path) for path in self.code if not is_elf(path)}
+        scripts |= {os.fsdecode(text) for top in inputs for _, text in text_inputs(top) if text.startswith(b"#!")}
+        text, profiles = "\n".join(sorted(scripts)), {}
+
+        def sent(env: Mapping[str, str]) -> dict[bytes, bytes]:
+            return Shell(env)._variables(with_paths=with_paths)
+
+        for kind, shell in login_shells_in(text).items():
+            with contextlib.suppress(Refusal):
+                profiles[kind] = learn_profile(
+                    shell, self.environ, (self.login or self).environ, assigned_in(text), sent
+                )
+        return profiles
 
     def settings(self, *, with_paths: bool) -> bytes:
         """The content of a bundle's SETTINGS_FILE."""

@@ -4,6 +4,7 @@ It is a file of the job's bundle, so an array stores it once and no status shows
 """
 
 from towline.protocol.base import Record, Versioned
+from towline.protocol.login_profile import Profile
 from towline.protocol.queue_variables import QUEUE_VARIABLE, queue_remedy
 from towline.protocol.versions import decode_versioned
 
@@ -50,6 +51,7 @@ class Submitter(Record):
     # and those of `JobSpec.env` that came from the submitter's shell, which such a job lacks.
     login_env: dict[bytes, bytes] | None = None
     tuning: list[str] = []
+    profiles: dict[str, Profile] = {}  # by the kind of shell, for the login scripts that they may submit
     lacks_mpi: bool = (
         False  # nothing that it is seen to run is linked with one, so its scripts may be written for any launcher
     )

@@ -1,0 +1,72 @@
+"""What the submitter's profile would make of the variables that a job passes to a login script."""
+
+import os
+import re
+from collections import defaultdict
+from collections.abc import Mapping
+
+from towline.protocol.base import Refusal
+from towline.protocol.login_profile import BACK, FRONT, WHOLE, Outcome, Profile, Trials, Variables
+
+_REMEDY = "Drop the -l from its first line, so that it keeps the job's variables"
+_SETS_SOFTWARE_UP = re.compile(r"^[^#\n]*?(?<![\w/.-])(module|ml|conda|mamba|spack|source|\.) +\S", re.MULTILINE)
+
+
+def after_profile(
+    profile: Profile | None, login: Variables | None, passed: Mapping[str, str | None], script: str
+) -> dict[str, str | None]:
+    """What the profile changes in the first job's variables, or in `login`, with `passed` over them. Raises Refusal."""
+    if profile is None:
+        raise Refusal(
+            "the new script is a login shell's, and your profile either failed at the first submission or was not run,"
+            f" since no such script was among the job's files. {_REMEDY}"
+        )
+    first, usual = (profile.start, profile.after_start) if login is None else (login, profile.after_login)
+    before: Outcome = {**first, **{os.fsencode(n): v if v is None else os.fsencode(v) for n, v in passed.items()}}
+    kept, results = Outcome(), defaultdict[bytes, set[bytes | None]](set)
+    for name, value in before.items():
+        if value == first.get(name):
+            continue
+        trials = profile.trials.get(name)
+        outcome = _outcome(trials, name, profile.start.get(name), value) if trials else {}
+        # Where a tool such as `module` has changed it, a script that runs such a tool again has the last word.
+        if trials and outcome is None and (trials.is_assigned or not _SETS_SOFTWARE_UP.search(script)):
+            raise _unknown(name)
+        for each, result in (outcome := {name: value} | (outcome or {})).items():
+            results[each] |= {result} - {usual.get(each)}
+        if outcome[name] == value and not (trials and _is_set_outright(trials, name)):
+            kept[name] = value
+    after: Outcome = {**dict.fromkeys(before), **usual, **kept}
+    for name in results.keys() - kept.keys():
+        if len(results[name]) > 1:
+            raise _unknown(name)
+        after[name] = next(iter(results[name]), usual.get(name))
+    return {os.fsdecode(n): v if v is None else os.fsdecode(v) for n, v in after.items() if v != before.get(n)}
+
+
+def _unknown(name: bytes) -> Refusal:
+    return Refusal(
+        f"the new script is a login shell's, and what your profile would now make of {os.fsdecode(name)} cannot be told"
+        f" away from your machine. {_REMEDY}, or pass --export=NONE"
+    )
+
+
+def _is_set_outright(trials: Trials, name: bytes) -> bool:
+    return trials.extended is not None and b"\0" not in (trials.extended.get(name, WHOLE) or b"")
+
+
+def _outcome(trials: Trials, name: bytes, first: bytes | None, value: bytes | None) -> Outcome | None:
+    if not trials.is_assigned and _is_set_outright(trials, name):
+        return trials.extended
+    if value is None:
+        return trials.unset
+    outcome, fills = trials.replaced if first else trials.extended, {WHOLE: value}
+    for old in (first, b":".join(dict.fromkeys(first.split(b":")))) if first else ():  # a job's PATH has no repeats
+        if (at := (b":%b:" % value).find(b":%b:" % old)) >= 0:
+            outcome, fills = trials.extended, {WHOLE: value, FRONT: value[:at], BACK: value[at + len(old) :]}
+            break
+    if outcome is None:
+        return None
+    for mark, text in fills.items():
+        outcome = {each: result and result.replace(mark, text) for each, result in outcome.items()}
+    return None if any(b"\0" in (result or b"") for result in outcome.values()) else outcome

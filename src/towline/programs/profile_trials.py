@@ -1,0 +1,126 @@
+"""Learns what the submitter's profile does to variables, by running it with marked values.
+
+A variable that the job's scripts assign is tried alone. The profile's other variables are tried all together.
+"""
+
+import os
+import re
+from collections.abc import Callable, Collection, Mapping
+from concurrent.futures import ThreadPoolExecutor
+
+from towline.batch.shells import interpreter_of, is_login, shell_among
+from towline.programs.login import after_login, of_a_new_login
+from towline.protocol.base import Refusal
+from towline.protocol.login_profile import BACK, FRONT, WHOLE, Outcome, Profile, Trials, Variables
+
+_FRONT, _BACK = "/towline-front:", ":/towline-back"
+_PART_OF_A_MARK = re.compile(rb"towline.(front|back)", re.IGNORECASE)
+_FIRST_LINE = re.compile(r"#! ?/[\w./+-]+ +-[\w-]+")  # it may be in a here-document
+_ASSIGNMENT = re.compile(r"\b(\w+)\+?=|\b(?:unset|unsetenv|setenv|export|read|for)((?: +[\w-]+)+)")
+_MOST_TRIED_ALONE, _AT_ONCE = 32, 4
+
+_Values = Mapping[str, str | None]
+
+
+def login_shells_in(text: str) -> dict[str, str]:
+    """The path of each, by its kind."""
+    interpreters = filter(is_login, map(interpreter_of, _FIRST_LINE.findall(text)))
+    return {shell_among(each): each[0] for each in interpreters}
+
+
+def assigned_in(text: str) -> set[str]:
+    return {name for found in _ASSIGNMENT.findall(text) for name in " ".join(found).split() if name.isidentifier()}
+
+
+def learn_profile(
+    shell: str,
+    start: Mapping[str, str],
+    login: Mapping[str, str],
+    assigned: Collection[str],
+    sent: Callable[[Mapping[str, str]], Variables],
+) -> Profile:
+    """`sent` picks the variables that may go with a job. Raises Refusal if the profile fails."""
+    with ThreadPoolExecutor(_AT_ONCE) as pool:
+        fresh = pool.submit(of_a_new_login, shell)
+        usual, again, after_a_login = pool.map(after_login, [shell] * 3, (start, start, login))
+        bench = _Bench(shell, start, usual, _differing(usual, again), sent)
+        own = fresh.result().keys() | _differing(start, usual)
+        alone = [*sorted(own.intersection(assigned)), *bench.read_among(sorted(set(assigned) - own))]
+        trials = bench.try_together(own.difference(assigned)) | dict.fromkeys(alone, Trials(is_assigned=True))
+        trials |= zip(alone, pool.map(bench.try_alone, alone[:_MOST_TRIED_ALONE]), strict=False)
+    names = sent(dict.fromkeys(trials, "-"))
+    return Profile(
+        start=sent(start),
+        after_start=sent(usual),
+        after_login=sent(after_a_login),
+        trials={name: trials[os.fsdecode(name)] for name in names},
+    )
+
+
+def _differing(one: Mapping[str, str], other: Mapping[str, str]) -> set[str]:
+    return {name for name, _ in one.items() ^ other.items()}
+
+
+def _marked(value: str | None = None) -> str:
+    """With no value it has the default PATH, so that the profile still finds its commands."""
+    return f"{_FRONT}{value or os.defpath}{_BACK}"
+
+
+class _Bench:
+    def __init__(
+        self,
+        shell: str,
+        start: Mapping[str, str],
+        usual: Mapping[str, str],
+        unsteady: set[str],
+        sent: Callable[[Mapping[str, str]], Variables],
+    ) -> None:
+        """`usual` is what the profile makes of `start`. The `unsteady` variables differ from one run to the next."""
+        self._shell, self._start, self._usual, self._unsteady, self._sent = shell, start, usual, unsteady, sent
+
+    def _run(self, changes: _Values) -> dict[str, str]:
+        """Empty if the profile fails."""
+        env = {name: value for name, value in {**self._start, **changes}.items() if value is not None}
+        try:
+            return dict(self._usual) if env == self._start else after_login(self._shell, env)
+        except Refusal:
+            return {}
+
+    def read_among(self, names: list[str]) -> list[str]:
+        """Those whose values matter to the profile, found by halving."""
+
+        def matters(value: str | None) -> bool:
+            expected = {**self._usual, **(changes := dict.fromkeys(names, value))}
+            got = self._run(changes)
+            return any(got.get(name) != expected.get(name) for name in {*got, *expected} - self._unsteady)
+
+        if not (matters(_marked()) or matters(None)):
+            return []
+        half = len(names) // 2
+        return self.read_among(names[:half]) + self.read_among(names[half:]) if half else names
+
+    def try_together(self, names: Collection[str]) -> dict[str, Trials]:
+        got = self._run(given := {name: _marked(self._start.get(name)) for name in names if name != "HOME"})
+        return {name: Trials(extended=self._outcome(value, got, {name})) for name, value in given.items()}
+
+    def try_alone(self, name: str) -> Trials:
+        def outcome(value: str | None) -> Outcome | None:
+            got = self._run({name: value})
+            return self._outcome(value, got, _differing(got, self._usual) - self._unsteady | {name})
+
+        replaced = outcome(_marked())
+        extended = outcome(_marked(self._start[name])) if self._start.get(name) else replaced
+        return Trials(extended=extended, replaced=replaced, unset=outcome(None), is_assigned=True)
+
+    def _outcome(self, given: str | None, got: Mapping[str, str], affected: set[str]) -> Outcome | None:
+        """None if the profile fails, or decides or computes something from the value."""
+        outcome: Outcome = {os.fsencode(each): None for each in affected - got.keys()}
+        outcome |= self._sent({each: got[each] for each in affected & got.keys()})
+        for key, value in outcome.items() if given else ():
+            for text, mark in ((given or "", WHOLE), (_FRONT, FRONT), (_BACK, BACK)):
+                outcome[key] = value = value and value.replace(os.fsencode(text), mark)
+            each = os.fsdecode(key)
+            is_explained = b"\0" in (value or b"") or got.get(each) == self._usual.get(each) or each in self._unsteady
+            if _PART_OF_A_MARK.search(value or b"") or not is_explained:
+                return None
+        return outcome if got else None

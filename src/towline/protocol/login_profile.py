@@ -1,0 +1,25 @@
+"""What the submitter's profile does to variables, for a login script that a job submits far from that profile."""
+
+from towline.protocol.base import Record
+
+Variables = dict[bytes, bytes]
+Outcome = dict[bytes, bytes | None]  # values after the profile, which may hold the marks below. None: unset
+
+# They stand for the value that the job gave a variable, and for what it put before and after the first value.
+WHOLE, FRONT, BACK = b"\0w", b"\0f", b"\0b"
+
+
+class Trials(Record, omit_defaults=True):
+    """What follows from each way in which a job can change one variable. None: that could not be learnt."""
+
+    extended: Outcome | None = None
+    replaced: Outcome | None = None
+    unset: Outcome | None = None
+    is_assigned: bool = False  # by one of the job's scripts. Otherwise only a tool such as `module` can change it
+
+
+class Profile(Record):
+    start: Variables  # those of the first job
+    after_start: Variables  # what the profile makes of them
+    after_login: Variables  # and of `Submitter.login_env`
+    trials: dict[bytes, Trials]  # for each variable that it sets or reads
