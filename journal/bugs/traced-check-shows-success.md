@@ -2,8 +2,20 @@
 
 `set -x; srun ./model >log; grep -q 'NORMAL END' log || echo bad` passed `--success-text 'NORMAL END'` after a fatal error, since the shell prints the `grep` with its argument.
 
-**Fixed** for the default prompt of `sh` and `bash`: the text does not count in a traced assignment, search, test or `echo`. Leaving out every line that begins with `+` would fail models that print `+++ NORMAL END +++`.
+**The first fix was a guess:** a line that began with plus signs and one of eight commands. Another `PS4`, `set -v`, the trace of `csh` and any ninth command still passed, and a model's `++ test PASSED` failed.
 
-**Limit.** Another `PS4`, `set -v` and the trace of `csh` look like the script's own words, as does `echo no NORMAL END found`. Those count, since `./model && echo NORMAL END` must.
+**Fix.** A trace can hold the text only where a script hands it to a command, directly or through a variable or an argument, and it shows that command first. So `pilot/lead/traces.py` takes those commands from the
+shell scripts that the job has read, and the text does not count after one of them on the same line. Unless a script names another way of tracing, the line must also begin with plus signs. A job whose scripts lack the text has nothing left out.
 
-**Test.** `tests/pilot/test_success_after_mpi_init.py`.
+| Rejected | Why |
+|---|---|
+| Leaving out every line that begins with `+` | Models print `+++ NORMAL END +++`. |
+| Counting a script's words only if they fill their line | `./model && echo "Run $i finished OK"` is ordinary. |
+| Leaving out what a shell writes to descriptor 2 | `csh` traces to a copy of it, and a pipe does not say who wrote. |
+| Setting a marked `PS4` | It changes the job's stderr, and scripts set their own. |
+
+**What counts by design.** Words that a script really prints, such as `./model; echo NORMAL END` or `echo no NORMAL END found`. Nothing tells them from `./model && echo NORMAL END`, and the user chose the text.
+
+**Limits.** A script that the job writes itself is not read. Under `set -v` the body of a here-document counts, since `cat` usually prints it too.
+
+**Tests.** `tests/pilot/test_traces.py` runs `sh`, `bash` and `tcsh` in 14 ways. `tests/pilot/test_success_after_mpi_init.py` runs jobs.

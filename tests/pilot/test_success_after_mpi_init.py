@@ -150,3 +150,34 @@ async def test_the_trace_of_a_scripts_own_check_shows_no_success(rig, inputs):
     checks = ["grep -q 'NORMAL END' log || :", "wanted='NORMAL END'", """[ "$(tail -n 1 log)" = 'NORMAL END' ] || :"""]
     scripts = [f"set -x; srun ./model WORDS | tee log; {check}" for check in checks]
     await assert_only_the_model_decides(rig, inputs, PRINTED, scripts, batch=True)
+
+
+async def test_nor_does_any_other_kind_of_trace(rig, inputs):
+    (inputs / "check.sh").write_text("# look for NORMAL END\ngrep -q 'NORMAL END' out || :\n")
+    checks = ["PS4='at 12:00: '; set -x; . ./check.sh", "bash -v check.sh"]
+    scripts = [f"srun ./model WORDS | tee out log; ({check}) 2>&1 | tee -a log" for check in checks]
+    await assert_only_the_model_decides(rig, inputs, PRINTED, scripts, batch=True)
+    await assert_only_the_model_decides(rig, inputs, IN_LOG, scripts[:1], batch=True)
+
+
+async def test_the_last_leg_decides(rig, inputs):
+    (inputs / "leg").write_text('#!/bin/sh\nexec ./model "$SAYS"\n')
+    legs = "n=0; for SAYS in FATAL 'NORMAL END' WORDS; do export SAYS; n=$((n+1)); {}; srun ./model merged; done"
+    await assert_only_the_model_decides(rig, inputs, PRINTED, [legs.format("srun sh leg $n")], batch=True)
+    scripts = [legs.format(leg) for leg in ("LOG=log srun sh leg", "srun sh leg > log.$n")]
+    in_logs = SuccessCheck(text="NORMAL END", file="log*")
+    await assert_only_the_model_decides(rig, inputs, in_logs, scripts, ranks=2, batch=True)
+
+
+async def test_a_move_does_not_forget_which_leg_wrote_the_text(rig, inputs, tmp_path):
+    pause = f"touch {tmp_path}/ready; until [ -e {tmp_path}/go ]; do sleep 0.05; done"
+    leg = """LOG=log srun sh -c './model "$SAYS"'"""
+    options = {"inputs": inputs, "success": IN_LOG, "env": {"TOWLINE_WRITABLE": str(tmp_path)}, "batch": True}
+    spec = await rig.spec(1, "sh", "-c", f"SAYS='NORMAL END' {leg}; {pause}; SAYS=FATAL {leg}", **options)
+    run = rig.launch(spec, nodes := await rig.add_nodes("a"))
+    while not (tmp_path / "ready").exists():
+        await asyncio.sleep(0.05)
+    checkpoint = await run.cut()
+    await run.stop()
+    (tmp_path / "go").touch()
+    assert "is from an earlier leg" in (await rig.launch(spec, nodes, checkpoint).report(Exited)).failure

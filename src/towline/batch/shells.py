@@ -1,10 +1,11 @@
-"""The command that runs a batch script's text."""
+"""The command that runs a batch script's text, and which of that text is code."""
 
 import os
 import re
 import shlex
 
 _SHELL = re.compile(r"(ba|da|k|z|t?c)?sh(?=[\d.]*$)")
+_HERE_DOCUMENT = re.compile(r"""(?<!<)<<-?[ \t]*['"\\]?([A-Za-z_]\w*)""")
 _LOGIN = re.compile(r"--login|-[a-zA-Z]*l[a-zA-Z]*")
 
 
@@ -17,6 +18,16 @@ def interpreter_of(text: str, default: str = "") -> list[str]:
 def shell_among(interpreter: list[str]) -> str:
     """Its kind, such as csh. Empty for another language."""
     return next((found[0] for found in map(_SHELL.match, map(os.path.basename, interpreter)) if found), "")
+
+
+def without_here_documents(code: str) -> str:
+    kept, lines, ends = [], iter(code.split("\n")), set(map(str.strip, code.split("\n")))
+    for line in lines:
+        kept.append(line)
+        for end in filter(ends.__contains__, _HERE_DOCUMENT.findall(line)):  # unlike the shift in $((1<<bits))
+            while next(lines, end).strip() != end:
+                pass
+    return "\n".join(kept)
 
 
 def is_login(interpreter: list[str]) -> bool:

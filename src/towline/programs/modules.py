@@ -7,7 +7,8 @@ import os
 import re
 from collections.abc import Callable
 
-from towline.programs.shell_text import COMMAND_START, SHELL, code_lines, without_here_documents
+from towline.batch.shells import without_here_documents
+from towline.programs.shell_text import COMMAND_START, SHELL, code_lines
 from towline.protocol.base import Refusal
 from towline.protocol.settings import MODULES_REMEDY
 

@@ -41,7 +41,6 @@ _CONDA_ROOT = re.compile(
     r"(/[\w./+-]+)/(?:(?:conda)?bin/(?:activate|conda|mamba)|etc/profile\.d/(?:conda|mamba)\.c?sh)\b"
 )
 _CSH_WITH_SETTINGS = re.compile(r"(?<![\w.-])t?csh(?![\w./-])(?![ \t]+(?:-\w+[ \t]+)*-\w*f)")
-_HERE_DOCUMENT = re.compile(r"""(?<!<)<<-?[ \t]*['"\\]?([A-Za-z_]\w*)""")
 _DOT_FILE = re.compile(r"(?<![\w.])\.[a-z_]+\b")
 _WORD = re.compile(r"[\w.+/-]{1,255}")
 
@@ -62,16 +61,6 @@ def code_lines(text: str) -> list[str]:
         .replace("\\\n", " ")
         .split("\n")
     )
-
-
-def without_here_documents(code: str) -> str:
-    kept, lines, ends = [], iter(code.split("\n")), set(map(str.strip, code.split("\n")))
-    for line in lines:
-        kept.append(line)
-        for end in filter(ends.__contains__, _HERE_DOCUMENT.findall(line)):  # unlike the shift in $((1<<bits))
-            while next(lines, end).strip() != end:
-                pass
-    return "\n".join(kept)
 
 
 class ShellReader:

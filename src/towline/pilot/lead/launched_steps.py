@@ -266,7 +266,7 @@ class LaunchedSteps:
             saved.input = StepInput.of(step)
             self._around.before_start()
             if saved.words and (marks := self._gang.own.steps.processes.model_marks):
-                await marks.note_launch()
+                await marks.note_launch(step.number, saved.request)
             await self._ask_nodes(live, gang.Begin(step=step, read_to=dict(saved.input.read_to)))
             saved.step, live.began_s = step, now_s()
         live.changes.notify()
@@ -334,8 +334,8 @@ class LaunchedSteps:
             await together(self._drain(live, step, node) for node in live.processes)
             await self._ask_nodes(live, gang.Forget(step=step.number))
             saved.step, saved.input = None, StepInput()
-            if saved.words and saved.words.finish():
-                self._gang.own.files.counted.step_printed_text = True
+            if saved.words:
+                self._gang.own.files.counted.note_end(step.number, printed_text=saved.words.finish())
             assert live.outlets
             saved.output.finish(live.outlets)
             self._release(live, failure, [] if failure else sorted({name for names in killed for name in names}))

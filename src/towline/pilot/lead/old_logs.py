@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
 
+from towline.batch.shells import interpreter_of, shell_among
 from towline.pilot.files.cuts.saved_files import in_job
 from towline.pilot.files.model import Inode
 from towline.pilot.lead.archives import CannotUnpack, holds_log_with
@@ -23,7 +24,7 @@ from towline.protocol.software import COPIES
 from towline.store.tree import File, read_tree
 from towline.store.tree_content import StoredContent
 
-_BUFFER_BYTES = 1 << 18
+_BUFFER_BYTES = _SCRIPT_BYTES = 1 << 18
 _SOFTWARE = re.compile(rb"/(lib\w*|s?bin|share|etc|include|conda-meta|pkgs)/|\.(so[\d.]*|pyc?)$")
 
 
@@ -61,6 +62,17 @@ class _StoredFile(io.RawIOBase):
         return len(data)
 
 
+def _shell_code(given: Given) -> str:
+    """Empty if it is none. A file that is sourced needs no `#!`, so any short text without one may be."""
+    with contextlib.suppress(OSError), given.open() as file:
+        if file.seek(0, os.SEEK_END) <= _SCRIPT_BYTES:
+            file.seek(0)
+            text = file.read().decode(errors="replace")
+            if "\0" not in text and shell_among(interpreter_of(text, "sh")):
+                return text
+    return ""
+
+
 class OldLogs:
     def __init__(self, nodes: Gang, text: str) -> None:
         self._nodes, self._text, self._reader = nodes, text, nodes.own.context.reader
@@ -70,14 +82,22 @@ class OldLogs:
 
     async def read_before(self, inode: Inode | None) -> AsyncIterator[tuple[Given, str]]:
         """Those that were read before that file's last change, or else at any time. Each comes with its description."""
-        if self._given is None:
-            self._given = [each async for each in self._list_given()]
-        for given in self._given:
+        for given in await self._all_given():
             if inode is None or given.first_read_ns <= inode.ctime_ns:
                 if given not in self._doubts:
                     self._doubts[given] = await asyncio.to_thread(self._describe, given)
                 if self._doubts[given]:
                     yield given, self._doubts[given]
+
+    async def shell_scripts(self) -> list[str]:
+        """The texts of those that the job has read."""
+        given = await self._all_given()
+        return await asyncio.to_thread(lambda: list(filter(None, map(_shell_code, given))))
+
+    async def _all_given(self) -> list[Given]:
+        if self._given is None:
+            self._given = [each async for each in self._list_given()]
+        return self._given
 
     def _describe(self, given: Given) -> str:
         """Empty if it is no old log."""

@@ -6,11 +6,14 @@ called MPI_Init. The log of an earlier run is often among the inputs, and a scri
 1. Only what is written after the model's start counts: see `pilot/node/mpi_start.py`. Without MPI and without steps,
    that is the end of `before`.
 2. If the job had read an old log with the text, then the model itself must have written or printed that text.
+3. If the model gave the text in a step whose command was run again, then it must give it in a last run too.
+4. A shell's trace of a command does not count: see `traces.py`.
 """
 
 import asyncio
 import glob
 import os
+import shlex
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -19,6 +22,7 @@ from towline.pilot.files.model import InChunk, Inode
 from towline.pilot.lead.copies import copied_ranges
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.old_logs import OldLogs
+from towline.pilot.lead.traces import trace_pattern
 from towline.pilot.node.words import holds_words
 from towline.protocol.gang import Failure, Printer, Search, SearchBeforeStart
 from towline.protocol.jobs import SuccessCheck
@@ -30,32 +34,63 @@ from towline.store.tree import Entry, File, HardLink, cut_extent, read_tree
 _READ_BYTES = 1 << 20
 _START = "MPI_Init, or a batch script's first step"
 _IF_EARLY = "If the model runs earlier, and only a later tool has MPI, run that tool in --after"
+_ONLY_TRACED = "is only in a shell's trace of the script's own commands"
+_EARLIER_LEG = "is from an earlier leg: the script ran that step's command again, and its last run lacks the text"
 
 
 async def check_success(check: SuccessCheck, nodes: Gang) -> Failure | None:
     old_logs = OldLogs(nodes, check.text)
+    spec, traced = nodes.launch.spec, ""
+    if nodes.launch.level >= Since.SUCCESS_AFTER_START:
+        commands = [text for program in spec.programs for text in (shlex.join(program.argv), *program.argv)]
+        traced = await asyncio.to_thread(trace_pattern, check.text, commands + await old_logs.shell_scripts(), spec.env)
     if check.file is not None:
-        problem = await _search_files(check.text, check.file, nodes, old_logs)
+        problem = await _search_files(check.text, traced, check.file, nodes, old_logs)
     else:
-        problem = await _search_output(check.text, nodes, old_logs)
+        problem = await _search_output(check.text, traced, nodes, old_logs)
     return Failure(text=f"every rank exited with status 0, but {problem}") if problem else None
 
 
-async def _search_output(text: str, nodes: Gang, old_logs: OldLogs) -> str | None:
+async def _search_output(text: str, traced: str, nodes: Gang, old_logs: OldLogs) -> str | None:
     """Returns what is wrong, if the text is not found."""
-    if any(await nodes.ask_all(Search(text=text), set[Printer])):
-        doubt = await _may_be_copied(text, None, nodes, old_logs)
+    if any(await nodes.ask_all(Search(text=text, traced=traced), set[Printer])):
+        if await _only_earlier_legs_gave(text, [], nodes):
+            return f"{text!r} in its output {_EARLIER_LEG}"
+        doubt = await _may_be_copied(text, traced, None, nodes, old_logs)
         return doubt and f"{text!r} in its output {doubt}"
+    if traced and any(await nodes.ask_all(Search(text=text), set[Printer])):
+        return f"{text!r} in its output {_ONLY_TRACED}"
     if any(await nodes.ask_all(SearchBeforeStart(text=text), bool)):
         return f"{text!r} was printed only before {_START}. {_IF_EARLY}"
     return f"{text!r} is not in the job's stdout or stderr, as whole words"
 
 
-async def _may_be_copied(text: str, inode: Inode | None, nodes: Gang, old_logs: OldLogs) -> str | None:
+async def _only_earlier_legs_gave(text: str, paths: list[Path], nodes: Gang) -> bool:
+    """Whether the model printed the text, or wrote it to these files, but only in steps that were run again."""
+    files = nodes.own.files
+    earlier, steps = files.counted.earlier_legs(), set(files.counted.printed_text)
+    for path in paths if earlier else ():
+        if steps <= earlier and (inode := files.inode_at(path)) and inode.counted:
+            await files.materialize(path)
+            steps |= await asyncio.to_thread(_steps_that_wrote, text, path, inode.counted.within())
+    return bool(steps) and steps <= earlier
+
+
+def _steps_that_wrote(text: str, path: Path, written: list[tuple[int, int, int]]) -> set[int]:
+    """0 stands for steps that ran side by side."""
+    with path.open("rb") as file:
+        return {
+            period - OF_THE_MODEL
+            for start, end, period in written
+            if period >= OF_THE_MODEL and holds_words(_pieces(file.fileno(), start, end), text)
+        }
+
+
+async def _may_be_copied(text: str, traced: str, inode: Inode | None, nodes: Gang, old_logs: OldLogs) -> str | None:
     """Says why the text may be an old log's, where the model has not written it to the file itself."""
-    if nodes.launch.level < Since.SUCCESS_AFTER_START or nodes.own.files.counted.step_printed_text:
+    if nodes.launch.level < Since.SUCCESS_AFTER_START or nodes.own.files.counted.printed_text:
         return None
-    if any("the model" in each for each in await nodes.ask_all(Search(text=text), set[Printer])):
+    if any("the model" in each for each in await nodes.ask_all(Search(text=text, traced=traced), set[Printer])):
         return None
     async for _, old_log in old_logs.read_before(inode):
         return (
@@ -65,13 +100,15 @@ async def _may_be_copied(text: str, inode: Inode | None, nodes: Gang, old_logs: 
     return None
 
 
-async def _search_files(text: str, pattern: str, nodes: Gang, old_logs: OldLogs) -> str | None:
+async def _search_files(text: str, traced: str, pattern: str, nodes: Gang, old_logs: OldLogs) -> str | None:
     """Returns what is wrong, if the text is not found."""
     files, reader = nodes.own.files, nodes.own.context.reader
     matches = (files.cwd / name for name in sorted(glob.glob(pattern, root_dir=files.cwd, recursive=True)))
     paths = [path.resolve() for path in matches if path.is_file() and nodes.own.context.fence.may_read(bytes(path))]
     if not paths:
         return f"no file matches {pattern}"
+    if await _only_earlier_legs_gave(text, paths, nodes):
+        return f"{text!r} {_EARLIER_LEG}"
     entries = (await read_tree(reader, nodes.launch.spec.inputs)).entries
     inputs = _input_files(entries, files.shown_path(bytes(files.cwd.resolve())))
     problem, is_written = None, False
@@ -85,7 +122,7 @@ async def _search_files(text: str, pattern: str, nodes: Gang, old_logs: OldLogs)
         is_written |= not old or sum(end - start for start, end in old) < size_bytes
         if not await asyncio.to_thread(_holds, path, old, text):
             continue
-        if not (doubt := await _doubt_about(text, path, old, nodes, old_logs)):
+        if not (doubt := await _doubt_about(text, traced, path, old, nodes, old_logs)):
             return None
         problem = f"{text!r} in {pattern} {doubt}"
     if problem:
@@ -95,7 +132,9 @@ async def _search_files(text: str, pattern: str, nodes: Gang, old_logs: OldLogs)
     return f"{text!r} is not in {pattern}, as whole words that the job wrote"
 
 
-async def _doubt_about(text: str, path: Path, old: list[tuple[int, int]], nodes: Gang, old_logs: OldLogs) -> str | None:
+async def _doubt_about(
+    text: str, traced: str, path: Path, old: list[tuple[int, int]], nodes: Gang, old_logs: OldLogs
+) -> str | None:
     """For a file that holds the text outside the `old` ranges. None if that counts."""
     files = nodes.own.files
     counted, inode = files.counted, files.inode_at(path)
@@ -106,12 +145,14 @@ async def _doubt_about(text: str, path: Path, old: list[tuple[int, int]], nodes:
 
     async def is_written_since(period: int) -> bool:
         earlier = counted.earlier_than(period, inode.counted, inode.size) if inode else []
-        return await asyncio.to_thread(_holds, path, old + earlier, text)
+        return await asyncio.to_thread(_holds, path, old + earlier, text, traced if period < OF_THE_MODEL else "")
 
     if inode and counted.period and await is_written_since(OF_THE_MODEL):
         return None
     if await is_written_since(counted.period):
-        return await _may_be_copied(text, inode, nodes, old_logs)
+        return await _may_be_copied(text, traced, inode, nodes, old_logs)
+    if not await asyncio.to_thread(_holds, path, old, text, traced):
+        return _ONLY_TRACED
     if nodes.launch.spec.before and not await is_written_since(1):
         return "was written only by the `before` step"
     return f"was written only before {_START}. {_IF_EARLY}"
@@ -149,9 +190,9 @@ async def _begins_with(path: Path, sent: File, reader: Reader) -> bool:
     return True
 
 
-def _holds(path: Path, skipped: list[tuple[int, int]], text: str) -> bool:
+def _holds(path: Path, skipped: list[tuple[int, int]], text: str, traced: str = "") -> bool:
     """Whether the file holds the text as whole words, outside the ranges that are `skipped`."""
-    return any(holds_words(stretch, text) for stretch in _stretches(path, skipped))
+    return any(holds_words(stretch, text, traced) for stretch in _stretches(path, skipped))
 
 
 def _stretches(path: Path, skipped: list[tuple[int, int]]) -> Iterator[Iterator[bytes]]:
@@ -159,6 +200,9 @@ def _stretches(path: Path, skipped: list[tuple[int, int]]) -> Iterator[Iterator[
     size_bytes, start = path.stat().st_size, 0
     with path.open("rb") as file:
         for end, next_start in (*sorted(skipped), (size_bytes, size_bytes)):
-            offsets = range(start, end, _READ_BYTES)
-            yield (os.pread(file.fileno(), min(_READ_BYTES, end - offset), offset) for offset in offsets)
+            yield _pieces(file.fileno(), start, end)
             start = max(start, next_start)
+
+
+def _pieces(fd: int, start: int, end: int) -> Iterator[bytes]:
+    return (os.pread(fd, min(_READ_BYTES, end - offset), offset) for offset in range(start, end, _READ_BYTES))

@@ -256,8 +256,8 @@ class NodeIncarnation:
                 return pace
             case gang.ListLooks(after=after):
                 return self.context.looks[after:]
-            case gang.Search(text=text):
-                return await self._output.contains(text)
+            case gang.Search(text=text, traced=traced):
+                return await self._output.contains(text, traced)
             case gang.SearchBeforeStart(text=text):
                 return await self._output.contained_before_start(text)
             case gang.AreLeftoversIdle():

@@ -8,8 +8,10 @@ The socket exists only for a job that has such a check. Its other end is in nati
 
 import asyncio
 import contextlib
+import re
 import socket
 import struct
+import zlib
 
 from towline.host.tasks import Tasks
 from towline.net.sockets import short_path
@@ -17,8 +19,9 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.files import Workspace
 from towline.pilot.node.output import Output
 from towline.pilot.node.step_table import StepTable
-from towline.protocol.steps import MAIN
+from towline.protocol.steps import MAIN, StepRequest
 
+_NUMBER = re.compile(rb"([-\w]+=)?[-\d.:_T]+")  # or a date: what differs between the commands of a model's legs
 _NEWS = struct.Struct("<2i")  # the process; 1 if it begins MPI, or 0 if a child of its script has ended
 
 
@@ -38,10 +41,12 @@ class ModelMarks:
     def close(self) -> None:
         self._listener.close()
 
-    async def note_launch(self) -> None:
+    async def note_launch(self, step: int, request: StepRequest) -> None:
         """A step of the batch script starts. Its first one counts as the model's start, with or without MPI."""
-        if not self._files.counted.has_launched:
-            self._files.counted.has_launched = True
+        counted = self._files.counted
+        words = (word for program in request.programs for word in program.argv if not _NUMBER.fullmatch(word))
+        counted.note_launch(step, zlib.crc32(b"\0".join(words)))
+        if len(counted.launches) == 1:
             self._output.count_anew(self._steps.by_number[MAIN].step.first_id, is_model=False)
             await self._count_files_anew()
 

@@ -63,8 +63,8 @@ class Spool:
         with self._path.open("rb") as file:
             return os.pread(file.fileno(), most_bytes, offset)
 
-    async def contains(self, text: str, offset: int, end: int | None) -> bool:
-        end, search = self.size_bytes if end is None else end, WordSearch(text)
+    async def contains(self, text: str, offset: int, end: int | None, traced: str = "") -> bool:
+        end, search = self.size_bytes if end is None else end, WordSearch(text, traced)
         while offset < end and (data := await self.read(offset, min(CHUNK_BYTES, end - offset))):
             if search.feed(data):
                 return True
@@ -222,14 +222,15 @@ class Output:
             if spool.model_ends_at is None:
                 spool.model_ends_at = spool.size_bytes
 
-    async def contains(self, text: str) -> set[Printer]:
+    async def contains(self, text: str, traced: str) -> set[Printer]:
         """Who has printed it as whole words. The `before` step does not speak for the program."""
         self._drain()
         printers: set[Printer] = set()
         for spool in self._spools_of_ranks():
-            if await spool.contains(text, spool.counts_from, spool.model_ends_at):
+            if await spool.contains(text, spool.counts_from, spool.model_ends_at, traced):
                 return {"the model"}
-            if not printers and spool.model_ends_at is not None and await spool.contains(text, spool.counts_from, None):
+            has_more = spool.model_ends_at is not None
+            if not printers and has_more and await spool.contains(text, spool.counts_from, None, traced):
                 printers.add("a rank")
         return printers
 

@@ -6,8 +6,6 @@ from collections.abc import Iterable
 _BEFORE_BYTES = 256  # enough for a character and the colour codes after it, or for the start of a traced command
 _AFTER_BYTES = 4  # the longest character
 _TRAILING_COLOURS = re.compile(rb"(\x1b\[[0-9;]*[mK])+\Z")
-# Under `set -x` a shell prints each command, also the one with which the script itself looks for the text.
-_IN_TRACED_COMMAND = re.compile(r"^\++ (\w+=|(\S*/)?(\w*grep|\w?awk|sed|echo|printf|test|\[\[?|'\[') ).*\Z", re.M)
 
 
 def _is_in_word(character: str) -> bool:
@@ -15,7 +13,10 @@ def _is_in_word(character: str) -> bool:
 
 
 class WordSearch:
-    def __init__(self, text: str) -> None:
+    """The text does not count where `traced` matches what is before it on its line: see pilot/lead/traces.py."""
+
+    def __init__(self, text: str, traced: str = "") -> None:
+        self._traced = traced
         self._text, self._needle = text, text.encode()
         self._window = b""
         self._next = 0  # where in the window the search goes on
@@ -39,9 +40,10 @@ class WordSearch:
         after = window[end : end + _AFTER_BYTES].decode(errors="replace")
         joined_before = _is_in_word(before[-1:]) and _is_in_word(self._text[:1])
         joined_after = _is_in_word(self._text[-1:]) and _is_in_word(after[:1])
-        return not (joined_before or joined_after or _IN_TRACED_COMMAND.search(before))
+        is_traced = self._traced and re.search(self._traced, before.rpartition("\n")[2])
+        return not (joined_before or joined_after or is_traced)
 
 
-def holds_words(pieces: Iterable[bytes], text: str) -> bool:
-    search = WordSearch(text)
+def holds_words(pieces: Iterable[bytes], text: str, traced: str = "") -> bool:
+    search = WordSearch(text, traced)
     return any(map(search.feed, filter(None, pieces))) or search.feed(b"")

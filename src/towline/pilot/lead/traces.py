@@ -1,0 +1,68 @@
+"""Tells a shell's trace of a command, such as `grep 'NORMAL END' log`, from what a command prints.
+
+A trace can show the success text only where a script hands that text to a command, and it shows that command first.
+So the job's own scripts say how such a line begins.
+"""
+
+import re
+from collections.abc import Collection, Iterator, Mapping
+
+from towline.batch.shells import without_here_documents
+
+_QUOTED = r"""'[^']*'|"(?:\\.|[^"\\])*+"|\\."""
+_COMMAND = re.compile(rf"#[^\n]*|((?:{_QUOTED}|(?<=\S)#|[^#;|&\n`])++)", re.S)  # a comment gives an empty one
+_SUBSTITUTION = re.compile(r"(?=(?:\$\(|`)([^`\n]{1,1000}))")
+_OPENING = re.compile(r"(?:\s+|[({!]|(?:then|else|elif|do|until|time|function \w+)\s|[^\s=(]*\s?\(\)|[^\s(]+\))*+")
+_ASSIGNMENT = re.compile(rf"(\w+) ?= ?((?:{_QUOTED}|\S)*+)\s*", re.S)
+_NAMED = re.compile(r"\b(\w+) ?=|\b(?:for|foreach|setenv) (\w+)")
+_CONDITION = re.compile(r"(if|while)\b")
+# With any of these a trace need not begin with plus signs.
+_OTHER_PROMPT = re.compile(
+    r"\b(PS4|verbose|set +echo|(set|\w*sh)( +-\w+)* +-\w*[vV]\w*|t?csh( +-\w+)* +-\w*[xX]\w*|zsh)\b"
+)
+
+
+def trace_pattern(text: str, scripts: Collection[str], env: Mapping[str, str]) -> str:
+    """A regular expression for what stands before the text on a line of a trace. Empty if no trace can hold it."""
+    code = [without_here_documents(script) for script in scripts]
+    commands = [command for each in code for command in _commands(each)]
+    carriers = _carriers(text, commands, {name for name, value in env.items() if text in value})
+    starts = "|".join(sorted({start for command in carriers for start in _starts(command, text)}))
+    if "PS4" not in env and not any(map(_OTHER_PROMPT.search, scripts)):
+        return starts and rf"^\++ (\w+=\S* )*({starts})"
+    sources = (line.partition(text)[0].lstrip() for each in code for line in each.split("\n") if text in line)
+    verbatim = [rf"^\s*{re.escape(source)}$" for source in sources if re.search("['\"#]", source)]
+    return "|".join([rf"(?<![A-Za-z_])({starts})"] * bool(starts) + verbatim)
+
+
+def _commands(code: str) -> Iterator[str]:
+    for part in (code, *_SUBSTITUTION.findall(code)):
+        yield from filter(None, _COMMAND.findall(part))
+
+
+def _carriers(text: str, commands: list[str], names: set[str]) -> list[str]:
+    """The commands that hold the text, or use a variable or an argument that may. `names` are known to hold it."""
+    found, carriers = [each for each in commands if text in each], None
+    while (found or names) and found != carriers:
+        carriers = found
+        names |= {first or second for each in carriers for first, second in _NAMED.findall(each)}
+        uses = re.compile(r"\$\{?([1-9@*]" + "".join(rf"|{re.escape(name)}\b" for name in names) + ")")
+        found = [each for each in commands if text in each or uses.search(each)]
+    return found
+
+
+def _starts(command: str, text: str) -> Iterator[str]:
+    """Patterns for how a trace shows the command."""
+    command = _OPENING.sub("", command, count=1)
+    if condition := _CONDITION.match(command):
+        yield rf"{condition[1]} \("  # of csh
+        yield from _starts(command[condition.end() :], text)
+    elif assignment := _ASSIGNMENT.match(command):
+        value = assignment[2].partition(text)[0].lstrip("'\"")
+        yield rf"""{assignment[1]}=(\$?['"][^'"]*|{re.escape(value)}|)$"""
+        yield from _starts(command[assignment.end() :], text)
+    elif command:
+        name = command.split()[0]
+        if name in ("export", "readonly"):  # bash traces the assignment too
+            yield from _starts(command.removeprefix(name), text)
+        yield r"(?<=\+ )[\w./]+ " if "$" in name else rf"'?{re.escape(name)}'?\s"

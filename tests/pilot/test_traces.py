@@ -1,0 +1,64 @@
+"""Real shells trace scripts that handle the success text. Only what a command prints may count."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from towline.pilot.lead.traces import trace_pattern
+from towline.pilot.node.words import holds_words
+
+TEXT = "NORMAL END"
+SH_SILENT = """# don't go on without NORMAL END
+grep -q 'NORMAL END' /dev/null  # NORMAL END
+if ! LC_ALL=C /bin/grep -q \\
+    "NORMAL END" /dev/null; then :; fi
+wanted="the NORMAL END"; export also="$wanted"
+[ "$(fgrep -c "$also" /dev/null)" = 1 ] && echo NORMAL END
+check() { awk "/$1/" /dev/null; }
+check "$FROM_OUTSIDE"
+for each in 'NORMAL END'; do test x = "$each"; done
+case x in
+    *"NORMAL END"*) ;;
+    x) sed -n '/NORMAL END/p' /dev/null;;
+esac
+count=`egrep -c 'NORMAL END' /dev/null`
+(printf '%s' "NORMAL END" > /dev/null)
+"""
+CSH_SILENT = """# wait for NORMAL END
+set wanted = "NORMAL END"
+grep -q "$wanted" /dev/null
+if ( "FATAL" == "NORMAL END" ) echo NORMAL END
+setenv ALSO "NORMAL END"
+set count = `fgrep -c "$ALSO" /dev/null`
+"""
+PRINTING = [
+    "true && echo NORMAL END",
+    'echo "Run 7 had a NORMAL END at noon"',
+    "echo '+++ NORMAL END +++'",
+    "echo '### NORMAL END'",
+    "cat <<EOF\nRun: NORMAL END\nEOF",
+]
+SH_TRACES = ["set -x", "set -v", "set -xv", "PS4='[$0:${LINENO}] '; set -x", "PS4=; set -o xtrace"]
+STARTS = [f"#!/bin/{shell}\n{trace}" for shell in ("sh", "bash") for trace in SH_TRACES]
+STARTS += ["#!/bin/bash -v", "#!/bin/tcsh -fx", "#!/bin/tcsh -f\nset echo", "#!/bin/tcsh -f\nset verbose"]
+
+
+@pytest.mark.parametrize("start", STARTS)
+def test_a_trace_does_not_count_and_what_is_printed_does(tmp_path, start):
+    if "tcsh" in start and not shutil.which("tcsh"):
+        pytest.skip("needs tcsh")
+    env = {"FROM_OUTSIDE": TEXT, "PATH": "/usr/bin:/bin"}
+    for last in ("", *PRINTING):
+        script = f"{start}\n{CSH_SILENT if 'csh' in start else SH_SILENT}{last}\n"
+        (tmp_path / "script").write_text(script)
+        command = [*script[2:].partition("\n")[0].split(), "script"]
+        said = subprocess.run(command, cwd=tmp_path, env=env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+        traced = trace_pattern(TEXT, [script], env)
+        counting = [line for line in said.splitlines() if holds_words([line], TEXT, traced)]
+        assert holds_words([said], TEXT)
+        assert bool(counting) == bool(last), (last, counting)
+
+
+def test_what_only_looks_like_a_trace_counts():
+    assert holds_words([b"++ test PASSED\n"], "PASSED", trace_pattern("PASSED", ["set -x; ./model | grep PASSED"], {}))
