@@ -119,6 +119,7 @@ def delivering_faults(directory, seed, faults, users=3, gap_s=4.0):
         stage.load = Load(stage.users, seed, shapes, 0)
         for number in range(users):
             add_delivering_user(stage.load, stage.users, stage.recorder, f"historian{number}-", shapes)
+        wait_for(Nemesis(stage, seed).roll_back, REST_WITHIN_S)  # a few random faults may restart nothing
         _strike_with_calm_spells(stage, seed, faults, gap_s, rots=False)
     return Record(directory)
 

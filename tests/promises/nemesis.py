@@ -86,6 +86,21 @@ class Nemesis:
             self._stage.recorder.add("struck", label=f"{kind} {daemon or ''}".strip())
             return f"{hit} in {phase}"
 
+    def roll_back(self):
+        """Kills a pilot under a job that has a checkpoint. Returns whether a process was then restored."""
+        if not (found := self._spot("run")) or not self._stage.users.statuses[found[0]].checkpoints:
+            return False
+        job, process = found
+        with contextlib.suppress(Refusal):  # its pilot has just ended
+            self._fault("kill_pilot", pilot=self._stage.pilot_of(process))
+            self._stage.recorder.add("struck", label="pilot after a checkpoint")
+
+        def is_restored():
+            return any(each.parent for each in self._stage.processes(job))
+
+        wait_for(lambda: is_restored() or job not in self._open_jobs(), 120.0)
+        return is_restored()
+
     def _while(self):
         """Within the lease, just past it, or past the patience too."""
         low, high = self._luck.choice([(0.1, 0.8), (0.1, 0.8), (0.8, 1.6), (1.8, 3.2)])
@@ -369,8 +384,12 @@ class Nemesis:
 
 
 def _is_on(process, node):
-    """A shell is left alone: that its child is killed, it would report as an exit status, like any failure."""
+    """Shells and the children of ranks are left alone: a parent reports such a kill as a failure, also under mpiexec.
+
+    A child of `popen` has its parent's name until it has started the shell.
+    """
     with contextlib.suppress(OSError):
         parent = process.with_name((process / "stat").read_text().rpartition(")")[2].split()[1])
-        names = {(each / "comm").read_text().strip() for each in (process, parent)}
-        return (process / "ns/net").readlink() == node and names.isdisjoint({"sh", "wrapper"})
+        name, parents_name = ((each / "comm").read_text().strip() for each in (process, parent))
+        is_spared = name in ("sh", "wrapper") or parents_name in ("sh", "wrapper", "sharer")
+        return (process / "ns/net").readlink() == node and not is_spared
