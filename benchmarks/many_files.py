@@ -2,10 +2,12 @@
 
 .venv/bin/python -m benchmarks.many_files cuts [--files 700000] [--bytes 0] [--nodes 2] [--writers 1]
 .venv/bin/python -m benchmarks.many_files cycles [--members 300] [--files 256]
+.venv/bin/python -m benchmarks.many_files ranks --nodes 128 [--slots 4] [--files 1]
 
 `cuts` follows one job through its first checkpoint, one with no change, a restore, a checkpoint of a thousand new files
 and its end. It needs an inode for each file on each node. `cycles` runs three cycles of one-rank forecasts and an
 analysis, joined by --input-from, and gives the time beyond what the same scripts take by themselves.
+`ranks` times three dumps in which each rank writes files of its own, and then reads, a listing and a checkpoint.
 Results are checked.
 """
 
@@ -29,7 +31,7 @@ from towline.protocol.deployment import Timing
 FORECAST = """v=$(cat r$1/0 2>/dev/null || echo 0); mkdir s; i=0
 while [ $i -lt $2 ]; do echo $((v + $1)) > s/$i; i=$((i + 1)); done"""
 ANALYSIS = "for m in $(seq $1); do mv m/$m/s r$m; done; cat r*/0 | awk '{s += $1} END {print s}'"
-CYCLES, NODES = 3, 8
+CYCLES, NODES, DUMPS = 3, 8, 3
 
 
 @contextlib.contextmanager
@@ -120,6 +122,23 @@ def cuts(scratch, args):
         meter.show("reading a sample, and the end")
 
 
+def ranks(scratch, args):
+    source = Path(__file__).with_name("programs") / "rank_files.c"
+    subprocess.run(["mpicc.mpich", "-O1", source, "-o", scratch / "in/dump"], check=True)
+    with deployment(scratch, args.nodes, args.slots) as (client, meter):
+        where = {"ranks": args.nodes * args.slots, "input": str(scratch / "in"), "sites": ["a"]}
+        jobs = client.submit(Job(command=["./dump", DUMPS, args.files or 1], checkpoint_every="10h", **where))
+        for event in client.follow(jobs):
+            meter.show(event.data.decode().strip() + ". With the pauses around it")
+            if event.data.startswith(b"listing"):
+                break
+        client.checkpoint(jobs)
+        meter.show("a checkpoint")
+        client.signal(jobs, 10)
+        (status,) = client.wait(jobs, 900)
+        assert status.state == "completed", status.reason
+
+
 def programs_s(scratch, members, files):
     """What a cycle's scripts take with nothing around them, all forecasts at once."""
     folders = [scratch / "native/m" / str(member) for member in range(1, members + 1)]
@@ -160,11 +179,11 @@ def cycles(scratch, args):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("measure", choices=["cuts", "cycles"])
+    parser.add_argument("measure", choices=["cuts", "cycles", "ranks"])
     parser.add_argument("--files", type=int)
-    for name, default in {"bytes": 0, "nodes": 2, "writers": 1, "members": 300}.items():
+    for name, default in {"bytes": 0, "nodes": 2, "slots": 4, "writers": 1, "members": 300}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         Path(name, "in").mkdir()
-        {"cuts": cuts, "cycles": cycles}[arguments.measure](Path(name), arguments)
+        {"cuts": cuts, "cycles": cycles, "ranks": ranks}[arguments.measure](Path(name), arguments)
