@@ -39,7 +39,7 @@ class CountedWrites:
     def period_of(self, change: Wrote) -> int:
         if not change.by_model:
             return self.period
-        return OF_THE_MODEL + (min(self.running) if len(self.running) == 1 else 0)
+        return OF_THE_MODEL + (min(self.running.values()) if len(self.running) == 1 else 0)
 
     def note_launch(self, step: int, command: int) -> None:
         self.launches.append(command)
