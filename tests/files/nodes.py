@@ -173,7 +173,7 @@ class Job:
         self.switch, self._stamps = Switch(delay_s), Stamps()
         ranks = Program(ranks=nodes * ranks_per_node, argv=["puppet"], executable="puppet", source="site")
         spec = JobSpec(programs=[ranks], inputs=await TreeUploader(self.store).put_directory(self.inputs), **options)
-        places = [Assignment(pilot="p", node=n, endpoint=Endpoint("a", ""), ranks=[n]) for n in range(nodes)]
+        places = [Assignment(pilot="p", node=n, endpoint=Endpoint("a", ""), held=[n]) for n in range(nodes)]
         launch = Launch(incarnation=Incarnation("1", self.epoch), user="u", spec=spec, nodes=places, input_sites=[])
         launch.level = LEVEL
         for node in range(nodes):

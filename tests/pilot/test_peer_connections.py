@@ -20,7 +20,7 @@ PROXY = Identity("proxy", "node", "local")
 
 
 def launch(epoch):
-    nodes = [Assignment(pilot="p", node=n, endpoint=Endpoint("local", f"unix:{n}"), ranks=[n]) for n in range(2)]
+    nodes = [Assignment(pilot="p", node=n, endpoint=Endpoint("local", f"unix:{n}"), held=[n]) for n in range(2)]
     spec = JobSpec(programs=[], inputs="")
     return Launch(incarnation=Incarnation("1", epoch), user="ada", spec=spec, nodes=nodes, input_sites=[])
 

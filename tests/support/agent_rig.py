@@ -25,7 +25,7 @@ def endpoint(pilot, node):
 def launch_of(incarnation, *nodes):
     spec = JobSpec(programs=[Program(ranks=len(nodes), argv=["x"], executable="x")], inputs="0" * 64)
     assignments = [
-        Assignment(pilot=pilot, node=node, endpoint=endpoint(pilot, node), ranks=[rank])
+        Assignment(pilot=pilot, node=node, endpoint=endpoint(pilot, node), held=[rank])
         for rank, (pilot, node) in enumerate(nodes)
     ]
     return Launch(incarnation=incarnation, user="u", spec=spec, nodes=assignments, input_sites=[])

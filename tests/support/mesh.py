@@ -143,7 +143,7 @@ class Mesh:
         self._output.mkdir()
         (work := self.path / "work").mkdir(exist_ok=True)
         nodes = [
-            Assignment(pilot="p", node=0, endpoint=Endpoint(site, "127.0.0.1:1"), ranks=ranks, network=self.network)
+            Assignment(pilot="p", node=0, endpoint=Endpoint(site, "127.0.0.1:1"), held=ranks, network=self.network)
             for site, ranks in self.layout
         ]
         launch = Launch(incarnation=Incarnation("1", epoch), user="ada", spec=self.spec, nodes=nodes, input_sites=[])

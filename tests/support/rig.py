@@ -28,6 +28,7 @@ from towline.protocol.orders import (
     Launch,
     Stop,
     TakeCut,
+    in_ranges,
 )
 from towline.protocol.pilot import Join, NodeLease, NodeOrders, NodeReports, RenewNodeLease, Warned
 from towline.protocol.snapshot import RankOutput, Snapshot
@@ -199,7 +200,7 @@ class Rig:
                 pilot=node.pilot,
                 node=0,
                 endpoint=node.joins[0].info.endpoint,
-                ranks=[rank for rank in range(spec.ranks) if rank * len(nodes) // spec.ranks == index],
+                held=in_ranges(rank for rank in range(spec.ranks) if rank * len(nodes) // spec.ranks == index),
             )
             for index, node in enumerate(nodes)
         ]

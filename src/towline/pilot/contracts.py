@@ -16,14 +16,16 @@ The final output is a cut with no ranks left, of the files alone.
 
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
-from typing import Protocol
+from typing import Protocol, runtime_checkable
 
 from towline.host.home import Home
 from towline.net.link import Link
 from towline.pilot.fence import NoFence
 from towline.pilot.page import NodePage
 from towline.protocol.base import Digest
+from towline.protocol.gang_tree import GangTree
 from towline.protocol.looks import Look
 from towline.protocol.orders import Launch
 from towline.store.api import Reader, Writer
@@ -75,6 +77,10 @@ class NodeContext:
     blame_provider: Callable[[str], None] = lambda text: None  # like `break_off`, and the site then avoids it
     looks: list[Look] = field(default_factory=list)  # what this node has seen of the submitter's machine. It only grows
 
+    @cached_property
+    def tree(self) -> GangTree:
+        return GangTree([node.endpoint.site for node in self.launch.nodes], self.launch.fan_out)
+
 
 @dataclass
 class RankSetup:
@@ -93,9 +99,17 @@ class Frozen(Protocol):
         """Frees what was captured. Always called, stored or not."""
 
 
+@runtime_checkable
+class Summarised(Protocol):
+    """A `Frozen` with facts that every node needs at a restore. See pilot/node/snapshot_index.py."""
+
+    def summary(self) -> bytes:
+        """The payload of a manifest of its own kind, with those facts and no ranks."""
+
+
 class Part(Protocol):
     async def start(self, saved: Sequence[Digest] | None) -> None:
-        """`saved` holds what every node of an earlier incarnation stored. Ranks may be spread differently now."""
+        """`saved` holds what nodes of an earlier incarnation stored, with all those that had this node's ranks."""
 
     def rank_setup(self, rank: int) -> RankSetup: ...
 

@@ -4,16 +4,25 @@ Any of them may arrive twice, so each is idempotent. The sender repeats an order
 A proxy and an agent keep an incarnation's newest reports, and send them again after a reconnection.
 """
 
+from collections.abc import Iterable
 from typing import NamedTuple
+
+from msgspec import field
 
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, PilotId, Record
 from towline.protocol.causes import Breakage, CutProblem, Failure, Node, Stall
 from towline.protocol.delivery import DeliveryTerms
+from towline.protocol.gang_tree import FAN_OUT
 from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.levels import FIRST_LEVEL
-from towline.protocol.steps import MAIN
+from towline.protocol.steps import MAIN, Span, spans_of
 from towline.protocol.transfers import Urgency
 from towline.protocol.user_events import Position, UserEvent
+
+
+def in_ranges(ranks: Iterable[int]) -> list[int | Span]:
+    """Keeps their order."""
+    return [start if end == start + 1 else (start, end) for start, end in spans_of(ranks)]
 
 
 class Assignment(Record):
@@ -22,10 +31,17 @@ class Assignment(Record):
     pilot: PilotId
     node: int  # index within the pilot
     endpoint: Endpoint  # its proxy
-    ranks: list[int]
+    held: list[int | Span] = field(name="ranks")  # as `in_ranges` gives them. Earlier releases stored each by itself
     fast_address: str | None = None  # as in NodeInfo
     host_name: str = ""  # likewise
     network: str = "tcp"  # what its ranks try for their messages to other nodes, as in NodeInfo
+
+    @property
+    def ranks(self) -> list[int]:
+        ranks: list[int] = []
+        for each in self.held:
+            ranks += (each,) if isinstance(each, int) else range(*each)
+        return ranks
 
     @property
     def name(self) -> Node:
@@ -52,6 +68,7 @@ class Launch(Message):
     placed_at: float = 0.0  # the time that filled templates get, on every node
     is_fenced: bool = False  # the deployment has other users, whose data its processes must not be able to read
     predates_fence: bool = False  # it was submitted while jobs had no fence, and keeps what it may have counted on
+    fan_out: int = FAN_OUT  # of its `GangTree`
 
 
 class EarlyLaunch(Message):

@@ -7,7 +7,7 @@ from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.tables import Tables
 from towline.protocol.base import Incarnation
-from towline.protocol.orders import Assignment, Launch
+from towline.protocol.orders import Assignment, Launch, in_ranges
 from towline.scheduler.events import Share
 
 
@@ -23,7 +23,9 @@ def assignments(tables: Tables, shares: Sequence[Share]) -> list[Assignment]:
         if pilot is None or pilot.released or share.node >= len(pilot.news.nodes):
             return []
         info = pilot.news.nodes[share.node]
-        nodes.append(Assignment(pilot=share.pilot, node=share.node, endpoint=info.endpoint, ranks=share.ranks))
+        nodes.append(
+            Assignment(pilot=share.pilot, node=share.node, endpoint=info.endpoint, held=in_ranges(share.ranks))
+        )
         nodes[-1].host_name = info.host_name
         nodes[-1].fast_address = info.fast_address
         nodes[-1].network = network_for(tables.sites.get(pilot.site), pilot, info)

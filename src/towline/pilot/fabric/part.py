@@ -100,7 +100,8 @@ class Fabric:
         self._step, self._run_dir = step, context.run_dir
         placed = step.ranks_by_node(node.ranks for node in context.launch.nodes)
         nodes = [
-            msgspec.structs.replace(node, ranks=ranks) for node, ranks in zip(context.launch.nodes, placed, strict=True)
+            msgspec.structs.replace(node, held=list(ranks))
+            for node, ranks in zip(context.launch.nodes, placed, strict=True)
         ]
         launch, cores = (
             msgspec.structs.replace(context.launch, nodes=nodes),
