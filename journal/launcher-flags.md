@@ -51,4 +51,3 @@ a time, so 4,000 ranks with `%t` need no more descriptors than one. Ranks open t
 ## Left open
 
 - With `%t`, all output still passes through the lead, where Slurm writes it on each node.
-- `srun -c` leaves `OMP_NUM_THREADS` alone, since Towline's default cannot be told from the script's own choice. Under Slurm an unset one follows the binding.

@@ -13,6 +13,8 @@ Found by a model that read the lower half, and ran each case on `tcp`, `shm` and
 That would leave the caller waiting for ever with libc's lock on threads, and the polling thread unable to start. This was reasoned, not observed. The wrapper now corrects the id, in every process with threads.
 A first try asked for the id before it had left the half, and so died of SIGSYS.
 
-A mask that changes through `sigblock`, a context's `uc_link`, or a plain `longjmp` to a `sigsetjmp`, is still not noticed. Looking before each call into the half would cost a system call for each poll.
+**The third fix missed four ways** to change the mask: `sigblock`, `sigsetmask`, a plain `longjmp` to a `sigsetjmp`, and a context's `uc_link`. The test died once it took them too. The first three are now wrapped.
+libc follows a `uc_link` by an inner call, so a process that has entered such a context looks at its mask before each call into the half. That costs a system call for each poll, which is why not all processes do it.
+A mask that is set by an inline `syscall` instruction is still not noticed.
 
 **Tests.** `test_a_program_may_change_its_process_under_the_provider` and the next, in `tests/network/test_carrier.py`.

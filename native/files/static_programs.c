@@ -2,6 +2,8 @@
  * For nodes that forbid tracing, the paths in its arguments and environment are replaced by real ones beforehand. */
 #include "mapping.h"
 #include <elf.h>
+#include <stdio.h>
+#include <stdlib.h>
 #include <unistd.h>
 
 enum { MAX_SEGMENTS = 32, NAMES_BYTES = 1024, ROOM_BYTES = 6 << 10 }; /* a child of posix_spawn has 32 KiB of stack */
@@ -52,15 +54,24 @@ static size_t count_words(char **words) {
     return count;
 }
 
+/* Such a program does not call the `getenv` of image/account.c, so it is given that function's default for threads. */
+static char *default_threads(char **env, char *room, size_t room_bytes) {
+    int threads = 0;
+    for (; *env && strncmp(*env, "OMP_NUM_THREADS=", 16); env++)
+        if (!strncmp(*env, "OMP_NUM_THREADS_ALL=", 20)) threads = atoi(*env + 20);
+    return !*env && threads && snprintf(room, room_bytes, "OMP_NUM_THREADS=%d", threads) ? room : 0;
+}
+
 long execute_with_real_paths(struct call *call, long (*make)(struct call *)) {
     char **old_arguments = (char **)call->arg[1], **old_env = (char **)call->arg[2];
     size_t arguments = count_words(old_arguments), variables = count_words(old_env);
-    char *new_arguments[arguments + 1], *new_env[variables + 1], text[ROOM_BYTES];
+    char *new_arguments[arguments + 1], *new_env[variables + 2], text[ROOM_BYTES], threads[32];
     char *room = text;
     for (size_t i = 0; i < variables; i++) new_env[i] = with_real_path(old_env[i], &room, text + sizeof text);
     for (size_t i = 0; i < arguments; i++)
         new_arguments[i] = i ? with_real_path(old_arguments[i], &room, text + sizeof text) : old_arguments[i];
-    new_arguments[arguments] = new_env[variables] = 0;
+    new_arguments[arguments] = new_env[variables] = new_env[variables + 1] = 0;
+    new_env[variables] = default_threads(new_env, threads, sizeof threads);
     call->arg[1] = (long)new_arguments;
     call->arg[2] = (long)new_env;
     return make(call);

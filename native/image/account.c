@@ -24,12 +24,19 @@ static int is_hidden_from(void *caller, const char *name, const char *value) {
     return *answer == '-';
 }
 
+/* See SCRIPTS_THREADS in pilot/node/environment.py. csh is the one shell that asks `getenv` whether a variable is set. */
+static int takes_default_threads(const char *name) {
+    const char *program = program_invocation_short_name;
+    return !strcmp(name, "OMP_NUM_THREADS") && strcmp(program, "csh") && strcmp(program, "tcsh");
+}
+
 /* libc's is not called, since allocators ask for variables before dlsym can run. */
 EXPORT char *getenv(const char *name) {
     size_t length = strlen(name);
     char *value = 0;
     for (char **entry = environ; length && !value && entry && *entry; entry++)
         if (**entry == *name && !strncmp(*entry, name, length) && (*entry)[length] == '=') value = *entry + length + 1;
+    if (!value && takes_default_threads(name)) return getenv("OMP_NUM_THREADS_ALL");
     int is_watched = *withheld && length && is_withheld(name, length);
     return is_watched && is_hidden_from(__builtin_return_address(0), name, value) ? 0 : value;
 }

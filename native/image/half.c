@@ -24,6 +24,7 @@ static void (*libcs_set_ids)(int, siginfo_t *, void *); /* libc's handler for SI
 static TLS volatile char dispatches; /* the kernel reads it at each of the thread's system calls */
 static TLS int dispatching_since; /* `restores` + 1 when the thread told the kernel of that */
 TLS volatile int may_block_faults;
+static int has_linked_contexts; /* libc follows a `uc_link` unseen, so then the mask may change at any time */
 
 static unsigned long thread_pointer(void) {
     unsigned long value;
@@ -153,22 +154,25 @@ static void set_owner(long pid) {
             set_kernels_action(signal, &action, 0);
 }
 
-/* These bring back a saved mask of signals. */
-EXPORT _Noreturn void siglongjmp(sigjmp_buf target, int value) {
+/* These bring back a saved mask of signals. stacks.c has `__longjmp_chk`. */
+#define JUMPS(name) \
+    EXPORT _Noreturn void name(sigjmp_buf target, int value) { \
+        may_block_faults = 1; \
+        NEXT(name)(target, value); \
+        __builtin_unreachable(); \
+    }
+JUMPS(siglongjmp)
+JUMPS(longjmp)
+JUMPS(_longjmp)
+
+static const ucontext_t *entering(const ucontext_t *next) {
     may_block_faults = 1;
-    NEXT(siglongjmp)(target, value);
-    __builtin_unreachable();
+    if (next->uc_link) has_linked_contexts = 1;
+    return next;
 }
 
-EXPORT int setcontext(const ucontext_t *next) {
-    may_block_faults = 1;
-    return NEXT(setcontext)(next);
-}
-
-EXPORT int swapcontext(ucontext_t *saved, const ucontext_t *next) {
-    may_block_faults = 1;
-    return NEXT(swapcontext)(saved, next);
-}
+EXPORT int setcontext(const ucontext_t *next) { return NEXT(setcontext)(entering(next)); }
+EXPORT int swapcontext(ucontext_t *saved, const ucontext_t *next) { return NEXT(swapcontext)(saved, entering(next)); }
 
 /* ---- calls ---- */
 
@@ -190,7 +194,7 @@ long shim_half_call(half_function *function, long a, long b) {
     if (may_block_faults) {
         SYS(rt_sigprocmask, SIG_UNBLOCK, &(long){FAULT_SIGNALS}, &blocked, sizeof blocked);
         blocked &= FAULT_SIGNALS;
-        may_block_faults = blocked != 0;
+        may_block_faults = blocked || has_linked_contexts;
     }
     unsigned mxcsr = __builtin_ia32_stmxcsr();
     if (~mxcsr & DEFAULT_MXCSR) __builtin_ia32_ldmxcsr(DEFAULT_MXCSR);

@@ -36,6 +36,16 @@ EXPORT int siginterrupt(int signal, int interrupts) {
     return sigaction(signal, &action, 0);
 }
 
+/* ---- BSD's interface ---- */
+
+static int change_first_word(int how, int mask) {
+    sigset_t old;
+    return sigprocmask(how, &(sigset_t){{(unsigned)mask}}, &old) ?: (int)old.__val[0];
+}
+
+EXPORT int sigblock(int mask) { return change_first_word(SIG_BLOCK, mask); }
+EXPORT int sigsetmask(int mask) { return change_first_word(SIG_SETMASK, mask); }
+
 /* ---- notices ---- */
 
 /* libc reads a request's event only when the work is done, so it is changed in place. Doing that twice changes

@@ -59,6 +59,7 @@ class Layout(Record):
     ranks: int
     among: list[Span]  # the nodes that it may take
     cores: int = 0  # for each rank. 0: those of a slot, or fewer if the ranks fit no other way
+    threads: int = 0  # each rank's OMP_NUM_THREADS, unless the script sets that
     required: list[int] = []  # nodes that it must take
     least_nodes: int = 1
     most_nodes: int = 0  # 0: no limit, as for the next
@@ -94,6 +95,10 @@ class StepRequest(Record):
     @property
     def ranks(self) -> int:
         return sum(program.ranks for program in self.programs)
+
+    def layout_of(self, rank: int) -> Layout:
+        ends = itertools.accumulate(layout.ranks for layout in self.layouts)
+        return next(layout for layout, end in zip(self.layouts, ends, strict=True) if rank < end)
 
 
 class Inherited(Record):

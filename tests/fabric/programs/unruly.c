@@ -156,14 +156,19 @@ static void probes_descriptors(void) {
     }
 }
 
-/* Both jumps bring back a mask that blocks all signals. */
+void __longjmp_chk(sigjmp_buf target, int value);
+static void swap_in_context(void) { swap_with_neighbours(5); }
+
+/* Each way leads to a mask that blocks SIGSYS, with no call of sigprocmask since the last message. */
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
 static void jumps(void) {
     static sigjmp_buf target;
-    static ucontext_t context;
+    static ucontext_t context, linked;
     static sigset_t all;
+    static char stack[1 << 20];
     static volatile int has_jumped;
     sigfillset(&all);
-    for (volatile int turn = 0; go_on(); turn++) {
+    for (volatile int way = 0; go_on(); way = (way + 1) % 8) {
         sigprocmask(SIG_BLOCK, &all, NULL);
         has_jumped = 0;
         getcontext(&context);
@@ -171,8 +176,20 @@ static void jumps(void) {
         if (!has_jumped) sigprocmask(SIG_UNBLOCK, &all, NULL);
         swap_with_neighbours(5);
         if (has_jumped++) continue;
-        if (turn % 2) siglongjmp(target, 1);
-        setcontext(&context);
+        if (way == 0) siglongjmp(target, 1);
+        if (way == 1) longjmp(target, 1);
+        if (way == 2) _longjmp(target, 1);
+        if (way == 3) __longjmp_chk(target, 1);
+        if (way == 4) setcontext(&context);
+        if (way == 5) sigblock(-1);
+        if (way == 6) sigsetmask(-1);
+        swap_with_neighbours(5);
+        if (way != 7) continue;
+        getcontext(&linked);
+        linked.uc_stack = (stack_t){.ss_sp = stack, .ss_size = sizeof stack};
+        linked.uc_link = &context;
+        makecontext(&linked, swap_in_context, 0);
+        setcontext(&linked);
     }
 }
 

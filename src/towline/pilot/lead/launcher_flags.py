@@ -8,6 +8,7 @@ from collections.abc import Mapping, Sequence
 
 from towline.pilot.lead.launchers import mpiexec, srun
 from towline.pilot.lead.launchers.options import MOST_RANKS, Allocation, CannotHonour, NeedsFile, UnknownFlag
+from towline.pilot.lead.slots import cores_a_rank
 from towline.protocol.steps import Layout, StepProgram, StepRequest
 
 __all__ = ["Allocation", "CannotHonour", "NeedsFile", "UnknownFlag", "read_request"]
@@ -24,10 +25,12 @@ def read_request(
     if words in (["--version"], ["-version"], ["-V"], ["-info"]):
         echo = [b"echo", f"{name} (Towline's stand-in, for {_MPI_NAMES[allocation.mpi]})".encode()]
         request.programs = [StepProgram(ranks=1, argv=echo, directory=directory)]
-        request.layouts, request.overlaps = [Layout(ranks=1, among=[(0, 1)])], True
+        request.layouts, request.overlaps = [Layout(ranks=1, among=[(0, 1)], threads=1)], True
         return request
     variables = {os.fsdecode(name): os.fsdecode(value) for name, value in env.items()}
     (srun.read if name.startswith("srun") else mpiexec.read)(request, words, variables, directory, allocation)
     if request.ranks > MOST_RANKS:
         raise CannotHonour(f"can start at most {MOST_RANKS:,} ranks, and was asked for {request.ranks:,}")
+    for layout in request.layouts:
+        layout.threads = layout.threads or cores_a_rank(layout, allocation.nodes)
     return request

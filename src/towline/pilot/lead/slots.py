@@ -32,7 +32,7 @@ def choose_slots(request: StepRequest, nodes: Sequence[QueueNode], running: Coll
         among = set(layout.node_of_ranks) or numbers_in(layout.among)
         free = {node: [core for core in range(*firsts[node : node + 2]) if core not in kept] for node in among}
         idle = {node: [core for core in cores if not load[core]] for node, cores in free.items()}
-        size = layout.cores or _cores_a_rank(layout, nodes)
+        size = cores_a_rank(layout, nodes)
         choices = [(idle, 1), *((free, times + 1) for times in range(MOST_RANKS_A_CORE if request.overcommits else 1))]
         rooms = ({node: len(cores) * times // size for node, cores in each.items()} for each, times in choices)
         if not (chosen := next(filter(None, (_spread(layout, room) for room in rooms)), None)):
@@ -49,7 +49,9 @@ def choose_slots(request: StepRequest, nodes: Sequence[QueueNode], running: Coll
     return Place(spans_of(slots), spans_of(sorted(held)), has_own_cores)
 
 
-def _cores_a_rank(layout: Layout, nodes: Sequence[QueueNode]) -> int:
+def cores_a_rank(layout: Layout, nodes: Sequence[QueueNode]) -> int:
+    if layout.cores:
+        return layout.cores
     if layout.node_of_ranks:
         counts = Counter(layout.node_of_ranks).items()
         return max(1, min(min(nodes[node].cores_per_slot, nodes[node].cores // count) for node, count in counts))

@@ -29,6 +29,9 @@ from towline.protocol.software import RUN_PATH, FirstSoftware
 # differs from site to site, and would make an MPI library look for the queue's own launcher.
 _INHERITED = ("PATH", "HOME", "USER", "LOGNAME", "TZ", "LD_LIBRARY_PATH")
 _FOR_SITE_SOFTWARE = ("LANG", "PYTHONPATH")
+# OpenMP's own fallback for OMP_NUM_THREADS, which native/image/account.c extends to libraries that do not know it. It
+# holds for the programs that a batch script runs itself, while the script finds OMP_NUM_THREADS unset, as under Slurm.
+SCRIPTS_THREADS = "OMP_NUM_THREADS_ALL"
 
 
 def _search_path(*entries: Path | str | None) -> str:
@@ -68,8 +71,11 @@ def build_environment(
     if bundle and (command_dirs := read_submitter(bundle).command_dirs):
         env["PATH"] = ":".join(dict.fromkeys((*env["PATH"].split(":"), *map(os.fsdecode, command_dirs))))
     # Left unset, the number of threads would follow the node, and with it the program's rounding.
-    env["OMP_NUM_THREADS"] = str(_cores_of(spec, rank))
-    env |= spec.env
+    threads = str(_cores_of(spec, rank))
+    if spec.batch and not (spec.queue and spec.queue.queue == "pbs"):  # PBS does set it for its scripts
+        env |= spec.env | {SCRIPTS_THREADS: threads}  # never that of the job which submitted this one
+    else:
+        env |= {"OMP_NUM_THREADS": threads} | spec.env
     for name in spec.queue.unset if spec.queue else ():
         env.pop(name, None)
     env.setdefault("PATH", os.defpath)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from towline.pilot.contracts import RankSetup
 from towline.pilot.fabric.other_mpis import adapted, open_mpis_ranks
+from towline.pilot.node.environment import SCRIPTS_THREADS
 from towline.pilot.node.step_places import StepPlaces
 from towline.pilot.software.bundles import read_submitter
 from towline.pilot.software.starting import COMMAND_VARIABLE, PROGRAM_VARIABLE
@@ -13,7 +14,7 @@ from towline.protocol.jobs import JobSpec
 from towline.protocol.software import RUN_PATH
 from towline.protocol.steps import Step
 
-_OF_THE_LAUNCHER = (PROGRAM_VARIABLE, COMMAND_VARIABLE, "TOWLINE_PINNED")
+_OF_THE_LAUNCHER = (PROGRAM_VARIABLE, COMMAND_VARIABLE, "TOWLINE_PINNED", SCRIPTS_THREADS)
 _THE_SCRIPTS_CHOICE = ("PWD", "TMPDIR", "NUMBA_CACHE_DIR")
 
 
@@ -26,7 +27,7 @@ def launched_environment(
     env = {os.fsdecode(name): os.fsdecode(value) for name, value in asked.items() if value is not None}
     env = {name: value for name, value in env.items() if name not in _OF_THE_LAUNCHER}
     # Left unset, the number of threads would follow the node, and with it the program's rounding.
-    env.setdefault("OMP_NUM_THREADS", env.get("SLURM_CPUS_PER_TASK") or str(spec.size_at(step.slot_of(rank)).cores))
+    env.setdefault("OMP_NUM_THREADS", str(step.request.layout_of(rank).threads))
     setups = [adapted(setup, spec.mpi) for setup in setups]
     for setup in setups:
         env |= {name: value for name, value in setup.env.items() if name not in _THE_SCRIPTS_CHOICE or name not in env}

@@ -140,6 +140,7 @@ def _layout(options: Options, first_rank: int, job: Allocation) -> Layout:
     if mapping := re.match(r"ppr:(\w*):node", options.text("mapping"), re.IGNORECASE):
         per_node = Given("--map-by ppr", mapping[1]).number()
     by_hardware = options.get("mapping" if re.search(r"(?i)ppr:|pe=|file", options.text("mapping")) else "hardware")
+    by_hardware = by_hardware or options.get("cores")
     if by_hardware and not (ranks or per_node):
         raise CannotHonour(f"needs -n beside {by_hardware.flag}, since a job's nodes have no fixed hardware")
     hosts = _hosts(options, job)
@@ -152,13 +153,20 @@ def _layout(options: Options, first_rank: int, job: Allocation) -> Layout:
     if per_node:
         places = [(node, per_node) for node in dict(places)]
     room = Given("the slots of all hosts", str(sum(count for _, count in places))).number(most=16 * MOST_RANKS)
-    layout = Layout(ranks=ranks or room, among=[(first_node, len(job.nodes))], packs=True)
+    layout = Layout(ranks=ranks or room, among=[(first_node, len(job.nodes))], packs=True, threads=_threads(options))
     if job.has_asked_for_nodes and (hosts or per_node):
         in_turn = itertools.cycle(node for node, count in places for _ in range(count))
         layout.node_of_ranks = list(itertools.islice(in_turn, first_rank % room, first_rank % room + layout.ranks))
     elif options.text("mapping").lower().startswith("node"):
         layout.packs, layout.plane = False, 1
     return layout
+
+
+def _threads(options: Options) -> int:
+    """The number of cores to which the real launcher would bind each rank, or 0 if no flag gives that."""
+    if mapped := re.search(r"\bpe=(\w*)", options.text("mapping"), re.IGNORECASE):
+        return Given("--map-by PE", mapped[1]).number()
+    return options.number("depth") or options.number("cores")
 
 
 def _hosts(options: Options, job: Allocation) -> list[tuple[int, int]]:

@@ -18,7 +18,8 @@ _SHARED = table(
         "nolocal skip-launch-node": Flag("not the first", 0),
         "map-by": Flag("mapping"),
         # With these, the number of ranks would follow from the hardware.
-        "npersocket ppr rankfile rf cpus-per-proc cpus-per-rank cpu-set cpu-list": Flag("hardware"),
+        "npersocket ppr rankfile rf cpu-set cpu-list": Flag("hardware"),
+        "cpus-per-proc cpus-per-rank": Flag("cores"),
         "use-hwthread-cpus": Flag("hardware", 0),
         "wdir wd": Flag("directory"),
         "gwdir": Flag("every directory"),
@@ -38,8 +39,9 @@ _SHARED = table(
         "merge-stderr-to-stdout": Flag("merge", 0),
         "timeout": Flag("timeout"),
         "abort-on-failure": Flag("kill", 0),
+        "depth": Flag("depth"),
         # Binding. Every rank gets all of the launcher's variables, as it does under a queue.
-        "bind-to binding rank-by membind mem-bind cpu-bind depth topolib envlist genvlist rlimits": Flag(HINT),
+        "bind-to binding rank-by membind mem-bind cpu-bind topolib envlist genvlist rlimits": Flag(HINT),
         "bind-to-core bind-to-socket bind-to-none bycore byslot bynode bysocket oversubscribe nooversubscribe envall"
         " genvall envnone genvnone": Flag(HINT, 0),
         # How the launcher reaches its nodes, and what it says about that.
@@ -52,7 +54,7 @@ _SHARED = table(
         " report-state-on-timeout get-stack-traces": Flag(HINT, 0),
     }
 )
-_OF_HYDRA = _SHARED | table({"s": Flag("readers"), "d": Flag(HINT)})
+_OF_HYDRA = _SHARED | table({"s": Flag("readers"), "d": Flag("depth")})
 _OF_OPEN_MPI = _SHARED | table({"s d": Flag(HINT, 0)})
 _BY_NAME = {
     "aprun": table(
@@ -61,7 +63,8 @@ _BY_NAME = {
             "N pes-per-node": Flag("per node"),
             "e environment-override": Flag("global variable"),
             "wdir": Flag("directory"),
-            "d cpus-per-pe j cc cpu-binding S pes-per-numa-node m memory-per-pe r p-state": Flag(HINT),
+            "d cpus-per-pe": Flag("depth"),
+            "j cc cpu-binding S pes-per-numa-node m memory-per-pe r p-state": Flag(HINT),
             "b bypass-app-transfer B batch-args q quiet ss T sync-output": Flag(HINT, 0),
         }
     ),
