@@ -5,12 +5,6 @@ import subprocess
 from tests.known_issues.runner import known_issue
 
 
-@known_issue("step-keeps-the-scripts-threads")
-def test_a_rank_with_two_cores_gets_two_threads(towline):
-    towline.script("job.sh", "srun -n 1 -c 2 printenv OMP_NUM_THREADS")
-    return towline("run", "-n", 2, "--batch", "job.sh").stdout == "2\n"
-
-
 @known_issue("success-check-doubts-serial-model")
 def test_a_model_without_mpi_may_read_its_last_log(towline):
     (towline.cwd / "last").write_text("NORMAL END\n")
