@@ -1,11 +1,14 @@
 """`--deliver` on real daemons and processes. Each job runs the scripts that the test puts into it, in turn."""
 
+import contextlib
 import os
 import random
+import signal
 import subprocess
 
 import pytest
 
+from tests.support.command import TOWLINE
 from tests.support.lab import running_lab, site, trace, wait_until
 from tests.support.scenario import files_of
 from towline.client import Client, Job, Refusal
@@ -253,3 +256,54 @@ def test_run_does_not_append_the_lines_that_were_delivered_to_its_own_directory(
     (here := tmp_path / "in").mkdir()
     lab.towline("run", "-n", 1, "--deliver", f"hist.*:west:{here}", "--", "sh", "-c", "echo 1 >> hist.log", cwd=here)
     assert files_of(here) == {"hist.log": b"1\n"}
+
+
+@contextlib.contextmanager
+def chain_delivering_to_its_own_directory(lab, here, script):
+    here.mkdir(), (here / "leg.sh").write_text(script)
+    command = [TOWLINE, "run", "--deliver", f"hist.*:west:{here}", "--batch", "leg.sh"]
+    with subprocess.Popen(command, cwd=here, env=lab.env, stdin=subprocess.DEVNULL) as run:
+        try:
+            yield run
+            assert run.wait(200) == 0
+        finally:
+            run.kill()
+
+
+def leg_number(client, number):
+    wait_until(lambda: len(client.jobs()) >= number, 200)
+    return sorted((job.id for job in client.jobs()), key=int)[number - 1]
+
+
+def test_run_that_lags_behind_its_legs_leaves_what_later_ones_have_delivered(lab, client, tmp_path):
+    script = LEG.replace("echo leg", "until [ -e go ]; do sleep 0.05; done; echo leg")
+    with chain_delivering_to_its_own_directory(lab, tmp_path / "in", script) as run:
+        first = leg_number(client, 1)
+        wait_until(lambda: client.status(first).state == "running", 200)
+        run.send_signal(signal.SIGSTOP)
+        (tmp_path / "go").touch()
+        client.put(first, tmp_path / "go")
+        assert client.wait([leg_number(client, 3)], 200)[0].state == "completed"
+        run.send_signal(signal.SIGCONT)
+    arrived = {path.name: path.read_text().split() for path in tmp_path.glob("in/hist.*")}
+    assert arrived == {"hist.all": [*"123"], "hist.last": ["3"]} | {f"hist.{n}": [n] for n in "123"}
+
+
+RENAMING_LEG = """#!/bin/bash
+#SBATCH -n 1
+echo leg >> legs
+case $(wc -l < legs) in
+  1) echo first > hist.1; sbatch leg.sh;;
+  2) mv hist.1 previous; sbatch leg.sh;;
+  3) until [ -e go ]; do sleep 0.05; done; cat previous > hist.3;;
+esac
+"""
+
+
+def test_run_removes_a_delivered_file_only_once_no_leg_can_need_it(lab, client, tmp_path):
+    with chain_delivering_to_its_own_directory(lab, here := tmp_path / "in", RENAMING_LEG):
+        last = leg_number(client, 3)
+        wait_until((here / "previous").exists, 200)
+        (tmp_path / "go").touch()
+        client.put(last, tmp_path / "go")
+    assert {path.name: path.read_text() for path in here.glob("[hp]*")} == {"previous": "first\n", "hist.3": "first\n"}

@@ -97,7 +97,7 @@ class Attendant:
                 event = self._events.get(timeout=_WATCH_S)
             except queue.Empty:
                 self._explain_waits()
-                self._late_inputs.look()
+                self._late_inputs.look(self._jobs)
                 if self._client.home.deployment.name == EMBEDDED:
                     self._require_daemons()
                     self._require_room()

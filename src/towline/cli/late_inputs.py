@@ -8,6 +8,7 @@ from pathlib import Path
 
 from towline.cli.common import as_ranges, note
 from towline.client import Client
+from towline.client.deliveries import may_be_delivered
 from towline.client.fetching.record import FetchedPaths
 from towline.client.late_inputs import directories_below
 from towline.protocol.base import JobId
@@ -48,15 +49,17 @@ class LateInputs:
         self._to_name = _MOST_NAMED
         self._results = {str(each) for path in map(Path.resolve, results) for each in (path, *path.parents)}
 
-    def look(self) -> None:
-        for (top, directory), (version, known) in self._known.items() if self._to_name else ():
+    def look(self, jobs: Sequence[JobStatus]) -> None:
+        for (top, directory), (version, known) in self._known.items() if self._to_name and jobs else ():
             with contextlib.suppress(OSError):
                 if (now := os.stat(directory).st_mtime_ns) != version:
                     names = set(os.listdir(directory))
                     self._known[top, directory] = now, known | names
                     fetched = FetchedPaths(str(top))
+                    deliveries = [each for job in jobs for each in job.deliveries]
                     for path in (os.path.join(directory, name) for name in sorted(filter(_is_users, names - known))):
                         is_result = path in fetched or os.path.realpath(path) in self._results
+                        is_result = is_result or may_be_delivered(path, deliveries)
                         if self._to_name and not is_result and os.path.lexists(path):
                             self._tell(self._jobs[top], path)
 

@@ -40,6 +40,7 @@ from towline.cli.stdin import (
 )
 from towline.client import Client, Job
 from towline.client.batch_jobs import read_batch_script, slots_of
+from towline.client.fetching.following import Stage
 from towline.client.following import Following
 from towline.client.members import Member, expand
 from towline.client.placeholders import fill
@@ -82,13 +83,9 @@ def run(output: str | None, **options: Any) -> None:
         with custody.submitting(), progress_bar("Sending") as progress:
             ids = client.submit_members(members, job.key, progress)
         by_id, places = dict(zip(ids, members, strict=True)), dict(zip(ids, destinations, strict=True))
-        jobs, is_whole = list[JobStatus](), True
+        jobs, is_whole, earlier_legs = list[JobStatus](), True, dict[JobId, Path]()
         while ids:  # then those that these have submitted, and so on
-            following = Following(places, note, mirrors=not output, with_outputs=False)
-            # A file that is written here early could be in the way of its own delivery.
-            following.postponed = {
-                id: [each.pattern for each in member.spec.deliveries] for id, member in by_id.items()
-            }
+            following = Following(places, note, mirrors=not output, with_outputs=False, postpones_delivered=True)
             attendant = Attendant(client, {id: member.directory for id, member in by_id.items()}, following)
             stack.enter_context(attendant.taking_signals())
             with custody.running(ids):
@@ -96,8 +93,14 @@ def run(output: str | None, **options: Any) -> None:
             with custody.delivering(ids, output_was_shown=output_was_shown):
                 has_missed_input = note_missed_inputs(client, ended, began_at)
                 _name_killed_processes(client, ended)
-                _bring_back(client, places, whole=bool(output))
-                callers = _submitted_by(client, ids) if job.batch or job.before or job.after else {}
+                may_submit = job.batch or job.before or job.after
+                legs_follow = job.deliver and may_submit and _submitted_by(client, ids)
+                _bring_back(client, places, bool(output), Stage.LEGS_FOLLOW if legs_follow else Stage.LAST_LEG)
+                if legs_follow:
+                    earlier_legs |= places
+                elif earlier_legs and not output:
+                    _bring_back(client, earlier_legs, False, Stage.CLEARING_UP)
+                callers = _submitted_by(client, ids) if may_submit else {}
             jobs, is_whole = jobs + ended, is_whole and output_was_shown and not has_missed_input
             by_id, places = (
                 {id: by_id[by] for id, by in callers.items()},
@@ -244,12 +247,12 @@ def _name_killed_processes(client: Client, jobs: Sequence[JobStatus]) -> None:
                 note(f"job {job.id}: {line.text}")
 
 
-def _bring_back(client: Client, destinations: dict[JobId, Path], *, whole: bool) -> None:
+def _bring_back(client: Client, destinations: dict[JobId, Path], whole: bool, stage: Stage) -> None:
     with progress_bar("Fetching") as progress:
         if whole and len(set(destinations.values())) == len(destinations):
-            return note_fetched(client.fetch_all(destinations, progress))
+            return note_fetched(client.fetch_all(destinations, progress, stage=stage))
         for job, directory in destinations.items():
             if whole:
-                note_fetched(client.fetch_all({job: directory}, progress))
+                note_fetched(client.fetch_all({job: directory}, progress, stage=stage))
             else:
-                note_set_aside(client.update_inputs(job, directory, progress, note))
+                note_set_aside(client.update_inputs(job, directory, progress, note, stage))

@@ -2,6 +2,7 @@
 
 import os
 import re
+from collections.abc import Iterable
 
 from towline.client.placeholders import Values, fill
 from towline.protocol.base import Refusal
@@ -22,6 +23,16 @@ def parse_delivery(text: str) -> tuple[str, str, str]:
     except Refusal as refusal:
         raise ValueError(f"`deliver`: {refusal}") from None
     return match[1], match[2], match[3]
+
+
+def may_be_delivered(path: str, deliveries: Iterable[Delivery]) -> bool:
+    """Whether a delivery may have made this file or folder, if its site has this machine's file system."""
+    real = os.path.realpath(os.fsencode(path))
+    for each in deliveries:
+        below = real.removeprefix(os.path.realpath(os.fsencode(each.directory)) + b"/")
+        if below != real and (os.path.isdir(real) or Patterns([each.pattern]).choose(below)):
+            return True
+    return False
 
 
 def delivery_for(text: str, values: Values) -> Delivery:

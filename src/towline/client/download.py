@@ -13,6 +13,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from towline.client.fetching.destination import Fetch, Part, write_job
+from towline.client.fetching.following import Stage
 from towline.client.fetching.merging import OnConflict
 from towline.client.fetching.receipts import deployment_of
 from towline.client.fetching.record import Holder, Owner, count_if_whole, prune_records
@@ -86,11 +87,12 @@ async def fetch(
     patterns: Patterns,
     progress: Progress | None,
     on_conflict: OnConflict = "ask",
+    stage: Stage = Stage.LAST_LEG,
 ) -> Fetched:
     """Writes each job's files to its directory."""
     results = folders_of_results([directory for _, directory in places])
     return await write_all(
-        session, places, Fetch(progress, on_conflict=on_conflict, results=results, patterns=patterns)
+        session, places, Fetch(progress, on_conflict=on_conflict, results=results, patterns=patterns, stage=stage)
     )
 
 
@@ -119,12 +121,17 @@ async def write_all(session: Session, places: Sequence[tuple[JobStatus, Path]], 
 
 
 async def update_inputs(
-    session: Session, job: JobStatus, directory: Path, progress: Progress | None, tell: Callable[[str], object]
+    session: Session,
+    job: JobStatus,
+    directory: Path,
+    progress: Progress | None,
+    tell: Callable[[str], object],
+    stage: Stage = Stage.LAST_LEG,
 ) -> list[Path]:
     """Applies the job's changes to the input directory. Returns the new names of the files that were set aside."""
     if not job.snapshot:
         return []
-    shared = Fetch(progress, mirrors=True, may_go_on=job.checkpoint is not None)
+    shared = Fetch(progress, mirrors=True, may_go_on=job.checkpoint is not None, stage=stage)
     _, set_aside = await at_newest(session, job, lambda job: _write(session, shared, job, directory))
     for note in shared.notes:
         tell(note)
@@ -171,22 +178,28 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
             inputs, reader = _without_inputs(shared, job, output, root, error), output_reader
         if inputs.paths and identity not in shared.own_jobs:  # another user's job must not choose where files go
             inputs.paths.written = []
-        if job.deliveries:
-            output.rewritten += await asyncio.to_thread(_delivered_whole, job, output)
+        if delivered := Patterns([each.pattern for each in job.deliveries]):
+            output.rewritten += await asyncio.to_thread(_delivered_whole, delivered, output)
         write = functools.partial(write_job, shared, output_reader, identity, inputs, output)
         goes_on = job.state not in ENDED
         written = written_directories(inputs.paths, root) if inputs.paths else []
-        part = Part(is_interim=shared.follows and goes_on)
-        set_aside = await write(directory, "" if written else version, reader, owner, holder, part)
+        part = Part(shared.follows and goes_on, delivered=delivered, postponed=_postponed(shared, job, root))
+        is_all = not written and shared.stage is Stage.LAST_LEG
+        set_aside = await write(directory, version if is_all else "", reader, owner, holder, part)
         for top in written:
             part = Part(is_interim=goes_on, is_written_directory=True)
             set_aside += await write(Path(os.fsdecode(top)), "", reader, part=part)
         return set_aside
 
 
-def _delivered_whole(job: JobStatus, output: Tree) -> list[int]:
+def _postponed(shared: Fetch, job: JobStatus, root: bytes) -> Patterns:
+    """A file that is written here early could be in the way of its own delivery."""
+    here = (each for each in job.deliveries if os.path.realpath(os.fsencode(each.directory)) == root)
+    return Patterns([each.pattern for each in (job.deliveries if shared.postpones_delivered else here)])
+
+
+def _delivered_whole(patterns: Patterns, output: Tree) -> list[int]:
     """The entries whose lines a delivery may have put in the directory, so that they must not be appended there."""
-    patterns = Patterns([each.pattern for each in job.deliveries])
     paths = {
         each.path for path, each in Namespace(output).walk(lambda _: False, lambda _: False) if patterns.choose(path)
     }

@@ -1,8 +1,7 @@
 """Keeps directories up to date with each of their jobs' checkpoints that counts."""
 
 import dataclasses
-import os
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping
 from pathlib import Path
 
 from towline.client.download import Fetched, folders_of_results, write_all
@@ -23,7 +22,7 @@ class Following:
     patterns: Patterns = dataclasses.field(default_factory=Patterns)
     on_conflict: OnConflict = "ask"
     mirrors: bool = False  # as in `Fetch`
-    postponed: Mapping[JobId, Sequence[str]] = dataclasses.field(default_factory=dict)  # patterns, as in `Fetch`
+    postpones_delivered: bool = False  # likewise
     with_outputs: bool = True  # otherwise the caller writes those
 
     async def steps(self, session: Session) -> AsyncIterator[Fetched]:
@@ -49,6 +48,5 @@ class Following:
     def _new_fetch(self) -> Fetch:
         fetch = Fetch(mirrors=self.mirrors, follows=True, on_conflict=self.on_conflict, patterns=self.patterns)
         fetch.results = folders_of_results(list(self.directories.values()))
-        for job, patterns in self.postponed.items():
-            fetch.postponed[os.path.realpath(os.fsencode(self.directories[job]))] = Patterns(patterns)
+        fetch.postpones_delivered = self.postpones_delivered
         return fetch

@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from towline.client.deliveries import may_be_delivered
 from towline.client.download import open_snapshot
 from towline.client.fetching.record import FetchedPaths
 from towline.client.session import Session
@@ -79,6 +80,7 @@ async def _missed_by(session: Session, job: JobStatus, late: dict[str, int]) -> 
         path
         for path, made_ns in late.items()
         if made_ns <= output.sought.get(os.fsencode(os.path.basename(path))[:SOUGHT_NAME_BYTES], 0) < WAS_PUT
+        and not may_be_delivered(path, job.deliveries)
     ]
     if not paths:
         return []

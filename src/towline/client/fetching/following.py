@@ -4,8 +4,9 @@ It must end as if only the output had been written. So what a checkpoint had goe
 whatever could set a file of the user's aside waits for the output.
 """
 
+import enum
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from towline.client.fetching.contents import Contents, fingerprint
 from towline.client.fetching.plan import Plan, Planner
@@ -13,6 +14,15 @@ from towline.client.fetching.record import Record
 from towline.client.fetching.view import NO_INODE, Item, Items
 from towline.store.in_place import is_in_place
 from towline.store.tree import Directory, File, parents_of
+from towline.store.tree_patterns import Patterns
+
+
+class Stage(enum.Enum):
+    """Of a chain of legs, for the output of one of them."""
+
+    LAST_LEG = enum.auto()
+    LEGS_FOLLOW = enum.auto()  # they may be delivering to this very directory, and reading what was delivered there
+    CLEARING_UP = enum.auto()  # they have ended, so the files that were spared for their sake are removed
 
 
 def outdated(record: Record, job: str, sent: Items, wanted: Items) -> Items:
@@ -29,18 +39,26 @@ def outdated(record: Record, job: str, sent: Items, wanted: Items) -> Items:
     return {real: items[real] for real in gone if os.path.realpath(above := os.path.dirname(real)) == above}
 
 
-def contested(planner: Planner, plan: Plan) -> set[bytes]:
-    """The paths that others have changed too, and all names of the inputs that have hard links."""
-    paths = {
+def changed_by_others(planner: Planner, plan: Plan) -> set[bytes]:
+    return {
         real
         for real, item in planner.wanted.items()
         if (status := plan.found[real])
         and not (planner.is_directory(real) if isinstance(item.entry, Directory) else planner.known(real, status))
     }
+
+
+def contested(planner: Planner, plan: Plan) -> set[bytes]:
+    """The paths that others have changed too, and all names of the inputs that have hard links."""
+    paths = changed_by_others(planner, plan)
     inputs = [(item.inode, plan.found[real]) for real, item in planner.sent.items() if isinstance(item.entry, File)]
     linked = {inode for inode, status in inputs if inode >= 0 and status and status.st_nlink > 1}
     linked.update(planner.wanted[real].inode for real in paths if planner.wanted[real].inode != NO_INODE)
     return paths | {real for items in (planner.sent, planner.wanted) for real in items if items[real].inode in linked}
+
+
+def delivered(paths: Iterable[bytes], root: bytes, patterns: Patterns) -> set[bytes]:
+    return {real for real in paths if patterns and patterns.choose(real[len(root) + 1 :])}
 
 
 def without(items: Items, is_left_out: Callable[[bytes], bool]) -> Items:
