@@ -132,6 +132,7 @@ def main():
     parser.add_argument("--all", action="store_true", help="every collective: the geometric mean and the worst")
     parser.add_argument("--verbose", action="store_true", help="with --all: each case's time, and its ratio to stock")
     parser.add_argument("--repeats", type=int, default=1)
+    parser.add_argument("--network", default="tcp", help="the provider between Towline's nodes, such as shm")
     parser.add_argument("--rtt-ms", type=float, default=20)
     parser.add_argument("--timed-s", type=float, default=0.1, help="for each case, after as long a warm-up")
     args = parser.parse_args()
@@ -141,7 +142,7 @@ def main():
     for shape in args.shapes:
         sites, nodes, ranks = map(int, shape.split("x"))
         results, arguments = defaultdict(list), [args.timed_s, *["connect"] * args.all, *cases]
-        with in_the_lab(sites, nodes, ranks, args.rtt_ms) as bench:
+        with in_the_lab(sites, nodes, ranks, args.rtt_ms, network=args.network) as bench:
             build = ["mpicc.mpich", "-O2", "-o", bench.inputs / "traffic", PROGRAMS / "collectives.c"]
             subprocess.run(build, check=True)
             for who in args.who * args.repeats:
