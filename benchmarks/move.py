@@ -41,7 +41,7 @@ def proxies_steps(home, since_at):
 
 
 class CpuLedger:
-    """The core-seconds of each kind of process in a lab. Call `look` often, since some of them end."""
+    """The core-seconds and disk traffic of each kind of process in a lab. Call `look` often, since some of them end."""
 
     def __init__(self, lab):
         self._top, self._latest = psutil.Process(lab.pid()), {}
@@ -49,17 +49,34 @@ class CpuLedger:
         self._first = dict(self._latest)
 
     def look(self):
+        self.looked_at = time.time()
         for process in self._top.children(recursive=True):
             with contextlib.suppress(psutil.Error):
                 command = " ".join(process.cmdline())
                 words = re.findall(r"(?:-m towline\.|--site )(\S+)|(delay_line)", command)
-                self._latest[process.pid] = " ".join(map("".join, words)) or "ranks", sum(process.cpu_times()[:2])
+                kind, io = " ".join(map("".join, words)) or "ranks", process.io_counters()
+                self._latest[process.pid] = kind, sum(process.cpu_times()[:2]), io.read_bytes, io.write_bytes
+
+    def _spent(self, column):
+        spent = Counter()
+        for pid, row in self._latest.items():
+            spent[row[0]] += row[column] - (self._first[pid][column] if pid in self._first else 0)
+        return spent
 
     def __str__(self):
-        spent_s = Counter()
-        for pid, (kind, cpu_s) in self._latest.items():
-            spent_s[kind] += cpu_s - self._first.get(pid, (kind, 0.0))[1]
-        return ", ".join(f"{kind} {cpu_s:.1f}" for kind, cpu_s in spent_s.most_common() if cpu_s >= 0.1)
+        return ", ".join(f"{kind} {cpu_s:.1f}" for kind, cpu_s in self._spent(1).most_common() if cpu_s >= 0.1)
+
+    def costs(self, size_bytes):
+        """Passes over the disk, as the kernel counts them, and the CPU of the stores and gateways."""
+
+        def listed(figures):
+            parts = ", ".join(f"{kind} {each:.2f}" for kind, each in sorted(figures.items()) if each >= 0.005)
+            return f"{sum(figures.values()):.2f} ({parts})"
+
+        verbs = {"reads": self._spent(2), "writes": self._spent(3)}
+        passes = {f"{kind} {verb}": n / size_bytes for verb, spent in verbs.items() for kind, n in spent.items()}
+        hosts = {kind: s * 1e9 / size_bytes for kind, s in self._spent(1).items() if re.search("store|gateway", kind)}
+        return f"  storage passes {listed(passes)}\n  hosts' core-s/GB {listed(hosts)}"
 
 
 def measure(kind, args, scratch):
@@ -93,11 +110,12 @@ def measure(kind, args, scratch):
         lab.fault(FAULTS[kind], pilot=lab.wait_for_pilot().id)
 
         def has_moved():
-            if args.verbose:
+            if time.time() > ledger.looked_at + 0.5:
                 ledger.look()
             return len((status := client.status(job_id)).incarnations) > 1 and status.state == "running"
 
         wait_until(has_moved, 300)
+        ledger.look()
         steps = len(step_times(log))
         wait_until(lambda: len(step_times(log)) > steps + 5)
         log.with_suffix(".stop").touch()
@@ -110,6 +128,7 @@ def measure(kind, args, scratch):
     if args.verbose:
         print(*(f"  {at - struck_at:7.3f} s  {text}" for at, text in story), sep="\n")
         print(f"  the gap began at {max(gaps)[1] - struck_at:.3f} s; core-seconds: {ledger}")
+    print(ledger.costs(args.ranks * args.megabytes << 20))
     return max(gaps)[0] - statistics.median(gap_s for gap_s, _ in gaps), max(sizes, default=None)
 
 
