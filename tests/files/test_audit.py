@@ -1,0 +1,84 @@
+"""Among many files, an unseen change still stops the very next cut, by whichever way it is made."""
+
+import mmap
+import os
+
+import pytest
+
+from towline.pilot.contracts import CannotCut
+
+FILES = 2500
+RAW_TRUNCATE = """
+import mmap
+code = mmap.mmap(-1, 4096, prot=7)
+code.write(bytes.fromhex('b84d000000 0f05 c3'))
+raw_truncate = ctypes.CFUNCTYPE(*[ctypes.c_long] * 3)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+"""
+
+
+@pytest.fixture
+async def process(job):
+    (job.inputs / "d").mkdir()
+    for number in range(FILES):
+        (job.inputs / f"d/{number}").touch()
+    (process,) = await job.start(1)
+    await process.shell("echo content > d/z; mkdir e; echo content > e/z")
+    await process(RAW_TRUNCATE)
+    await job.cut()
+    return process
+
+
+async def expect_failure(job, text="z was changed"):
+    with pytest.raises(CannotCut, match=text):
+        await job.cut()
+    job.failures.pop()
+
+
+@pytest.mark.parametrize(
+    "earlier, later",
+    [
+        ("true", "mv e/z d/zz"),
+        ("true", "mkdir n; mv e/z n"),
+        ("true", "mv e d/n"),
+        ("mv e d/n", "true"),
+        ("ln e/z d/zz; rm -r e", "true"),
+        ("rm -r e", "true"),
+        ("true", "for i in $(seq 300); do echo >> e/a; echo >> e/b; done"),
+    ],
+)
+async def test_a_raw_change_is_found_wherever_the_file_goes(job, process, earlier, later):
+    await process("fd = os.open('e/z', os.O_RDWR)")
+    await process.shell(earlier)
+    for _ in range(2):
+        await job.cut()
+    await process("raw_truncate(fd, 2)")
+    await process.shell(later)
+    await expect_failure(job, "was changed")
+
+
+async def test_a_change_among_more_than_the_kernel_can_list(job, process):
+    folder = job.spaces[0].cwd / "d"
+    with open("/proc/sys/fs/inotify/max_queued_events") as limit:
+        for number in range(min(int(limit.read()), 100_000) + 1):
+            (folder / str(number % 2)).chmod(0o644)
+    (job.spaces[0].cwd / "e/z").write_text("garbage")
+    await expect_failure(job)
+
+
+@pytest.mark.parametrize("look", ["cat d/z", "stat d/z"])
+async def test_a_change_through_a_hard_link_from_outside_that_the_job_has_seen(job, process, tmp_path, look):
+    os.link(job.spaces[0].cwd / "d/z", tmp_path / "other")
+    (tmp_path / "other").write_text("garbage")
+    (tmp_path / "other").unlink()
+    await process.shell(look)
+    await expect_failure(job)
+
+
+async def test_a_change_from_one_mapping_to_another(job, process):
+    await process("view = mmap.mmap(os.open('d/z', os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)")
+    with open(job.spaces[0].cwd / "d/z", "r+b") as file, mmap.mmap(file.fileno(), 0) as outsiders:
+        for _ in range(2):
+            await job.cut()
+        outsiders[:4] = b"junk"
+        assert await process("view[:4]") == b"junk"
+        await expect_failure(job)
