@@ -4,7 +4,7 @@
 issues came from it, each a wrong answer in silence: an inline `getpid`, an inline `openat` at one of the loader's offsets, any inline look on a kernel before 5.8, and a static tool on
 a node that forbids `ptrace`. Each attempt to make such calls right had broken ordinary programs, as their files in `bugs/` tell.
 
-**Decision.** Find the calls by decoding, and refuse the binary or keep it off the node (`host/inline_calls.py`, `host/raw_calls.py`, `pilot/files/raw_calls.py`). The node checks every program and library
+**Decision.** Find the calls by decoding, and refuse the binary or keep it off the node (`host/inline_calls.py`, `host/raw_calls.py`, `pilot/files/tracing/raw_calls.py`). The node checks every program and library
 as it is loaded, since a job may unpack or compile one. The client checks the job's own builds too, so that most refusals come before the wait in a queue. A checkpoint lists
 the calls on files that were admitted, so a restore decodes nothing.
 

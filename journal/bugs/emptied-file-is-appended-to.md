@@ -7,7 +7,7 @@ the inputs. After a job and its `rerun` were fetched to the submitted directory,
 creation, and removing one is a failed call, so neither left a trace, and the fetch merged the file like a shared table.
 
 **Fix.** From level 2 the library says whether a file was created with `O_TRUNC` or `O_EXCL` (`cp /dev/null log` uses the latter), and
-logs a removal or a rename that finds nothing. `pilot/files/cleared.py` keeps those paths, each cut stores them, and the merge marks the
+logs a removal or a rename that finds nothing. `pilot/files/replica/cleared.py` keeps those paths, each cut stores them, and the merge marks the
 new files at or below them. The shell hands on a pattern that matches nothing, so `rm -f *.csv` is matched as a pattern.
 
 **Options.** Marking the file when it is created needs the failed removal on the creating node first, and so a new kind of change

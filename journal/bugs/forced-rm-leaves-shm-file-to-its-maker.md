@@ -4,7 +4,7 @@ What was left of [rm-removes-shm-file-on-each-node](rm-removes-shm-file-on-each-
 
 **Cause.** `rm -f` removed only its node's stand-in, so that `rm -f /dev/shm/stage.*` on a fast node would not take what a slow one has staged.
 
-**Fix** (`pilot/files/shared_memory.py`). `rm -f` always succeeds, so a script that claims a task with it relies on what it saw before.
+**Fix** (`pilot/files/outside/shared_memory.py`). `rm -f` always succeeds, so a script that claims a task with it relies on what it saw before.
 
 | Before or in the `rm -f` | Now |
 |---|---|

@@ -5,7 +5,7 @@ Found by a model testing real programs. The model opened its forcing again, read
 **Cause.** `stat` showed lasting device and inode numbers only in the working directory. libgfortran and HDF5 know a file by that pair.
 
 **Fix.** At level 2 every regular file, directory and link outside gets one made-up device, and a number hashed from its real path on the
-submitter's machine (`pilot/files/identities.py`). A process asks once for each file and node. `/proc` and `/sys` are left alone. Where
+submitter's machine (`pilot/files/outside/identities.py`). A process asks once for each file and node. `/proc` and `/sys` are left alone. Where
 the job may change names, a file keeps its number when renamed, its successor gets another, and checkpoints store those exceptions.
 
 | Option | Why not |

@@ -5,7 +5,7 @@ Found by a model testing real programs. With `flock "$0"` in a brought script, h
 **Cause.** Locks on files that are not the job's went to the kernel alone, which locked that node's copy.
 
 **Fix.** `flock` on such a file takes its turn among the nodes as in the working directory, under the file's lasting number. A node
-answers from its processes' descriptors (`pilot/files/outside_locks.py`). `fcntl` locks need nothing, since no descriptor there can write.
+answers from its processes' descriptors (`pilot/files/outside/outside_locks.py`). `fcntl` locks need nothing, since no descriptor there can write.
 
 A trial lock, as for the job's own files, was rejected: on a file system that nodes share it meets the asker's own lock, and it makes
 HDF5's non-blocking lock in another job fail. `/proc/locks` hides a lock whose taker has exited, inside a container. Files in `/dev/shm`

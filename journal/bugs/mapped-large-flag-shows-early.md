@@ -5,12 +5,12 @@ came in two batches. It shows if the proxies stand still until both are logged, 
 
 **Cause.** Writes of over 1 KiB to one file are fetched together, and each fetch put its bytes in place as it came.
 
-**Fix.** They are still fetched together, but put in place in the order of their last writes (`pilot/files/kept_current.py`). The test is
+**Fix.** They are still fetched together, but put in place in the order of their last writes (`pilot/files/coherence/kept_current.py`). The test is
 `test_so_does_a_long_flag_in_the_same_file` in `tests/files/test_sharing.py`.
 
 A long flag that was written again while its fetch was under way still showed early, in 30 of 200 turns. The fetch got the later value, whose data that node had not heard of.
 
-**Second fix.** The writer waits: a process that is about to overwrite bytes which a mapping node has yet to fetch asks its proxy (`pilot/files/unfetched.py`). The library
+**Second fix.** The writer waits: a process that is about to overwrite bytes which a mapping node has yet to fetch asks its proxy (`pilot/files/coherence/unfetched.py`). The library
 keeps only the first and last page of such writes, so other writes ask nothing. At most eight batches with such writes are under way, or a writer that is slowed by asking
 would send a batch, and cause a fetch, for every few writes. The test is `test_so_does_a_long_flag_that_is_written_again_and_again`.
 

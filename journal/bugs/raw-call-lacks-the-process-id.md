@@ -7,7 +7,7 @@ Found by a model that tried to break the fix of [ranks-share-pid-and-temp-file](
 
 **Fix.** The seccomp filter hands a call to the proxy if it names an id above the kernel's, or one within three ranges around the ids that restored
 processes had on a first node. The proxy cannot change a held call, so it traces the thread, has the call made again with the kernel's ids, and lets go
-(`pilot/files/raw_ids.py`, `tracer.py`). Where it may not trace, the job fails with the cause. Static programs get the same table of calls.
+(`pilot/files/tracing/raw_ids.py`, `tracer.py`). Where it may not trace, the job fails with the cause. Static programs get the same table of calls.
 
 **Cost.** A trip to the proxy for such a call, and for the library's own if a new process's id happens to lie in those ranges. A timer of 0.9 ms breaks most
 trips off, so that 50 calls took up to 39 s, with right results. The filter has room for three loaders' call sites, where it had four.

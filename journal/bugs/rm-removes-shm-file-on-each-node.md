@@ -4,7 +4,7 @@ What was left of [shm-file-is-removed-twice](shm-file-is-removed-twice.md), foun
 
 **Cause.** `rm` removed only its node's stand-in.
 
-**Fix.** The maker's node removes the real file and answers, and only then may the stand-in go (`pilot/files/shared_memory.py`). No cut is taken in between,
+**Fix.** The maker's node removes the real file and answers, and only then may the stand-in go (`pilot/files/outside/shared_memory.py`). No cut is taken in between,
 since a restored `rm` would find nothing, and the task would be done by nobody.
 
 **Rejected.** Refusing `rm` fails scripts that tidy up with a glob ([shm-glob-fails-the-job](shm-glob-fails-the-job.md)). Passing on `rm -f` too would let

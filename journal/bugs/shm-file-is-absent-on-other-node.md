@@ -4,7 +4,7 @@ Found by a model that ran the known bugs. The rank took its default, and the job
 
 **Cause.** Only a rank's own node knew of the names that it had made there.
 
-**Fix.** A look that finds nothing directly in `/dev/shm` asks the other nodes (`pilot/files/shared_memory.py`). If a rank there has made
+**Fix.** A look that finds nothing directly in `/dev/shm` asks the other nodes (`pilot/files/outside/shared_memory.py`). If a rank there has made
 the file, the job fails as it does on one node, unless the asker makes its own within a minute. No cut is taken until that is settled.
 
 Failing at the look itself was rejected: `cp` and `rm` look first, and one rank on each node may rightly stage its own copy. Telling all

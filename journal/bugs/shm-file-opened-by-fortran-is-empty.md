@@ -5,7 +5,7 @@ Found by a model testing programs. The rank summed nothing, and the job complete
 **Cause.** Only a look that found nothing asked the other nodes. An open with `O_CREAT` makes a file instead.
 
 **Fix.** If such an open would have kept the content, and the rank reads the file before it has written it, that counts as such a look. The job fails if another node's file of
-that name has content, unless the rank fills its own within a minute (`pilot/files/shared_memory.py`).
+that name has content, unless the rank fills its own within a minute (`pilot/files/outside/shared_memory.py`).
 
 A write-only open counted at first, which failed jobs that search their own empty log, as a model that tried to break the fix found.
 

@@ -5,7 +5,7 @@ Found by the model that fixed [shm-file-is-absent-on-other-node](shm-file-is-abs
 **Cause.** Only a look by name asked the other nodes.
 
 **Fix.** A listing asks them too, and shows their ranks' files as one node would. Processes there may then `stat` them, so `ls -l` and `find` work. Opening
-one fails the job, as on one node. The names and sizes come from empty files in the run directory (`pilot/files/shared_memory.py`). Jobs of earlier
+one fails the job, as on one node. The names and sizes come from empty files in the run directory (`pilot/files/outside/shared_memory.py`). Jobs of earlier
 releases are as they were.
 
 **Cost.** A round trip for each such listing. A job that takes every name in the listing for its own, and was right only because each rank had a node to

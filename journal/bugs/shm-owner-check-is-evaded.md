@@ -1,6 +1,6 @@
 # Some ways to another rank's file in /dev/shm did not fail the job
 
-Fixed. Found by a model that tested the rule that each name there has one owner (`pilot/files/shared_memory.py`).
+Fixed. Found by a model that tested the rule that each name there has one owner (`pilot/files/outside/shared_memory.py`).
 
 **How it showed.** With two ranks under `towline run`, `cat /dev/shm/X` of the other rank's file failed the job, as it should. `cat /proc/self/root/dev/shm/X` and `LD_PRELOAD=/dev/shm/X` ended well.
 On two hosts the file would be missing, so the result depended on placement. The loader only warns of a preload that it cannot find.

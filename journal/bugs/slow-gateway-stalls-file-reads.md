@@ -5,7 +5,7 @@ went from 0.3 s to 25 s, and stayed there. `56bc6a6` does the same.
 
 **Cause.** A node read from another over one channel, and left it only if it was wholly silent. One connection cannot tell a slow gateway from a slow link.
 
-**Fix.** `pilot/files/peer_channel.py`. When no answer has come for a second, one waiting read is also made through the next gateway, and the connection that answers it first is kept. The next trial waits for
+**Fix.** `pilot/files/coherence/peer_channel.py`. When no answer has come for a second, one waiting read is also made through the next gateway, and the connection that answers it first is kept. The next trial waits for
 four times as long as that one took, so a slow link carries few reads twice. The 30 steps, whose sleeps alone take 15 s, now end within a test of 35 s that also starts the lab.
 
 | Option that lost, by reasoning | Why |

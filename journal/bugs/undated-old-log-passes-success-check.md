@@ -5,7 +5,7 @@ What is left of [unpacked-old-log-passes-success-check](unpacked-old-log-passes-
 **Cause.** The check went by a file's date, and `zcat old.gz > log` gives none. A true log that was backdated failed it.
 
 **Fix.** The dates are gone. The model begins at `MPI_Init`, so only bytes that are written later count, in files and in the ranks' output. Each rank stops there until its node's writes have reached the first node, which
-then forgets which ranges were written (`pilot/node/mpi_start.py`, `pilot/files/counted_writes.py`). The end of `before` does the same. A job with no success check pays one failed `connect`.
+then forgets which ranges were written (`pilot/node/mpi_start.py`, `pilot/files/replica/counted_writes.py`). The end of `before` does the same. A job with no success check pays one failed `connect`.
 
 | Rejected | Why |
 |---|---|

@@ -29,7 +29,7 @@ enum {
     WAIT /* sleep a little, then try again */
 };
 
-/* Mirrored in pilot/files/requests.py. */
+/* Mirrored in pilot/files/requests/requests.py. */
 enum {
     RING,
     DRAIN,
@@ -70,7 +70,7 @@ struct request {
     uint64_t id;
     int64_t from, to, detail;
 };
-SIZE_IN_PYTHON(sizeof(struct request) + sizeof(int64_t /* the thread */), 48, towline.pilot.files.requests._REQUEST);
+SIZE_IN_PYTHON(sizeof(struct request) + 8 /* the thread */, 48, towline.pilot.files.requests.requests._REQUEST);
 
 struct call {
     long number, arg[6];

@@ -12,7 +12,7 @@ static long make_present(struct call *call, struct entry *entry, int64_t from, i
     return consent(call, (struct request){FETCH, entry->id, from, to}, entry->version);
 }
 
-/* Makes a call that reads `fd`. On an unwatched node it must not pass for a raw read: see pilot/files/unwatched.py. */
+/* Makes a call that reads `fd`. It must not pass for a raw read: see pilot/files/tracing/unwatched.py. */
 static long perform_read(struct call *call, struct entry *entry, int fd) {
     if (!file_table->unwatched) return perform(call);
     long result;

@@ -38,7 +38,7 @@ static inline int is_needed_by_cut(struct entry *entry, int64_t cut, int64_t fro
 }
 
 /* Above its USED_* bits, `used` has the first page and the end of the writes that other nodes may have yet to fetch.
- * pilot/files/unfetched.py knows exactly, and clears them. */
+ * pilot/files/coherence/unfetched.py knows exactly, and clears them. */
 enum { FIRST_UNFETCHED_AT = 2, UNFETCHED_END_AT = 33 };
 
 static inline uint64_t page_of(int64_t offset) { return offset >> 12 < INT32_MAX ? offset >> 12 : INT32_MAX - 1; }

@@ -1,5 +1,5 @@
 /* The file table: memory that a proxy shares with every process of a job on its node. Mirrored in
- * pilot/files/file_table.py.
+ * pilot/files/replica/file_table.py.
  *
  * It lists the job's files by inode, says what may be done to each without asking, and holds the log of what was done.
  * A change and its record are made under one lock, so the log has the kernel's order.
@@ -87,7 +87,7 @@ struct record { /* followed by a name, and then by another, a link's target, the
     int64_t a, b, time_ns;
     uint64_t slot;
 };
-SIZE_IN_PYTHON(sizeof(struct record), 48, towline.pilot.files.file_table._RECORD);
+SIZE_IN_PYTHON(sizeof(struct record), 48, towline.pilot.files.replica.file_table._RECORD);
 
 /* See intents.c. */
 struct write_intent {
@@ -99,13 +99,13 @@ struct naming_intent { /* the last one, which may long be finished */
     struct record what;
     char first[256], second[256];
 };
-SIZE_IN_PYTHON(sizeof(struct write_intent), 64, towline.pilot.files.file_table.WriteIntent);
+SIZE_IN_PYTHON(sizeof(struct write_intent), 64, towline.pilot.files.replica.file_table.WriteIntent);
 
-struct sought { /* see pilot/files/sought.py */
+struct sought { /* see pilot/files/replica/sought.py */
     int64_t time_ns;
     char name[56]; /* a longer one is cut short */
 };
-SIZE_IN_PYTHON(sizeof(struct sought), 64, towline.pilot.files.file_table.SoughtName);
+SIZE_IN_PYTHON(sizeof(struct sought), 64, towline.pilot.files.replica.file_table.SoughtName);
 
 struct file_table {
     struct lock names, log_lock;
@@ -120,14 +120,14 @@ struct file_table {
     int64_t small_bytes; /* what is written below this offset of a file travels with the log */
     _Atomic uint64_t node, changes, batches_begun, batches_applied, changes_applied[MAX_NODES]; /* see stamp.h */
     char root[4096];
-    char not_data[512]; /* see pilot/files/outside_inputs.py; each part of a path ends in a zero byte */
+    char not_data[512]; /* see pilot/files/outside/outside_inputs.py; each part of a path ends in a zero byte */
     struct filter filters[FILTERS];
     _Alignas(4096) char log[LOG_BYTES];
     struct entry entries[SLOTS];
     /* The first release's library maps the file table up to here. */
     struct attributes attributes[SLOTS];
     _Atomic uint64_t widenings; /* odd while the proxy has widened some modes, to reach a file that they forbid */
-    _Atomic int64_t early_bytes, caught_up; /* stamps of pilot/files/early_bytes.py */
+    _Atomic int64_t early_bytes, caught_up; /* stamps of pilot/files/replica/early_bytes.py */
     /* For shortcuts.c. */
     _Atomic uint64_t directory_moves; /* grows after a directory is renamed; no value recurs within a job */
     _Atomic uint64_t has_raw_chdir; /* some process has changed its directory without this library */
@@ -149,13 +149,13 @@ struct more_files {
     struct entry entries[MORE_SLOTS];
     struct attributes attributes[MORE_SLOTS];
 };
-SIZE_IN_PYTHON(sizeof(struct entry), 128, towline.pilot.files.file_table.Entry);
-SIZE_IN_PYTHON(sizeof(struct attributes), 64, towline.pilot.files.file_table.Attributes);
+SIZE_IN_PYTHON(sizeof(struct entry), 128, towline.pilot.files.replica.file_table.Entry);
+SIZE_IN_PYTHON(sizeof(struct attributes), 64, towline.pilot.files.replica.file_table.Attributes);
 _Static_assert(offsetof(struct file_table, entries) == 12288 + 8 * MAX_NODES + LOG_BYTES, "as in the first release");
 _Static_assert(offsetof(struct file_table, changeable) - offsetof(struct file_table, widenings) == 48 &&
                    offsetof(struct file_table, path_facts) - offsetof(struct file_table, widenings) ==
                        4096 + LINK_NAMES,
-               "as in _Trailer of pilot/files/file_table.py");
+               "as in _Trailer of pilot/files/replica/file_table.py");
 
 enum {
     UNLINKED_ID = 3, /* of the directory that gives a hidden link to each file that has no other */
@@ -169,7 +169,7 @@ enum { TIMED = 0x100 }; /* in `kind`. Without it, as from the first release, `ti
 struct new_times {
     int64_t atime_ns, mtime_ns;
 };
-SIZE_IN_PYTHON(sizeof(struct new_times), 16, towline.pilot.files.own_changes._NEW_TIMES);
+SIZE_IN_PYTHON(sizeof(struct new_times), 16, towline.pilot.files.replica.own_changes._NEW_TIMES);
 
 /* In more_files.c for a job's process. In staging.c for the proxy, where it is null until the proxy has mapped it. */
 struct more_files *more_files(void);

@@ -1,4 +1,4 @@
-/* Has the kernel stop file calls that do not come through this library. pilot/files/guard.py writes the filters. */
+/* Has the kernel stop file calls that bypass this library. pilot/files/tracing/filters.py writes the filters. */
 #include "call.h"
 #include <linux/seccomp.h>
 #include <sys/prctl.h>

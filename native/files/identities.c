@@ -1,5 +1,5 @@
 /* Files outside the job's directory have other devices and inode numbers on every node, by which libraries tell open
- * files apart. pilot/files/identities.py gives each an entry with a number that lasts. */
+ * files apart. pilot/files/outside/identities.py gives each an entry with a number that lasts. */
 #include "times.h"
 
 long identify(struct call *call, int at, const char *path, const struct stat *status, struct entry **found) {

@@ -1,5 +1,5 @@
 /* A process may be killed between a change and its record. So it first notes what it is about to do, and the proxy
- * finishes that: see pilot/files/mending.py. */
+ * finishes that: see pilot/files/requests/mending.py. */
 #include "call.h"
 
 void intend_write(struct call *call, struct entry *entry, int64_t from, int64_t to) {

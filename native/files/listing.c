@@ -89,7 +89,7 @@ static long sort_names(struct listing **to_sort, struct entry *directory, int64_
         if (entry && entry->id)
             name->d_ino = entry->id;
         else if (directory->flags & OUTSIDE)
-            name->d_ino = hash_name(directory->id, name->d_name) >> 1; /* as pilot/files/identities.py would have it */
+            name->d_ino = hash_name(directory->id, name->d_name) >> 1; /* as in pilot/files/outside/identities.py */
         order_of(listing)[listing->count++] = (struct sorted_name){name->d_off, offset};
     }
     qsort(order_of(listing), listing->count, sizeof(struct sorted_name), by_position);

@@ -1,4 +1,4 @@
-/* Calls about files outside the job's directory. pilot/files/outside.py judges them. */
+/* Calls about files outside the job's directory. pilot/files/outside/outside.py judges them. */
 #include "call.h"
 #include <unistd.h>
 
@@ -35,7 +35,7 @@ long on_opened(struct call *call) {
     return consent_for_path(call, (struct request){READ_OUTSIDE}, call->arg[0], path) == ASK ? ASK : call->result;
 }
 
-/* ---- names in /dev/shm, each of which is one rank's: see pilot/files/shared_memory.py ---- */
+/* ---- names in /dev/shm, each of which is one rank's: see pilot/files/outside/shared_memory.py ---- */
 
 static long report_name(struct call *call) {
     struct request request = {NAMED_IN_MEMORY, .detail = OUTSIDE_NAME};

@@ -30,7 +30,7 @@ struct staged {
     int64_t btime_ns, mtime_ns, on_disk_ns;
     uint64_t device, inode;
 };
-SIZE_IN_PYTHON(sizeof(struct staged), 72, towline.pilot.files.staging._STAGED);
+SIZE_IN_PYTHON(sizeof(struct staged), 72, towline.pilot.files.replica.staging._STAGED);
 
 static char *name_of(const struct staged *file, char *room) { return *put_number(room, file->number, 16) = 0, room; }
 

@@ -1,5 +1,5 @@
 /* A debugger's requests, with the ids and signals that `wait` has shown it. It makes several for each of its tracee's
- * system calls, and the proxy would take milliseconds to translate each (pilot/files/tracer.py). */
+ * system calls, and the proxy would take milliseconds to translate each (pilot/files/tracing/tracer.py). */
 #include "internal.h"
 #include <stdarg.h>
 #include <sys/ptrace.h>

@@ -275,7 +275,7 @@ void set_shield_for_go(sighandler_t handler) {
             NEXT(sigaction)(signal, &(struct sigaction){.sa_handler = handler}, 0);
 }
 
-/* pilot/files/tracer.py takes the call for SIG_PARK as the sign that the shield is up. */
+/* pilot/files/tracing/tracer.py takes the call for SIG_PARK as the sign that the shield is up. */
 void set_up_signals(void) {
     NEXT(sigaction)(host_signal(SIG_PARK), &(struct sigaction){.sa_handler = SIG_IGN}, 0);
     for (int i = 0; i < SHIELDED_COUNT; i++)

@@ -6,8 +6,8 @@
 #define SYS_epoll_pwait2 441
 #endif
 
-/* Lets a call past the filters of pilot/files/filters.py: in its unused sixth argument, or if it has six, in the upper
- * half of a descriptor, which the kernel ignores. */
+/* Lets a call past the filters of pilot/files/tracing/filters.py: in its unused sixth argument, or if it has six, in
+ * the upper half of a descriptor, which the kernel ignores. */
 #define SHIM_MARK 0x546f776c696e65
 static inline int is_filtered(long n) {
     enum { FACCESSAT2 = 439 };

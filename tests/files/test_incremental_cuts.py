@@ -13,12 +13,13 @@ import pytest
 from tests.files.nodes import Puppet
 from tests.files.test_random_operations import SEEDS, describe, outcome
 from towline.pilot.contracts import CannotCut
-from towline.pilot.files import idle_files, workspace
+from towline.pilot.files import workspace
 from towline.pilot.files.cuts import frozen, pages, parts
-from towline.pilot.files.id_map import IdMap
-from towline.pilot.files.inode_records import InodeRecords
-from towline.pilot.files.model import AtNode, Fresh, InChunk, Inode
-from towline.pilot.files.spans import Spans
+from towline.pilot.files.replica import idle_files
+from towline.pilot.files.replica.id_map import IdMap
+from towline.pilot.files.replica.inode_records import InodeRecords
+from towline.pilot.files.replica.model import AtNode, Fresh, InChunk, Inode
+from towline.pilot.files.replica.spans import Spans
 from towline.pilot.node.cut import CountingWriter
 from towline.store.paged.names import WORK
 from towline.store.paged.tree import Pages, decode_paged_tree

@@ -5,10 +5,10 @@ import random
 
 import pytest
 
-from towline.pilot.files import spans
-from towline.pilot.files.changes import Resized, Wrote
-from towline.pilot.files.spans import END, Spans
-from towline.pilot.files.unconfirmed import Unconfirmed
+from towline.pilot.files.replica import spans
+from towline.pilot.files.replica.changes import Resized, Wrote
+from towline.pilot.files.replica.spans import END, Spans
+from towline.pilot.files.replica.unconfirmed import Unconfirmed
 
 
 async def test_alternate_rows_cost_a_bounded_number_of_span_operations_each(job, monkeypatch):

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from towline.client.looking import read_whole
-from towline.pilot.files import unlinked
+from towline.pilot.files.coherence import unlinked
 from towline.protocol.base import Incarnation, Refusal
 from towline.protocol.looking import MAX_READ_BYTES, ReadFile
 

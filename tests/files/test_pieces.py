@@ -13,12 +13,12 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from towline.pilot.files.coherence.hub import Applied, Batch, Grant, Hub, Revoke, Settled, Want, Yield
 from towline.pilot.files.cuts.parts import decode_part, join
-from towline.pilot.files.disk import read_at
-from towline.pilot.files.file_table import Token
-from towline.pilot.files.hub import Applied, Batch, Grant, Hub, Revoke, Settled, Want, Yield
-from towline.pilot.files.spans import Spans
-from towline.pilot.files.unobserved import reads_by_itself
+from towline.pilot.files.replica.disk import read_at
+from towline.pilot.files.replica.file_table import Token
+from towline.pilot.files.replica.spans import Spans
+from towline.pilot.files.tracing.unobserved import reads_by_itself
 from towline.store.api import StoreError
 from towline.store.paged.tree import Pages
 from towline.store.tree import check_tree
@@ -26,7 +26,7 @@ from towline.store.tree import check_tree
 
 @pytest.mark.parametrize("seed", range(20))
 def test_spans_behave_like_a_value_for_each_byte(seed, monkeypatch):
-    monkeypatch.setattr("towline.pilot.files.spans._BLOCK_SPANS", 1 + seed % 5)
+    monkeypatch.setattr("towline.pilot.files.replica.spans._BLOCK_SPANS", 1 + seed % 5)
     rng, spans, plain = random.Random(seed), Spans(), [None] * 60
     for _ in range(300):
         start, end, value = *sorted(rng.choices(range(61), k=2)), rng.choice([None, 1, 2])

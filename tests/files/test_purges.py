@@ -8,7 +8,7 @@ import pytest
 from tests.files.test_unobserved import raw  # noqa: F401
 from towline.pilot import access_times
 from towline.pilot.contracts import CannotCut
-from towline.pilot.files import filters, unwatched
+from towline.pilot.files.tracing import filters, unwatched
 
 HOUR_S, DAY_S = 3600, 86400
 

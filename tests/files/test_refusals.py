@@ -13,7 +13,7 @@ import pytest
 from tests.support.lab import wait_until
 from tests.support.rig import Rig
 from towline.pilot.contracts import CannotCut
-from towline.pilot.files.file_table import MAX_FILES
+from towline.pilot.files.replica.file_table import MAX_FILES
 from towline.protocol.orders import Exited
 
 

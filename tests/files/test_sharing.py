@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from towline.pilot.files import requests
+from towline.pilot.files.requests import requests
 
 BIG = random.Random(1).randbytes(20 << 20)  # more than a node fetches unasked
 

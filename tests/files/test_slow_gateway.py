@@ -9,7 +9,7 @@ import pytest
 
 from tests.support.lab import site, start_lab, trace, wait_until  # noqa: F401
 from tests.support.scenario import compile_into
-from towline.pilot.files import peer_channel
+from towline.pilot.files.coherence import peer_channel
 
 
 def test_a_job_goes_round_a_gateway_at_whose_pace_it_would_take_twelve_minutes(start_lab, tmp_path):  # noqa: F811

@@ -16,9 +16,9 @@ import pytest
 from tests.support.lab import wait_until
 from tests.support.rig import Rig
 from towline.pilot.contracts import CannotCut
-from towline.pilot.files import filters, guard, tracer, unwatched
-from towline.pilot.files.glibc_calls import SYSTEMS_LOADER
-from towline.pilot.files.unobserved import reads_by_itself
+from towline.pilot.files.tracing import filters, guard, tracer, unwatched
+from towline.pilot.files.tracing.glibc_calls import SYSTEMS_LOADER
+from towline.pilot.files.tracing.unobserved import reads_by_itself
 from towline.pilot.image import owner
 from towline.protocol.orders import Exited, Started
 

@@ -6,8 +6,8 @@ from pathlib import Path
 import pytest
 
 from tests.files.nodes import Puppet
-from towline.pilot.files.file_table import Token
-from towline.pilot.files.requests import Kind
+from towline.pilot.files.replica.file_table import Token
+from towline.pilot.files.requests.requests import Kind
 
 
 @pytest.mark.parametrize(

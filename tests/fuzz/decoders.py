@@ -37,13 +37,14 @@ from towline.net.link import TAG_BYTES, Cipher, Link
 from towline.pilot.contracts import CannotCut
 from towline.pilot.fabric import in_flight, spawn_request
 from towline.pilot.fabric.router import node_file, packets, wire
-from towline.pilot.files import file_table, unobserved
-from towline.pilot.files import requests as file_requests
-from towline.pilot.files.content_requests import ContentRequests
 from towline.pilot.files.cuts import former_parts
 from towline.pilot.files.errors import Unseen
-from towline.pilot.files.outside_requests import OutsideRequests
-from towline.pilot.files.turn_requests import TurnRequests
+from towline.pilot.files.replica import file_table
+from towline.pilot.files.requests import requests as file_requests
+from towline.pilot.files.requests.content_requests import ContentRequests
+from towline.pilot.files.requests.outside_requests import OutsideRequests
+from towline.pilot.files.requests.turn_requests import TurnRequests
+from towline.pilot.files.tracing import unobserved
 from towline.pilot.image import capture, layout, packing
 from towline.pilot.image import records as images
 from towline.pilot.image.remote_process import RemoteProcess

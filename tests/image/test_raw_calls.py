@@ -12,8 +12,8 @@ from tests.image.node import build
 from tests.programs.test_raw_calls import INLINE, WAYS, compiled
 from tests.support.command import towline  # noqa: F401
 from tests.support.rig import Rig
-from towline.pilot.files import filters, raw_calls, tracer
-from towline.pilot.files.glibc_calls import SYSTEMS_LOADER, examine
+from towline.pilot.files.tracing import filters, raw_calls, tracer
+from towline.pilot.files.tracing.glibc_calls import SYSTEMS_LOADER, examine
 from towline.protocol.causes import FileLacking
 from towline.protocol.orders import Broken, Exited, Started
 

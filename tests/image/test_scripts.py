@@ -9,7 +9,7 @@ import pytest
 from tests.image.node import PROGRAMS, build
 from tests.support.lab import wait_until
 from tests.support.rig import Rig
-from towline.pilot.files.filters import can_notify
+from towline.pilot.files.tracing.filters import can_notify
 from towline.protocol.deployment import Timing
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import CutFailed, CutStored, Exited, Started, TakeCut

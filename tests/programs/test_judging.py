@@ -11,7 +11,7 @@ import pytest
 
 from tests.programs.test_resolve import member
 from towline.pilot.directories import MEMORY_PATH, account_directory
-from towline.pilot.files.outside_inputs import OutsideInputs
+from towline.pilot.files.outside.outside_inputs import OutsideInputs
 from towline.pilot.software.cache import MOST_IDLE, SoftwareCache, bundle_name
 from towline.pilot.software.left_behind import LeftBehind, Was
 from towline.programs.survey import survey

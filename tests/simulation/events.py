@@ -35,7 +35,7 @@ Note = tuple[str, int]
 
 
 class Puts:
-    """Stands in for `pilot/files/puts.py`."""
+    """Stands in for `pilot/files/owner/puts.py`."""
 
     def __init__(self, hosted: "HostedLaunch", reader: Reader) -> None:
         self._hosted, self._reader = hosted, reader

@@ -3,8 +3,8 @@
 A job is shown the times in the file table, so those on the disk are free for two other uses:
 
 - They are always recent. A purge takes files that have been neither read nor changed for some days.
-- They tell whether a file has been read (see `files/unwatched.py`). That of an unread file is a whole hour which lies
-  before its change time. A read cannot give such a time, and `relatime` always replaces it.
+- They tell whether a file has been read (see `files/tracing/unwatched.py`). That of an unread file is a whole hour
+  which lies before its change time. A read cannot give such a time, and `relatime` always replaces it.
 """
 
 import asyncio

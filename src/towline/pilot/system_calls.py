@@ -1,7 +1,7 @@
 """Every system call of x86-64 Linux, by what becomes of the state that it can leave behind when the job moves.
 
-A call that is not here, as a later kernel's would be, is absent: the seccomp filter of pilot/files/filters.py answers
-it with ENOSYS, as an older kernel does. File names without a folder are in pilot/image/.
+A call that is not here, as a later kernel's would be, is absent: the seccomp filter of pilot/files/tracing/filters.py
+answers it with ENOSYS, as an older kernel does. File names without a folder are in pilot/image/.
 """
 
 import enum

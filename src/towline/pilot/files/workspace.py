@@ -13,8 +13,28 @@ from towline.host.native import NATIVE_DIR
 from towline.host.tasks import Tasks
 from towline.pilot.contracts import Frozen, NodeContext, RankSetup
 from towline.pilot.directories import remove_tree
-from towline.pilot.files import filters
-from towline.pilot.files.changes import (
+from towline.pilot.files.coherence.claims import Claims
+from towline.pilot.files.coherence.content import Content
+from towline.pilot.files.coherence.deadlocks import Deadlocks
+from towline.pilot.files.coherence.exchange import Exchange
+from towline.pilot.files.coherence.hub import Grant, Note, Probe, Probed, Revoke
+from towline.pilot.files.coherence.locks import Locks
+from towline.pilot.files.coherence.token_holder import TokenHolder
+from towline.pilot.files.coherence.unlinked import Unlinked
+from towline.pilot.files.cuts.frozen import Cuts
+from towline.pilot.files.cuts.last_set import versions_to_keep
+from towline.pilot.files.cuts.layout import LaidOut, lay_out
+from towline.pilot.files.cuts.parts import PART_VERSION, Facts
+from towline.pilot.files.cuts.saved_files import SavedFiles, get_inputs, get_saved
+from towline.pilot.files.errors import CannotFollow, Unseen, disk_is_full
+from towline.pilot.files.outside.identities import Identities
+from towline.pilot.files.outside.outside import Outside
+from towline.pilot.files.outside.outside_inputs import NOT_DATA, OutsideInputs
+from towline.pilot.files.outside.outside_locks import OutsideLocks
+from towline.pilot.files.owner.dropping import Dropping
+from towline.pilot.files.owner.looking import Looking
+from towline.pilot.files.owner.puts import Puts
+from towline.pilot.files.replica.changes import (
     Change,
     Claimed,
     CountAnew,
@@ -28,45 +48,25 @@ from towline.pilot.files.changes import (
     SoughtInMemory,
     Stuck,
 )
-from towline.pilot.files.claims import Claims
-from towline.pilot.files.content import Content
-from towline.pilot.files.content_requests import ContentRequests
-from towline.pilot.files.counted_writes import CountedWrites
-from towline.pilot.files.cuts.frozen import Cuts
-from towline.pilot.files.cuts.last_set import versions_to_keep
-from towline.pilot.files.cuts.layout import LaidOut, lay_out
-from towline.pilot.files.cuts.parts import PART_VERSION, Facts
-from towline.pilot.files.cuts.saved_files import SavedFiles, get_inputs, get_saved
-from towline.pilot.files.deadlocks import Deadlocks
-from towline.pilot.files.dropping import Dropping
-from towline.pilot.files.errors import CannotFollow, Unseen, disk_is_full
-from towline.pilot.files.exchange import Exchange
-from towline.pilot.files.file_table import FIRST_FILES, MAX_FILES, OUTSIDE, FileTable
-from towline.pilot.files.glibc_calls import SYSTEMS_LOADER, GlibcCalls
-from towline.pilot.files.guard import Guard
-from towline.pilot.files.hub import Grant, Note, Probe, Probed, Revoke
-from towline.pilot.files.identities import Identities
-from towline.pilot.files.inode_records import InodeRecords
-from towline.pilot.files.locks import Locks
-from towline.pilot.files.looking import Looking
-from towline.pilot.files.mending import Mending
-from towline.pilot.files.model import Inode
-from towline.pilot.files.outside import Outside
-from towline.pilot.files.outside_inputs import NOT_DATA, OutsideInputs
-from towline.pilot.files.outside_locks import OutsideLocks
-from towline.pilot.files.outside_requests import OutsideRequests
-from towline.pilot.files.puts import Puts
-from towline.pilot.files.raw_calls import RawCalls
-from towline.pilot.files.raw_paths import Finder, RawPaths
-from towline.pilot.files.replica import Replica
-from towline.pilot.files.requests import Requests
-from towline.pilot.files.room import Room
-from towline.pilot.files.running import Running
-from towline.pilot.files.token_holder import TokenHolder
-from towline.pilot.files.tracer import Tracer
-from towline.pilot.files.turn_requests import TurnRequests
-from towline.pilot.files.unlinked import Unlinked
-from towline.pilot.files.unobserved import is_code
+from towline.pilot.files.replica.counted_writes import CountedWrites
+from towline.pilot.files.replica.file_table import FIRST_FILES, MAX_FILES, OUTSIDE, FileTable
+from towline.pilot.files.replica.inode_records import InodeRecords
+from towline.pilot.files.replica.model import Inode
+from towline.pilot.files.replica.replica import Replica
+from towline.pilot.files.requests.content_requests import ContentRequests
+from towline.pilot.files.requests.mending import Mending
+from towline.pilot.files.requests.outside_requests import OutsideRequests
+from towline.pilot.files.requests.requests import Requests
+from towline.pilot.files.requests.room import Room
+from towline.pilot.files.requests.running import Running
+from towline.pilot.files.requests.turn_requests import TurnRequests
+from towline.pilot.files.tracing import filters
+from towline.pilot.files.tracing.glibc_calls import SYSTEMS_LOADER, GlibcCalls
+from towline.pilot.files.tracing.guard import Guard
+from towline.pilot.files.tracing.raw_calls import RawCalls
+from towline.pilot.files.tracing.raw_paths import Finder, RawPaths
+from towline.pilot.files.tracing.tracer import Tracer
+from towline.pilot.files.tracing.unobserved import is_code
 from towline.protocol.base import Digest
 from towline.protocol.levels import Since
 from towline.store.paged.names import is_input

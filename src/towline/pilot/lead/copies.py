@@ -9,7 +9,7 @@ import mmap
 import os
 from pathlib import Path
 
-from towline.pilot.files.model import Inode
+from towline.pilot.files.replica.model import Inode
 from towline.pilot.lead.old_logs import Given, OldLogs
 
 

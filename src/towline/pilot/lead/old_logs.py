@@ -16,7 +16,7 @@ from typing import IO, Any
 
 from towline.batch.shells import interpreter_of, shell_among
 from towline.pilot.files.cuts.saved_files import in_job
-from towline.pilot.files.model import Inode
+from towline.pilot.files.replica.model import Inode
 from towline.pilot.lead.archives import CannotUnpack, holds_log_with
 from towline.pilot.lead.gang import Gang
 from towline.protocol.gang import ListReads

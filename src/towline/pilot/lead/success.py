@@ -17,8 +17,8 @@ import shlex
 from collections.abc import Iterator
 from pathlib import Path
 
-from towline.pilot.files.counted_writes import OF_THE_MODEL
-from towline.pilot.files.model import InChunk, Inode
+from towline.pilot.files.replica.counted_writes import OF_THE_MODEL
+from towline.pilot.files.replica.model import InChunk, Inode
 from towline.pilot.lead.copies import copied_ranges
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.old_logs import OldLogs

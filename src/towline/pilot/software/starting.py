@@ -17,7 +17,7 @@ from pathlib import Path
 from towline.host.cpu import cpu_flags
 from towline.host.elf import ELF_MAGIC, SYSTEM_LIBRARY_DIRS, Loaded, is_elf, read_linkage, tuned_levels
 from towline.host.mpich import LIBMPI, MPICH_NAMES, own_libraries
-from towline.pilot.files.unobserved import interpreter_of
+from towline.pilot.files.tracing.unobserved import interpreter_of
 from towline.pilot.software.left_behind import Misled
 from towline.pilot.software.libraries import NO_FILE, Library, Search, sites_library
 from towline.pilot.software.links import SHARED_LINKS, Links, folder_for

@@ -34,7 +34,7 @@ class Piece(Extent, frozen=True, gc=False):
 
 
 class Record(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
-    """The fields are those of `Inode` in pilot/files/model.py."""
+    """The fields are those of `Inode` in pilot/files/replica/model.py."""
 
     id: _Count
     mode: Annotated[int, msgspec.Meta(ge=0, le=0o177777)]

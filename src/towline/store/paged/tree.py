@@ -49,7 +49,7 @@ class PagedTree(Versioned):
     files: list[StoredPage] = []  # and symbolic links
     shares: list[StoredPage] = []
     paths: SubmitterPaths | None = None
-    cleared: list[bytes] = []  # see pilot/files/cleared.py
+    cleared: list[bytes] = []  # see pilot/files/replica/cleared.py
     sought: dict[bytes, int] = {}  # as in `Tree`
     unkept: list[int] = []  # as in `Tree`, but ids
     for_restore: bytes = b""  # see `Facts` in pilot/files/cuts/parts.py

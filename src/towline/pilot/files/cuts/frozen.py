@@ -18,15 +18,15 @@ from typing import IO
 
 from towline.host.tasks import Wakeup, batches
 from towline.pilot.contracts import CannotCut, NodeContext
-from towline.pilot.files.audit import Audit
 from towline.pilot.files.cuts.last_set import Earlier
 from towline.pilot.files.cuts.packing import Packer, Repacking, fill_in
 from towline.pilot.files.cuts.pages import Draft, Page, StoredListing
 from towline.pilot.files.cuts.parts import Facts, put_part
-from towline.pilot.files.disk import read_at, spare_bytes, write_at
 from towline.pilot.files.errors import CannotFollow, Unseen
-from towline.pilot.files.id_map import IdMap
-from towline.pilot.files.model import (
+from towline.pilot.files.replica.audit import Audit
+from towline.pilot.files.replica.disk import read_at, spare_bytes, write_at
+from towline.pilot.files.replica.id_map import IdMap
+from towline.pilot.files.replica.model import (
     MOST_NAMELESS_INPUT_BYTES,
     ChangeLog,
     Fresh,
@@ -35,9 +35,9 @@ from towline.pilot.files.model import (
     Source,
     is_changed_input,
 )
-from towline.pilot.files.replica import Replica
-from towline.pilot.files.sought import Sought
-from towline.pilot.files.spans import END, Spans
+from towline.pilot.files.replica.replica import Replica
+from towline.pilot.files.replica.sought import Sought
+from towline.pilot.files.replica.spans import END, Spans
 from towline.protocol.base import Digest
 from towline.protocol.levels import Since
 from towline.store.api import MAX_CHUNK_BYTES, Writer

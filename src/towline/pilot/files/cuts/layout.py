@@ -19,11 +19,11 @@ from towline.pilot.access_times import unread_ns
 from towline.pilot.files.cuts.pages import Page
 from towline.pilot.files.cuts.saved_files import SavedFiles
 from towline.pilot.files.errors import CannotFollow
-from towline.pilot.files.inode_records import has_holes
-from towline.pilot.files.model import is_library
-from towline.pilot.files.mounts import COPY, Mounts
-from towline.pilot.files.replica import Replica
-from towline.pilot.files.staging import checked, library
+from towline.pilot.files.replica.inode_records import has_holes
+from towline.pilot.files.replica.model import is_library
+from towline.pilot.files.replica.mounts import COPY, Mounts
+from towline.pilot.files.replica.replica import Replica
+from towline.pilot.files.replica.staging import checked, library
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, invalid
 from towline.store.paged.names import ROOT, SCRATCH, TOPS, UNLINKED, WORK

@@ -11,8 +11,8 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
 from towline.pilot.files.cuts.pages import ChunkUse, Draft
-from towline.pilot.files.disk import read_at
-from towline.pilot.files.replica import Replica
+from towline.pilot.files.replica.disk import read_at
+from towline.pilot.files.replica.replica import Replica
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError, Writer
 from towline.store.paged.records import Piece, Record

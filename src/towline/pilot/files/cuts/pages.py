@@ -16,7 +16,7 @@ from dataclasses import dataclass, field, replace
 
 import msgspec
 
-from towline.pilot.files.id_map import IdMap
+from towline.pilot.files.replica.id_map import IdMap
 from towline.protocol.base import Digest
 from towline.store.api import Writer
 from towline.store.paged.records import Record, Share, decode_page, encode_page

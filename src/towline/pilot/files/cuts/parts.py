@@ -7,10 +7,10 @@ from collections.abc import Collection, Sequence
 import msgspec
 
 from towline.host.tasks import together
-from towline.pilot.files.counted_writes import SavedWrites
 from towline.pilot.files.cuts.last_set import Earlier, copies_of
 from towline.pilot.files.cuts.pages import Page
-from towline.pilot.files.sought import newest_looks
+from towline.pilot.files.replica.counted_writes import SavedWrites
+from towline.pilot.files.replica.sought import newest_looks
 from towline.protocol.base import Digest, Versioned
 from towline.protocol.versions import decode_versioned
 from towline.store.api import Reader, Writer, invalid

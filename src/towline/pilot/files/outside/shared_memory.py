@@ -1,0 +1,201 @@
+"""Gives each name in /dev/shm one owner, so that a job's result does not depend on which ranks share a node.
+
+The rank that makes a file there owns its name until the file is gone, and the file moves with that rank. If any other
+rank gives the name to a call, on any node, the job fails. A listing shows the files of all nodes, by way of stand-ins
+in the run directory, so that a glob fails in the same way.
+
+Nothing is announced. A node that lacks a name asks all others. It first notes a name that it is about to make, so of
+two nodes that do so at once, at least one finds the other.
+
+No image holds a file that a step or a spawned process has left behind. So it is removed at once, and its name stays
+taken for the rest of the job, whether that moves or not.
+
+A job of an earlier release may already have a file of one name on each node. It fails only if a rank misses another
+node's file, and does not make its own within a minute.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import os
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+
+from towline.pilot.contracts import CannotCut, NodeContext
+from towline.pilot.files.coherence.exchange import Exchange
+from towline.pilot.files.errors import readable
+from towline.pilot.files.replica.changes import FoundInMemory, SoughtInMemory
+from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, NodeObjects, is_shared_memory
+from towline.protocol.levels import Since
+
+# Runtimes make these under random names, and work without them or for one process only.
+_OF_RUNTIMES = (b"sem.mp-", b"mpich", b"__KMP", b"pym-", b"ucx")
+_SEMAPHORE = b"sem."
+PATIENCE_S = 60.0
+_MOST_NAMES = 10_000
+_NO_RANK = 1 << 32  # the owner of an abandoned name
+_ELSEWHERE = "elsewhere"  # in native/files/outside.c
+
+
+@dataclass
+class _Maker:
+    rank: int
+    is_under_way: bool  # the file has not been seen yet
+
+
+def is_always_allowed(path: bytes) -> bool:
+    """Whether a change needs no owner. A semaphore that the job has not made is a person's, and there to be used."""
+    return path.removeprefix(SHARED_MEMORY_DIR + b"/").startswith((*_OF_RUNTIMES, _SEMAPHORE))
+
+
+def _two_ranks_use(path: bytes) -> str:
+    if (name := os.path.basename(path)).startswith(_SEMAPHORE):
+        return (
+            f"two ranks use the named semaphore /{readable(name.removeprefix(_SEMAPHORE))}, but a move may put them on"
+            " different nodes. Lock a file in the working directory instead."
+        )
+    return (
+        f"two ranks use {readable(path)}, but a move may put them on different nodes. Keep the file in $TMPDIR, which"
+        " all ranks and steps share. If each is to have its own, put the rank in its name and in any pattern for it,"
+        " and remove it before its step ends."
+    )
+
+
+class SharedMemory:
+    def __init__(self, context: NodeContext, exchange: Exchange, is_named: Callable[[bytes], bool]) -> None:
+        """`is_named` tells the places in TOWLINE_WRITABLE, which are each node's own."""
+        self._fail, self._exchange, self._is_named = context.fail, exchange, is_named
+        self._on_node, self._objects = context.fence.on_node, NodeObjects(context.run_dir, context.fence)
+        self.is_strict = context.launch.level >= Since.OWNED_SHM_NAMES
+        self._elsewhere = bytes(context.run_dir / _ELSEWHERE)
+        self._makers: dict[bytes, _Maker] = {}  # of the latest names. The notes of `NodeObjects` have all
+        self.abandoned: set[bytes] = set()  # each cut saves them
+        self._questions = itertools.count()
+        self._answers: dict[int, dict[bytes, int]] = {}  # for each open question: paths and sizes
+        self._listing = asyncio.Lock()
+        self._missed: dict[bytes, asyncio.TimerHandle] = {}  # only in a job of an earlier release
+
+    def may_be_owned(self, path: bytes) -> bool:
+        return (
+            is_shared_memory(path) and not os.path.basename(path).startswith(_OF_RUNTIMES) and not self._is_named(path)
+        )
+
+    def owner_here(self, path: bytes) -> int | None:
+        if not self.may_be_owned(path):
+            return None
+        if path in self.abandoned:
+            return _NO_RANK
+        exists, maker = os.path.lexists(self._on_node(path)), self._makers.get(path)
+        if exists and not maker and (rank := self._objects.maker_of(path)) is not None:  # it was restored
+            maker = self._note(path, rank)
+        if maker and exists:
+            maker.is_under_way = False
+        return maker.rank if maker and (exists or maker.is_under_way) else None
+
+    def abandon(self, ranks: Collection[int]) -> None:
+        """For processes that have ended, and whose ids may be given to others."""
+        owners = {path: self.owner_here(path) for path in self._taken_here()} if self.is_strict else {}
+        for path, rank in owners.items():
+            if rank is not None and rank in ranks:
+                self.abandoned.add(path)
+                self._objects.forget(rank, path)
+                with contextlib.suppress(FileNotFoundError):
+                    os.unlink(self._on_node(path))
+
+    def _taken_here(self) -> list[bytes]:
+        return [*(path for _, path in self._objects.made()), *self.abandoned]
+
+    def _note(self, path: bytes, rank: int) -> _Maker:
+        if (earlier := self._makers.pop(path, None)) and earlier.rank != rank:
+            self._objects.forget(earlier.rank, path)
+        self._objects.note_made(rank, path)
+        maker = self._makers[path] = _Maker(rank, is_under_way=True)
+        if len(self._makers) > _MOST_NAMES:
+            del self._makers[next(iter(self._makers))]
+        return maker
+
+    async def on_named(self, path: bytes, rank: int | None) -> None:
+        """A process is about to give the path to a call. `rank` is None for the first release's library."""
+        if not self.may_be_owned(path):
+            return
+        if self.owner_here(path) is not None:
+            if self.is_strict:
+                self.on_opened(path, rank)
+        elif await self._ask_others(path):  # even if the file is here: several nodes may be on one host
+            if self.is_strict:
+                self._fail(_two_ranks_use(path))
+            elif not (path in self._missed or path in self._makers or os.path.lexists(self._on_node(path))):
+                self._missed[path] = asyncio.get_running_loop().call_later(PATIENCE_S, self._fail, _two_ranks_use(path))
+
+    def on_opened(self, path: bytes, rank: int | None) -> None:
+        is_checked = self.is_strict or not os.path.basename(path).startswith(_SEMAPHORE)
+        if is_checked and rank is not None and self.owner_here(path) not in (None, rank):
+            self._fail(_two_ranks_use(path))
+
+    async def may_change(self, path: bytes, rank: int, *, is_file: bool) -> bool:
+        """Whether it is the rank's own file, or becomes that now. A link or a folder could not move with the rank."""
+        if not (is_file and self.may_be_owned(path)):
+            return False
+        self.on_opened(path, rank)
+        if not os.path.lexists(self._on_node(path)) and self.owner_here(path) is None:
+            self._note(path, rank)
+            if missed := self._missed.pop(path, None):
+                missed.cancel()
+            if (self.is_strict or os.path.basename(path).startswith(_SEMAPHORE)) and await self._ask_others(path):
+                self._fail(_two_ranks_use(path))
+        if is_own := self.owner_here(path) == rank:
+            self._objects.note_made(rank, path)  # a cut drops the note of a file that is not there yet
+        return is_own
+
+    async def on_listed(self) -> None:
+        """Brings the stand-ins up to date, before a process reads the names in /dev/shm."""
+        async with self._listing:
+            found = await self._ask_others(SHARED_MEMORY_DIR) | dict.fromkeys(self.abandoned, 0)
+            sizes = {os.path.basename(path): found[path] for path in found if not os.path.lexists(self._on_node(path))}
+            os.makedirs(self._elsewhere, exist_ok=True)
+            for name in set(os.listdir(self._elsewhere)) - sizes.keys():
+                with contextlib.suppress(FileNotFoundError):
+                    os.unlink(os.path.join(self._elsewhere, name))
+            for name, size_bytes in sizes.items():
+                with open(os.path.join(self._elsewhere, name), "ab") as file:
+                    file.truncate(size_bytes)
+
+    async def on_listed_unseen(self, rank: int | None) -> None:
+        """A static program opens /dev/shm, and cannot be shown stand-ins."""
+        if self.is_strict:
+            here = [path for path in self._taken_here() if self.owner_here(path) not in (None, rank)]
+            for path in here or await self._ask_others(SHARED_MEMORY_DIR):
+                self._fail(_two_ranks_use(path))
+
+    async def _ask_others(self, path: bytes) -> dict[bytes, int]:
+        """The sizes of the files that ranks on other nodes own there. A node answers before it reports as settled."""
+        answers = self._answers[question := next(self._questions)] = dict[bytes, int]()
+        try:
+            self._exchange.flush(SoughtInMemory(0, path, question))
+            await self._exchange.settle()
+        finally:
+            del self._answers[question]
+        return answers
+
+    def on_change(self, change: SoughtInMemory | FoundInMemory, origin: int) -> None:
+        if isinstance(change, FoundInMemory):
+            if change.asker == self._exchange.node and change.question in self._answers:
+                self._answers[change.question] |= change.sizes_bytes
+            return
+        paths = self._taken_here() if change.path == SHARED_MEMORY_DIR else [change.path]
+        if sizes_bytes := {path: self._size_bytes(path) for path in paths if self.owner_here(path) is not None}:
+            self._exchange.flush(FoundInMemory(0, origin, change.question, sizes_bytes))
+        elif self.is_strict and (former := self._makers.pop(change.path, None)):  # the asker may make it on this host
+            self._objects.forget(former.rank, change.path)
+
+    def _size_bytes(self, path: bytes) -> int:
+        with contextlib.suppress(FileNotFoundError):
+            return os.lstat(self._on_node(path)).st_size
+        return 0
+
+    def check(self, *, final: bool) -> None:
+        """At a cut."""
+        for path in self._missed:
+            if not final:
+                raise CannotCut(_two_ranks_use(path))
+            self._fail(_two_ranks_use(path))

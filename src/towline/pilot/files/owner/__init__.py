@@ -1,0 +1,1 @@
+"""What the job's owner does to its files while it runs: looking, putting, and having them delivered."""

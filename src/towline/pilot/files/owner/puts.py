@@ -1,0 +1,95 @@
+"""Lays the files of a user's put into this node's replica.
+
+Every node does so by itself, while all processes are parked and all changes are settled, so the nodes need not tell
+each other. As with inputs, the content stays in the store until it is read.
+"""
+
+import stat
+import time
+from collections.abc import Sequence
+
+from blake3 import blake3
+
+from towline.pilot.contracts import NodeContext
+from towline.pilot.files.coherence.content import Content
+from towline.pilot.files.replica.changes import Created, Removed
+from towline.pilot.files.replica.disk import past_sockets
+from towline.pilot.files.replica.model import InChunk, Inode, is_library
+from towline.pilot.files.replica.replica import Replica
+from towline.pilot.files.replica.sought import Sought
+from towline.protocol.base import Digest, Refusal
+from towline.protocol.gang import PlaceFiles
+from towline.protocol.user_events import UserEvent
+from towline.store.paged.names import ROOT, path_in_job
+from towline.store.tree import File, Symlink
+from towline.store.tree_namespace import Named
+from towline.store.tree_put import read_destination, read_put
+
+
+class Puts:
+    def __init__(self, context: NodeContext, replica: Replica, content: Content, sought: Sought) -> None:
+        self._context, self._replica, self._content, self._sought = context, replica, content, sought
+
+    async def plan(self, events: Sequence[UserEvent], checkpoint: Digest | None) -> list[PlaceFiles | Refusal]:
+        """On the lead's node, for the puts that are tied to the checkpoint."""
+        reader, plans = self._context.reader, list[PlaceFiles | Refusal]()
+        destination = await read_destination(reader, checkpoint, self._context.launch.spec.inputs)
+        time_ns = max(time.time_ns(), self._replica.model.latest_ns + 1)  # the newest, as `make` must find them
+        for event in events:
+            assert event.files
+            entries = await read_put(reader, event.files)
+            try:
+                paths = destination.add(entries)
+            except Refusal as refusal:
+                plans.append(refusal)
+            else:
+                plans.append(PlaceFiles(key=event.key, files=event.files, paths=paths, time_ns=time_ns))
+        return plans
+
+    async def place(self, put: PlaceFiles) -> None:
+        replica, entries = self._replica, await read_put(self._context.reader, put.files)
+        async with replica.file_table.names:
+            replica.drain()
+            ids = [self._make(put, path, entry) for path, entry in zip(put.paths, entries, strict=True) if path]
+        # The loader reads without asking, and so may anything on a node that keeps all files current.
+        await self._content.bring_all(
+            file_id for file_id in ids if replica.keeps_all_current or is_library(replica.model.path(file_id))
+        )
+
+    def _make(self, put: PlaceFiles, path: bytes, entry: Named) -> int:
+        replica, model, parent = self._replica, self._replica.model, ROOT
+        *directories, name = path_in_job(path).split(b"/")
+        self._sought.note_put(name)
+        for directory in directories:
+            parent = model.inodes[parent].children[directory]
+        if old_id := model.inodes[parent].children.get(name):
+            replica.remove_files([Removed(old_id, parent, name, put.time_ns)])
+        created = Created(_file_id(put.key, path), parent, name, _mode_of(entry), put.time_ns, is_afresh=True)
+        created.target = entry.target if isinstance(entry, Symlink) else b""
+        with replica.modes.way_to(parent):
+            model.change_names(created)
+            inode, on_disk = model.inodes[created.id], model.path(created.id)
+            if isinstance(entry, File):
+                _set_content(inode, entry)
+            past_sockets(lambda: replica.place(inode, on_disk), replica.root_fd, on_disk)
+        replica.show(model.inodes[parent])
+        return inode.id
+
+
+def _set_content(inode: Inode, file: File) -> None:
+    inode.size = file.size_bytes
+    inode.may_have_holes = sum(extent.length for extent in file.extents) < file.size_bytes
+    for extent in file.extents:
+        source = InChunk(extent.chunk, extent.offset - extent.chunk_offset)
+        inode.sources.set(extent.offset, extent.offset + extent.length, source)
+
+
+def _mode_of(entry: Named) -> int:
+    if isinstance(entry, Symlink):
+        return stat.S_IFLNK | 0o777
+    return (stat.S_IFREG if isinstance(entry, File) else stat.S_IFDIR) | entry.mode
+
+
+def _file_id(key: str, path: bytes) -> int:
+    """The same on every node, and in the range of the files that the job makes."""
+    return int.from_bytes(blake3(key.encode() + b"\0" + path).digest(7)) | 1 << 62

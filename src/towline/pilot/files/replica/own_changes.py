@@ -1,0 +1,75 @@
+"""Turns the records that this node's processes have logged into changes."""
+
+import struct
+import time
+from collections.abc import Container, Iterable, MutableMapping
+
+from towline.pilot.files.replica import file_table
+from towline.pilot.files.replica.changes import (
+    ContentChange,
+    Created,
+    Linked,
+    NameChange,
+    Removed,
+    Renamed,
+    Resized,
+    Touched,
+    Wrote,
+)
+from towline.pilot.files.replica.file_table import AFRESH, TIMED, UNCHANGED, Record
+
+_NEW_TIMES = struct.Struct("qq")
+
+
+def modification_record(file_id: int, time_ns: int) -> Record:
+    """As if a process had set the file's mtime to the present."""
+    return file_table.TOUCHED | TIMED, file_id, UNCHANGED, 0, time_ns, 0, b"", _NEW_TIMES.pack(UNCHANGED, time_ns)
+
+
+def changes_from(
+    records: Iterable[Record], slots: MutableMapping[int, int], mapped: Container[int]
+) -> tuple[list[NameChange | ContentChange], bool]:
+    """A run of writes becomes one change. Notes each new file's slot.
+
+    Other nodes read the `mapped` files with no call, so there a small write is not joined, and none overtakes another.
+
+    Also says whether any record is from the first release's library, which keeps no times but a file's mtime.
+    """
+    changes: list[NameChange | ContentChange] = []
+    last_write: dict[int, Wrote] = {}
+    any_untimed = False
+    for marked_kind, file_id, a, b, time_ns, slot, first, second in records:
+        kind = marked_kind & ~TIMED
+        if kind == marked_kind:
+            any_untimed = True
+            if kind in (file_table.LINKED, file_table.REMOVED, file_table.RENAMED):
+                time_ns = time.time_ns()
+        if kind == file_table.WROTE or kind == file_table.APPENDED:
+            write = last_write.get(file_id)
+            if write and file_id in mapped and (second or write.data or write is not changes[-1]):
+                write = None
+            by_model = bool(first)
+            if write and write.end == a and write.by_model == by_model:
+                write.end, write.time_ns = b, time_ns
+                write.data = write.data + second if write.data and second else b""
+                write.appended &= kind == file_table.APPENDED
+            else:
+                last_write[file_id] = Wrote(file_id, a, b, time_ns, second, kind == file_table.APPENDED, by_model)
+                changes.append(last_write[file_id])
+        elif kind == file_table.CREATED:
+            slots[file_id] = slot
+            changes.append(Created(file_id, a, first, b & ~AFRESH, time_ns, second, bool(b & AFRESH)))
+        elif kind == file_table.RENAMED:
+            changes.append(Renamed(file_id, a, first, b, second, time_ns))
+        elif kind == file_table.LINKED or kind == file_table.REMOVED:
+            changes.append((Linked if kind == file_table.LINKED else Removed)(file_id, a, first, time_ns))
+        elif kind != file_table.NOT_FOUND:
+            last_write.pop(file_id, None)
+            if kind == file_table.RESIZED:
+                changes.append(Resized(file_id, a, time_ns))
+            elif kind == marked_kind:
+                changes.append(Touched(file_id, 0, a, None, time_ns))
+            else:
+                values = [None if value == UNCHANGED else value for value in (a, *_NEW_TIMES.unpack(second))]
+                changes.append(Touched(file_id, time_ns, *values))
+    return changes, any_untimed

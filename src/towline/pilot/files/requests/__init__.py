@@ -1,0 +1,1 @@
+"""Answers the processes that the file table does not let go on."""

@@ -1,0 +1,40 @@
+"""Gives a process the room on the node's disk that it would have without Towline, which keeps files for a while."""
+
+import errno
+import shutil
+
+from towline.pilot.files.coherence.unlinked import Unlinked
+from towline.pilot.files.cuts.frozen import Cuts
+from towline.pilot.files.errors import CannotFollow, disk_is_full
+from towline.pilot.files.replica.disk import spare_bytes
+from towline.pilot.files.replica.replica import Replica
+from towline.pilot.files.requests.requests import Handlers, Kind, Request
+
+_TIGHT_BELOW_FILES = 8  # of the size of the one that has been removed
+_FULL_BELOW_BYTES = 1 << 20
+
+
+class Room:
+    def __init__(self, replica: Replica, cuts: Cuts, unlinked: Unlinked) -> None:
+        self._replica, self._cuts, self._unlinked = replica, cuts, unlinked
+        self.handlers: Handlers = {Kind.REMOVED_MUCH: self._on_removed, Kind.NO_ROOM: self._on_full}
+
+    async def _on_removed(self, request: Request) -> int:
+        if spare_bytes(self._replica.root) < _TIGHT_BELOW_FILES * request.detail:
+            await self._unlinked.free_now()
+        return int(self._replica.file_table.header.epoch)
+
+    async def _on_full(self, request: Request) -> int | None:
+        """A program may not check its writes, and would complete with less than on the submitter's disk.
+
+        So the job fails, unless the call only asks for room, which `detail` says.
+        """
+        if await self._unlinked.free_now():
+            return None
+        took_room = [await frozen.yield_room(self._unlinked.files()) for frozen in self._cuts.frozen[:]]
+        if any(took_room):
+            await self._unlinked.free_now()
+            return None
+        if not request.detail and shutil.disk_usage(self._replica.root).free < _FULL_BELOW_BYTES:
+            self._cuts.on_error(CannotFollow(disk_is_full(self._replica.root)))
+        return -errno.ENOSPC  # the process tries once more

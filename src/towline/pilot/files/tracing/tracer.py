@@ -1,0 +1,369 @@
+"""Shows static and Go programs the submitter's paths, by stopping them at each system call as a debugger does.
+
+A thread follows one such program and its children, until each starts a program that loads the shim. A path that would
+lead to the wrong file is replaced for the length of the call, by one in a page that the process is made to map.
+Its signals and ids are translated too. Any other program is followed for the length of one call, if it
+names a process there by an id that the kernel does not know.
+"""
+
+import asyncio
+import concurrent.futures
+import contextlib
+import ctypes
+import errno
+import fcntl
+import math
+import mmap
+import os
+import re
+import signal
+import threading
+from collections.abc import Callable, Container, Sequence
+from pathlib import Path
+
+from towline.host.clock import now_s
+from towline.host.descriptors import pidfd_open
+from towline.pilot.files.errors import Unaimed
+from towline.pilot.files.tracing import raw_ids, traced_signals
+from towline.pilot.files.tracing.filters import ID_ARGUMENTS, MARK, PATH_CALLS, only_looks
+from towline.pilot.files.tracing.glibc_calls import Part, part_at
+from towline.pilot.files.tracing.raw_paths import EXECVE, Detour, RawPaths, path_given
+from towline.pilot.files.tracing.traced_owner import TracedOwner
+from towline.pilot.files.tracing.unobserved import reads_by_itself
+from towline.pilot.image import job_input, layout, procfs
+from towline.pilot.image.pids import NOBODY
+
+_GET_REGISTERS, _SET_REGISTERS, _DETACH, _TO_NEXT_CALL, _SEIZE, _INTERRUPT, _LISTEN = (
+    12,
+    13,
+    17,
+    24,
+    0x4206,
+    0x4207,
+    0x4208,
+)
+_GET_SIGNAL, _SET_SIGNAL = 0x4202, 0x4203
+_MARK_CALLS = 1  # tell stops at calls from signals
+_OPTIONS = _MARK_CALLS | 0x1E  # follow fork, vfork and clone; stop after exec
+_AT_CALL, _AFTER_EXEC, _GROUP_STOP = signal.SIGTRAP | 0x80, 4, 128
+_OWN_TRACEES = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD
+_MMAP, _GETPID, _SYSCALL_BYTES = 9, 39, 2
+_SIGACTION, _KILL, _FCNTL, _PIDFD_SEND_SIGNAL, _OPENS = 13, 62, 72, 424, (2, 257)
+_SIGNAL_AT = {_KILL: 1, 200: 1, 234: 2}  # by call: also tkill and tgkill
+_STARTS = (56, 57, 58, EXECVE, 435)  # clone, fork, vfork and clone3
+_NOT_YET_MADE = -errno.ENOSYS  # the result register, at the stop before a call
+_TO_BE_MADE_AGAIN = -512  # ERESTARTSYS
+_ARGUMENTS = ("rdi", "rsi", "rdx", "r10", "r8", "r9")
+_LOOK_AGAIN_S = 0.1
+
+_ptrace = ctypes.CDLL(None).ptrace
+_ptrace.argtypes, _ptrace.restype = [ctypes.c_long] * 4, ctypes.c_long
+
+
+class _Registers(ctypes.Structure):
+    """`struct user_regs_struct`, in which `number` is called orig_rax."""
+
+    _fields_ = (
+        ("callee_saved_and_r11", ctypes.c_long * 7),
+        *((name, ctypes.c_long) for name in ("r10", "r9", "r8", "rax", "rcx", "rdx", "rsi", "rdi", "number", "rip")),
+        ("segments_flags_and_stack", ctypes.c_long * 10),
+    )
+
+
+class Tracer:
+    def __init__(self, run_dir: Path, paths: RawPaths, on_error: Callable[[BaseException], None]) -> None:
+        self._untraced_dir, self._paths, self._on_error = run_dir / layout.UNTRACED_DIR, paths, on_error
+        self._unfollowed: set[int] = set()  # pidfds
+        self._last_unfollowed_s = -math.inf
+        self._attaching = asyncio.Lock()
+
+    def missed_any_since(self, instant_s: float) -> bool:
+        """Whether a program that could not be traced, and so may have got the queue's signals, has run since then."""
+        return bool(self._unfollowed) or self._last_unfollowed_s >= instant_s
+
+    def _watch_unfollowed(self, thread: int) -> None:
+        def on_end(pidfd: int) -> None:
+            asyncio.get_running_loop().remove_reader(pidfd)
+            os.close(pidfd)
+            self._unfollowed.remove(pidfd)
+            self._last_unfollowed_s = now_s()
+
+        self._last_unfollowed_s = now_s()
+        self._untraced_dir.mkdir(exist_ok=True)
+        (self._untraced_dir / str(thread)).touch()
+        with contextlib.suppress(OSError):  # it has ended, or the kernel is older than 5.3
+            self._unfollowed.add(pidfd := pidfd_open(thread))
+            asyncio.get_running_loop().add_reader(pidfd, on_end, pidfd)
+
+    async def follow(self, thread: int) -> None:
+        """Traces a thread that is about to execute a static or Go program.
+
+        If the node forbids that, only the guard acts.
+        """
+        loop, attached = asyncio.get_running_loop(), concurrent.futures.Future[bool]()
+        family = _Family(self._paths, loop, self._on_error)
+        threading.Thread(target=family.follow, args=(thread, attached), name="tracer", daemon=True).start()
+        if not await asyncio.shield(asyncio.wrap_future(attached)):
+            self._watch_unfollowed(thread)
+
+    async def aim(self, thread: int, address: int, number: int, arguments: Sequence[int]) -> None:
+        """For a call at `address` that the filter holds. If its ids are wrong, it is broken off and made again."""
+        changed = raw_ids.with_host_ids(thread, number, arguments)
+        known = [ctypes.c_int(old).value for old, new in zip(arguments, changed, strict=True) if old != new]
+        # The shim may have translated it, to an id that a restored process once had. An older shim leaves ptrace alone.
+        translated_at = (Part.SHIM,) if number == raw_ids.PTRACE else tuple(Part)
+        if not known or (abs(known[0]) < NOBODY and part_at(thread, address) in translated_at):
+            return
+        async with self._attaching:  # a signal makes a thread ask again
+            if os.path.exists(f"/proc/self/task/{int(procfs.table(thread, 'status')[b'TracerPid'])}"):
+                return
+            stopped = concurrent.futures.Future[bool]()
+            threading.Thread(target=_follow_call, args=(thread, address, stopped), name="tracer", daemon=True).start()
+            if not await asyncio.shield(asyncio.wrap_future(stopped)) and procfs.stat(thread).state not in b"ZX":
+                raise Unaimed(known[0])
+
+
+def seize(process: int) -> bool:
+    """Whether this thread may trace the process, which it then does until either ends."""
+    return bool(_ptrace(_SEIZE, process, 0, 0) == 0)
+
+
+def _follow_call(thread: int, address: int, stopped: concurrent.futures.Future[bool]) -> None:
+    """If a signal comes first, the thread is let go, and the filter holds its call again afterwards."""
+    if _ptrace(_SEIZE, thread, 0, _MARK_CALLS):
+        return stopped.set_result(False)
+    _ptrace(_INTERRUPT, thread, 0, 0)
+    registers, put_back = _Registers(), None
+    with contextlib.suppress(ChildProcessError):
+        while os.WIFSTOPPED(status := os.waitpid(-1, _OWN_TRACEES)[1]):
+            number, event, request = os.WSTOPSIG(status), status >> 16, _DETACH
+            _ptrace(_GET_REGISTERS, thread, 0, ctypes.addressof(registers))
+            if not stopped.done():
+                stopped.set_result(True)
+            if number == _AT_CALL and put_back:
+                put_back(registers)
+            elif number == _AT_CALL and registers.rip == address:
+                put_back, request = _aim(thread, registers, has_shim=True), _TO_NEXT_CALL
+            elif event and (number, registers.rip, registers.rax) == (signal.SIGTRAP, address, _TO_BE_MADE_AGAIN):
+                request = _TO_NEXT_CALL
+            _ptrace(_SET_REGISTERS, thread, 0, ctypes.addressof(registers))
+            _ptrace(request, thread, 0, 0 if event or number == _AT_CALL else number)
+    if not stopped.done():
+        stopped.set_result(True)
+
+
+def _aim(
+    thread: int, registers: _Registers, family: Container[int] = (), *, has_shim: bool = False
+) -> Callable[[_Registers], None]:
+    """Gives a call the kernel's ids, and the stand-in of its signal. Returns what puts the arguments back."""
+    number, arguments = registers.number, _arguments_in(registers)
+    changed = raw_ids.with_host_ids(thread, number, arguments, family)
+    had_known_id = changed != arguments
+    if number == _PIDFD_SEND_SIGNAL and not arguments[2]:  # or else its siginfo names the signal too
+        changed[1] = traced_signals.stand_in(ctypes.c_int(arguments[1]).value)
+    elif number in _SIGNAL_AT and (has_shim or not os.path.exists(f"/proc/{thread}/task/{changed[0]}")):
+        changed[_SIGNAL_AT[number]] = traced_signals.stand_in(ctypes.c_int(arguments[_SIGNAL_AT[number]]).value)
+    _set_arguments(registers, changed)
+
+    def put_back(after: _Registers) -> None:
+        _set_arguments(after, arguments)
+        if had_known_id:
+            after.rax = raw_ids.known_result(thread, number, arguments, after.rax)
+
+    return put_back
+
+
+class _Family:
+    """Only the thread that has attached may make further requests."""
+
+    def __init__(
+        self, paths: RawPaths, loop: asyncio.AbstractEventLoop, on_error: Callable[[BaseException], None]
+    ) -> None:
+        self._paths, self._loop, self._on_error = paths, loop, on_error
+        self._has_started = False
+        self._owner: TracedOwner | None = None
+        self._members: set[int] = set()  # every thread that it has had
+        self._to_unignore: dict[int, list[int]] = {}  # signals, by thread
+        self._leaving: set[int] = set()  # threads that are loading the shim, and have no shield yet
+        self._pages: dict[int, int] = {}  # by thread
+        self._after_call: dict[int, Callable[[_Registers], None]] = {}  # puts back what was changed for it
+
+    def follow(self, thread: int, attached: concurrent.futures.Future[bool]) -> None:
+        if is_attached := _ptrace(_SEIZE, thread, 0, _OPTIONS) == 0:
+            self._owner = TracedOwner.of(thread)
+            _ptrace(_INTERRUPT, thread, 0, 0)
+        attached.set_result(is_attached)
+        with contextlib.suppress(ChildProcessError):
+            while True:
+                thread, status = os.waitpid(-1, _OWN_TRACEES)
+                if os.WIFSTOPPED(status):
+                    self._members.add(thread)
+                    request, number = self._on_stop(thread, os.WSTOPSIG(status), status >> 16)
+                    _ptrace(request, thread, 0, number)
+                else:
+                    self._forget(thread)
+
+    def _forget(self, thread: int) -> None:
+        self._pages.pop(thread, None)
+        self._after_call.pop(thread, None)
+        self._to_unignore.pop(thread, None)
+        self._leaving.discard(thread)
+
+    def _on_stop(self, thread: int, number: int, event: int) -> tuple[int, int]:
+        """Returns how the thread goes on, and the signal that it gets."""
+        if event == _AFTER_EXEC:
+            self._forget(thread)
+            is_first, self._has_started = not self._has_started, True
+            if is_first:
+                self._to_unignore[thread] = traced_signals.ignored_as_a_shield(thread)
+            elif _loads_the_shim(thread):
+                self._leaving.add(thread)
+            return _TO_NEXT_CALL, 0
+        if event == _GROUP_STOP and number != signal.SIGTRAP:
+            return _LISTEN, 0
+        if event or number != _AT_CALL:
+            return _TO_NEXT_CALL, 0 if event else self._on_signal(thread, number)
+        registers = _Registers()
+        _ptrace(_GET_REGISTERS, thread, 0, ctypes.addressof(registers))
+        if not self._has_started:
+            has_failed = registers.number == EXECVE and registers.rax != _NOT_YET_MADE
+            return _DETACH if has_failed else _TO_NEXT_CALL, 0
+        if thread in self._leaving:
+            has_shield = (registers.number, registers.rdi) == (_SIGACTION, layout.PARK_SIGNAL)
+            if not has_shield and registers.number not in _STARTS:
+                return _TO_NEXT_CALL, 0
+            self._forget(thread)
+            return _DETACH, 0
+        if registers.number == raw_ids.WAIT4 and registers.rax > 0:
+            traced_signals.mend_wait_status(thread, registers.rsi, is_siginfo=False)
+        elif registers.number == raw_ids.WAITID and registers.rax == 0:
+            traced_signals.mend_wait_status(thread, registers.rdx, is_siginfo=True)
+        arguments, has_returned = _arguments_in(registers), registers.rax != _NOT_YET_MADE
+        if self._owner and has_returned:
+            registers.rax = self._owner.known_result(thread, registers.number, arguments, registers.rax)
+        if put_back := self._after_call.pop(thread, None):
+            put_back(registers)
+        elif has_returned:
+            if not self._owner:
+                return _TO_NEXT_CALL, 0
+        elif self._to_unignore.get(thread):
+            self._unignore(thread, registers)
+        elif registers.number in (*ID_ARGUMENTS, _PIDFD_SEND_SIGNAL):
+            self._after_call[thread] = _aim(thread, registers, self._members)
+        elif registers.number in PATH_CALLS:
+            self._before_call(thread, registers)
+        elif self._owner and (changed := self._owner.host_arguments(registers.number, arguments)):
+            _set_arguments(registers, changed)
+            self._after_call[thread] = lambda after: _set_arguments(after, arguments)
+        _ptrace(_SET_REGISTERS, thread, 0, ctypes.addressof(registers))
+        return _TO_NEXT_CALL, 0
+
+    def _on_signal(self, thread: int, number: int) -> int:
+        info = traced_signals.SignalInfo()
+        if self._has_started and _ptrace(_GET_SIGNAL, thread, 0, ctypes.addressof(info)) == 0:
+            number = traced_signals.to_deliver(thread, info, self._members)
+            _ptrace(_SET_SIGNAL, thread, 0, ctypes.addressof(info))
+        return number
+
+    def _unignore(self, thread: int, registers: _Registers) -> None:
+        """Go leaves alone a signal that it finds ignored. The fresh page holds zeros, which ask for the default."""
+        before = _Registers.from_buffer_copy(registers)
+        if thread not in self._pages:
+            return self._map_page(thread, registers, before)
+        _set_arguments(registers, (self._to_unignore[thread].pop(), self._pages[thread], 0, 8, 0, 0))
+        registers.number, self._after_call[thread] = _SIGACTION, lambda after: _repeat_call(after, before)
+
+    def _before_call(self, thread: int, registers: _Registers) -> None:
+        before, arguments = _Registers.from_buffer_copy(registers), _arguments_in(registers)
+        try:
+            if (fd := _job_input_opened(thread, registers.number, arguments)) is not None:
+                closes = arguments[PATH_CALLS[registers.number][1] + 1] & os.O_CLOEXEC
+                _set_arguments(registers, (fd, fcntl.F_DUPFD_CLOEXEC if closes else fcntl.F_DUPFD, 0, 0, 0, 0))
+                registers.number = _FCNTL
+            elif detour := self._to_nodes_own(thread, registers.number, arguments) or self._ask(
+                thread, registers.rip, registers.number, arguments
+            ):
+                if thread not in self._pages:
+                    return self._map_page(thread, registers, before)
+                with open(f"/proc/{thread}/mem", "wb", buffering=0) as memory:
+                    os.pwrite(memory.fileno(), detour.wanted[: mmap.PAGESIZE - 1] + b"\0", self._pages[thread])
+                setattr(registers, _ARGUMENTS[detour.argument], self._pages[thread])
+        except Exception as error:
+            if not isinstance(error, OSError):
+                self._loop.call_soon_threadsafe(self._on_error, error)
+            result = -(getattr(error, "errno", None) or errno.EIO)
+            registers.number = _GETPID
+            self._after_call[thread] = lambda after: setattr(after, "rax", result)
+            return
+        if only_looks(before.number, arguments) and self._paths.is_unwatched:  # or the filter may kill it
+            registers.r9 = MARK
+        self._after_call[thread] = lambda after: _set_arguments(after, arguments)
+
+    def _to_nodes_own(self, thread: int, number: int, arguments: Sequence[int]) -> Detour | None:
+        """For a path that has a process's id in it, or that of a file which lists users' ids."""
+        where = PATH_CALLS[number]
+        with contextlib.suppress(OSError):  # the call is about to fail by itself
+            if found := re.fullmatch(rb"/proc/(\d{7,10})(/.*|)", path := path_given(thread, where, arguments)):
+                return Detour(where[1], path, b"/proc/%d%s" % (raw_ids.host_id(thread, int(found[1])), found[2]))
+            if self._owner and only_looks(number, arguments) and (copy := self._owner.account_file(path)):
+                return Detour(where[1], path, copy)
+        return None
+
+    def _map_page(self, thread: int, registers: _Registers, before: _Registers) -> None:
+        """Has the thread map a page for paths, and then repeat its call.
+
+        A Go program's stack has no room for a path.
+        """
+
+        def repeat_call(after: _Registers) -> None:
+            page = after.rax
+            _repeat_call(after, before)
+            if page > 0:
+                self._pages[thread] = page
+            else:
+                after.rax, after.rip = page, before.rip
+
+        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
+        _set_arguments(registers, (0, mmap.PAGESIZE, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0))
+        registers.number, self._after_call[thread] = _MMAP, repeat_call
+
+    def _ask(self, thread: int, address: int, number: int, arguments: Sequence[int]) -> Detour | None:
+        """Asks the event loop.
+
+        The wait ends if the process is killed, since its parent cannot reap it before we have.
+        """
+        question, registers = self._paths.detour(thread, address, number, arguments), _Registers()
+        answer = asyncio.run_coroutine_threadsafe(question, self._loop)
+        while not concurrent.futures.wait([answer], _LOOK_AGAIN_S).done:
+            if _ptrace(_GET_REGISTERS, thread, 0, ctypes.addressof(registers)):
+                answer.cancel()
+                return None
+        return answer.result()
+
+
+def _repeat_call(after: _Registers, before: _Registers) -> None:
+    ctypes.memmove(ctypes.addressof(after), ctypes.addressof(before), ctypes.sizeof(before))
+    after.rax, after.rip = before.number, before.rip - _SYSCALL_BYTES
+
+
+def _job_input_opened(thread: int, number: int, arguments: Sequence[int]) -> int | None:
+    if number in _OPENS:
+        with contextlib.suppress(OSError):  # the call is about to fail by itself
+            where = PATH_CALLS[number]
+            return job_input.descriptor_named(thread, path_given(thread, where, arguments), arguments[where[1] + 1])
+    return None
+
+
+def _arguments_in(registers: _Registers) -> list[int]:
+    return [getattr(registers, name) for name in _ARGUMENTS]
+
+
+def _set_arguments(registers: _Registers, values: Sequence[int]) -> None:
+    for name, value in zip(_ARGUMENTS, values, strict=True):
+        setattr(registers, name, value)
+
+
+def _loads_the_shim(thread: int) -> bool:
+    with contextlib.suppress(OSError), open(f"/proc/{thread}/environ", "rb") as variables:
+        return b"libtowline-files.so" in variables.read() and not reads_by_itself(b"/proc/%d/exe" % thread)
+    return False
