@@ -150,7 +150,8 @@ class Fabric:
         # Inside a site, busy pairs leave the router for sockets of their own, so one plane is enough.
         planes = min(MAX_PLANES, max(len(node.ranks) for node in context.launch.nodes)) if self._far else 1
         # Each plane that sends has lanes to dial, and gains nothing without a core for each of its halves.
-        sending_planes = max(1, min(planes, len(self._local), len(os.sched_getaffinity(0)) // 2))
+        affordable = _MOST_EARLY_LANES // max(1, len(self._far))
+        sending_planes = max(1, min(planes, affordable, len(self._local), len(os.sched_getaffinity(0)) // 2))
         free_bytes = shutil.disk_usage(context.run_dir).free
         ring_bytes, self._most_spawned = _share_out(free_bytes, len(self._local), planes, spawned)
         self._make_mailboxes(ring_bytes, planes, sending_planes)

@@ -17,6 +17,7 @@ from towline.host.tasks import together
 from towline.net.link import Link
 from towline.net.sockets import favour_bursts
 from towline.pilot.contracts import CannotCut, NodeContext
+from towline.pilot.fabric.dial_turns import DialTurns
 from towline.pilot.fabric.router import control
 from towline.protocol.base import Message
 
@@ -39,6 +40,7 @@ class Routing:
         self._tickets = itertools.count()
         self._answers: dict[int, asyncio.Future[None]] = {}
         self._dials: set[asyncio.Task[None]] = set()
+        self._near_turns, self._far_turns = (DialTurns(len(context.launch.nodes)) for _ in range(2))
         self._ended = False
         self._unreachable: dict[_Half, list[int]] = {}
         (context.run_dir / control.ROUTES).write_bytes(msgspec.msgpack.encode(routes))
@@ -140,7 +142,8 @@ class Routing:
         gateway = via + plane + node + self._context.node
         for delay_s in growing_waits(growth=2):
             try:
-                link = await self._context.peers.dial(node, _PURPOSE.format(plane=plane), gateway)
+                async with (self._far_turns if node in self._far else self._near_turns).take():
+                    link = await self._context.peers.dial(node, _PURPOSE.format(plane=plane), gateway)
             except OSError as error:
                 log.debug("cannot reach node %d: %r", node, error)
             else:

@@ -118,7 +118,8 @@ class Outbound(Loop[control.ToOutbound]):
             if lane.flight and now_s - lane.active_at_s > opened.silence_s:
                 self._close(wire)
         for node in self._busy:
-            self._senders[node].reroute_overdue(now_s)
+            if len((sender := self._senders[node]).lanes) > 1:
+                sender.reroute_overdue(now_s)
         stuck = sorted(node for node in self._busy if now_s - self._senders[node].progress_at_s > _UNREACHABLE_S)
         for node in stuck:
             self._widen(node, min(2, self._gateways))
