@@ -175,7 +175,7 @@ class Job:
         spec = JobSpec(programs=[ranks], inputs=await TreeUploader(self.store).put_directory(self.inputs), **options)
         places = [Assignment(pilot="p", node=n, endpoint=Endpoint("a", ""), held=[n]) for n in range(nodes)]
         launch = Launch(incarnation=Incarnation("1", self.epoch), user="u", spec=spec, nodes=places, input_sites=[])
-        launch.level = LEVEL
+        launch.level, launch.fan_out = LEVEL, 2  # four nodes are then enough for one to pass notes on
         for node in range(nodes):
             run_dir = self.path / f"e{self.epoch}n{node}"
             (data_dir := self.path / f"e{self.epoch}n{node}-data").mkdir()

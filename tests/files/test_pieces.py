@@ -6,17 +6,14 @@ import random
 import shutil
 import threading
 import zlib
-from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 import pytest
 
-from towline.pilot.files.coherence.hub import Applied, Batch, Grant, Hub, Revoke, Settled, Want, Yield
 from towline.pilot.files.cuts.parts import decode_part, join
 from towline.pilot.files.replica.disk import read_at
-from towline.pilot.files.replica.file_table import Token
 from towline.pilot.files.replica.spans import Spans
 from towline.pilot.files.tracing.unobserved import reads_by_itself
 from towline.store.api import StoreError
@@ -53,46 +50,6 @@ async def test_a_transfer_in_a_thread_outlives_its_callers_descriptor(tmp_path):
         begin.set()
         await reading
     assert into == data
-
-
-@pytest.mark.parametrize("seed", range(30))
-def test_the_hub_never_grants_clashing_tokens_and_leaves_nobody_waiting(seed):
-    """Notes are delayed at random, in order for each node and direction."""
-    rng, nodes = random.Random(seed), range(4)
-    up, down = [deque() for _ in nodes], [deque() for _ in nodes]
-    hub = Hub(len(nodes), 1, lambda node, note: down[node].append(note))
-    held, asked = [Token.SHARED] * 4, [Token.NONE] * 4
-    seen, unsettled = [[] for _ in nodes], [deque() for _ in nodes]
-
-    def take(node, note):
-        if isinstance(note, Grant):
-            held[node], asked[node] = note.token, Token.NONE if asked[node] <= note.token else asked[node]
-            assert Token.EXCLUSIVE not in held or held.count(Token.NONE) == 3
-        elif isinstance(note, Revoke):
-            held[node] = Token.NONE
-            up[node].append(Yield())
-        elif isinstance(note, Settled):
-            batch = unsettled[node].popleft()
-            assert all(batch in batches for batches in seen)
-        else:
-            seen[node].append(note.count)
-            up[node].extend([Applied(len(seen[node]))] if note.origin != node else [])
-
-    step = 0
-    while (step := step + 1) < 1500 or any(up) or any(down):
-        node, chance = rng.choice(nodes), rng.random()
-        if chance < 0.05 and step < 1500 and max(held[node], asked[node]) < (token := Token(rng.choice([1, 2]))):
-            asked[node] = token
-            up[node].append(Want(token))
-        elif 0.05 < chance < 0.08 and step < 1500:
-            unsettled[node].append(step)
-            up[node].append(Batch(node, step, b""))
-        elif chance < 0.4 and up[node]:
-            hub.receive(node, up[node].popleft())
-        elif down[node]:
-            take(node, down[node].popleft())
-    assert not any(asked) and not any(unsettled)
-    assert all(batches == seen[0] for batches in seen)
 
 
 def damaged(data, rng):

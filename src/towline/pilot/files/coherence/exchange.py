@@ -9,13 +9,15 @@ from towline.host.tasks import Tasks, Wakeup
 from towline.net.link import Link
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files.coherence.content import Content
-from towline.pilot.files.coherence.hub import Applied, Batch, Hub, Note, Settled
+from towline.pilot.files.coherence.hub import Applied, Batch, Note, Settled
 from towline.pilot.files.coherence.kept_current import KeptCurrent
+from towline.pilot.files.coherence.relay import Relay, Routed
 from towline.pilot.files.coherence.unfetched import Unfetched
 from towline.pilot.files.coherence.wire import Wire, dial
 from towline.pilot.files.replica.changes import (
     Change,
     Created,
+    Dropped,
     Echo,
     NameChange,
     Removed,
@@ -32,7 +34,8 @@ from towline.pilot.files.replica.staging import Staged, Stager
 _PURPOSE = "files"
 _BATCH_CHANGES = 256  # of at most 16 KiB each
 _MAX_UNSETTLED_BYTES = 4 << 20  # beyond this the log is left to fill, and processes wait
-_BATCHES_PER_REPORT = 16
+_MAX_UNSETTLED_BYTES_OF_ALL = 64 << 20
+_BATCHES_PER_REPORT = 16  # or one for each node, if that is more
 _MOST_TO_FETCH = 8  # batches under way that each cost another node a round trip; more changes then gather in the log
 _CHANGES_PER_TURN = 32  # of the lock on names, and of the event loop
 _WRITES_AT_ONCE = 64  # to one file, which count as one change
@@ -49,7 +52,7 @@ class Exchange:
         self._context, self._replica, self._preserve, self._tasks = context, replica, preserve, tasks
         self._content, self.kept_current = content, KeptCurrent(replica, content)
         self.node, self.nodes = context.node, len(context.launch.nodes)
-        self._inbox: asyncio.Queue[Note] = asyncio.Queue()  # bounded by every node's _MAX_UNSETTLED_BYTES
+        self._inbox: asyncio.Queue[Note] = asyncio.Queue()  # bounded by _MAX_UNSETTLED_BYTES_OF_ALL
         self._arrived: deque[tuple[list[Change], Staged]] = deque()  # for the other nodes' batches in the inbox
         self._continuing: set[int] = set()  # the nodes whose last batch is not the end of what they flushed
         self._stager = Stager(replica)
@@ -63,7 +66,10 @@ class Exchange:
         self._sent = self._count_sent = self._unsettled_bytes = 0
         self._progress = Wakeup()
         self._wires: dict[int, Wire] = {}
-        self._hub: Hub | None = None
+        self._relay = Relay(context.tree, self.node, context.launch.incarnation.epoch, self._send_to, self._receive)
+        self._room_bytes = min(_MAX_UNSETTLED_BYTES, _MAX_UNSETTLED_BYTES_OF_ALL // self.nodes)
+        self._dropped: list[int] = []  # for the next batch
+        self._changes_in_turn = 0
 
     def start(self, on_note: Callable[[Note], None], on_change: Callable[[Change, int], Awaitable[None]]) -> None:
         """The two functions get the notes and changes that are not about names or content, in the hub's order."""
@@ -72,14 +78,12 @@ class Exchange:
         if self.nodes == 1:
             return
         self._tasks.start(self._read_inbox())
-        if self.node:
-            self._wires[0] = Wire(self._receive)
-            self._tasks.start(self._stay_connected())
-            return
-        hub = self._hub = Hub(self.nodes, self._context.launch.incarnation.epoch, self._send_from_hub)
-        for node in range(1, self.nodes):
-            self._wires[node] = Wire(lambda note, node=node: hub.receive(node, note))  # type: ignore[misc]
+        relay = self._relay
+        self._wires = {child: Wire(relay.pass_up) for child in relay.children}
         self._context.peers.listen(_PURPOSE, self._accept)
+        if relay.parent is not None:
+            self._wires[relay.parent] = Wire(relay.pass_down)
+            self._tasks.start(self._stay_connected(relay.parent))
 
     async def close(self) -> None:
         for wire in self._wires.values():
@@ -89,13 +93,13 @@ class Exchange:
     async def _accept(self, node: int, link: Link) -> None:
         await self._wires[node].carry(link)
 
-    async def _stay_connected(self) -> None:
+    async def _stay_connected(self, parent: int) -> None:
         while True:
-            await self._wires[0].carry(await dial(self._context.peers, 0, _PURPOSE))
+            await self._wires[parent].carry(await dial(self._context.peers, parent, _PURPOSE))
             await asyncio.sleep(0.02)
 
-    def _send_from_hub(self, node: int, note: Note) -> None:
-        self._wires[node].send(note) if node else self._receive(note)
+    def _send_to(self, neighbour: int, note: Routed) -> None:
+        self._wires[neighbour].send(note)
 
     def _receive(self, note: Note) -> None:
         if isinstance(note, Batch) and note.origin != self.node:
@@ -104,7 +108,7 @@ class Exchange:
         self._inbox.put_nowait(note)
 
     def send(self, note: Note) -> None:
-        self._hub.receive(0, note) if self._hub else self._wires[0].send(note)
+        self._relay.pass_up(self.node, note)
 
     # Outwards.
 
@@ -131,23 +135,30 @@ class Exchange:
                 self.flush()
 
     async def wait_for_room(self) -> None:
-        await self._progress.until(lambda: self._unsettled_bytes < _MAX_UNSETTLED_BYTES)
+        await self._progress.until(lambda: self._unsettled_bytes < self._room_bytes)
+
+    def report_dropped(self, file_id: int) -> None:
+        """Once every node has done so, each gets the change `Dropped`."""
+        self._dropped.append(file_id)
+        self.ring()
 
     def flush(self, *more: Change) -> bool:
         """Sends all that has been logged so far, then `more`. Returns whether there was anything."""
         count = self._header.changes  # read first: a process counts a change after it has logged it
         self._replica.drain()
         changes, self._replica.outbox = [*self._replica.outbox, *more], []
-        if self.nodes > 1 and (changes or count > self._count_sent):
+        if self.nodes > 1 and (changes or self._dropped or count > self._count_sent):
             for at in range(0, len(changes) or 1, _BATCH_CHANGES):
                 self._unconfirmed.append(batch := changes[at : at + _BATCH_CHANGES])
                 encoded = encode_changes(batch)
                 self._unsettled.append(len(encoded))
                 self._unsettled_bytes += len(encoded)
                 self._sent += 1
-                if not (continued := at + _BATCH_CHANGES < len(changes)):
-                    self._count_sent = count
-                self.send(Batch(self.node, self._count_sent, encoded, continued))
+                if at + _BATCH_CHANGES < len(changes):
+                    self.send(Batch(self.node, self._count_sent, encoded, continued=True))
+                else:
+                    self.send(Batch(self.node, count, encoded, dropped=self._dropped))
+            self._count_sent, self._dropped = count, []
             self._unfetched.on_sent(changes, self._sent)
         return bool(changes)
 
@@ -169,11 +180,12 @@ class Exchange:
     # Inwards.
 
     async def _read_inbox(self) -> None:
-        header, unreported = self._header, 0
+        header, reported, is_awaited = self._header, 0, False  # nobody waits for a report of this node's own batches
         while True:
-            if unreported and (self._inbox.empty() or unreported >= _BATCHES_PER_REPORT):
-                self.send(Applied(header.batches_applied))
-                unreported = 0
+            is_due = header.batches_applied - reported >= max(_BATCHES_PER_REPORT, self.nodes)
+            if is_due or (is_awaited and self._inbox.empty()):
+                reported, is_awaited = header.batches_applied, False
+                self.send(Applied(reported, self.node))
             note = await self._inbox.get()
             if isinstance(note, Settled):
                 self._unsettled_bytes -= self._unsettled.popleft()
@@ -187,7 +199,9 @@ class Exchange:
                     self._replica.confirm(self._unconfirmed.popleft())
                 else:
                     await self._apply(note)
-                    unreported += 1
+                    is_awaited = True
+                for file_id in note.dropped:
+                    await self._on_change(Dropped(file_id), note.origin)
                 header.changes_applied[note.origin] = note.count
                 header.batches_applied += 1
                 self._replica.early_bytes.release()
@@ -204,6 +218,7 @@ class Exchange:
             await self._unfetched.on_applied(changes)
         self._header.applying_from = self._header.applying_from or self._replica.file_table.stamp()
         todo = deque(changes)
+        self._changes_in_turn += len(todo)
         while todo:
             self._replica.drain()  # most of the work, without keeping the processes out
             async with self._replica.file_table.names:
@@ -211,7 +226,9 @@ class Exchange:
                 must_catch_up = await self._apply_some(todo, staged, batch.origin)
             if must_catch_up or not todo:
                 await self.kept_current.catch_up()
-            await asyncio.sleep(0)
+            if todo or self._changes_in_turn >= _CHANGES_PER_TURN:
+                self._changes_in_turn = 0
+                await asyncio.sleep(0)
         self._continuing.add(batch.origin) if batch.continued else self._continuing.discard(batch.origin)
         if not self._continuing:
             self._header.applying_from = 0

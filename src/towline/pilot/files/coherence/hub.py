@@ -1,15 +1,17 @@
 """The first node puts all nodes' changes in one order, and hands out the token.
 
-Each node has one ordered stream to the hub and one back. A node sends its changes before it yields the token or answers
-a probe, so whoever hears of either has already heard of the changes.
+Each node has one ordered stream to the hub and one back (`relay.py`). A node sends its changes before it yields the
+token or answers a probe, so whoever hears of either has already heard of the changes.
 """
 
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 
 import msgspec
 
 from towline.pilot.files.replica.file_table import Token, first_stamp
+
+EVERYONE = -1  # in place of a node
 
 
 class _Note(msgspec.Struct, array_like=True, tag=True):
@@ -17,16 +19,21 @@ class _Note(msgspec.Struct, array_like=True, tag=True):
 
 
 class Batch(_Note):
-    """To the hub, and from there to every node. It returns to its sender without the changes."""
+    """To the hub, and from there to every node. It may return to its sender without the changes."""
 
     origin: int
     count: int  # of the sender's changes that messages wait for, up to and including these
     changes: bytes
     continued: bool = False  # the sender's next batch was flushed with this one
+    dropped: list[int] = []  # unlinked files that are now open on no node of the subtree, or on the way down on none
 
 
 class Applied(_Note):
-    batches: int  # of all nodes together
+    """How many batches, of all nodes together, every node of a subtree has applied. A node's own may go unreported."""
+
+    batches: int
+    slowest: int  # the only node that has applied no more, or EVERYONE if there are several
+    by_others: int = 2**63 - 1  # the same count without that node
 
 
 class Settled(_Note):
@@ -76,9 +83,9 @@ Note = Batch | Applied | Settled | Want | Grant | Revoke | Yield | Probe | Probe
 class Hub:
     def __init__(self, nodes: int, epoch: int, send: Callable[[int, Note], None]) -> None:
         self._nodes, self._send = range(nodes), send
-        self._applied = [0] * nodes
         self._batches = 0
-        self._unsettled: list[deque[int]] = [deque() for _ in self._nodes]
+        self._unapplied: deque[int] = deque()  # the origins of the last batches, which some node has yet to report
+        self._unsettled: dict[int, deque[int]] = defaultdict(deque)  # by origin: its batches' numbers
         self._token, self._token_grants = Token.SHARED, first_stamp(epoch)
         self._holders = set(self._nodes)
         self._revoked = False
@@ -90,11 +97,12 @@ class Hub:
             case Batch():
                 self._batches += 1
                 self._unsettled[node].append(self._batches)
-                for other in self._nodes:
-                    self._send(other, Batch(node, note.count, b"") if other == node else note)
+                self._unapplied.append(node)
+                self._send(EVERYONE, note)
             case Applied():
-                self._applied[node] = note.batches
-                self._settle()
+                while len(self._unapplied) > self._batches - note.batches:
+                    self._settle(self._unapplied.popleft(), note.batches)
+                self._settle(note.slowest, note.by_others)
             case Want() if self._revoked or node not in self._holders or note.token > self._token:
                 self._wants[node] = max(note.token, self._wants.get(node, Token.NONE))
                 self._pass_token()
@@ -102,18 +110,17 @@ class Hub:
                 self._holders.discard(node)
                 self._pass_token()
             case Probe():
-                for other in self._nodes:
-                    self._send(other, note)
+                self._send(EVERYONE, note)
             case Probed():
                 self._send(note.asker, note)
 
-    def _settle(self) -> None:
-        slowest, next_slowest = sorted(self._applied)[:2]
-        for node, numbers in enumerate(self._unsettled):
-            by_all_others = next_slowest if self._applied[node] == slowest else slowest
-            while numbers and numbers[0] <= by_all_others:
-                numbers.popleft()
-                self._send(node, Settled())
+    def _settle(self, origin: int, batches: int) -> None:
+        numbers = self._unsettled[origin]
+        while numbers and numbers[0] <= batches:
+            numbers.popleft()
+            self._send(origin, Settled())
+        if not numbers:
+            del self._unsettled[origin]
 
     def _pass_token(self) -> None:
         if self._wants and not self._holders:
@@ -123,12 +130,13 @@ class Hub:
             self._token_grants += 1
             self._holders = {node} if self._token == Token.EXCLUSIVE else set(self._nodes)
             self._wants = {node: token for node, token in self._wants.items() if not self._has(node, token)}
-            for holder in self._holders:
-                self._send(holder, Grant(self._token, self._token_grants))
+            self._tell_holders(Grant(self._token, self._token_grants))
         if self._wants and not self._revoked:
             self._revoked = True
-            for holder in self._holders:
-                self._send(holder, Revoke())
+            self._tell_holders(Revoke())
+
+    def _tell_holders(self, note: Note) -> None:
+        self._send(self._served_last if self._token == Token.EXCLUSIVE else EVERYONE, note)
 
     def _has(self, node: int, token: Token) -> bool:
         return node in self._holders and token <= self._token

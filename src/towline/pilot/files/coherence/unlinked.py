@@ -5,13 +5,12 @@ import contextlib
 import fcntl
 import itertools
 import os
-from collections import Counter
 from collections.abc import Callable
 
 from towline.host.clock import now_s
 from towline.host.tasks import batches
 from towline.pilot.files.coherence.exchange import Exchange
-from towline.pilot.files.replica.changes import Dropped, ShortOfRoom
+from towline.pilot.files.replica.changes import ShortOfRoom
 from towline.pilot.files.replica.disk import is_in_use, is_open_elsewhere
 from towline.pilot.files.replica.file_table import FIRST_FILES
 from towline.pilot.files.replica.model import MOST_NAMELESS_INPUT_BYTES, is_changed_input, unlinked_name
@@ -28,7 +27,7 @@ class Unlinked:
     def __init__(self, replica: Replica, exchange: Exchange, on_forgotten: Callable[[int], None]) -> None:
         self._replica, self._exchange, self._on_forgotten = replica, exchange, on_forgotten
         self._dropped_here: set[int] = set()
-        self._drops: Counter[int] = Counter()
+        self._dropped_by_all: set[int] = set()
         self._restored: set[int] = set()  # not yet opened again by the processes that had them
         self._cutting = False
         self._sweeps, self._hurry_until_s, self._hurried = 0, 0.0, asyncio.Event()
@@ -37,13 +36,16 @@ class Unlinked:
         return set(self._replica.model.inodes[UNLINKED].children.values())
 
     def on_dropped(self, file_id: int) -> None:
-        self._drops[file_id] += 1
+        """By every node."""
+        self._dropped_by_all.add(file_id)
+
+    def _note_unkept(self, file_id: int) -> None:
         model = self._replica.model
         if (inode := model.inodes.get(file_id)) and is_changed_input(inode):
             model.unkept.add(file_id)
 
     def unwanted(self) -> set[int]:
-        return {file_id for file_id, drops in self._drops.items() if drops == self._exchange.nodes}
+        return set(self._dropped_by_all)
 
     async def run(self) -> None:
         self._restored = earlier = self.files()
@@ -105,9 +107,8 @@ class Unlinked:
                 await asyncio.sleep(0)
             if not await self._is_open(file_id) and not interrupted() and file_id not in self._dropped_here:
                 self._dropped_here.add(file_id)
-                self.on_dropped(file_id)
-                self._replica.outbox.append(Dropped(file_id))
-                self._exchange.ring()
+                self._note_unkept(file_id)
+                self._exchange.report_dropped(file_id) if self._exchange.nodes > 1 else self.on_dropped(file_id)
 
     def _changed_inputs(self) -> set[int]:
         """These go into the output, since the submitter may have a hard link to one. The smallest come first."""
@@ -140,7 +141,7 @@ class Unlinked:
                 for file_id in file_ids:
                     if file_id not in replica.pins and not any(view.get(file_id) for view in replica.model.views):
                         replica.forget_unlinked(file_id)
-                        del self._drops[file_id]
+                        self._dropped_by_all.remove(file_id)
                         self._dropped_here.discard(file_id)
                         self._on_forgotten(file_id)
             await asyncio.sleep(0)

@@ -1,4 +1,4 @@
-"""An ordered stream of notes between a node and the hub, which outlives any one connection."""
+"""An ordered stream of notes between a node and its parent, which outlives any one connection."""
 
 import asyncio
 import contextlib
@@ -9,27 +9,30 @@ from towline.host.backoff import growing_waits
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.contracts import Peers
-from towline.pilot.files.coherence.hub import Note
+from towline.pilot.files.coherence.hub import Batch, Note
+from towline.pilot.files.coherence.relay import Routed
 from towline.protocol.base import Message
+
+_MOST_NOTES, _ENOUGH_BYTES = 1024, 1 << 20  # for one message
 
 
 class Numbered(Message):
-    number: int
+    earlier: int  # the count of the notes before these
     received: int
-    note: Note
+    notes: list[Routed]
 
 
 class Wire:
     """Keeps each note until the other end acknowledges it. Every note gets an answer, so few are kept."""
 
-    def __init__(self, deliver: Callable[[Note], None]) -> None:
+    def __init__(self, deliver: Callable[[int, Note], None]) -> None:
         self._deliver = deliver
-        self._kept: deque[Note] = deque()
+        self._kept: deque[Routed] = deque()
         self._acknowledged = self._received = 0
         self._more = asyncio.Event()
         self._channel: Channel | None = None
 
-    def send(self, note: Note) -> None:
+    def send(self, note: Routed) -> None:
         self._kept.append(note)
         self._more.set()
 
@@ -54,8 +57,19 @@ class Wire:
                     more.clear()
                     await more.wait()
                 else:
-                    note, sent = self._kept[sent - self._acknowledged], sent + 1
-                    channel.send(Numbered(number=sent, received=self._received, note=note))
+                    notes = self._next_after(sent)
+                    channel.send(Numbered(earlier=sent, received=self._received, notes=notes))
+                    sent += len(notes)
+
+    def _next_after(self, sent: int) -> list[Routed]:
+        notes, size_bytes, start = [], 0, sent - self._acknowledged
+        for at in range(start, min(start + _MOST_NOTES, len(self._kept))):
+            notes.append(routed := self._kept[at])
+            if isinstance(batch := routed[1], Batch):
+                size_bytes += len(batch.changes) + 8 * len(batch.dropped)
+            if size_bytes >= _ENOUGH_BYTES:
+                break
+        return notes
 
     def close(self) -> None:
         if self._channel:
@@ -65,9 +79,10 @@ class Wire:
         while self._kept and self._acknowledged < message.received:
             self._kept.popleft()
             self._acknowledged += 1
-        if message.number == self._received + 1:
-            self._received += 1
-            self._deliver(message.note)
+        for earlier, routed in enumerate(message.notes, message.earlier):
+            if earlier == self._received:
+                self._received += 1
+                self._deliver(*routed)
 
 
 async def dial(peers: Peers, node: int, purpose: str, via: int | None = None) -> Link:

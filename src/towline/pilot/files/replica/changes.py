@@ -79,7 +79,7 @@ class Released(_Change):
 
 
 class Dropped(_Change):
-    """No process on the sender has this unlinked file open."""
+    """No process on any node has this unlinked file open. It travels as `Batch.dropped`."""
 
 
 class CountAnew(_Change):
