@@ -207,7 +207,7 @@ class Rig:
         incarnation = Incarnation(job, next(self._epochs))
         sites = [self.network.identity.site]
         launch = Launch(incarnation=incarnation, user="ada", spec=spec, nodes=places, input_sites=sites, resume=resume)
-        launch.level = LEVEL
+        launch.level, launch.fan_out = LEVEL, 1  # so that three nodes make a tree of three levels
         return launch
 
     async def _snapshot(self, stored):

@@ -1,18 +1,24 @@
 """What an incarnation's lead asks of each node, itself included.
 
-Only the lead calls. When a connection breaks it dials again and repeats the call, so a node does each step once and
-gives a repeated call the same answer. `attempt` counts the lead's tries at a cut; a step of a newer attempt ends the
-older one, and a step of an attempt that has ended is refused.
+- A request goes down the gang's tree (gang_tree.py) inside an `Ask`. Only a parent calls, and only its own children.
+- When a connection breaks, the parent dials again and repeats the call. So a node does each step once, and gives a
+  repeated request the same answer.
+- A node passes a request on only while its parent awaits the answer, so an old one cannot overtake later ones.
+- A silent node is named by its parent. Nothing is known of those below it, and they are not blamed.
+- `attempt` counts the lead's tries at a cut. A step of a newer attempt ends the older one, and a step of an attempt
+  that has ended is refused.
 """
 
 from typing import Literal
+
+import msgspec
 
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, Record
 from towline.protocol.causes import Failure as Failure
 from towline.protocol.delivery import NodeRequest as AboutDelivery
 from towline.protocol.snapshot import Follow
 from towline.protocol.stacks import GetStacks
-from towline.protocol.steps import Step
+from towline.protocol.steps import Span, Step
 from towline.protocol.transfers import Urgency
 
 PASSING = "passing"  # the codes with which a node refuses a step of a cut
@@ -98,7 +104,7 @@ class Forget(Message):
 
 
 class Watch(Message):
-    """-> NodeState, as soon as its version is not `since`, or after `wait_s`. Also the heartbeat."""
+    """-> NodeState, as soon as its version is not `since`, or after `wait_s`."""
 
     since: int
     wait_s: float
@@ -299,6 +305,7 @@ class NodeStored(Record):
     left_behind: list[str] = []  # as in `CutStored`
     in_use: list[bytes] = []  # as in `Snapshot`
     other_sites: list[str] = []  # as in `SiteWriter`
+    summaries: dict[str, bytes] = {}  # of those `parts` that have one: see pilot/node/snapshot_index.py
 
 
 class EndCut(Message):
@@ -314,3 +321,44 @@ _AboutUse = AboutDelivery | CheckProgress | GetStacks | Measure | MeasurePace | 
 _AboutEnding = AreLeftoversIdle | EndIdleTools | StopWaiting | Search | SearchBeforeStart | ListReads
 AboutStep = Begin | Collect | Feed | SignalStep | Kill | Forget
 Request = Prepare | Resume | AboutStep | Watch | _AboutUse | _AboutEnding | EventRequest | CatchUp | Follow | CutStep
+
+
+class Ask(Message):
+    """-> Answered, once all have answered or one has refused. The called node's own refusal is raised."""
+
+    number: int
+    nodes: list[Span]  # the called one, or any below it
+    request: Request
+    most_bytes: int | None  # a larger answer is left out, so that all fit one frame. The lead asks for it by itself
+
+
+class Answered(Record):
+    answers: dict[int, msgspec.Raw] = {}  # by node
+    refusal: tuple[int, str, str] | None = None  # the node, the text and the code
+
+
+class Abandon(Message):
+    """Nobody awaits that `Ask` any more. The end of its connection says the same."""
+
+    number: int
+
+
+class WatchBranch(Message):
+    """-> News of the node and all below it, once its version is not `since`, or after `wait_s`. Also the heartbeat."""
+
+    since: int
+    wait_s: float
+
+
+class Silence(Record):
+    is_any_unheard: bool = False  # the last call to some node has failed
+    node: int | None = None  # one to which all have failed for over a heartbeat
+
+
+class News(Record):
+    version: int
+    states: dict[int, NodeState]  # by node, for those that have changed, in the order in which they were heard
+    silence: Silence
+
+
+FromParent = Ask | Abandon | WatchBranch

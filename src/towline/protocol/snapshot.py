@@ -5,7 +5,7 @@ from msgspec import field
 
 from towline.protocol.base import Digest, Incarnation, Message, Record, Versioned
 from towline.protocol.queue_calls import ScriptState
-from towline.protocol.steps import AFTER, BEFORE, MAIN
+from towline.protocol.steps import AFTER, BEFORE, MAIN, Span
 from towline.protocol.user_events import Sight
 from towline.protocol.versions import decode_versioned
 
@@ -30,6 +30,18 @@ class RankOutput(Record):
     stderr: Stream
 
 
+class PartIndex(Record):
+    nodes: list[Span]  # those that wrote the part's manifests, in their order
+    summary: Digest
+
+
+class SnapshotIndex(Record):
+    """Which manifests hold which ranks. See pilot/node/snapshot_index.py."""
+
+    slots: list[list[Span]]  # by node, like `Snapshot.output`
+    parts: dict[str, PartIndex]
+
+
 class Snapshot(Record):
     """The payload of the root manifest of a checkpoint or a final output. Every digest names a manifest."""
 
@@ -50,6 +62,7 @@ class Snapshot(Record):
     read_back: list[bytes] = []  # of an output with deliveries: the paths of what the job made, and then read
     looks: Digest | None = None  # its payload is a `Looks`. Only under a user's key
     script: ScriptState | None = None
+    index: SnapshotIndex | None = None  # of a checkpoint of several nodes. Earlier releases wrote none
 
 
 class _Version1(Versioned):

@@ -5,7 +5,7 @@ of each pair's stream, and then whole parcels. That says nothing of where ranks 
 """
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -31,6 +31,24 @@ class Receiver(Record):
 class _Manifest(Record):
     version: int
     receivers: list[Receiver]
+    highest_calls: list[int] = []  # of a summary, which has no receivers
+
+
+def _decode(payload: bytes) -> _Manifest:
+    what = "the record of messages in flight"
+    return decode_versioned(what, payload, _Manifest, VERSION, oldest=_OLDEST_READABLE, error=ValueError)
+
+
+def _highest(records: Iterable[Receiver | _Manifest]) -> list[int]:
+    return [max(numbers) for numbers in zip(*filter(None, (each.highest_calls for each in records)), strict=False)]
+
+
+def _summary(records: Iterable[Receiver | _Manifest]) -> bytes:
+    return msgspec.msgpack.encode(_Manifest(version=VERSION, receivers=[], highest_calls=_highest(records)))
+
+
+def sum_of(summaries: Iterable[bytes]) -> bytes:
+    return _summary(map(_decode, summaries))
 
 
 class InFlight:
@@ -54,6 +72,9 @@ class InFlight:
         payload = msgspec.msgpack.encode(_Manifest(version=VERSION, receivers=receivers))
         return await writer.put_manifest(payload, [chunk for receiver in receivers for chunk in receiver.chunks])
 
+    def summary(self) -> bytes:
+        return _summary(self._receivers.values())
+
     def discard(self) -> None:
         self._records = {}
 
@@ -68,16 +89,12 @@ async def read(saved: Sequence[Digest], reader: Reader, ranks: Sequence[int]) ->
 
     Each gets the highest call counts of any rank.
     """
-    receivers: dict[int, Receiver] = {}
-    for payload in await asyncio.gather(*map(reader.get_manifest, saved)):
-        manifest = decode_versioned(
-            "the record of messages in flight", payload, _Manifest, VERSION, oldest=_OLDEST_READABLE, error=ValueError
-        )
-        receivers |= {each.rank: each for each in manifest.receivers}
+    manifests = list(map(_decode, await asyncio.gather(*map(reader.get_manifest, saved))))
+    receivers = {each.rank: each for manifest in manifests for each in manifest.receivers}
     homes = set(ranks)
     if missing := homes - receivers.keys():
         raise ValueError(f"the checkpoint has no record of the messages for rank {min(missing)}")
-    highest = [max(numbers) for numbers in zip(*(each.highest_calls for each in receivers.values()), strict=False)]
+    highest = _highest([*manifests, *receivers.values()])
     local = (receiver for rank, receiver in receivers.items() if root_rank_of(rank) in homes)
     return [msgspec.structs.replace(receiver, highest_calls=highest) for receiver in local]
 

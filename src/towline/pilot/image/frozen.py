@@ -159,6 +159,9 @@ class FrozenImages:
         chunks += [use.chunk for p in captured.processes if p.state.memory for use in p.state.memory.chunks]
         return await writer.put_manifest(msgspec.msgpack.encode(image), chunks=chunks)
 
+    def summary(self) -> bytes:
+        return msgspec.msgpack.encode(self._node)
+
     def discard(self) -> None:
         for captured in self._ranks:
             captured.files.close()

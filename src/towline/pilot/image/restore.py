@@ -8,11 +8,13 @@ import os
 import resource
 import socket
 import tempfile
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, TypeVar, TypeVarTuple
+
+import msgspec
 
 from towline.host.cpu import missing_flags
 from towline.host.descriptors import memfd_create
@@ -24,7 +26,7 @@ from towline.pilot.image.filling import WINDOWS_FD, Filling, Windows, filling_fo
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.pids import GENERATIONS_OF_VERSION_5, PidTable, generations_of, next_generation
 from towline.pilot.image.rank_parent import RankParent
-from towline.pilot.image.records import CannotRestore, NodeImages, Place, ProcessState, RankImage, decode
+from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, Place, ProcessState, RankImage, decode
 from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.reopen import reopen_all
 from towline.pilot.image.shared_memory import SharedMemoryNames
@@ -43,7 +45,7 @@ _Arguments = TypeVarTuple("_Arguments")
 
 @dataclass
 class SavedNodes:
-    """What all nodes of an earlier incarnation stored."""
+    """What nodes of an earlier incarnation stored."""
 
     manifests: dict[int, Digest]  # by rank
     last_generation: int
@@ -52,8 +54,22 @@ class SavedNodes:
 
 
 async def read_nodes(reader: Reader, saved: Sequence[Digest]) -> SavedNodes:
+    return _decode_nodes(await together(map(reader.get_manifest, saved)))
+
+
+def sum_of(summaries: Iterable[bytes]) -> bytes:
+    nodes = _decode_nodes(summaries)
+    summary = NodeImages(version=IMAGE_VERSION, ranks={}, generation=nodes.last_generation)
+    summary.generations_held, summary.generations_alive = (
+        sorted(nodes.generations_held),
+        sorted(nodes.generations_alive),
+    )
+    return msgspec.msgpack.encode(summary)
+
+
+def _decode_nodes(payloads: Iterable[bytes]) -> SavedNodes:
     nodes = SavedNodes({}, 0, set())
-    for payload in await together(map(reader.get_manifest, saved)):
+    for payload in payloads:
         node = decode(payload, NodeImages)
         nodes.manifests |= node.ranks
         nodes.last_generation = node.generation

@@ -6,12 +6,13 @@ import itertools
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import msgspec
 
 from towline.host.backoff import growing_waits
 from towline.host.clock import Stopwatch, now_s
-from towline.host.tasks import Wakeup
+from towline.host.tasks import Wakeup, together
 from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.deliveries import Deliveries, DeliveryFacts
 from towline.pilot.lead.gang import Gang
@@ -19,6 +20,7 @@ from towline.pilot.lead.looks import GangLooks
 from towline.pilot.node import saved_steps
 from towline.pilot.node.cut import ABORTED, site_to_write
 from towline.pilot.node.incarnation import FILES
+from towline.pilot.node.snapshot_index import write_index
 from towline.protocol import gang
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.causes import CutProblem, Node
@@ -225,9 +227,12 @@ class Cutter:
         parts = {name: [node.parts[name] for node in nodes if name in node.parts] for name in names}
         if capture.launched:
             parts[saved_steps.PART] = [await capture.launched.store(writer)]
+        merging = self._gang.own.makers.merge_files(parts[FILES], self._store.reader(sites), writer)
+        files, index = await together(list[Awaitable[Any]]([merging, write_index(self._gang.launch, nodes, writer)]))
         snapshot = Snapshot(
             version=SNAPSHOT_VERSION,
-            files=await self._gang.own.makers.merge_files(parts[FILES], self._store.reader(sites), writer),
+            files=files,
+            index=index,
             output=[node.output for node in nodes],
             parts={} if capture.final else parts,
             step=capture.step,
@@ -242,7 +247,8 @@ class Cutter:
             read_back=capture.delivery.read_back,
             looks=await self.looks.store(writer),
         )
-        manifests = [snapshot.files, *snapshot.output, *itertools.chain(*snapshot.parts.values())]
+        summaries = [part.summary for part in index.parts.values()] if index else []
+        manifests = [files, *summaries, *snapshot.output, *itertools.chain(*snapshot.parts.values())]
         manifests += [snapshot.looks] if snapshot.looks else []
         root = await writer.put_manifest(msgspec.msgpack.encode(snapshot), manifests=manifests)
         await writer.sync()

@@ -38,9 +38,8 @@ class LastResort:
             if (report := self._not_left) and await self._store.leave_report(report) and report is self._not_left:
                 self._not_left = None
             rest_s -= look_s
-            are_all_heard = all(follower.silent_since_s is None for follower in nodes.followers.values())
             if checkpoints.is_saving:  # orders may come back a moment before the lease does
                 rest_s = doubled(timing.lease_s / 4, max(tries - 1, 0), timing.patience_s)
-            elif rest_s <= 0 and are_all_heard:
+            elif rest_s <= 0 and not nodes.own.branch.silence.is_any_unheard:
                 checkpoints.cut_unasked()
                 tries += 1

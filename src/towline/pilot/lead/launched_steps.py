@@ -244,7 +244,7 @@ class LaunchedSteps:
         live.outlets, live.began_s = Outlets(step, StepPlaces(step, self._spec)), now_s() - live.saved.ran_s
 
     async def _ask_nodes(self, live: _Live, request: gang.Request, reply: Any = None) -> list[Any]:
-        return await together(self._gang.ask(node, request, reply) for node in live.processes)
+        return await self._gang.ask_some(live.processes, request, reply)
 
     async def _start(self, live: _Live) -> None:
         saved, step = live.saved, None

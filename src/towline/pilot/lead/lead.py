@@ -108,8 +108,7 @@ class Lead:
             self._note_end,
         )
         self._launched: LaunchedSteps = LaunchedSteps(self._gang, around, self._while_running)
-        for node in self._gang.nodes:
-            self._tasks.start(self._watch(node))
+        self._tasks.start(self._watch())
         self._tasks.start(self._report_stalls())
         self._tasks.start(last_resort.watch(self._gang, self._states, self._checkpoints))
         self._tasks.start(self._run())
@@ -139,11 +138,14 @@ class Lead:
         self._failure = self._failure or failure
         self._changes.notify()
 
-    async def _watch(self, node: int) -> None:
+    async def _watch(self) -> None:
+        since = 0
         while True:
-            watch = gang.Watch(since=self._states[node].version, wait_s=self._beat_s)
-            self._states[node] = await self._gang.ask(node, watch, NodeState)
-            self._fail(self._with_origin(node, self._states[node]))
+            news = await self._gang.own.branch.news(since, None)
+            since = news.version
+            for node, state in news.states.items():
+                self._states[node] = state
+                self._fail(self._with_origin(node, state))
             self._launched.note_states()
 
     def _with_origin(self, node: int, state: NodeState) -> Failure | None:
@@ -341,9 +343,8 @@ class Lead:
                 return stored
 
     def _stall(self) -> Stall | None:
-        for node, follower in self._gang.followers.items():
-            if follower.silent_since_s is not None and now_s() - follower.silent_since_s > self._beat_s:
-                return NodeSilent(self._gang.name(node))
+        if silent := self._gang.own.branch.silence.node:
+            return NodeSilent(self._gang.name(silent))
         for node, state in enumerate(self._states):
             if not state.leased:
                 return NoLease(self._gang.name(node))
@@ -411,4 +412,3 @@ class Lead:
     async def stop(self) -> None:
         await self._tasks.close()
         await self._while_running.close()
-        self._gang.close()

@@ -9,7 +9,7 @@ from typing import Any
 
 from towline.host.tasks import cancel_all, together
 from towline.net.link import Link
-from towline.pilot.contracts import CannotCut, Frozen, Part
+from towline.pilot.contracts import CannotCut, Frozen, Part, Summarised
 from towline.pilot.node.output import Output
 from towline.pilot.node.prefetch import Announcer
 from towline.pilot.node.rank_processes import RankProcesses
@@ -147,6 +147,7 @@ class NodeCut:
             written_bytes=writer.written_bytes,
             left_behind=self._left_behind,
             in_use=self._in_use,
+            summaries={name: each.summary() for name, each in self._frozen.items() if isinstance(each, Summarised)},
         )
 
     def discard(self) -> None:

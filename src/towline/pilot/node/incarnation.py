@@ -13,20 +13,20 @@ import msgspec
 
 from towline.host.clock import Stopwatch
 from towline.host.tasks import Tasks, Wakeup, together
-from towline.net.channel import Channel
-from towline.net.link import Link
 from towline.pilot.contracts import NodeContext, Part
 from towline.pilot.fabric import Fabric
 from towline.pilot.fabric.network.directory import incarnation_id
 from towline.pilot.image.records import LacksFile, NodeIsBusy
 from towline.pilot.node import saved_steps
 from towline.pilot.node.arrivals import Arrivals
+from towline.pilot.node.branch import Branch
 from towline.pilot.node.cut import HELPERS, IMAGES, NodeCut, NodeCuts
 from towline.pilot.node.pace import PaceMeter
 from towline.pilot.node.prefetch import PrimedReader
 from towline.pilot.node.queue_desk import QueueDesk
 from towline.pilot.node.rank_processes import CannotStart
 from towline.pilot.node.resources import NodeResources
+from towline.pilot.node.snapshot_index import share_of
 from towline.pilot.node.stand_ins import Launcher
 from towline.pilot.node.steps import NodeSteps, Surroundings
 from towline.pilot.node.user_events import NodeEvents
@@ -84,7 +84,6 @@ class NodeIncarnation:
         self.steps_begun = 0  # likewise
         self.sights: list[Sight] = []  # likewise
         self.killed: set[str] = set()  # likewise
-        self._lead_channel: Channel | None = None
         self.makers = makers = node_resources.makers
         self._claim = makers.claim_cores(self._spec.slots_of(launch.nodes[node].ranks), node_resources.slots)
         self._cleanup.callback(self.release_cores)
@@ -127,7 +126,7 @@ class NodeIncarnation:
         self.desk = QueueDesk(self.context)
         self._output = makers.output(self.context.data_dir / "output", self.context.reader, self._break_here)
         self._cleanup.callback(self._output.close)
-        self.context.peers.listen(gang.PURPOSE, self._serve_lead)
+        self.branch = Branch(self.context, self.handle, self._tasks)
         self._prepared = self._tasks.start(self._prepare())
 
     def _make_directory(self, parent: Path) -> Path:
@@ -216,13 +215,6 @@ class NodeIncarnation:
         if (state := msgspec.structs.replace(self._state, **changed)) != self._state:
             self._state = msgspec.structs.replace(state, version=state.version + 1)
             self._changes.notify()
-
-    async def _serve_lead(self, node: int, link: Link) -> None:
-        if node != 0:
-            return link.close()
-        if self._lead_channel:
-            self._lead_channel.close()
-        self._lead_channel = Channel(link, gang.Request, lambda _, request: self.handle(request))
 
     async def handle(self, request: gang.Request) -> Any:
         if isinstance(request, gang.Watch):
@@ -354,6 +346,7 @@ class NodeIncarnation:
         snapshot = None
         if resume := self._launch.resume:
             snapshot = decode_snapshot("the checkpoint", await self._reader.get_manifest(resume.root))
+            snapshot = share_of(snapshot, self._launch, self.context.node)
             self.first_step, self.killed = snapshot.step, set(snapshot.killed)
             if snapshot.looks and self.context.node == 0:
                 self.context.looks.extend(decode_looks(await self._reader.get_manifest(snapshot.looks)))
@@ -431,8 +424,7 @@ class NodeIncarnation:
         self._broken = True
         self.context.page.lease_until(0)
         self._node_resources.peer_connections.close(self._launch)
-        if self._lead_channel:
-            self._lead_channel.close()
+        self.branch.close()
         await self._tasks.close()
         await self._killing.aclose()
         self.release_cores()
