@@ -213,7 +213,7 @@ class Output:
     async def start(self, ranks: Sequence[int], saved: Sequence[Digest]) -> None:
         stdout = (await load_pieces(self._reader, saved)).stdout if saved else {}
         self.hosted.stdout = {rank: stdout.get(rank, EMPTY_LOG) for rank in ranks}
-        self.hosted.ready = True
+        self.hosted.ready = not saved  # or else its processes are still to be loaded
 
     def freeze(self) -> Frozen:
         return frozen(piece_of(self.hosted, stdout=dict(self.hosted.stdout)))

@@ -77,7 +77,7 @@ class RankProcesses:
         whole = await load_pieces(self._context.reader, saved)
         await together(self._context.reader.get(page) for rank in ranks for page in whole.pages[rank])
         await self._start_processes()
-        self._hosted.parked = self._unreleased = True
+        self._hosted.parked = self._hosted.ready = self._unreleased = True
         self._adopt({rank: whole.images[rank] for rank in ranks})
 
     async def _start_processes(self) -> None:
