@@ -85,7 +85,7 @@ def measure(kind, args, scratch):
     shape = {"slots_per_node": args.ranks // args.nodes, "node_limit": args.nodes, "max_nodes_per_pilot": args.nodes}
     shape["wall_limit_s"] = 3600
     speeds = {"uplink_bytes_s": link_bytes_s, "node_bytes_s": NODE_BYTES_S, "storage_bytes_s": STORAGE_BYTES_S}
-    sites = [site(name, wait_s=(900, 900), notice_s=60.0, **shape, **speeds) for name in ("kestrel", "marlin")]
+    sites = [site(name, wait_s=(900, 900), notice_s=args.notice_s, **shape, **speeds) for name in ("kestrel", "marlin")]
     pilots = [{"site": each["name"], "nodes": args.nodes, "start_s": 0, "end_s": 3600} for each in sites]
     lab_trace = trace(*sites, rtt_ms=args.rtt_ms, link_bytes_s=link_bytes_s, initial_pilots=pilots)
     job = Job(
@@ -139,6 +139,7 @@ def main():
     parser.add_argument("--megabytes", type=int, default=128, help="of each rank")
     parser.add_argument("--link-mb-s", type=float, default=500)
     parser.add_argument("--rtt-ms", type=float, default=20)
+    parser.add_argument("--notice-s", type=float, default=60, help="a short one leaves no time for a cut ahead")
     parser.add_argument("--saved-before", action="store_true", help="so that the libraries have been copied already")
     parser.add_argument("--verbose", action="store_true", help="show the job's history")
     parser.add_argument("kinds", nargs="*", default=["planned", "kill"], metavar="|".join(FAULTS))

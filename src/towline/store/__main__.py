@@ -1,8 +1,7 @@
-import os
+from towline.host.quick_start import quick_imports
 
-os.environ["OPENBLAS_NUM_THREADS"] = "1"  # or importing NumPy would start a thread for each core
-
-from towline.host.daemon import run_daemon
-from towline.store.server.daemon import serve
+with quick_imports():
+    from towline.host.daemon import run_daemon
+    from towline.store.server.daemon import serve
 
 run_daemon(serve)

@@ -153,7 +153,6 @@ def main() -> None:
     log_to_stderr()
     raise_file_limit()
     fit_address_space_limit()
-    gc.freeze()  # the collection after each incarnation then has little to walk
     gc.set_threshold(20_000)  # or reading a large tree spends most of its time in collections
     try:
         uvloop.run(serve(args))
