@@ -15,8 +15,10 @@ from tests.simulation.breach import Breach
 from tests.simulation.world import World
 from tests.support.scene import ADMIN, Scene
 from towline.coordinator import leader
+from towline.coordinator.control.api import Deposed
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.incarnations import Incarnations
+from towline.coordinator.state.instructions import Collect
 from towline.coordinator.state.machine import transitions
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
@@ -117,6 +119,22 @@ def a_wide_job_restarts():
 def a_site_is_cut_off():
     scene, job = running(ranks=2)
     scene.faults.strike("site_cut_off", scene.site_of(job), 100)
+    scene.settle()
+
+
+def a_deposed_leader_goes_on():
+    """Its control store stops answering, and its last errand sets out only after its successor's have been served."""
+    scene, job = running(ranks=2, steps=200, replicas=3)
+    old = scene.find_leader(None)
+    old._term.commit = old._term.confirm = lambda *_: asyncio.Event().wait()
+    scene.wait(1)
+    scene.elect(force=True)
+    scene.wait(10)
+    scene.until_checkpoints(job, len(scene.record(job).checkpoints) + 1)
+    assert old.leads and scene.find_leader(None) is not old
+    old.host.soon(old._real._leader._stores.carry_out, Collect("a", False))
+    scene.wait(5)
+    old.host.soon(old._real._leader.give_up, Deposed("its control store has timed out"))
     scene.settle()
 
 
@@ -358,7 +376,7 @@ BROKEN_BUILDS = {
         "messages that were in flight",
     ),
     # The stores
-    "serves an old term": (replaced(Fence, "admit_leader", do_nothing), random_faults, "served term"),
+    "serves an old term": (replaced(Fence, "admit_leader", do_nothing), a_deposed_leader_goes_on, "served term"),
     "serves an old epoch": (
         replaced(Fence, "admit_hold", do_nothing),
         a_proxy_thaws_as_it_begins_to_store,
