@@ -7,6 +7,7 @@ import heapq
 import os
 import shutil
 import socket
+from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -33,7 +34,7 @@ _MAX_RING_BYTES, _MIN_RING_BYTES = _MIB, 16 * _KIB
 _SPIN_ON_OWN_CORE_S, _SPIN_ON_SHARED_CORE_S = 0.1, 0.002
 _SPIN_ACROSS_SITES_S = 0.0003  # a longer wait is for the link, and the router needs the core meanwhile
 _REPORTED_PAIRS_PER_RANK = 8
-_MOST_EARLY_LANES = 32  # dialled before a message needs them. A dial between sites takes several round trips
+TRUNKS = 8  # from a node to others of its site. A job in which a node has no more others than this needs none
 _PARCELS_SHARE = 8  # the rings for small collectives may take this fraction (1/8) of the free memory
 
 
@@ -150,8 +151,7 @@ class Fabric:
         # Inside a site, busy pairs leave the router for sockets of their own, so one plane is enough.
         planes = min(MAX_PLANES, max(len(node.ranks) for node in context.launch.nodes)) if self._far else 1
         # Each plane that sends has lanes to dial, and gains nothing without a core for each of its halves.
-        affordable = _MOST_EARLY_LANES // max(1, len(self._far))
-        sending_planes = max(1, min(planes, affordable, len(self._local), len(os.sched_getaffinity(0)) // 2))
+        sending_planes = max(1, min(planes, len(self._local), len(os.sched_getaffinity(0)) // 2))
         free_bytes = shutil.disk_usage(context.run_dir).free
         ring_bytes, self._most_spawned = _share_out(free_bytes, len(self._local), planes, spawned)
         self._make_mailboxes(ring_bytes, planes, sending_planes)
@@ -160,18 +160,30 @@ class Fabric:
         _write_topology(self._run_dir)
         addresses.write(context)
         self._listen_for_reports()
-        if others := self._others:
-            sites = (context.home.deployment.sites[node.endpoint.site] for node in context.launch.nodes)
-            gateways = max(1, *(len(site.gateways) for site in sites))
-            routes = Routes(node_of=self._node_of, far=sorted(self._far), gateways=gateways, planes=planes)
-            if len(others) * sending_planes <= _MOST_EARLY_LANES:
-                routes.early_nodes, routes.early_planes = sorted(others), sending_planes
-            self._routing = Routing(context, routes)
-        if near := others - self._far:
+        if self._others:
+            self._routing = Routing(context, self._routes(planes, sending_planes))
+        if near := self._others - self._far:
             self._direct = DirectSockets(context, dict(self._mailboxes), self._node_of, near)
         networks = [node.network for node in context.launch.nodes]
         if context.network_dir and (alike := {node for node in near if networks[node] == networks[context.node]}):
             self._network = NetworkLinks(context, self._step.number, dict(self._mailboxes), self._node_of, alike)
+
+    def _routes(self, planes: int, sending_planes: int) -> Routes:
+        context, sites = self._context, defaultdict(list)
+        for index, node in enumerate(context.launch.nodes):
+            if node.ranks:
+                sites[node.endpoint.site].append(index)
+        gateways = max(1, *(len(context.home.deployment.sites[site].gateways) for site in sites))
+        is_wide = len(self._others) > TRUNKS
+        return Routes(
+            node=context.node,
+            node_of=self._node_of,
+            sites=list(sites.values()),
+            gateways=gateways,
+            planes=planes,
+            trunks=TRUNKS if is_wide else 0,
+            early_planes=0 if is_wide else sending_planes,  # a dial between sites takes several round trips
+        )
 
     def _make_mailboxes(self, ring_bytes: int, planes: int, sending_planes: int) -> None:
         context, ranks = self._context, len(self._node_of)

@@ -35,7 +35,9 @@ log = logging.getLogger(__name__)
 class Routing:
     def __init__(self, context: NodeContext, routes: control.Routes) -> None:
         self._context = context
-        self._far = set(routes.far)
+        self._far = routes.far()
+        self._planes = routes.planes
+        self._index_at_site = next(site.index(routes.node) for site in routes.sites if routes.node in site)
         self._loop = asyncio.get_running_loop()
         self._tickets = itertools.count()
         self._answers: dict[int, asyncio.Future[None]] = {}
@@ -44,7 +46,8 @@ class Routing:
         self._ended = False
         self._unreachable: dict[_Half, list[int]] = {}
         (context.run_dir / control.ROUTES).write_bytes(msgspec.msgpack.encode(routes))
-        pairs = [socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(2 * routes.planes)]
+        planes = routes.planes + bool(routes.trunks)  # the switch's lanes are dialled like those of one more plane
+        pairs = [socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(2 * planes)]
         with contextlib.ExitStack() as stack:
             fds = [stack.enter_context(theirs).fileno() for _, theirs in pairs]
             self._process = subprocess.Popen(
@@ -70,14 +73,16 @@ class Routing:
         return half
 
     async def settle(self) -> None:
-        await together(self._ask(half, control.Settle(ticket=next(self._tickets))) for half in self._outbound)
+        halves = self._outbound[: self._planes]
+        await together(self._ask(half, control.Settle(ticket=next(self._tickets))) for half in halves)
 
     async def held(self, ranks: list[int]) -> dict[int, bytes]:
         """The records that have reached this node and that its ranks have not read. They stay where they are."""
-        await together(self._ask(half, control.CopyHeld(ticket=next(self._tickets))) for half in self._inbound)
+        halves = self._inbound[: self._planes]
+        await together(self._ask(half, control.CopyHeld(ticket=next(self._tickets))) for half in halves)
         held = {}
         for rank in ranks:
-            paths = [self._context.run_dir / f"held.{plane}.{rank}" for plane in range(len(self._inbound))]
+            paths = [self._context.run_dir / f"held.{plane}.{rank}" for plane in range(self._planes)]
             held[rank] = b"".join(path.read_bytes() for path in paths)
             for path in paths:
                 path.unlink()
@@ -139,7 +144,7 @@ class Routing:
 
     async def _dial(self, plane: int, node: int, via: int) -> None:
         # Each stream starts at a different gateway, so that those with few lanes are spread over them all.
-        gateway = via + plane + node + self._context.node
+        gateway = via + (self._index_at_site if plane == self._planes else plane + node + self._context.node)
         for delay_s in growing_waits(growth=2):
             try:
                 async with (self._far_turns if node in self._far else self._near_turns).take():

@@ -1,7 +1,7 @@
 """Started by a proxy in an incarnation's run directory. The arguments are descriptors of control sockets: for each
-plane, that of its sending half and that of its receiving half.
+plane, that of its sending half and that of its receiving half. In a wide job, two more are the switch's.
 
-Planes and halves share nothing, so each half gets a process, and with it a core.
+Planes and halves share nothing, so each half gets a process, and with it a core. So does the switch.
 """
 
 import contextlib
@@ -11,13 +11,38 @@ import signal
 import socket
 import sys
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from msgspec.msgpack import Decoder
 
 from towline.pilot.fabric.router import control
 from towline.pilot.fabric.router.inbound import Inbound
-from towline.pilot.fabric.router.outbound import Outbound
+from towline.pilot.fabric.router.outbound import Outbound, TrunkedOutbound
+from towline.pilot.fabric.router.switch import Switch
+
+_SWITCH_BUFFER_BYTES = 1 << 20
+
+
+def _proxy(fd: int, orders: Any) -> control.Control[Any]:
+    return control.Control(socket.socket(fileno=fd), Decoder(orders))
+
+
+def _joined_ends() -> list[int]:
+    ends = socket.socketpair()
+    for end in ends:
+        end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SWITCH_BUFFER_BYTES)
+    return [end.detach() for end in ends]
+
+
+def _make(index: int, routes: control.Routes, fds: list[int]) -> Inbound | Outbound | Switch:
+    plane, receives = divmod(index, 2)
+    if plane == routes.planes:
+        return Switch(_proxy(fds[0], control.NewLane), _proxy(fds[1], control.NewLane), routes, fds[2:])
+    if receives:
+        return Inbound(_proxy(fds[0], control.ToInbound), routes, plane, *fds[1:])
+    proxy = _proxy(fds[0], control.ToOutbound)
+    return TrunkedOutbound(proxy, routes, plane, fds[1]) if routes.trunks else Outbound(proxy, routes, plane)
 
 
 def main() -> None:
@@ -25,18 +50,21 @@ def main() -> None:
     for number in (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2):
         signal.signal(number, signal.SIG_IGN)
     routes = msgspec.msgpack.decode(Path(control.ROUTES).read_bytes(), type=control.Routes)
-    fds = [int(fd) for fd in sys.argv[1:]]
+    controls = [int(fd) for fd in sys.argv[1:]]
+    fds = [[fd] for fd in controls[: 2 * routes.planes]]  # by process
+    if of_switch := controls[len(fds) :]:
+        for of_half in fds:
+            one, other = _joined_ends()
+            of_half.append(one)
+            of_switch.append(other)
+        fds.append(of_switch)
     gc.freeze()
     index = next((index for index in range(1, len(fds)) if not os.fork()), 0)
-    sock = socket.socket(fileno=fds.pop(index))
-    for fd in fds:
+    own = fds.pop(index)
+    for fd in (fd for others in fds for fd in others):
         os.close(fd)
-    plane, receives = divmod(index, 2)
     with contextlib.suppress(EOFError, ConnectionError):  # the proxy has hung up
-        if receives:
-            Inbound(control.Control(sock, Decoder(control.ToInbound)), routes, plane).run()
-        else:
-            Outbound(control.Control(sock, Decoder(control.ToOutbound)), routes, plane).run()
+        _make(index, routes, own).run()
     for _ in () if index else fds:
         os.wait()
     os._exit(0)

@@ -13,12 +13,17 @@ ROUTES = "fabric.routes"  # a file in the run directory, which holds `Routes`
 
 
 class Routes(Record):
+    node: int  # this one
     node_of: list[int]  # by rank
-    far: list[int]  # the nodes at other sites
+    sites: list[list[int]]  # the nodes that have ranks at each
     gateways: int
     planes: int  # the same on every node
-    early_nodes: list[int] = []  # to which each of the first `early_planes` dials a lane at once
-    early_planes: int = 0
+    trunks: int = 0  # from each node to others of its site. 0: the job is narrow, and has no switch
+    early_planes: int = 0  # each of the first so many dials a lane to every node at once
+
+    def far(self) -> set[int]:
+        """The nodes at other sites."""
+        return {node for site in self.sites if self.node not in site for node in site}
 
 
 class NewLane(Message):

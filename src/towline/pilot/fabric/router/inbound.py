@@ -1,22 +1,19 @@
-"""The router's receiving half: puts packets in order, and their records in the ranks' rings."""
+"""A plane's receiving half: puts the records of the packets that come in the ranks' rings."""
 
 import contextlib
-from collections import defaultdict, deque
+import functools
+from collections import deque
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from time import monotonic
 
 from towline.pilot.fabric.router import control
+from towline.pilot.fabric.router.envelopes import LABEL, Batch, envelopes_in
+from towline.pilot.fabric.router.lanes_in import LanesIn
 from towline.pilot.fabric.router.loop import Loop
 from towline.pilot.fabric.router.node_file import NodeFile, memory_fence, pack_record
-from towline.pilot.fabric.router.ordered_stream import Receiver
-from towline.pilot.fabric.router.packets import NUMBER, records_in
+from towline.pilot.fabric.router.packets import records_in
 from towline.pilot.fabric.router.wire import Wire
 from towline.protocol.spawned import root_rank_of
-
-# An acknowledgement costs each gateway as much as 64 KB do, so a burst gets a single, delayed one.
-# Those for another site are always delayed, so that they do not hold up the ranks' reply.
-_BURST_BYTES, _ACKNOWLEDGE_AFTER_S = 192 << 10, 0.003
 
 
 class Deliveries:
@@ -79,25 +76,29 @@ class Deliveries:
         yield from self._overflow.get(rank, ())
 
 
-class Inbound(Loop[control.ToInbound]):
-    def __init__(self, proxy: control.Control[control.ToInbound], routes: control.Routes, plane: int) -> None:
-        super().__init__(proxy, f"bell.inbound.{plane}")
-        self._plane, self._far = plane, set(routes.far)
+class Inbound:
+    def __init__(
+        self,
+        proxy: control.Control[control.ToInbound],
+        routes: control.Routes,
+        plane: int,
+        switch_fd: int | None = None,
+    ) -> None:
+        self._proxy, self._plane, self._loop = proxy, plane, Loop()
+        self._doorbell = self._loop.make_doorbell(f"bell.inbound.{plane}")
+        self._loop.watch(proxy.sock, lambda _: self._obey(*proxy.receive()))
         file = NodeFile(Path())
         self._mailboxes = file.mailboxes
         self._deliveries = Deliveries(file, routes.node_of, plane)
-        self._receivers: dict[int, Receiver] = defaultdict(Receiver)
-        self._node_at: dict[Wire, int] = {}
-        self._counts: dict[Wire, int] = {}
-        self._owed_at_s: dict[Wire, float] = {}  # when each acknowledgement must leave, soonest first
+        # An acknowledgement that left for another site at once would hold up the ranks' reply.
+        self._lanes = LanesIn(self._loop, self._deliveries.deliver, patient=routes.far())
+        if switch_fd is not None:
+            self._loop.open(switch_fd, None, self._read_switch)
 
     def run(self) -> None:
         while True:
-            due_s = next(iter(self._owed_at_s.values()), None)
-            self._handle(self._wait(-1 if due_s is None else max(0.0, due_s - monotonic())))
-            now_s = monotonic()
-            for wire in [wire for wire, due_s in self._owed_at_s.items() if due_s <= now_s]:
-                self._acknowledge(wire)
+            self._loop.handle(self._loop.wait(self._lanes.idle_s()))
+            self._lanes.acknowledge_due()
             self._serve_ranks()
 
     def _serve_ranks(self) -> None:
@@ -105,35 +106,21 @@ class Inbound(Loop[control.ToInbound]):
         for rank in self._deliveries.sleepers():
             with contextlib.suppress(OSError):  # it has exited, or its doorbell is ringing already
                 self._doorbell.sendto(b"", f"bell.{rank}")
-        self._flush()
+        self._loop.flush()
 
     def _obey(self, order: control.ToInbound, fds: list[int]) -> None:
         if isinstance(order, control.NewLane):
-            wire = self._open(order, fds[0])
-            self._node_at[wire], self._counts[wire] = order.node, 0
-            return
+            return self._lanes.add(order, fds[0])
         self._deliveries.follow_spawned()
         for rank in self._mailboxes:
             with open(f"held.{self._plane}.{rank}", "wb") as file:
                 file.writelines(pack_record(*record) for record in self._deliveries.unread(rank))
         self._proxy.send(control.Done(ticket=order.ticket))
 
-    def _read(self, wire: Wire) -> None:
-        node, size_bytes = self._node_at[wire], 0
-        for packet in wire.read():
-            size_bytes += len(packet)
-            for contents in self._receivers[node].accept(packet):
-                self._deliveries.deliver(node, contents)
-            self._counts[wire] += 1
-        if size_bytes >= _BURST_BYTES or (size_bytes and node in self._far):
-            self._owed_at_s.setdefault(wire, monotonic() + _ACKNOWLEDGE_AFTER_S)
-        elif size_bytes:
-            self._acknowledge(wire)
-
-    def _acknowledge(self, wire: Wire) -> None:
-        self._owed_at_s.pop(wire, None)
-        self._queue(wire, NUMBER.pack(self._counts[wire]))
-
-    def _forget(self, wire: Wire) -> None:
-        del self._node_at[wire], self._counts[wire]
-        self._owed_at_s.pop(wire, None)
+    def _read_switch(self, wire: Wire) -> None:
+        acknowledgements = Batch(functools.partial(self._loop.queue, wire))
+        for batch in wire.read():
+            for (source, target, plane, lane, count, _), envelope in envelopes_in(batch):
+                self._lanes.accept(source, envelope[LABEL.size :])
+                acknowledgements.add(LABEL.pack(target, source, plane, lane, count, 0))
+        acknowledgements.send()

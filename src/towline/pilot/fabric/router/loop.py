@@ -1,96 +1,97 @@
-"""What the router's two processes share: one thread that waits on a control socket, a doorbell and many wires."""
+"""What the router's processes share: one thread that waits on control sockets, a doorbell and many wires."""
 
 import contextlib
 import functools
 import select
 import socket
 from collections.abc import Callable
-from typing import Generic, TypeVar
 
 from towline.net import watchdog
-from towline.pilot.fabric.router.control import Control, NewLane
 from towline.pilot.fabric.router.wire import Wire
 
-Order = TypeVar("Order")
+
+def _end_the_process(_: Wire) -> None:
+    raise EOFError
 
 
-class Loop(Generic[Order]):
+class Loop:
     """The working directory must be the run directory, which keeps the doorbells' paths short."""
 
-    def __init__(self, proxy: Control[Order], doorbell: str) -> None:
-        self._proxy = proxy
-        self._doorbell = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-        self._doorbell.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)  # unheard rings count against it
-        self._doorbell.bind(doorbell)
+    def __init__(self) -> None:
         self._poll = select.epoll()
         self._handlers: dict[int, Callable[[int], object]] = {}
+        self._on_close: dict[Wire, Callable[[Wire], None]] = {}
         self._to_flush: set[Wire] = set()
         self._blocked: set[Wire] = set()
-        self._watch(proxy.sock, lambda _: self._obey(*proxy.receive()))
-        self._watch(self._doorbell, lambda _: self._doorbell.recv(1))
 
-    def _obey(self, order: Order, fds: list[int]) -> None:
-        raise NotImplementedError
-
-    def _read(self, wire: Wire) -> None:
-        """An OSError closes the wire."""
-        raise NotImplementedError
-
-    def _forget(self, wire: Wire) -> None:
-        raise NotImplementedError
-
-    def _wait(self, timeout_s: float) -> list[tuple[int, int]]:
+    def wait(self, timeout_s: float) -> list[tuple[int, int]]:
+        """A negative time-out is none."""
         return self._poll.poll(timeout_s)
 
-    def _handle(self, events: list[tuple[int, int]]) -> None:
-        """Raises EOFError when the proxy has gone."""
+    def handle(self, events: list[tuple[int, int]]) -> None:
+        """Raises EOFError when the proxy, or another of the router's processes, has gone."""
         for fd, mask in events:
             if handler := self._handlers.get(fd):
                 handler(mask)
 
-    def _watch(self, sock: socket.socket, handler: Callable[[int], object]) -> None:
+    def watch(self, sock: socket.socket, handler: Callable[[int], object]) -> None:
         self._handlers[sock.fileno()] = handler
         self._poll.register(sock, select.EPOLLIN)
 
-    def _open(self, lane: NewLane, fd: int) -> Wire:
+    def make_doorbell(self, name: str) -> socket.socket:
+        doorbell = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        doorbell.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)  # unheard rings count against it
+        doorbell.bind(name)
+        self.watch(doorbell, lambda _: doorbell.recv(1))
+        return doorbell
+
+    def open(
+        self,
+        fd: int,
+        keys: tuple[bytes, bytes] | None,
+        read: Callable[[Wire], None],
+        on_close: Callable[[Wire], None] = _end_the_process,
+    ) -> Wire:
+        """An OSError from `read` closes the wire."""
         sock = socket.socket(fileno=fd)
         sock.setblocking(False)
-        if lane.keys and sock.family != socket.AF_UNIX:
+        if keys and sock.family != socket.AF_UNIX:
             with contextlib.suppress(OSError):  # it has ended already, as its first read will show
                 watchdog.watch(sock.getpeername()[0], sock)
-        wire = Wire(sock, lane.keys)
-        self._watch(sock, functools.partial(self._serve, wire))
+        wire = Wire(sock, keys)
+        self._on_close[wire] = on_close
+        self.watch(sock, functools.partial(self._serve, wire, read))
         return wire
 
-    def _close(self, wire: Wire) -> None:
+    def close(self, wire: Wire) -> None:
         del self._handlers[wire.sock.fileno()]
         self._poll.unregister(wire.sock)
         wire.sock.close()
         self._to_flush.discard(wire)
         self._blocked.discard(wire)
-        self._forget(wire)
+        self._on_close.pop(wire)(wire)
 
-    def _serve(self, wire: Wire, mask: int) -> None:
+    def _serve(self, wire: Wire, read: Callable[[Wire], None], mask: int) -> None:
         if mask & select.EPOLLOUT:
             self._to_flush.add(wire)
         if mask != select.EPOLLOUT:
             try:
-                self._read(wire)
+                read(wire)
             except OSError:
-                self._close(wire)
+                self.close(wire)
 
-    def _queue(self, wire: Wire, frame: bytes | bytearray) -> None:
+    def queue(self, wire: Wire, frame: bytes | bytearray) -> None:
         wire.queue(frame)
         if wire not in self._blocked:
             self._to_flush.add(wire)
 
-    def _flush(self) -> None:
+    def flush(self) -> None:
         while self._to_flush:
             wire = self._to_flush.pop()
             try:
                 emptied = wire.flush()
             except OSError:
-                self._close(wire)
+                self.close(wire)
                 continue
             if emptied == (wire in self._blocked):
                 self._blocked ^= {wire}

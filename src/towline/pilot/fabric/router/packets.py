@@ -9,6 +9,7 @@ from collections.abc import Iterator
 
 NUMBER = struct.Struct("<Q")
 ADDRESS = struct.Struct("<III")
+SEND_AT_BYTES = 64 << 10  # a packet of this size waits for no further records
 
 
 def records_in(contents: memoryview) -> Iterator[tuple[int, int, memoryview]]:
