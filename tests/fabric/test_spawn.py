@@ -15,7 +15,7 @@ from hypothesis import strategies as st
 from tests.fabric.test_through_proxies import restart_three_times
 from tests.support.mesh import Mesh, spec_of
 from tests.support.rig import Rig
-from towline.pilot.fabric import Fabric
+from towline.pilot.fabric.part import Fabric
 from towline.pilot.fabric.spawn_request import MAX_REQUEST_BYTES, CannotSpawn, Command, parse
 from towline.protocol.orders import Exited, Started
 from towline.protocol.spawned import SPAWNS_PER_RANK

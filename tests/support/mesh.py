@@ -16,8 +16,8 @@ from types import SimpleNamespace
 from towline.host.clock import now_s
 from towline.net.link import Link
 from towline.pilot.contracts import CannotCut, NodeContext, Stdio
-from towline.pilot.fabric import Fabric
 from towline.pilot.fabric.network.directory import NetworkDirectory
+from towline.pilot.fabric.part import Fabric
 from towline.pilot.image import Processes
 from towline.pilot.node.environment import build_environment
 from towline.pilot.page import NodePage

@@ -1,5 +1,1 @@
-"""Carries an incarnation's MPI messages."""
-
-from towline.pilot.fabric.part import Fabric, Traffic, prepare_serial_steps
-
-__all__ = ["Fabric", "Traffic", "prepare_serial_steps"]
+"""Carries an incarnation's MPI messages. It imports nothing here, since every router would have to load that."""

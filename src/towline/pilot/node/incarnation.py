@@ -14,8 +14,8 @@ import msgspec
 from towline.host.clock import Stopwatch
 from towline.host.tasks import Tasks, Wakeup, together
 from towline.pilot.contracts import NodeContext, Part
-from towline.pilot.fabric import Fabric
 from towline.pilot.fabric.network.directory import incarnation_id
+from towline.pilot.fabric.part import Fabric
 from towline.pilot.image.records import LacksFile, NodeIsBusy
 from towline.pilot.node import saved_steps
 from towline.pilot.node.arrivals import Arrivals

@@ -9,8 +9,8 @@ from towline.host.cpu import missing_flags
 from towline.host.home import Home
 from towline.pilot.contracts import NodeContext
 from towline.pilot.directories import remove_tree
-from towline.pilot.fabric import Fabric
 from towline.pilot.fabric.network.directory import NetworkDirectory
+from towline.pilot.fabric.part import Fabric
 from towline.pilot.fence import NoFence, fence_for
 from towline.pilot.files import Workspace, merge
 from towline.pilot.node.cores import CoreClaim

@@ -16,8 +16,9 @@ from towline.host.native import NATIVE_DIR
 from towline.host.tasks import Tasks, Wakeup, together
 from towline.pilot import memory
 from towline.pilot.contracts import CannotCut, NodeContext, Ranks, RankSetup, Stdio
-from towline.pilot.fabric import prepare_serial_steps, spawn_server
+from towline.pilot.fabric import spawn_server
 from towline.pilot.fabric.environment import serial_setup, setup_for
+from towline.pilot.fabric.part import prepare_serial_steps
 from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
 from towline.pilot.files import Workspace
 from towline.pilot.image import Processes, handlers, job_input, layout, procfs

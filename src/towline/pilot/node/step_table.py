@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from towline.pilot.fabric import Fabric
+from towline.pilot.fabric.part import Fabric
 from towline.pilot.node.stand_ins import Launchers
 from towline.pilot.node.step_pipes import StepPipes
 from towline.pilot.node.step_places import StepPlaces

@@ -12,7 +12,8 @@ import msgspec
 
 from towline.host.tasks import Tasks, together
 from towline.pilot.contracts import NodeContext, Part
-from towline.pilot.fabric import Fabric, Traffic, addresses
+from towline.pilot.fabric import addresses
+from towline.pilot.fabric.part import Fabric, Traffic
 from towline.pilot.files import Workspace
 from towline.pilot.node.pace import Counts
 from towline.pilot.node.rank_processes import RankProcesses
