@@ -200,7 +200,10 @@ void record(struct call *call, struct entry *entry, struct record what, const ch
 
 struct entry *entry_of(const struct stat *status) {
     struct entry *entry = file_table_find(file_table, status->st_dev, status->st_ino);
-    return entry && !(entry->flags & OUTSIDE) ? entry : 0;
+    if (!entry || entry->flags & OUTSIDE) return 0;
+    _Atomic uint8_t *mark = &file_table->used_marks[slot_number(file_table, entry)];
+    if (!*mark) *mark = 1;
+    return entry;
 }
 
 int is_writable_outside(const struct stat *status) {

@@ -108,6 +108,7 @@ long on_map(struct call *call) {
     if (writes) return need(call, (struct request){UNSUPPORTED, entry->id, .detail = SHARED_MAPPING});
     if (!file_table->alone && !(entry->flags & MAPPED)) return need(call, (struct request){MAP, entry->id});
     hold(call, &entry->lock);
+    file_table->mapped_marks[slot_number(file_table, entry)] = 1;
     if (call->arg[3] & MAP_SHARED) {
         entry->used |= USED_SHARED_MAPPING;
         stamp_disk(entry, call->arg[4], "", AT_EMPTY_PATH);

@@ -141,6 +141,7 @@ struct file_table {
     uint64_t most_files; /* MAX_FILES, or FIRST_FILES in a job whose processes may not know `struct more_files` */
     _Atomic uint64_t more_probes; /* the longest search there; 0 while it is unused */
     _Atomic uint8_t read_marks[(SLOTS + MORE_SLOTS) / SLOTS_PER_MARK]; /* set after a `read_ns` in those slots */
+    _Atomic uint8_t used_marks[SLOTS + MORE_SLOTS], mapped_marks[SLOTS + MORE_SLOTS]; /* for the proxy's audit */
 };
 
 /* Follows the file table in its file, and takes the files beyond FIRST_FILES. Its slots are numbered from SLOTS. Few

@@ -1,11 +1,14 @@
 """Among many files, an unseen change still stops the very next cut, by whichever way it is made."""
 
+import asyncio
 import mmap
 import os
+import subprocess
 
 import pytest
 
 from towline.pilot.contracts import CannotCut
+from towline.pilot.files.replica import audit, watches
 
 FILES = 2500
 RAW_TRUNCATE = """
@@ -54,6 +57,52 @@ async def test_a_raw_change_is_found_wherever_the_file_goes(job, process, earlie
     await process("raw_truncate(fd, 2)")
     await process.shell(later)
     await expect_failure(job, "was changed")
+
+
+@pytest.fixture
+def looks(monkeypatch):
+    """The paths of the files that audits have looked at."""
+    paths, looks_right = [], audit._looks_right
+    monkeypatch.setattr(audit, "_looks_right", lambda *given: paths.append(given[-1]) or looks_right(*given))
+    return paths
+
+
+async def test_a_cut_looks_only_at_the_files_that_were_used(job, process, looks):
+    if not watches.is_local(job.spaces[0]._replica.root_fd):
+        pytest.skip("the kernel may not know of all changes to this file system")
+    await process.shell("echo more >> d/z; touch d/new; rm d/7; mv d/8 d/moved; cat d/9")
+    await job.cut()
+    assert {path for path in looks if path.startswith(b"work")} == {
+        b"work/d/" + name for name in (b"z", b"new", b"moved", b"9")
+    }
+
+
+@pytest.mark.parametrize("obstacle", ["a shared file system", "too few watches"])
+async def test_without_watches_every_cut_looks_at_all_files(job, process, looks, monkeypatch, obstacle):
+    if obstacle == "too few watches":
+        monkeypatch.setattr(watches, "_SHARE_OF_WATCHES", 2**40)
+    else:
+        monkeypatch.setattr(watches, "_LOCAL_FILE_SYSTEMS", set())
+    await job.start(1, await job.cut())
+    for _ in range(2):
+        looks.clear()
+        await job.cut()
+        assert len(looks) == FILES + 2
+
+
+async def test_an_audit_that_is_cancelled_leaves_its_files_to_the_next(job, process):
+    (job.spaces[0].cwd / "d/z").write_text("garbage")
+    cancelled = asyncio.create_task(job.spaces[0]._cuts.audit.run())
+    await asyncio.sleep(0)
+    assert cancelled.cancel()
+    await asyncio.wait([cancelled])
+    await expect_failure(job)
+
+
+@pytest.mark.parametrize("change, text", [("rm d/5", "removed"), ("touch d/x", "created"), ("mv e d/x", "was")])
+async def test_a_change_of_names_from_outside(job, process, change, text):
+    subprocess.run(change, shell=True, cwd=job.spaces[0].cwd, check=True)
+    await expect_failure(job, text)
 
 
 async def test_a_change_among_more_than_the_kernel_can_list(job, process):

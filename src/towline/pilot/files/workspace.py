@@ -363,6 +363,7 @@ class Workspace:
         await self._tasks.close()
         await self._exchange.close()
         self._content.close()
+        self._cuts.audit.close()
         if self._laying_out:
             await asyncio.wait([self._laying_out])
         had_many_files = len(self._replica.slots) > _MANY_FILES

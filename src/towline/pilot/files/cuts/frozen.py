@@ -57,7 +57,7 @@ class Cuts:
 
     def __init__(self, context: NodeContext, replica: Replica, on_error: Callable[[CannotFollow], None]) -> None:
         self.context, self.replica, self.on_error = context, replica, on_error
-        self.sought, self.audit = Sought(replica.file_table), Audit(replica)
+        self.sought, self.audit = Sought(replica.file_table), Audit(replica, context.launch.level)
         self.final = False  # the next cuts are the output, which has no scratch files
         self.earlier: list[File] = []  # see `last_set.py`
         self.frozen: list[FrozenFiles] = []

@@ -1,25 +1,39 @@
 """Compares the disk with the model, so that a cut never counts with changes that bypassed the shim.
 
-A directory is listed again only if its change time has moved. A change to a file leaves no such sign above it, so every
-audit looks at every file: any cut may be the last on this disk, and the job may already have read the changed bytes.
+Any cut may be the last on this disk, and the job may already have read the changed bytes. So a file is passed over only
+on evidence: the kernel has watched its directory since the last look at it, and has reported nothing (`watches.py`).
+Where the kernel is blind, these files are looked at as well:
+
+- those that a process has used through the library since, or has ever mapped or read without it;
+- those that have lost a name, by which they may still be open;
+- all, on a shared file system, on an old kernel, and once a raw system call has reached them by a path.
+
+A directory that is not watched is listed again only if its change time has moved.
 """
 
 import asyncio
 import contextlib
 import os
 import stat
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
+from towline.host.tasks import batches
 from towline.pilot.files.errors import Unseen
 from towline.pilot.files.replica.mounts import COPY
 from towline.pilot.files.replica.replica import Replica
+from towline.pilot.files.replica.watches import Watches, is_local
+from towline.protocol.levels import Since
+from towline.store.paged.names import ROOT, UNLINKED
 
 _FILES_PER_TURN = 128
+_WATCH_FROM_FILES = 2000  # looking at fewer takes no more than 30 ms
+_LEAST_EVENTS = 100  # before a watch is given up
 
 
 class Audit:
-    def __init__(self, replica: Replica) -> None:
-        self._replica = replica
+    def __init__(self, replica: Replica, level: int) -> None:
+        self._replica, self._watches = replica, Watches()
+        self._may_watch = level >= Since.MORE_FILES and is_local(replica.root_fd)
         # By directory: its path, and its inode and change time on the disk when its names were last known to be right.
         self._listed: dict[int, tuple[bytes, tuple[int, int]]] = {}
 
@@ -32,13 +46,86 @@ class Audit:
         """Raises CannotFollow. The processes may run on meanwhile."""
         if self._replica.fault:
             raise self._replica.fault
-        await self._check_directories()
-        await self._check_files()
+        replica = self._replica
+        sees_all = self._may_watch and not (replica.file_table.header.unwatched or replica.has_raw_users)
+        if not (watches := sees_all and len(replica.slots) >= _WATCH_FROM_FILES):
+            self._watches.close()
+        replica.renamed = renamed = set[int]()
+        try:
+            await self._check_directories(self._watches.take(), watches)
+            if watches:
+                await self._check_files(replica.file_table.take_used())
+            async with replica.file_table.names:
+                replica.drain()
+                others = renamed | replica.always_audited
+                others.update(*(replica.model.inodes[top].children.values() for top in (UNLINKED, ROOT)))
+            await self._check_files(others)
+        except BaseException:
+            self._watches.close()  # so that the next audit looks at all that this one has not
+            raise
+        finally:
+            replica.renamed = None
 
-    async def _check_files(self) -> None:
+    def close(self) -> None:
+        self._may_watch = False
+        self._watches.close()
+
+    async def _check_directories(self, events: Mapping[int, set[bytes]], watches: bool) -> None:
+        model, now_ns = self._replica.model, self._disks_time_ns()
+        for directory in self._listed.keys() - model.directories:
+            del self._listed[directory]
+        for count, directory in enumerate(sorted(model.directories)):
+            if count % _FILES_PER_TURN == 0:
+                await asyncio.sleep(0)
+            is_explained = directory in events and await self._check_named(directory, events[directory])
+            path, listed = self._listed.get(directory, (b"", None))
+            version = listed and self._version_at(path)
+            is_known = version and listed and version[0] == listed[0] and (is_explained or version == listed)
+            if not is_known and directory in model.directories:
+                version = self._version_at(path := model.path(directory))
+                await _check_names(self._replica, directory)
+                self._note_listed(directory, path, version, now_ns)
+                await asyncio.sleep(0)
+            if not is_explained:
+                await self._check_files(await self._watch_and_list(directory, watches))
+
+    async def _check_named(self, directory: int, names: set[bytes]) -> bool:
+        """False if one of the names leads elsewhere on the disk than in the model."""
+        replica = self._replica
+        for some in batches(list(names), _FILES_PER_TURN):
+            async with replica.file_table.names:
+                replica.drain()
+                if directory not in replica.model.directories:
+                    return False
+                start, children = replica.model.path(directory, b""), replica.model.inodes[directory].children
+                file_ids = {name: children[name] for name in some if name in children}
+                for name in some:
+                    if self._inode_at(start + name) != (replica.entry(file_ids[name]).inode if name in file_ids else 0):
+                        return False
+            await self._check_files(file_ids.values())
+        return True
+
+    def _inode_at(self, path: bytes) -> int:
+        with contextlib.suppress(OSError):
+            return os.lstat(path, dir_fd=self._replica.root_fd).st_ino
+        return 0
+
+    async def _watch_and_list(self, directory: int, watches: bool) -> list[int]:
+        replica = self._replica
+        async with replica.file_table.names:
+            replica.drain()
+            if directory not in replica.model.directories:
+                return []
+            file_ids = list(replica.model.inodes[directory].children.values())
+            if watches and self._may_watch:
+                path = bytes(replica.root) + b"/" + replica.model.path(directory)
+                self._watches.add(directory, path, max(len(file_ids), _LEAST_EVENTS))
+            return file_ids
+
+    async def _check_files(self, file_ids: Iterable[int]) -> None:
         """It takes no lock, so what looks wrong is looked at again under one."""
         replica, folder, start = self._replica, 0, b""
-        for count, file_id in enumerate(replica.model.inodes):
+        for count, file_id in enumerate(file_ids):
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
             if (file := replica.idle.glance(file_id)) and stat.S_ISREG(file.mode):
@@ -48,30 +135,11 @@ class Audit:
                 if not _looks_right(replica, file_id, file.mode, start + name):
                     await check_file(replica, file_id)
 
-    async def _check_directories(self) -> None:
-        model, now_ns = self._replica.model, self._disks_time_ns()
-        for directory in self._listed.keys() - model.directories:
-            del self._listed[directory]
-        for count, directory in enumerate(sorted(model.directories)):
-            path, version = self._listed.get(directory, (b"", None))
-            if not (version and version == self._version_at(path)) and directory in model.directories:
-                version = self._version_at(path := model.path(directory))
-                await _check_names(self._replica, directory)
-                self._note_listed(directory, path, version, now_ns)
-                await asyncio.sleep(0)
-            elif count % _FILES_PER_TURN == 0:
-                await asyncio.sleep(0)
-
     def _note_listed(self, directory: int, path: bytes, version: tuple[int, int] | None, began_ns: int) -> None:
         """A change time from the present tick of the disk's clock may be that of a later change too."""
         replica = self._replica
-        if (
-            version
-            and version[1] < began_ns
-            and directory in replica.slots
-            and version[0] == replica.entry(directory).inode
-        ):
-            self._listed[directory] = path, version
+        if version and directory in replica.slots and version[0] == replica.entry(directory).inode:
+            self._listed[directory] = path, version if version[1] < began_ns else (version[0], -1)
 
     def _version_at(self, path: bytes) -> tuple[int, int] | None:
         with contextlib.suppress(OSError):
@@ -85,8 +153,10 @@ class Audit:
 
 
 def _looks_right(replica: Replica, file_id: int, mode: int, path: bytes) -> bool:
+    table, slot = replica.file_table, replica.slots[file_id]
+    table.used_marks[slot] = 0
     try:
-        status, entry = os.lstat(path, dir_fd=replica.root_fd), replica.entry(file_id)
+        status, entry = os.lstat(path, dir_fd=replica.root_fd), table.entry(slot)
     except OSError:
         return False
     return (

@@ -197,6 +197,7 @@ class _Trailer(ctypes.Structure):
         ("sought", SoughtName * (1 << 12)),
         *((name, c_uint64) for name in ("most_files", "more_probes")),
         ("read_marks", c_uint8 * ((SLOTS + MORE_SLOTS) // _SLOTS_PER_MARK)),
+        *((name, c_uint8 * (SLOTS + MORE_SLOTS)) for name in ("used_marks", "mapped_marks")),
     )
 
 
@@ -220,6 +221,7 @@ class FileTable:
         self._entries = (Entry * SLOTS).from_buffer(self._memory, _ENTRIES_AT)
         self._attributes = (Attributes * SLOTS).from_buffer(self._memory, _ATTRIBUTES_AT)
         self.trailer = _Trailer.from_buffer(self._memory, _TRAILER_AT)
+        self.used_marks = self.trailer.used_marks
         self.address = ctypes.addressof(self.header)
         self._stamp = self.header.epoch = first_stamp(epoch)
         self.trailer.directory_moves = self.trailer.caught_up = self._stamp
@@ -290,6 +292,16 @@ class FileTable:
             slots = range(group * _SLOTS_PER_MARK, (group + 1) * _SLOTS_PER_MARK)
             read = (self.entry(slot) for slot in slots if self.attributes(slot).read_ns)
             yield [entry.id for entry in read if not entry.flags & OUTSIDE]
+
+    def take_used(self) -> Iterator[int]:
+        """The files that processes have used since their marks were cleared, and those that they have ever mapped."""
+        for marks in (_Trailer.used_marks, _Trailer.mapped_marks):
+            start = at = _TRAILER_AT + marks.offset
+            end = start + SLOTS + (MORE_SLOTS if self.trailer.more_probes else 0)
+            while at := self._memory.find(b"\1", at, end) + 1:
+                self.used_marks[slot := at - 1 - start] = 0
+                if (entry := self.entry(slot)).inode and not entry.flags & OUTSIDE:
+                    yield entry.id
 
     def note_link(self, name: bytes, text: bytes = b"") -> None:
         """Before a symbolic link gets this name. `text` is what a new one holds on the disk."""

@@ -140,11 +140,12 @@ class IdleFiles:
         self._places, self._numbers = IdMap(), itertools.count()
         self._uncompressed: OrderedDict[_Block, tuple[bytes, Sequence[int]]] = OrderedDict()  # with the records' starts
         self._uncompressed_bytes = self._woken_names = 0
+        self._last_id, self._last_place = -1, 0  # of an idle file: most callers ask about one several times in a row
 
     def clear(self) -> None:
         for table in (self.inodes.awake, self.slots.awake, self.missing.awake, self.blocks, self._uncompressed):
             table.clear()
-        self._places = IdMap()
+        self._places, self._last_id = IdMap(), -1
 
     def trim(self) -> None:
         """After a pass over the files."""
@@ -155,8 +156,11 @@ class IdleFiles:
             trim_heap()
 
     def place_of(self, file_id: int) -> tuple[_Block, int] | None:
-        place = self._places.get(file_id)
-        return None if place is None else (self.blocks[place >> _PLACE_BITS], place % (1 << _PLACE_BITS))
+        if file_id != self._last_id:
+            if (place := self._places.get(file_id)) is None:
+                return None
+            self._last_id, self._last_place = file_id, place
+        return self.blocks[self._last_place >> _PLACE_BITS], self._last_place % (1 << _PLACE_BITS)
 
     def add(self, payload: bytes, ids: Sequence[int], slots: Sequence[int], is_missing: Iterable[bool]) -> None:
         """Takes a page of files that are in none of the tables."""
@@ -203,6 +207,7 @@ class IdleFiles:
             inode.children = record.children
             self.count_names(inode)
         self._places.discard(inode.id)
+        self._last_id = -1
         block.is_idle[at] = block.is_missing[at] = 0
         if 1 not in block.is_idle:
             del self.blocks[block.number]

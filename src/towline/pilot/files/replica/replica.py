@@ -83,6 +83,10 @@ class Replica:
         self.keeps_all_current = False
         self.fault: CannotFollow | None = None  # that the disk may not show, and for which no cut may count
         self.mapped_elsewhere: set[int] = set()
+        # For `audit.py`:
+        self.always_audited: set[int] = set()
+        self.renamed: set[int] | None = None  # while an audit runs
+        self.has_raw_users = False
         self.on_written: Callable[[int, bool], None] = lambda file_id, appended: None  # once a drain, for each file
         self.on_mended: Callable[[], None] = lambda: None
         self._unconfirmed = UnconfirmedByFile()
@@ -174,6 +178,10 @@ class Replica:
     def _change_names(self, change: NameChange, *, show: bool) -> None:
         if (displaced := self._displaced(change)) and stat.S_ISDIR(displaced.mode):
             del self.slots[displaced.id]
+        elif displaced and len(displaced.links) > 1:
+            self.always_audited.add(displaced.id)
+        if self.renamed is not None and isinstance(change, Renamed):
+            self.renamed.add(change.id)
         self.model.change_names(change)
         if show:
             for file_id in {change.id, displaced.id if displaced else 0}:
@@ -261,6 +269,8 @@ class Replica:
                 inode = self.model.inodes[change.id]
                 if len(inode.links) == 1:
                     self._keep_unlinked(inode.id, at, change.name)
+                else:
+                    self.always_audited.add(inode.id)
                 os.unlink(change.name, dir_fd=at)
                 self.model.change_names(change)
                 self._show_naming(inode)
@@ -427,10 +437,15 @@ class Replica:
         self.file_table.remove(self.slots.pop(file_id))
         self.missing.pop(file_id, None)
         self.mapped_elsewhere.discard(file_id)
+        self.always_audited.discard(file_id)
         os.unlink(unlinked_name(file_id), dir_fd=self.unlinked_fd)
         self.model.forget_unlinked(file_id)
 
     # Reaching a file.
+
+    async def expect_raw_users(self) -> None:
+        """Before a system call that bypasses the library goes on to a path in the job's directory."""
+        self.has_raw_users = True
 
     @contextlib.contextmanager
     def pinned(self, file_id: int) -> Iterator[None]:

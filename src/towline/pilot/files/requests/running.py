@@ -31,6 +31,7 @@ class Running:
 
     def note_brought(self, file_id: int, path: bytes) -> None:
         """For a file that a loader or a restore is about to map."""
+        self._replica.always_audited.add(file_id)
         is_new = file_id in self._replica.slots and file_id not in self._started_here
         if is_new and is_code(path) and interpreter_of(path):
             self._started_here.add(file_id)

@@ -144,6 +144,8 @@ class Guard:
             await self._judge_transfer(thread, call, arguments)
             return 0
         mounts = self._replica.mounts
+        if call not in _OPENS:  # any of these may give one of the job's files a name elsewhere
+            await self._replica.expect_raw_users()
         for where in filter(None, (each.get(call) for each in (_OPENS, _REMOVES, _REPLACES, _MAKES))):
             if is_shared_memory(path := resolve(thread, path_given(thread, where, arguments), False)):
                 await self._outside.memory.on_named(path, rank_of(thread))
@@ -170,6 +172,7 @@ class Guard:
         self._replica.drain()
         if call in WRITES or (maps and arguments[2] & mmap.PROT_WRITE and arguments[3] & mmap.MAP_SHARED):
             raise Unseen(self._replica.model.path(file_id), "changed")
+        self._replica.always_audited.add(file_id)
         await self._bring(file_id, maps)
 
 

@@ -73,6 +73,8 @@ class RawPaths:
             return None
         if is_withheld:
             raise PermissionError(errno.EACCES, os.strerror(errno.EACCES))
+        if is_jobs:
+            await self._replica.expect_raw_users()
         if number == EXECVE and is_jobs:  # the client has seen no program that the job has unpacked or built
             await self._admit(os.fsdecode(reached), os.fsdecode(mounts.shown_path(reached)))
         try:
@@ -83,6 +85,8 @@ class RawPaths:
         except OSError:
             return None
         wanted = await self._find(reached if _KERNELS.match(path) else path, follows, reads, own)
+        if self._outside.is_inside(wanted):
+            await self._replica.expect_raw_users()
         if reads and os.path.isfile(wanted) and self._outside.is_compared(real := os.path.realpath(wanted)):
             with contextlib.suppress(OSError):
                 await self._inputs.on_opened(real, given)
