@@ -104,3 +104,16 @@ Not tried: starting the restorers before the cut has a root.
 A launch used to wait one more round trip for a lease that names it. The agent now extends the lease that it holds to a launch that was
 decided after that lease was granted. The coordinator waits out every lease granted before a stop anyway, so nothing runs for longer.
 The order of the two matters: a launch that is older than the lease may have been stopped since. Both therefore carry a revision.
+
+## A short notice
+
+`benchmarks/move.py --ranks 4 --nodes 2 --megabytes 1 --rtt-ms 50 --notice-s 5`, on a busy machine. The target is 0.35 s.
+
+| Seconds | Park and store | Until it counts | Commit and launch | Stands still |
+|---|---|---|---|---|
+| No cut ahead | 0.28 | 0.62 | 0.12 to 0.15 | 1.00, 1.03 |
+| A cut ahead | 0.10 to 0.14 | 0.33 to 0.77 | 0.13 to 0.16 | 0.59, 0.63, 1.02 |
+
+The cut ahead needed ten times its own length to be left, which a notice of 5 s does not give. It is broken off after twice its length anyway, so four times is enough.
+What remains is eight round trips: the offer and the fetch, the report and its commit, the request to confirm and its answer, the count's commit, and the launch.
+Reaching the target needs a second way to copy, in which a small cut is pushed down one warm connection and confirmed unasked. That is not built. It would gain 0.3 s a move.
