@@ -7,9 +7,11 @@ from typing import TYPE_CHECKING
 
 from tests.simulation.kernel import Host
 from tests.simulation.links import Network, pause, resolve
+from tests.simulation.standbys import follow
 from towline.coordinator import replica
-from towline.coordinator.control.api import Changes, Deposed
+from towline.coordinator.control.api import Changes, Deposed, Follower
 from towline.coordinator.control.mirrored import MirroredStore
+from towline.coordinator.standby import Standby
 from towline.coordinator.state.core import Coordinator
 from towline.protocol.api import Request
 from towline.protocol.base import Refusal
@@ -131,13 +133,22 @@ class Replica:
         network.serve(self._config.address, self._real.on_link)
         await self._real.campaign_forever()
 
-    async def campaign(self, above: int = 0) -> Term:
+    async def campaign(self, above: int = 0, follower: Follower | None = None) -> Term:
         election: asyncio.Future[Term] = self.host.loop.create_future()
         self._election = election
         self._world.control.term = max(self._world.control.term, above)
         if len(self._world.replicas) == 1:
             self.win()
-        return await election
+        first = len(self._world.control.earlier)
+        term = await election
+        if isinstance(follower, Standby):
+            try:
+                records = await term.load()
+            except Deposed:
+                await term.resign()
+                raise
+            await follow(follower, [*(each for _, each in self._world.control.earlier[first:]), records])
+        return term
 
     async def close(self) -> None:
         pass

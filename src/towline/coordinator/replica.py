@@ -9,6 +9,7 @@ from typing import Any
 from towline.coordinator.control.api import ControlStore, Deposed
 from towline.coordinator.leader import Leader, not_leader
 from towline.coordinator.metrics import REQUEST_SECONDS, exposition
+from towline.coordinator.standby import Standby
 from towline.coordinator.state.core import Coordinator
 from towline.coordinator.state.user_requests import Deferred
 from towline.host.clock import now_s
@@ -101,17 +102,15 @@ class Replica:
         return exposition(None)
 
     async def _lead(self) -> None:
-        term = await self._control.campaign(self._next_term_above)
+        standby = Standby()
+        term = await self._control.campaign(self._next_term_above, standby)
         try:
-            began_s = now_s()
-            records = await term.load()
-            deployment = self._network.deployment
+            began_s, deployment = now_s(), self._network.deployment
+            given = (deployment, term.number, standby.tables, began_s, time.time(), self._plan_after_s)
             lone = len(deployment.coordinators) == 1
-            given = (deployment, term.number, records, now_s(), time.time(), self._plan_after_s)
-            # In a thread, since the other replicas would depose a leader that does not answer while it loads.
+            # In a thread, since the other replicas would depose a leader that does not answer meanwhile.
             state = await asyncio.to_thread(Coordinator, *given, mirrored=lone, limit_bytes=term.limit_bytes)
-            log.info("leading", extra={"term": term.number, "records": len(records), "load_s": now_s() - began_s})
-            del records, given
+            log.info("leading", extra={"term": term.number, "load_s": now_s() - began_s})
             self._leader = Leader(self._network, term, state, began_s)
             self._problem = ""
             await self._leader.run()

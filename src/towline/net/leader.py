@@ -37,15 +37,20 @@ async def find_leader(
     problems: dict[Endpoint, str] = {}
     asking: set[Endpoint] = set()
     refusing: set[Endpoint] = set()
+    kept: dict[Endpoint, Channel] = {}  # to replicas that do not lead yet. A handshake for each try would swamp them
 
     async def ask(endpoint: Endpoint) -> tuple[Channel, Any]:
-        link = await network.dial(endpoint, role="coordinator", timeout_s=5.0)
-        channel = Channel(link, accepts, handler, silence_s=_SILENCE_S if len(replicas) > 1 else None)
+        if (channel := kept.pop(endpoint, None)) is None or not channel.is_open:
+            link = await network.dial(endpoint, role="coordinator", timeout_s=5.0)
+            channel = Channel(link, accepts, handler, silence_s=_SILENCE_S if len(replicas) > 1 else None)
         asking.add(endpoint)
         try:
             return channel, await channel.call(request, reply)
-        except BaseException:
-            channel.close()
+        except BaseException as error:
+            if isinstance(error, Refusal) and error.code == NOT_LEADER:
+                kept[endpoint] = channel
+            else:
+                channel.close()
             raise
         finally:
             asking.remove(endpoint)
@@ -69,7 +74,11 @@ async def find_leader(
         raise (NoneLeads if refusing else ConnectionError)(f"no coordinator answers ({'; '.join(problems.values())})")
 
     attempts = [functools.partial(insist, replica.endpoint) for replica in replicas]
-    return await first_success(attempts, 0.0, lambda found: found[0].close())
+    try:
+        return await first_success(attempts, 0.0, lambda found: found[0].close())
+    finally:
+        for channel in kept.values():
+            channel.close()
 
 
 class LeaderConnection:

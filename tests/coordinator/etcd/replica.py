@@ -1,6 +1,7 @@
 """A replica that does as it is told: one JSON request a line on stdin, one answer a line on stdout."""
 
 import asyncio
+import contextlib
 import json
 import sys
 import time
@@ -17,6 +18,13 @@ from towline.host.home import Home
 from towline.host.log import log_to_stderr
 
 
+class Copy(dict):
+    reset = dict.clear
+
+    async def absorb(self, changes):
+        self.update(changes)
+
+
 async def main():
     log_to_stderr()
     store, term = await open_etcd(Home(Path(sys.argv[1])), int(sys.argv[2])), None
@@ -24,8 +32,11 @@ async def main():
     async def lead():
         nonlocal term
         while True:
-            term = await store.campaign()
-            await term.ended()
+            won = await store.campaign(follower=(copy := Copy()))
+            with contextlib.suppress(Deposed):
+                assert await won.load() == {key: value for key, value in copy.items() if value is not None}
+                term = won
+            await won.ended()
 
     async def answer(verb, changes=None, count=0, size=0):
         if verb == "votes":

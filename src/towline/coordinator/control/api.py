@@ -1,6 +1,6 @@
 """What the coordinator needs from a control store.
 
-A replica wins a term, loads every record, and from then on is the only writer until it loses the term. Records are
+A replica follows the records until it wins a term, and is then the only writer until it loses the term. Records are
 opaque bytes under short text keys. One task makes the commits, one at a time; `confirm` may overlap with them.
 """
 
@@ -15,6 +15,16 @@ Changes = Mapping[str, bytes | None]  # None deletes
 
 class Deposed(Exception):
     """The term is over, or can no longer be shown to hold. The replica drops its state and campaigns again."""
+
+
+class Follower(Protocol):
+    """Keeps a copy of the records while its replica does not lead, so that a term begins with nothing left to load."""
+
+    def reset(self) -> None:
+        """Forgets all that it was given."""
+
+    async def absorb(self, changes: Changes) -> None:
+        """Until the campaign has been won, these may be a part of a commit, or even damaged."""
 
 
 class Term(Protocol):
@@ -58,7 +68,10 @@ class ControlStore(Protocol):
     def awaited(self) -> str:
         """For a person: the absent hosts that keep this replica from serving, and how to end the wait. Or empty."""
 
-    async def campaign(self, above: int = 0) -> Term:
-        """Waits until this replica leads, in a term whose number is greater than `above`. Rides out any outage."""
+    async def campaign(self, above: int = 0, follower: Follower | None = None) -> Term:
+        """Waits until this replica leads, in a term whose number is greater than `above`. Rides out any outage.
+
+        The follower has by then absorbed exactly the records that `load` would return.
+        """
 
     async def close(self) -> None: ...

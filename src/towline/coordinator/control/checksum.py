@@ -36,6 +36,10 @@ class RunningChecksum:
                 self._hashes[key] = _hash(key, value)
                 self._sum += self._hashes[key]
 
+    def add_for_good(self, records: Mapping[str, bytes]) -> None:
+        """For new records that will not change, which therefore take no memory here."""
+        self._sum += sum(_hash(key, value) for key, value in records.items())
+
     def at(self, position: object) -> int:
         return (self._sum + _hash(position)) % _MODULUS
 

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from towline.coordinator.control.checksum import Damaged, RunningChecksum
+from towline.coordinator.control.slices import in_slices
 from towline.protocol.mirror import MirrorMark
 
 LINEAGE_KEY = "~lineage"  # after every other key, so that it can be read alone
@@ -45,9 +46,15 @@ def read_lineage(records: Mapping[str, bytes]) -> Lineage:
         raise Damaged("its lineage is missing or unreadable") from None
 
 
-def check_records(records: dict[str, bytes]) -> CheckedRecords:
-    lineage = read_lineage(records)
-    checksum = RunningChecksum(records)
+async def check_in_slices(records: dict[str, bytes]) -> CheckedRecords:
+    checksum = RunningChecksum({})
+    async for some in in_slices(records):
+        checksum.apply(some)
+    return check_records(records, checksum)
+
+
+def check_records(records: dict[str, bytes], summed: RunningChecksum | None = None) -> CheckedRecords:
+    lineage, checksum = read_lineage(records), summed or RunningChecksum(records)
     checksum.apply({LINEAGE_KEY: None})
     if lineage.checksum is not None and lineage.with_checksum(checksum) != lineage:
         raise Damaged("its records do not match their checksum")

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from towline.coordinator.control.api import Changes, Deposed
 from towline.coordinator.control.checksum import Damaged
-from towline.coordinator.control.lineage import LINEAGE_KEY, CheckedRecords, Lineage, check_records, read_lineage
+from towline.coordinator.control.lineage import LINEAGE_KEY, CheckedRecords, Lineage, check_in_slices, read_lineage
 from towline.protocol.mirror import MIRROR_PAGE_BYTES, MirrorMark, MirrorPage, ReadMirror, RefillMirror, UpdateMirror
 from towline.store.api import StoreError
 from towline.store.remote import Server
@@ -42,7 +42,7 @@ async def read_all(server: Server, lineage: Lineage) -> CheckedRecords:
         if page.mark != lineage.mark:
             raise Deposed(f"the mirror on {server} changed while it was read")
         if not page.records:
-            return check_records(records)
+            return await check_in_slices(records)
         if not records.keys().isdisjoint(page.records):
             raise Damaged("its keys are out of order")
         records.update(page.records)
@@ -85,7 +85,7 @@ class Mirror:
             self.restart(None)
 
     async def refill(self, records: Mapping[str, bytes], mark: MirrorMark) -> None:
-        self.restart(mark.revision)
+        """Call `restart` with the mark's revision at the moment that the records are read."""
         pages = list(_pages(records))
         try:
             for index, page in enumerate(pages):

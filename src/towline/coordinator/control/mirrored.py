@@ -33,9 +33,9 @@ from pathlib import Path
 
 import msgspec
 
-from towline.coordinator.control.api import Changes, ControlStore, Deposed, Term
+from towline.coordinator.control.api import Changes, ControlStore, Deposed, Follower, Term
 from towline.coordinator.control.checksum import Damaged
-from towline.coordinator.control.lineage import LINEAGE_KEY, CheckedRecords, Lineage, check_records
+from towline.coordinator.control.lineage import LINEAGE_KEY, CheckedRecords, Lineage, check_in_slices
 from towline.coordinator.control.mirror import Claim, Mirror, ask_claim, read_all
 from towline.coordinator.control.standing import Standing
 from towline.coordinator.state.tables import META_KEY, read_meta
@@ -151,12 +151,12 @@ class MirroredStore:
             "with an empty `path` if its disk is gone for good"
         )
 
-    async def campaign(self, above: int = 0) -> Term:
+    async def campaign(self, above: int = 0, follower: Follower | None = None) -> Term:
         term = await self._local.campaign(above)  # so that a standby asks the mirrors only once it is its turn
         records = await term.load()
         own: CheckedRecords | None = None
         try:
-            own = check_records(records)
+            own = await check_in_slices(records)
         except Damaged as damage:
             log.error("this disk is damaged, so the records must come from a mirror: %s", damage)
         distrust = _Distrust(_lasting_id(own.records) if own else "", self._consent)
@@ -168,6 +168,9 @@ class MirroredStore:
         if (current := better or own) is None:
             raise Deposed("its disk is damaged, and no mirror has intact records: restore a backup")
         distrust.own_id = _lasting_id(current.records)
+        if follower is not None:
+            await follower.absorb(current.records)
+            await follower.absorb({LINEAGE_KEY: None, _SITE_KEY: None})
         self._term = MirroredTerm(term, current, self._servers, self._witnesses, distrust, self._wait_s, self._site)
         await self._term.begin()
         return self._term
@@ -303,12 +306,17 @@ class MirroredTerm:
         records.pop(_SITE_KEY, None)
         return records
 
-    async def _load_checked(self) -> tuple[dict[str, bytes], Lineage]:
-        """Damage ends the term, and the next one catches up from a mirror."""
+    async def _load_checked(self, mirror: Mirror | None = None) -> tuple[dict[str, bytes], Lineage]:
+        """Damage ends the term, and the next one catches up from a mirror.
+
+        Commits go on while the records are checked. `mirror`, which is to be refilled, notes all those after the load.
+        """
         async with self._writing:
             records, lineage = await self._local.load(), self._lineage
+            if mirror:
+                mirror.restart(lineage.revision)
         try:
-            if check_records(records).lineage != lineage:
+            if (await check_in_slices(records)).lineage != lineage:
                 raise Damaged("its disk has lost its newest commits")
         except Damaged:
             self._overtaken.set()
@@ -435,6 +443,6 @@ class MirroredTerm:
             mirror.heard = True
         if mirror.base is not None:
             return await mirror.update(mirror.base, self._lineage.mark)
-        records, lineage = await self._load_checked()
-        await mirror.refill(records, lineage.mark)  # no commit can end between the load and this
+        records, lineage = await self._load_checked(mirror)
+        await mirror.refill(records, lineage.mark)
         self._distrust.damaged.discard(mirror.server)

@@ -14,7 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
-from towline.coordinator.control.api import Changes, Deposed
+from towline.coordinator.control.api import Changes, Deposed, Follower
 from towline.host.ballast import Ballast
 from towline.host.disk import sync_directory
 from towline.host.sqlite import close_to_others, create_private, is_damaged, move_aside
@@ -46,7 +46,7 @@ class SqliteStore:
         self._thread = ThreadPool(1, "sqlite")
         self._database: sqlite3.Connection | None = None
 
-    async def campaign(self, above: int = 0) -> "SqliteTerm":
+    async def campaign(self, above: int = 0, follower: Follower | None = None) -> "SqliteTerm":
         while True:
             try:
                 fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -54,7 +54,10 @@ class SqliteStore:
             except BlockingIOError:
                 await asyncio.sleep(RETRY_S)
         await self._off_the_loop(self._reopen)
-        return SqliteTerm(self, await self.transact(lambda database: _begin_term(database, above)))
+        term = SqliteTerm(self, await self.transact(lambda database: _begin_term(database, above)))
+        if follower is not None:
+            await follower.absorb(await term.load())
+        return term
 
     def _reopen(self) -> None:
         if self._database:

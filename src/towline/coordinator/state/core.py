@@ -52,7 +52,7 @@ class Coordinator:
         self,
         deployment: Deployment,
         term: int,
-        records: Mapping[str, bytes],
+        records: Tables | Mapping[str, bytes],
         now_s: float,
         unix_s: float,
         plan_after_s: float = 0.0,
@@ -65,7 +65,8 @@ class Coordinator:
         With `mirrored`, the driver also calls `replicated`.
         """
         scheduler = Scheduler(deployment.sites, deployment.links, deployment.timing, f"t{term}-", deployment.shares)
-        self.tables = Tables(records, limit_bytes)
+        self.tables = records if isinstance(records, Tables) else Tables(records)
+        self.tables.begin_term(limit_bytes)
         follow_step_back(self.tables, unix_s)
         recall_older_jobs(self.tables)
         self.context = context = Context(deployment, term, self.tables, scheduler, now_s, unix_s)

@@ -31,6 +31,7 @@ from towline.protocol.versions import check_version
 META_KEY = "meta"
 _RECORD_OVERHEAD_BYTES = 64
 _NEW_JOB_BYTES = 1000  # all its records but the spec
+_UNORDERED = {"spec", "story", "copies", "submission"}  # large tables, whose order nothing depends on
 REWRITTEN_BYTES = 1 << 20  # in one commit
 
 T = TypeVar("T")
@@ -56,11 +57,18 @@ class Table(dict[str, T], Generic[T]):
         if self.pop(key, None) is not None:
             self.changed[key] = None
 
+    def sort(self) -> None:
+        """Shorter keys come first, which puts numbers in their order."""
+        rows = {key: self[key] for key in sorted(sorted(self), key=len)}
+        self.clear()
+        self.update(rows)
+
 
 class Tables:
-    def __init__(self, records: Mapping[str, bytes], limit_bytes: float = math.inf) -> None:
-        self.meta = read_meta(records)
-        self.meta.version = RECORDS_VERSION  # from the first commit on, so no older release drops the fields it lacks
+    """A standby fills them with `absorb`. After `begin_term`, the leader changes them and calls `take_changes`."""
+
+    def __init__(self, records: Mapping[str, bytes] | None = None, limit_bytes: float = math.inf) -> None:
+        self.meta = Meta()
         self.jobs = Table("job", Job)
         self.specs = Table("spec", JobSpec)
         self.stories = Table("story", bytes)  # pages stay encoded: there are many, and few are ever read
@@ -83,20 +91,45 @@ class Tables:
         self._tables: dict[str, Table[Any]] = {
             table.name: table for table in vars(self).values() if isinstance(table, Table)
         }
-        self._stored_meta = records.get(META_KEY)
+        self._stored_meta: bytes | None = None
         self._limit_bytes, self._size_bytes, self._sizes = limit_bytes, 0, dict[str, int]()
-        self._measure(records)
         self._converted: dict[JobId, int] = {}  # rows that are still stored in an earlier form, with their sizes
-        # Shorter keys first puts job ids in their numeric order.
-        for key in sorted(records, key=lambda key: (len(key), key)):
+        self._unreadable: dict[str, str] = {}  # why, by key
+        if records is not None:
+            self.absorb(records)
+            self.begin_term(limit_bytes)
+
+    def absorb(self, changes: Mapping[str, bytes | None]) -> None:
+        """Takes in what is stored, in any order. A record that cannot be read counts only if it lasts until a term."""
+        self._measure(changes)
+        for key, value in changes.items():
             name, _, row = key.partition("/")
-            if name == self.jobs.name:
-                self.jobs[row] = self._decode_job(row, records[key])
+            self._unreadable.pop(key, None)
+            if key == META_KEY:
+                self._stored_meta = value
             elif (table := self._tables.get(name)) is not None:
-                table[row] = decode_record(key, records[key], table.decoder.decode)
+                try:
+                    if value is None:
+                        table.pop(row, None)
+                    elif table is self.jobs:
+                        table[row] = self._decode_job(row, value)
+                    else:
+                        table[row] = decode_record(key, value, table.decoder.decode)
+                except Refusal as refusal:
+                    self._unreadable[key] = str(refusal)
+
+    def begin_term(self, limit_bytes: float) -> None:
+        """Raises Refusal if the records are of a later release, or damaged."""
+        self.meta, self._limit_bytes = read_meta({META_KEY: self._stored_meta}), limit_bytes
+        self.meta.version = RECORDS_VERSION  # from the first commit on, so no older release drops the fields it lacks
+        if self._unreadable:
+            raise Refusal(min(self._unreadable.values()))
+        for name in self._tables.keys() - _UNORDERED:
+            self._tables[name].sort()
 
     def _decode_job(self, name: JobId, value: bytes) -> Job:
         key = f"{self.jobs.name}/{name}"
+        self._converted.pop(name, None)
         try:
             return decode_record(key, value, self.jobs.decoder.decode)
         except Refusal:
@@ -131,7 +164,7 @@ class Tables:
         return changes
 
     def _measure(self, changes: Mapping[str, bytes | None]) -> None:
-        for key, value in changes.items() if self._limit_bytes < math.inf else ():
+        for key, value in changes.items():
             self._size_bytes -= self._sizes.pop(key, 0)
             if value is not None:
                 self._sizes[key] = len(key) + len(value) + _RECORD_OVERHEAD_BYTES

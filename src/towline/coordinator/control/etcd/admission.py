@@ -12,6 +12,7 @@ from typing import Any
 
 from towline.coordinator.control.etcd.client import Etcd, EtcdError
 from towline.coordinator.control.standing import Standing
+from towline.coordinator.state.tables import META_KEY
 from towline.net.channel import Channel
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
@@ -75,7 +76,8 @@ class Admission:
         name, url = member_name(index), peer_url(self._deployment, index)
         async with self._changing:
             await self._etcd.barrier()  # every earlier change of members has then been applied here
-            contents = await self._etcd.contents()  # the applicant may be sent this member's data, so check it first
+            # The applicant may be sent this member's data, so all of it is checked first.
+            contents = await self._etcd.contents(only=[META_KEY])
             if Standing.of(contents.records).gives_way_to(standing):
                 raise Refusal("the others' records have halted, and this disk's have got further", "behind")
             members = await self._etcd.members()

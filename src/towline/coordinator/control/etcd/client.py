@@ -6,7 +6,7 @@ large write under `s/`. `pair` names two replicas while they are the only member
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from typing import Any, NamedTuple, TypeVar
 
 import grpc
@@ -16,6 +16,7 @@ from aetcd.rpc import rpc_pb2_grpc as stubs
 
 from towline.coordinator.control.api import Changes
 from towline.coordinator.control.checksum import RunningChecksum, moved
+from towline.coordinator.control.etcd.ranges import PageRead, Ranges
 from towline.protocol.versions import check_version
 
 ETCD_LAYOUT_VERSION = 2
@@ -24,7 +25,6 @@ CALL_LIMIT_S = 1.0
 _HEAD, _BARRIER, _RECORDS, _RECORDS_END = b"head", b"barrier", b"r/", b"r0"
 _PAIR = b"pair"
 _STAGED, _STAGED_END = b"s/", b"s0"
-_PAGE_RECORDS = 1000
 _PAGE_LIMIT_S = 30.0
 _UPKEEP_LIMIT_S = 300.0
 _RETRY_EVERY_S = 0.05
@@ -63,6 +63,9 @@ class Position(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def with_checksum(self, checksum: RunningChecksum) -> "Position":
         return msgspec.structs.replace(self, checksum=checksum.at(self.place))
 
+    def matches(self, checksum: RunningChecksum) -> bool:
+        return self.checksum in (msgspec.UNSET, checksum.at(self.place))
+
     def in_term(self, term: int, token: str) -> "Position":
         """The same records at the start of a later term."""
         start = Position(term, 0, token)
@@ -74,7 +77,14 @@ class Position(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Contents(NamedTuple):
     position: Position
     records: dict[str, bytes]
-    checksum: RunningChecksum
+
+
+class Written(NamedTuple):
+    """What one or more whole transactions of etcd's have done."""
+
+    revision: int  # of the last
+    head: Position | None  # None: unchanged
+    changes: dict[str, bytes | None]
 
 
 class Health(NamedTuple):
@@ -111,12 +121,25 @@ def _if_head_is(position: Position | None) -> Any:
     return request
 
 
+def all_records() -> Ranges:
+    return Ranges(_RECORDS, _RECORDS_END)
+
+
+def is_read(ranges: Ranges, key: str) -> bool:
+    return _RECORDS + key.encode() < ranges.start
+
+
+def _record_key(key: bytes) -> str:
+    return key.removeprefix(_RECORDS).decode(errors="replace")
+
+
 class Etcd:
     def __init__(self, socket_path: str, is_alive: Callable[[], bool]) -> None:
         self._is_alive, self._closed = is_alive, False
         self.damage: str | None = None  # once this is found, the member must stop
         self._channel = grpc.aio.insecure_channel(f"unix:{socket_path}", options=list(_CHANNEL_OPTIONS.items()))
         self._kv: Any = stubs.KVStub(self._channel)
+        self._watch: Any = stubs.WatchStub(self._channel)
         self._cluster: Any = stubs.ClusterStub(self._channel)
         self._maintenance: Any = stubs.MaintenanceStub(self._channel)
 
@@ -188,8 +211,11 @@ class Etcd:
 
     async def head(self) -> Position | None:
         """Reads the head as a quorum has it at some instant after the call."""
-        found = (await self._call(self._kv.Range, pb.RangeRequest(key=_HEAD))).kvs
-        return self._read_head(found[0].value) if found else None
+        return (await self.head_and_revision())[0]
+
+    async def head_and_revision(self) -> tuple[Position | None, int]:
+        answer = await self._call(self._kv.Range, pb.RangeRequest(key=_HEAD))
+        return self._read_head(answer.kvs[0].value) if answer.kvs else None, answer.header.revision
 
     def _read_head(self, value: bytes) -> Position:
         try:
@@ -235,38 +261,65 @@ class Etcd:
         await self._call(self._kv.Put, pb.PutRequest(key=_BARRIER), limit_s)
         return True
 
-    async def contents(self) -> Contents:
+    async def contents(self, only: Collection[str] | None = None) -> Contents:
         """The head and the records at one instant, as this member's own disk has them. Raises EtcdDamage.
 
-        A half-applied write is finished in memory, so that a disk can be read out even if it takes no write.
+        All records are checked, even if `only` some are to be returned. A half-applied write is finished in memory, so
+        that a disk can be read out even if it takes no write.
         """
-        answer = await self._call(self._kv.Range, pb.RangeRequest(key=_HEAD))
-        position = self._read_head(answer.kvs[0].value) if answer.kvs else Position()
-        records = await self._records(answer.header.revision)
+        head, revision = await self.head_and_revision()
+        position, ranges, checksum = head or Position(), all_records(), RunningChecksum({})
+        records, staged = dict[str, bytes](), dict[str, bytes | None]()
+
+        def take(page: dict[str, bytes]) -> None:
+            checksum.add_for_good(page)
+            records.update(page if only is None else {key: page[key] for key in only if key in page})
+
         for number in range(position.staged):
-            for key, value in (await self.staged(number, answer.header.revision) or {}).items():
-                if value is None:
-                    records.pop(key, None)
-                else:
-                    records[key] = value
-        position = msgspec.structs.replace(position, staged=0)
-        checksum = await asyncio.to_thread(RunningChecksum, records)  # or the peers would take this replica for gone
-        if position.checksum is not msgspec.UNSET and position.with_checksum(checksum) != position:
+            staged.update(await self.staged(number, revision) or {})
+        take({key: value for key, value in staged.items() if value is not None})
+        while not ranges.is_done:
+            take({key: value for key, value in (await self.next_page(ranges, revision)).items() if key not in staged})
+        if not position.matches(checksum):
             self.damage = "the control store's records do not match their checksum"
             raise EtcdDamage(self.damage)
-        return Contents(position, records, checksum)
+        return Contents(msgspec.structs.replace(position, staged=0), records)
 
-    async def _records(self, revision: int) -> dict[str, bytes]:
-        records: dict[str, bytes] = {}
+    async def next_page(self, ranges: Ranges, revision: int) -> dict[str, bytes]:
         request = pb.RangeRequest(
-            key=_RECORDS, range_end=_RECORDS_END, limit=_PAGE_RECORDS, revision=revision, serializable=True
+            key=ranges.start, range_end=ranges.end, limit=ranges.limit, revision=revision, serializable=True
         )
-        while True:
-            page = await self._call(self._kv.Range, request, _PAGE_LIMIT_S)
-            records.update((kv.key.removeprefix(_RECORDS).decode(errors="replace"), kv.value) for kv in page.kvs)
-            if not page.more:
-                return records
-            request.key = page.kvs[-1].key + b"\0"
+        page = await self._call(self._kv.Range, request, _PAGE_LIMIT_S)
+        records = {_record_key(kv.key): kv.value for kv in page.kvs}
+        last_key = page.kvs[-1].key if page.kvs else ranges.start
+        if not ranges.start <= last_key < ranges.end:  # or the read might never end
+            self.damage = "the control store's keys are out of order"
+            raise EtcdDamage(self.damage)
+        ranges.advance(PageRead(last_key, len(page.kvs), sum(map(len, records.values())), page.count))
+        return records
+
+    async def writes_after(self, revision: int) -> AsyncIterator[Written]:
+        """Every write in order, until it raises EtcdError. Barriers are included, to keep the revision recent."""
+        if not self.is_alive:
+            raise EtcdError("etcd has stopped")
+        watch = pb.WatchCreateRequest(key=_BARRIER, range_end=_RECORDS_END, start_revision=revision + 1)
+        stream = self._watch.Watch()
+        try:
+            await self._call(stream.write, pb.WatchRequest(create_request=watch), _PAGE_LIMIT_S)
+            while (news := await self._call_without_limit(lambda _: stream.read(), None)) and not news.canceled:
+                head, changes = None, dict[str, bytes | None]()
+                for event in news.events:
+                    if (key := (kv := event.kv).key).startswith(_RECORDS):
+                        changes[_record_key(key)] = None if event.type == event.DELETE else kv.value
+                    elif key == _HEAD:
+                        head = self._read_head(kv.value)
+                if news.events:
+                    yield Written(news.events[-1].kv.mod_revision, head, changes)
+        except asyncio.InvalidStateError:
+            pass  # the stream ended before the request was written
+        finally:
+            stream.cancel()
+        raise EtcdError("etcd has ended the watch")
 
     async def pair(self) -> tuple[set[int], int]:
         """The indexes of the paired replicas, and the key's revision.

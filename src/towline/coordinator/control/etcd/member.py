@@ -19,6 +19,7 @@ when it has joined, before it lets another copy them, and every hour.
 
 import asyncio
 import contextlib
+import functools
 import logging
 import secrets
 from collections.abc import Mapping
@@ -78,7 +79,7 @@ async def _keep_checking(etcd: Etcd) -> None:
     while True:
         await asyncio.sleep(_CHECK_EVERY_S)
         with contextlib.suppress(EtcdError):  # `etcd.damage` has the verdict
-            await etcd.contents()
+            await etcd.contents(only=())
 
 
 class Member:
@@ -100,7 +101,7 @@ class Member:
             try:
                 async with contextlib.AsyncExitStack() as stack:
                     etcd = await self._enter(stack)
-                    await etcd.retry(etcd.contents, CATCH_UP_LIMIT_S)
+                    await etcd.retry(functools.partial(etcd.contents, only=()), CATCH_UP_LIMIT_S)
                     await asyncio.to_thread(self._disk.forget_earlier)
                     log.info("the etcd member votes")
                     log.warning("the etcd member stops: %s", await self._vote(etcd))

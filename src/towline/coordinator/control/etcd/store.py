@@ -3,6 +3,7 @@
 Safety rests on etcd alone: a term begins with a compare-and-swap of the head. Who tries, and when, rests on what the
 replicas tell each other, so a busy disk causes no election, and a leader whose process has died is missed at once.
 A leader that is silent because of its own work is deposed too, but the others then wait longer for its successor.
+A replica tries only once it has read the records, so a term is never spent on loading them.
 """
 
 import asyncio
@@ -16,9 +17,10 @@ from collections import deque
 
 from msgspec.structs import replace
 
-from towline.coordinator.control.api import ControlStore
+from towline.coordinator.control.api import ControlStore, Deposed, Follower
 from towline.coordinator.control.etcd.admission import majority
 from towline.coordinator.control.etcd.client import Etcd, EtcdError, Position
+from towline.coordinator.control.etcd.following import Following
 from towline.coordinator.control.etcd.member import Member
 from towline.coordinator.control.etcd.peers import ANSWER_LIMIT_S, POLL_EVERY_S, Admit, Consent, GetStanding, Promote
 from towline.coordinator.control.etcd.process import find_etcd, quota_bytes
@@ -146,23 +148,39 @@ class EtcdStore:
         """
         return any(peer.status and (peer.status.leads or peer.status.hears_leader) for peer in self._member.peers)
 
-    async def campaign(self, above: int = 0) -> EtcdTerm:
-        if self._term:
-            await self._term.resign()
-        vacant_since_s = now_s()
+    async def campaign(self, above: int = 0, follower: Follower | None = None) -> EtcdTerm:
         while True:
-            await asyncio.sleep(POLL_EVERY_S / 2)
-            for task in self._tasks:
-                if task.done():
-                    task.result()
-            if self._someone_leads() or not (etcd := self._member.etcd):
+            if self._term:
+                await self._term.resign()
+            await self._pause()
+            if etcd := self._member.etcd:
+                following = Following(etcd, follower)
+                try:
+                    with contextlib.suppress(Deposed):
+                        return await self._campaign_with(following, above)
+                finally:
+                    await following.stop()
+
+    async def _pause(self) -> None:
+        await asyncio.sleep(POLL_EVERY_S / 2)
+        for task in self._tasks:
+            if task.done():
+                task.result()
+
+    async def _campaign_with(self, following: Following, above: int) -> EtcdTerm:
+        etcd, vacant_since_s = following.etcd, now_s()
+        while self._member.etcd is etcd:
+            if self._someone_leads():
                 vacant_since_s = now_s()
-            elif now_s() - vacant_since_s >= self._wait_before_claim_s():
+            elif following.is_warm and now_s() - vacant_since_s >= self._wait_before_claim_s():
                 with contextlib.suppress(EtcdError):
                     if position := await self._claim(etcd, above):
                         self._term = EtcdTerm(etcd, position, self._limit_bytes())
+                        await self._term.begin(following)
                         return self._term
                     vacant_since_s = now_s()
+            await self._pause()
+        raise Deposed("its member has stopped")
 
     async def _claim(self, etcd: Etcd, above: int) -> Position | None:
         old = await settled_head(etcd)

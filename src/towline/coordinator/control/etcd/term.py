@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from towline.coordinator.control.api import Changes, Deposed
 from towline.coordinator.control.checksum import RunningChecksum
 from towline.coordinator.control.etcd.client import Etcd, EtcdDamage, EtcdError, Position
+from towline.coordinator.control.etcd.following import Following
 from towline.coordinator.control.etcd.writes import write
 from towline.host.tasks import watched
 
@@ -21,7 +22,7 @@ T = TypeVar("T")
 class EtcdTerm:
     def __init__(self, etcd: Etcd, position: Position, limit_bytes: float) -> None:
         self._etcd, self._position, self.limit_bytes = etcd, position, limit_bytes
-        self._checksum: RunningChecksum | None = None
+        self._checksum = RunningChecksum({})
         self._end: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         self._watcher = watched(asyncio.create_task(self._watch()))
 
@@ -56,16 +57,17 @@ class EtcdTerm:
         finally:
             task.cancel()
 
+    async def begin(self, following: Following) -> None:
+        """The confirmation shows that no later term has written anything which the follower might have been given."""
+        self._checksum = await self._while_held(lambda: following.reach(self._position))
+        await self.confirm()
+
     async def load(self) -> dict[str, bytes]:
         contents = await self._while_held(lambda: self._etcd.retry(self._etcd.contents, _QUORUM_LIMIT_S))
         await self.confirm()
-        self._checksum = self._checksum or contents.checksum
         return contents.records
 
     async def commit(self, changes: Changes) -> None:
-        if self._checksum is None:
-            await self.load()
-        assert self._checksum
         self._checksum.apply(changes)
         new = replace(self._position, commits=self._position.commits + 1).with_checksum(self._checksum)
         try:

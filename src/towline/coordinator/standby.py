@@ -1,0 +1,19 @@
+"""The records as a replica keeps them while it does not lead: decoded, so that it can take over at once."""
+
+from towline.coordinator.control.api import Changes
+from towline.coordinator.control.slices import in_slices
+from towline.coordinator.state.tables import Tables
+
+
+class Standby:
+    """The control store's `Follower`. It serves one campaign."""
+
+    def __init__(self) -> None:
+        self.tables = Tables()
+
+    def reset(self) -> None:
+        self.tables = Tables()
+
+    async def absorb(self, changes: Changes) -> None:
+        async for some in in_slices(changes):
+            self.tables.absorb(some)
