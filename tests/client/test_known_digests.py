@@ -3,6 +3,7 @@
 import mmap
 import os
 import random
+import subprocess
 
 import pytest
 
@@ -10,12 +11,13 @@ from tests.support.lab import wait_until
 from tests.support.memory_store import MemoryStore
 from towline.client import known_digests
 from towline.client.known_digests import KnownDigests
-from towline.programs.mounts import read_mounts
+from towline.host import change_times
 from towline.store import tree_in
 from towline.store.api import MAX_CHUNK_BYTES
 from towline.store.tree import read_tree
 from towline.store.tree_in import TreeUploader
 
+TMPFS = 0x01021994
 SIZE = known_digests.LEAST_BYTES + 1000
 
 
@@ -48,8 +50,9 @@ def uploads(tmp_path, monkeypatch):
         return read(source, offset, length)
 
     monkeypatch.setattr(tree_in._Source, "read", counted)
-    monkeypatch.setattr(known_digests, "SETTLED_S", 0)
-    monkeypatch.setattr(known_digests, "_KEEP_CHANGE_TIMES", {each.kind for each in read_mounts()} - {b"tmpfs"})
+    monkeypatch.setattr(change_times, "SETTLED_S", 0)
+    kind = int(subprocess.check_output(["stat", "-f", "-c", "%t", tmp_path]), 16)
+    monkeypatch.setattr(change_times, "_KEEP_CHANGE_TIMES", {kind} - {TMPFS})
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     return uploads
 
@@ -79,7 +82,7 @@ async def test_so_is_one_through_a_mapping_that_had_been_written_before(uploads)
 
 @pytest.mark.parametrize(("setting", "value"), [("SETTLED_S", 1e6), ("_KEEP_CHANGE_TIMES", set())])
 async def test_a_file_whose_next_change_might_not_show_is_not_remembered(uploads, monkeypatch, setting, value):
-    monkeypatch.setattr(known_digests, setting, value)
+    monkeypatch.setattr(change_times, setting, value)
     assert [await uploads.again(), await uploads.again()] == [SIZE, SIZE]
 
 

@@ -39,6 +39,7 @@ _OPTIONS = [
     click.option("--input-from", metavar="IDS:GLOB[:DIR]", multiple=True, help="Wait, and take their files as inputs."),
     click.option("--writes", metavar="DIR", multiple=True, help="A directory outside that the job may change."),
     click.option("--deliver", metavar="GLOB:SITE:DIR", multiple=True, help="Write these files there as the job runs."),
+    click.option("--dataset", "datasets", metavar="NAME", multiple=True, help="Data that sites hold. Repeatable."),
     click.option("--project", metavar="NAME", help="What `towline usage` counts it under."),
     click.option("--name", help="Shown in listings."),
     click.option("--time", metavar="D", help="Estimated run time."),

@@ -81,7 +81,7 @@ def run(output: str | None, **options: Any) -> None:
             client = stack.enter_context(Client(home.path, on_delay=note_delay))
         custody = Custody(home, lifeline)
         with custody.submitting(), progress_bar("Sending") as progress:
-            ids = client.submit_members(members, job.key, progress)
+            ids = client.submit_members(members, job.key, progress, note)
         by_id, places = dict(zip(ids, members, strict=True)), dict(zip(ids, destinations, strict=True))
         jobs, is_whole, earlier_legs = list[JobStatus](), True, dict[JobId, Path]()
         while ids:  # then those that these have submitted, and so on
@@ -131,7 +131,7 @@ def submit(dry_run: bool, as_json: bool, **options: Any) -> None:
         if dry_run:
             return _show_plan(job, client.check(job), as_json)
         with progress_bar("Sending") as progress:
-            ids = client.submit_members(members, job.key, progress)
+            ids = client.submit_members(members, job.key, progress, note)
         show_submitted(ids, as_json)  # at once, since an interrupt no longer withdraws them
         if client.home.deployment.copies < 2:
             note("this deployment has one site, so it keeps one copy of a job's data")

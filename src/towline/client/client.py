@@ -91,10 +91,14 @@ class Client:
         return self.submit_members(expand(job, self.home.deployment), job.key, progress)
 
     def submit_members(
-        self, members: Sequence[Member], key: str | None = None, progress: Progress | None = None
+        self,
+        members: Sequence[Member],
+        key: str | None = None,
+        progress: Progress | None = None,
+        on_note: looking.Tell = lambda _: None,
     ) -> list[JobId]:
         """KeyboardInterrupt withdraws the submission, and cancels any jobs that it has made."""
-        submission = upload.Submission(self._session, members, key)
+        submission = upload.Submission(self._session, members, key, on_note)
         try:
             return self._run(submission.send(progress))
         except KeyboardInterrupt:

@@ -37,7 +37,7 @@ _PARSERS: dict[str, Callable[[str], object]] = {
     "memory_per_rank": parse_size,
 }
 REMOVED_SETTINGS = ("restart_marker", "markers_per_rank", "marker_ranks", "restart_files")
-_LISTS = ("bring", "writes", "site_software", "sites", "templates", "needs", "input_from", "deliver")
+_LISTS = ("bring", "writes", "site_software", "sites", "templates", "needs", "input_from", "deliver", "datasets")
 _CHOICES = {"software": ("mine", "site"), "checkpoint": ("process", "files"), "vendors": ("one", "any")}
 _CHOICES |= {"raw_calls": ("check", "allow")}
 _QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""", re.DOTALL)
@@ -211,6 +211,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     needs: list[str | int] = []
     input_from: list[str] = []
     deliver: list[str] = []
+    datasets: list[str] = []
     project: str = ""
     given: list[str] = []  # fields that override a #TOWLINE line even with their default values
     # REMOVED_SETTINGS, which are here only to be refused with the upgrade step.

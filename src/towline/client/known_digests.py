@@ -6,7 +6,6 @@ move its change time, so a file is remembered only under the conditions of `may_
 
 import asyncio
 import contextlib
-import functools
 import os
 import socket
 import time
@@ -16,16 +15,13 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
+from towline.host.change_times import shows_later_writes
 from towline.host.disk import replace_file
-from towline.programs.mounts import read_mounts
 from towline.protocol.base import Digest
 from towline.store.tree_in import Version
 
 LEAST_BYTES = 16 << 20
-SETTLED_S = 2.0  # some file systems keep whole seconds
 _UNUSED_S = 90 * 86400.0
-# Others, such as tmpfs, FAT and those of FUSE, do not always move the change time.
-_KEEP_CHANGE_TIMES = {b"ext4", b"xfs", b"btrfs", b"zfs", b"nfs", b"nfs4", b"lustre", b"gpfs"}
 
 Claimer = Callable[[Sequence[Digest]], Awaitable[Collection[Digest]]]  # gives those that the stores have, and will keep
 
@@ -44,11 +40,9 @@ class KnownDigests:
         return {number: digest for number, digest in enumerate(digests) if digest in held}
 
     def may_remember(self, path: bytes) -> bool:
-        """Call it before the file is read. Only after a flush does a write through an old mapping move its time."""
+        """Call it before the file is read."""
         with contextlib.suppress(OSError), open(path, "rb") as file:
-            os.fdatasync(file.fileno())
-            status = os.fstat(file.fileno())
-            return status.st_dev in self._trusted_devices and time.time() - status.st_ctime >= SETTLED_S
+            return shows_later_writes(file.fileno())
         return False
 
     def remember(self, path: bytes, version: Version, digests: Sequence[Digest]) -> None:
@@ -75,11 +69,6 @@ class KnownDigests:
         for entry in self._folder.iterdir():
             if time.time() - entry.stat().st_mtime > _UNUSED_S:
                 entry.unlink()
-
-    @functools.cached_property
-    def _trusted_devices(self) -> set[int]:
-        trusted = (each for each in read_mounts() if each.kind in _KEEP_CHANGE_TIMES)
-        return {os.makedev(*map(int, each.device.split(b":"))) for each in trusted}
 
 
 def _mark(version: Version) -> str:

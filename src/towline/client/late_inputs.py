@@ -1,6 +1,6 @@
 """Finds the files that a job has missed because they were made in its input directory after its submission.
 
-The job's checkpoint or output says which names it has looked for in vain, and when (pilot/files/sought.py).
+The job's checkpoint or output says which names it has looked for in vain, and when (pilot/files/replica/sought.py).
 """
 
 import asyncio

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from towline.batch.arrays import parse_array
 from towline.client.batch_jobs import BatchScript, read_batch_script
+from towline.client.datasets import dataset_uses
 from towline.client.deliveries import delivery_for
 from towline.client.job import Job
 from towline.client.needs import Needs
@@ -66,7 +67,8 @@ def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str =
         raise Refusal(f"{open_mpi} is no installation of Open MPI: it has no lib/libmpi.so.40")
     scope = Scope(elsewhere and job.software != "site", open_mpi, elsewhere, _sites_software(job))
     planned, total_bytes, templates = list[tuple[Member, Contents]](), 0, Templates(job.templates)
-    rows = _rows(job)
+    rows, datasets = _rows(job), dataset_uses(job.datasets, deployment, _NOT_STORED)
+    machine.installations.datasets = [path for each in datasets for path in each.paths]
     numbers = [number for number in rows if number is not None]
     machine.shell.set_queue(is_batch=bool(script), has_directives=bool(request), has_key=bool(job.key))
     machine.shell.set_array(numbers)
@@ -80,6 +82,7 @@ def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str =
             member, values = planned[-1][0], _values(number, parameters)
             member.values, member.writes = values, tuple(fill(path, values) for path in job.writes)
             member.asked_for = [os.path.realpath(fill(path, values)) for path in job.bring]
+            member.spec.datasets = datasets
             total_bytes = check_size(member.spec, total_bytes)
             needs = Needs(job.needs, job.input_from, values, request)
             member.needs = needs if needs.words or needs.has_dependency else None

@@ -7,12 +7,13 @@ import itertools
 import os
 import secrets
 import stat
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from pathlib import Path
 
 import msgspec
 
+from towline.client.datasets import Dataset, store_files, survey_dataset
 from towline.client.fetching.receipts import deployment_of, write_receipts
 from towline.client.known_digests import KnownDigests
 from towline.client.members import Member
@@ -28,6 +29,7 @@ from towline.protocol.jobs import JobSpec
 from towline.protocol.settings import SETTINGS_FILE
 from towline.protocol.software import COPIES, KEYS_PATH
 from towline.store.api import Data, digest_of
+from towline.store.datasets.listing import encode_listing
 from towline.store.manifest import save_manifest
 from towline.store.tree import Progress
 from towline.store.tree_in import TreeUploader, hash_files
@@ -37,6 +39,7 @@ from towline.store.writer import SiteWriter
 _LOADERS_CACHE = f"{COPIES}/etc/ld.so.cache"  # it changes with any package, and the job's libraries count themselves
 
 _Sent = tuple[Path, tuple[str, ...]]  # an input directory, and those of `--writes`
+_DatasetList = tuple[bytes, list[Digest]]  # the payload of its manifest, and the chunks that it names
 
 
 def _sent_by(member: Member) -> _Sent:
@@ -46,8 +49,14 @@ def _sent_by(member: Member) -> _Sent:
 class Submission:
     """One try to submit the members. `key` is the user's, if they chose one."""
 
-    def __init__(self, session: Session, members: Sequence[Member], key: str | None) -> None:
-        self._session, self._members = session, members
+    def __init__(
+        self,
+        session: Session,
+        members: Sequence[Member],
+        key: str | None,
+        tell: Callable[[str], object] = lambda _: None,
+    ) -> None:
+        self._session, self._members, self._tell = session, members, tell
         self._once = secrets.token_hex(16)
         self._key, self._may_repeat = key or self._once, bool(key)
         self._plan: UploadPlan | None = None
@@ -63,7 +72,9 @@ class Submission:
         known = await session.leader.call(Submit(key=self._key, specs=specs, uploaded_to="", dry_run=True), list[JobId])
         if missing and not known:
             raise missing
-        scans = await asyncio.to_thread(_scan, members, _private_paths(session, members))
+        listed = session.network.deployment.datasets
+        datasets = [path for use in specs[0].datasets for path in listed[use.name].values()]
+        scans = await asyncio.to_thread(_scan, members, _private_paths(session, members), datasets)
         if not session.network.home.deployment.is_one_machine:
             asked_for = {path for member in members for path in member.asked_for}
             await asyncio.to_thread(_refuse_keys, scans.values(), asked_for)
@@ -74,18 +85,22 @@ class Submission:
         scans, is_known = await self.check()
         if self._may_repeat:
             await asyncio.to_thread(_identify, members, is_repeat=is_known)
+        datasets = await self._survey_datasets(progress)
         if is_known:  # the answer must not depend on the stores having room
             specs = await _store(_Discarding(), members, scans, progress, with_bundles=False)
             ids = await session.leader.call(Submit(key=key, specs=specs, uploaded_to="", repeat=True), list[JobId])
             if self._may_repeat:
                 await require_same_files(session, members, ids)
             return ids
-        self._plan = plan = await session.leader.call(BeginUpload(key=key, sites=members[0].spec.sites), UploadPlan)
+        only_holders = (site for each in datasets for _, sites in each.short_files for site in sites)
+        preferred = list(dict.fromkeys([*only_holders, *members[0].spec.sites]))
+        self._plan = plan = await session.leader.call(BeginUpload(key=key, sites=preferred), UploadPlan)
         try:
+            lists = [await self._store_files_of(each, plan, progress) for each in datasets]
             site, specs = await upload_to_any_site(
                 session,
                 plan,
-                lambda writer: _store(writer, members, scans, progress),
+                lambda writer: _store(writer, members, scans, progress, lists),
                 "the inputs, so nothing was submitted",
             )
         except Refusal:
@@ -104,6 +119,20 @@ class Submission:
         ]
         await asyncio.to_thread(write_receipts, made, deployment_of(session.network.home))
         return ids
+
+    async def _survey_datasets(self, progress: Progress | None) -> list[Dataset]:
+        """All members share their `DatasetUse` objects."""
+        session, datasets = self._session, list[Dataset]()
+        for use in self._members[0].spec.datasets:
+            datasets.append(await survey_dataset(session.store, session.network.deployment, use.name, progress))
+            use.content_id = datasets[-1].content_id
+        return datasets
+
+    async def _store_files_of(self, dataset: Dataset, plan: UploadPlan, progress: Progress | None) -> _DatasetList:
+        if shortfall := dataset.shortfall:
+            self._tell(f"{shortfall}, so the stores will keep a copy")
+        chunks = await store_files(self._session.store, dataset, plan, progress)
+        return await asyncio.to_thread(encode_listing, dataset.names), chunks
 
     async def withdraw(self) -> None:
         """Makes sure that no job comes of this try, or raises."""
@@ -174,8 +203,8 @@ def _identify(members: Sequence[Member], *, is_repeat: bool) -> None:
         member.spec.needs_id = member.needs.id if member.needs else ""
 
 
-def _scan(members: Sequence[Member], exclude: list[Path]) -> dict[_Sent, Scanned]:
-    scanner = Scanner(exclude)
+def _scan(members: Sequence[Member], exclude: list[Path], datasets: list[str]) -> dict[_Sent, Scanned]:
+    scanner = Scanner(exclude, datasets)
     names = {_sent_by(member): member.named or member.directory for member in members}
     scans = {sent: scanner.scan(name, sent[1]) for sent, name in names.items()}
     mark_shared([scans[_sent_by(member)].paths for member in members])
@@ -210,6 +239,7 @@ async def _store(
     members: Sequence[Member],
     scans: dict[_Sent, Scanned],
     progress: Progress | None,
+    dataset_lists: Sequence[_DatasetList] = (),
     *,
     with_bundles: bool = True,
 ) -> list[JobSpec]:
@@ -224,6 +254,8 @@ async def _store(
         if progress:
             progress(earlier_bytes + done_bytes, earlier_bytes + total_bytes)
 
+    for use, (payload, chunks) in zip(members[0].spec.datasets, dataset_lists, strict=False):
+        use.root = await writer.put_manifest(payload, chunks)
     specs = []
     for member in members:
         if (bundle := frozenset(member.bundle.items())) not in bundles:

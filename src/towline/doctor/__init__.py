@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Generator, Sequence
 
 from towline.client.session import find_person
+from towline.doctor.datasets import check_datasets
 from towline.doctor.finding import Finding
 from towline.doctor.host import check_host
 from towline.doctor.routes import check_routes
@@ -31,6 +32,7 @@ def examine(home: Home, sites: Sequence[str] = (), pilot_wait_s: float = 600.0) 
     if not failing:
         yield from check_sites(home.deployment) if is_of_all else ()
         yield from (finding for name in sites for finding in check_hosts(home.deployment, name))
+        yield from asyncio.run(check_datasets(home, identity, sites)) if home.deployment.datasets else ()
     with_pilots = [name for name in sites if known[name].provider and pilot_wait_s]
     if not identity.is_person:
         remedy = "run `towline doctor` with a user's credential too"

@@ -42,6 +42,7 @@ class Options(Record):
     stores_beside_gateways: bool = False  # each pair shares a host and its network card, and so also its faults
     shared: list[str] = []  # paths that all sites see, as if installed at each
     deliver_roots: list[str] = msgspec.field(default_factory=lambda: ["/"])  # on the host, for all sites
+    datasets: dict[str, dict[str, str]] = {}  # as in `Deployment`, with paths on the host
     start: list[str] = msgspec.field(default_factory=lambda: ["coordinator", "agent", "gateway", "store"])
 
 
@@ -114,6 +115,7 @@ def describe(trace: Trace, options: Options) -> Deployment:
         sites={site.name: _site(trace, site, options, timing) for site in trace.sites},
         links=[link.config(trace.tell_bandwidths) for link in trace.links],
         timing=timing,
+        datasets=options.datasets,
     )
 
 

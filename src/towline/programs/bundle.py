@@ -412,6 +412,7 @@ def _survey_for(contents: Collection[Contents], inputs: Collection[Path], machin
         for _, text in text_inputs(directory)
         for path in mentions.in_text(os.fsdecode(text), machine.shell.env).paths
     }
+    named -= {path for path in named if machine.installations.is_in_dataset(path)}
     has_own_system = any(each.scope.own_system for each in contents)
     commands = describe_commands([*os.defpath.split(":"), *os.get_exec_path()] if has_own_system else ())
     return {SURVEY_FILE: survey(inputs, searched, trees, whole, describe(named, machine.shell.umask, whole), commands)}

@@ -46,6 +46,7 @@ class Installations:
         self.environ = shell.environ
         self._variables = frozenset(name for name, value in shell.env.items() if "/" in value and len(name) > 3)
         self.named_paths: set[str] = set()  # what the jobs name and do not bring
+        self.datasets: list[str] = []  # the real paths of the jobs' datasets, where nothing is brought or hashed
         self.file = functools.cache(parts.one_file)
         self.way_to = functools.cache(parts.way_to)
         self.to_survey = functools.cache(parts.to_survey)
@@ -61,8 +62,13 @@ class Installations:
         self.libraries_in = functools.cache(self._find_plugins)
         self._named = functools.cache(self._find_named)
 
+    def is_in_dataset(self, path: str) -> bool:
+        return any(is_within(os.path.realpath(path), top) for top in self.datasets)
+
     def _data(self, name: str) -> Part | None:
-        if os.path.isdir(path := os.path.expanduser(name)):
+        if self.is_in_dataset(path := os.path.expanduser(name)):
+            return None
+        if os.path.isdir(path):
             return None if is_common(os.path.realpath(path)) else self.directory(path, LIBRARY_DIRECTORY_BYTES)
         return self.file(path) if os.access(path, os.R_OK) else None
 
@@ -158,7 +164,7 @@ class Installations:
                 yield self.file(found.path)
 
     def _find_named(self, mention: str, start: Path, *, is_packed: bool) -> Part | None:
-        if not (path := mentions.existing_path(mention, start, is_packed=is_packed)):
+        if not (path := mentions.existing_path(mention, start, is_packed=is_packed)) or self.is_in_dataset(path):
             return None
         real = os.path.realpath(path)
         if _OF_THE_MACHINE.fullmatch(real) or parts.holds_keys(real) or not os.access(real, os.R_OK):

@@ -269,7 +269,7 @@ class SlotHours(Record):
 
 
 def roots_of(specs: list[JobSpec]) -> list[Digest]:
-    return list(dict.fromkeys(root for spec in specs for root in (spec.inputs, spec.bundle) if root))
+    return list(dict.fromkeys(root for spec in specs for root in spec.roots))
 
 
 NOT_ABOUT_JOBS = (GetSites, GetPilots, Drain, AcceptLoss)

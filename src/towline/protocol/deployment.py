@@ -138,6 +138,7 @@ class Deployment(Config):
     coordinators: list[CoordinatorConfig]
     sites: dict[str, SiteConfig]
     links: list[LinkConfig] = []
+    datasets: dict[str, dict[str, str]] = {}  # by name: its directory at each site that holds it
     timing: Timing = msgspec.field(default_factory=Timing)
     shares: dict[str, Annotated[float, msgspec.Meta(ge=1e-6, le=1e6)]] = {}  # users' weights in fair share, if not 1
     users_trust_each_other: bool = False  # jobs of several users may run without a fence between them
@@ -168,6 +169,22 @@ class Deployment(Config):
                 yield f"the site {name} has a provider, so it needs an agent"
             if len(self.sites) > 1 and site.provider and len(self.storage_sites) < 2:
                 yield "a deployment of several sites keeps its data at two, so at least two need a store"
+        for name, paths in self.datasets.items():
+            yield from (f"[datasets.{name[:80]}]: {problem}" for problem in self._problems_of_dataset(name, paths))
+
+    def _problems_of_dataset(self, name: str, paths: dict[str, str]) -> Iterator[str]:
+        if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}", name):
+            yield "for the name, use up to 64 letters, digits and _ . -"
+        if not paths:
+            yield f'give a path for each site that holds it, such as {self.storage_sites[0]} = "/data/forcing"'
+        for site, path in paths.items():
+            names = set(path.split("/"))
+            if site not in self.sites:
+                yield f"each key is a site, and there is none called {site!r}: the sites are {', '.join(self.sites)}"
+            elif not self.sites[site].stores:
+                yield f"{site} has no store server to read it"
+            elif not path.startswith("/") or names <= {"", "."} or ".." in names or "\0" in path:
+                yield f"{site} takes the absolute path of a directory below /, with no `..`, and not {path[:200]!r}"
 
     @property
     def store_addresses(self) -> dict[str, list[str]]:

@@ -73,6 +73,15 @@ class Delivery(Record):
     directory: str
 
 
+class DatasetUse(Record):
+    """The version of a dataset that a job reads. See datasets.py."""
+
+    name: str
+    paths: list[str]  # where the job sees it. All but the first are links
+    root: Digest = ""  # a manifest with its list of names
+    content_id: str = ""  # the same for versions that differ only in their times, modes and copies
+
+
 class JobSpec(Record):
     programs: list[Program]
     inputs: Digest  # a tree: the working directory at the start
@@ -115,7 +124,7 @@ class JobSpec(Record):
     needs: list[JobId] = []  # the jobs that it waits for, including those in `input_from`
     input_from: list[InputFrom] = []
     deliveries: list[Delivery] = []
-    datasets: list[str] = []  # names in `[datasets]` of the deployment
+    datasets: list[DatasetUse] = []
     submitted_inputs: Digest | None = None  # set once `needs` are met, when `inputs` gains the files that it takes
     # These tell a repeat from other work, and are set only under a key that the user chose.
     content_id: str = ""  # a hash of all the bundle's bytes, in the place of `software_id`
@@ -128,6 +137,11 @@ class JobSpec(Record):
     def __post_init__(self) -> None:
         if self.restart_marker:  # see `pilot/files/cuts/last_set.py`
             self.checkpoint = "process"
+
+    @property
+    def roots(self) -> list[Digest]:
+        """All that the stores must keep for it to start."""
+        return [root for root in (self.inputs, self.bundle, *(each.root for each in self.datasets)) if root]
 
     @property
     def waits(self) -> bool:

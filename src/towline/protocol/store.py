@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 
 from towline.protocol.base import Digest, Incarnation, Message, Record
+from towline.protocol.datasets import ListDataset, ReadDataset, SurveyDataset
 from towline.protocol.delivery import ListDelivered, ReadInPlace, Round
 from towline.protocol.jobs import Stored
 from towline.protocol.mirror import MirrorRequest
@@ -369,6 +370,15 @@ class NoteHalt(Message):
     halt: Halt
 
 
+class StoreDatasetFiles(Message):
+    """To the server that made a survey. -> None, once its site has stored the indexes of these files."""
+
+    name: str
+    files: list[tuple[bytes, bytes, int, bool]]  # each one's path, raw digest and size, and whether to store it too
+    hold: Hold
+    copy_to: Sites
+
+
 class LeaveReport(Message):
     """From a lead whose agent may be away. -> None. The server passes it on in `Usage`."""
 
@@ -386,4 +396,5 @@ Request = (
     Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | GetHashAges | GetNames | ListKeys | GiveUp
     | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn | LeaveReport | Deliver | ListDelivered | ReadInPlace
     | MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep | NoteHalt | GetUsage | MirrorRequest
+    | SurveyDataset | ListDataset | ReadDataset | StoreDatasetFiles
 )  # fmt: skip

@@ -17,6 +17,7 @@ from blake3 import blake3
 from towline.protocol.base import Digest
 
 MAX_CHUNK_BYTES = 4 << 20
+DATASET_MARK = "@"
 
 Data = bytes | bytearray | memoryview
 ErrorCode = Literal[
@@ -49,6 +50,11 @@ def digest_of(data: Data) -> Digest:
 def is_in_place(chunk: str) -> bool:
     """Whether it is no digest, but the address of a piece of a plain file. See `in_place.py`."""
     return ":" in chunk
+
+
+def is_in_dataset(chunk: str) -> bool:
+    """Whether it is in place, and an address as in `datasets/addresses.py`."""
+    return chunk.startswith(DATASET_MARK)
 
 
 class Writer(Protocol):

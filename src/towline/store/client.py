@@ -8,11 +8,14 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from towline.host.tasks import batches
 from towline.net.network import Network
 from towline.protocol.base import Digest, Refusal
+from towline.protocol.datasets import Survey
 from towline.protocol.delivery import DeliveredFile, Target
 from towline.protocol.orders import CutStored, Exited
 from towline.protocol.store import MAX_DIGESTS, Addresses, Get, GetThrough, Hold, LeaveReport, WarmUp
 from towline.protocol.transfers import Urgency
-from towline.store.api import Data, Reader, StoreError, is_in_place
+from towline.store.api import Data, Reader, StoreError, is_in_dataset, is_in_place
+from towline.store.datasets.reading import DatasetReader
+from towline.store.datasets.surveys import SiteSurvey, survey_at
 from towline.store.deliveries import list_delivered, read_in_place
 from towline.store.direct_reads import DirectReads
 from towline.store.fleet import Fleet
@@ -40,6 +43,7 @@ class NearestReader:
         self._likely, self._update_servers = sites, update_servers
         is_node = fleet.network.identity.role == "proxy" and fleet.network.identity.site in self._sites
         self._direct = DirectReads(fleet) if is_node else None
+        self._datasets = DatasetReader(fleet)
         self._joiners: dict[Server, Joiner[Digest, Chunks]] = {}
 
     @property
@@ -47,6 +51,8 @@ class NearestReader:
         return self._fleet.search_order(self._likely)
 
     async def get(self, chunk: Digest) -> Data:
+        if is_in_dataset(chunk):
+            return await self._fleet.patiently(lambda: self._datasets.get(chunk, self.get))
         async with self._room:
             if is_in_place(chunk):
                 return await self._fleet.patiently(lambda: read_in_place(self._fleet, chunk))
@@ -140,6 +146,11 @@ class StoreClient:
 
     async def list_delivered(self, targets: Sequence[Target], root: Digest, taken: list[str]) -> list[DeliveredFile]:
         return await list_delivered(self._fleet, targets, root, taken)
+
+    async def survey_dataset(
+        self, site: str, name: str, advance: Callable[[Survey], None], *, hashes: bool
+    ) -> SiteSurvey:
+        return await survey_at(self._fleet, site, name, advance, hashes)
 
     async def at_own_site(self, chunks: Sequence[Digest]) -> list[Digest]:
         """The chunks that the caller's site holds by now; all of them if the site has no store to wait for."""

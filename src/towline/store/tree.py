@@ -20,7 +20,7 @@ import msgspec
 
 from towline.protocol.base import Digest, Versioned
 from towline.protocol.versions import decode_versioned
-from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError, Writer, invalid
+from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError, Writer, invalid, is_in_dataset
 
 TREE_VERSION = 3  # lists pages: see `paged/`
 _FLAT = 2  # the version that lists every entry. 1 had no `SubmitterPaths`, and is written if there are none
@@ -154,7 +154,8 @@ def follow_links(path: bytes, link_at: Callable[[bytes], bytes | None]) -> bytes
 def fault_in_extents(extents: Iterable[Extent], size_bytes: int) -> str | None:
     end = 0
     for extent in extents:
-        if extent.offset < end or extent.length <= 0 or extent.chunk_offset + extent.length > MAX_CHUNK_BYTES:
+        is_too_long = extent.chunk_offset + extent.length > MAX_CHUNK_BYTES and not is_in_dataset(extent.chunk)
+        if extent.offset < end or extent.length <= 0 or is_too_long:
             return "has a bad extent"
         end = extent.offset + extent.length
     return "has data past its end" if end > size_bytes else None

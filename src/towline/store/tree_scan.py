@@ -49,8 +49,10 @@ def _is_kernels(path: bytes) -> bool:
 class Scanner:
     """All members of a submission use one scanner, so that what they share is listed once."""
 
-    def __init__(self, exclude: Collection[Path] = ()) -> None:
-        self._exclude = {os.path.realpath(os.fsencode(path)) for path in exclude}
+    def __init__(self, exclude: Collection[Path] = (), datasets: Collection[str] = ()) -> None:
+        """The paths in `datasets` become targets with no entries. A node fills them in."""
+        self._datasets = {name: os.path.realpath(name) for name in map(os.fsencode, datasets)}
+        self._exclude = {os.path.realpath(os.fsencode(path)) for path in exclude}.union(self._datasets.values())
         self._shells = os.environb.get(b"PWD", b"/")  # the current directory
         self._real_shells = os.path.realpath(self._shells)
         self._seen: dict[bytes, Found] = {}
@@ -91,6 +93,11 @@ class Scanner:
 
         written = {self._written_directory(os.fsencode(name), way) for name in writes}
         links += written
+        for name, real in self._datasets.items():
+            _check_place_of_dataset(real, root)
+            self._resolve(name, way)
+            way.directories.update(parents_of(real))
+            tops.add(real)
         while links:
             self._resolve(links.pop(), way)
             if way.end is None or is_held(way.end):
@@ -112,6 +119,8 @@ class Scanner:
     def _written_directory(self, name: bytes, way: _Way) -> bytes:
         """The job may use the real path, or the one with links in it by which the user's shell knows it."""
         self._resolve(self._logical_path(name, real := os.path.realpath(name)), way)
+        if any(is_within(real, top) for top in self._datasets.values()):
+            raise Refusal(f"--writes: {os.fsdecode(name)} is part of a dataset, which no job may change")
         if way.end != real or real in (b"/dev", b"/tmp") or not os.path.isdir(real):
             raise Refusal(f"--writes takes a directory of yours that exists, and {os.fsdecode(name)} is none")
         if not os.access(real, os.W_OK):
@@ -191,6 +200,13 @@ class Scanner:
 
 def _found(path: bytes, status: os.stat_result) -> Found:
     return Found(status, os.readlink(path) if stat.S_ISLNK(status.st_mode) else b"")
+
+
+def _check_place_of_dataset(top: bytes, root: bytes) -> None:
+    if is_within(root, top):
+        raise Refusal(f"the input directory {os.fsdecode(root)} is part of a dataset: choose another with --input")
+    for parent in (each for each in parents_of(top) if os.path.lexists(each) and not os.path.isdir(each)):
+        raise Refusal(f"a job cannot see a dataset at {os.fsdecode(top)}, since {os.fsdecode(parent)} is a file here")
 
 
 def _check_count(count: int, directory: bytes) -> None:

@@ -6,6 +6,7 @@ import re
 
 from towline.protocol.api import MAX_JOBS_PER_REQUEST, PutFiles
 from towline.protocol.base import Refusal
+from towline.protocol.datasets import MAX_DATASETS
 from towline.protocol.delivery import MAX_DELIVERIES, STATE_NAME, roots_for
 from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import PROJECT_NAME, JobSpec, Program
@@ -78,7 +79,9 @@ def _check_spec(spec: JobSpec) -> None:
         _require(all("\0" not in word for word in [program.executable, *program.argv]), "an argument contains a NUL")
         _require(program.source != "bundle" or spec.bundle is not None, f"{program.executable} was not uploaded")
     _require(spec.ranks <= MAX_RANKS, f"a job may have at most {MAX_RANKS:,} ranks")
-    _require(all(root is None or _DIGEST.fullmatch(root) for root in (spec.inputs, spec.bundle)), "not a digest")
+    roots = spec.inputs, spec.bundle, *(each.root for each in spec.datasets)
+    _require(all(root is None or _DIGEST.fullmatch(root) for root in roots), "not a digest")
+    _require(len(spec.datasets) <= MAX_DATASETS, f"a job may have at most {MAX_DATASETS} datasets")
     _require(len(spec.name) <= MAX_NAME_CHARS, f"a job's name may have at most {MAX_NAME_CHARS} characters")
     for name, value in spec.env.items():
         _require(bool(name) and "=" not in name and "\0" not in name + value, f"bad environment variable {name!r}")

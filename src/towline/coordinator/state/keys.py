@@ -19,6 +19,7 @@ _WORDS = {
     "software_id": _SOFTWARE,
     "content_id": _SOFTWARE,
     "input_path": "input directory",
+    "datasets": "datasets or their files",
     "needs_id": "jobs that it needs",
 }
 
@@ -94,6 +95,7 @@ def _comparable(spec: JobSpec) -> JobSpec:
     # These follow from the software, and older clients do not send them.
     spec.built_with = spec.mpi_version = spec.neighbour_order = ""
     spec.former_content_ids = []
+    spec.datasets = [replace(each, root="") for each in spec.datasets]
     if spec.queue:
         spec.queue = replace(spec.queue, array_id="", follows={} if spec.needs_id else spec.queue.follows)
     if spec.content_id:

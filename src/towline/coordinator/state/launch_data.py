@@ -65,4 +65,10 @@ class LaunchData:
         spec, resume = self._context.tables.specs[job.id], job.resume_point
         start = (f"checkpoint {resume.number}", resume.root) if resume else ("its inputs", spec.inputs)
         puts = [(event.what, event.files) for event in due_events(job) if event.files]
-        return [start, *puts, ("its program", spec.bundle)] if spec.bundle else [start, *puts]
+        program = [("its program", spec.bundle)] if spec.bundle else []
+        return [
+            start,
+            *puts,
+            *program,
+            *((f"its list of the dataset {each.name}", each.root) for each in spec.datasets),
+        ]

@@ -38,7 +38,7 @@ class QueueCalls:
         context, own, queue = self._context, self._context.tables.specs[job.id], call.spec.queue
         assert queue
         follows, unknown = self._followed(job, call)
-        spec = replace(call.spec, inputs=own.inputs, bundle=own.bundle, needs=list(follows))
+        spec = replace(call.spec, inputs=own.inputs, bundle=own.bundle, datasets=own.datasets, needs=list(follows))
         spec.queue = replace(queue, follows=follows, submitter=job.id)
         specs = [replace(spec, member=member) for member in call.members] or [spec]
         problem = f"it depends on job {unknown[0][:80]}, which is none of yours" if unknown else ""

@@ -31,17 +31,13 @@ def submission_name(user: str, key: str) -> str:
     return blake3(f"{user}\0{key}".encode()).hexdigest()[:32]
 
 
-def input_roots(spec: JobSpec) -> list[Digest]:
-    return [spec.inputs, spec.bundle] if spec.bundle else [spec.inputs]
-
-
 def counted_roots(job: Job, spec: JobSpec) -> Iterator[Digest]:
     """The job's roots that must stay whole at two sites, the most precious first."""
     if job.output:
         yield job.output
     for checkpoint in [*reversed(job.kept), *job.missing]:
         yield checkpoint.root
-    yield from input_roots(spec)
+    yield from spec.roots
     yield from put_roots(job)
 
 
@@ -133,7 +129,7 @@ class Retention:
             if job.outcome is not None and (job.incarnation is None or job.incarnation.closed):
                 ended.update((root, replication.holders(root)) for root in counted)
                 continue
-            inputs += input_roots(tables.specs[job.id])
+            inputs += tables.specs[job.id].roots
             for root in counted:
                 note(root)
             for candidate in job.candidates:
@@ -146,7 +142,7 @@ class Retention:
                 answered = max(incarnation.stored_cut, incarnation.answered_cut)
                 holds.append(Hold.of_cut(incarnation.id, answered + 1 if answered else 0))
                 if site in incarnation.sites and job.ranks == "starting":
-                    being_read.update([incarnation.resume, *input_roots(tables.specs[job.id])])
+                    being_read.update([incarnation.resume, *tables.specs[job.id].roots])
                 note(incarnation.resume)
                 if not replication.turns_away(site, incarnation.stored_sites):
                     note(incarnation.stored_root, incarnation.stored_sites)

@@ -34,6 +34,14 @@ class NoLongerInPlace(CannotFollow):
         super().__init__(f"{readable(path)} cannot be read: {why}")
 
 
+class ChangedDataset(CannotFollow):
+    def __init__(self, path: bytes) -> None:
+        super().__init__(
+            f"the program changed {readable(path)} or made a hard link to it, but it is part of a dataset, which jobs"
+            " may only read. Give the program a copy, or a symbolic link."
+        )
+
+
 class MadeWritable(CannotFollow):
     def __init__(self, path: bytes) -> None:
         super().__init__(

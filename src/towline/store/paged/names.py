@@ -19,6 +19,12 @@ SHOWN_ROOT = b"/dev/fd/800"  # how the job's processes reach ROOT; ROOT_PATH in 
 
 FIRST_INPUT_ID = 16  # the inputs are numbered from here, in the order of their tree
 MOST_INPUTS = 1 << 24  # a file that the job makes has a random id of 63 bits
+DATASET_IDS = range(1 << 25, 1 << 26)
+
+
+def is_of_dataset(file_id: int, changed_ns: int) -> bool:
+    """Or on the way to one. A file that the job made may have drawn such an id, but it has a time of change."""
+    return not changed_ns and file_id in DATASET_IDS
 
 
 def is_input(file_id: int) -> bool:

@@ -133,12 +133,14 @@ def _add_shares(record: Record, shares: list[Share]) -> None:
 
 
 def flatten(paged: PagedTree, listing: Iterable[tuple[Record, Entry]]) -> Tree:
-    """The working directory and its links' targets. It takes the listing's entries over."""
+    """The working directory and its links' targets, without datasets. It takes the listing's entries over."""
     paths, shown_work = paged.paths, names.SHOWN_ROOT + b"/" + names.WORK_TOP
     tree = Tree([], paths, sought=paged.sought, unkept=sorted(map(input_index, paged.unkept)))
     is_cleared = names.covered_by(set(paged.cleared))
     first_indexes: dict[int, int] = {}  # of the symbolic links, by id
     for record, entry in listing:
+        if names.is_of_dataset(record.id, record.changed_ns):
+            continue
         origin = input_index(record.id) if is_input(record.id) else -1
         if not entry.path.startswith(names.OUTPUT_TOPS):
             was_changed = origin >= 0 and record.mtime_ns != record.btime_ns

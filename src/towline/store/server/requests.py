@@ -16,6 +16,7 @@ from towline.host.clock import now_s
 from towline.host.tasks import uninterrupted
 from towline.net.link import Link
 from towline.protocol.base import Digest
+from towline.protocol.datasets import ListDataset, ReadDataset, SurveyDataset
 from towline.protocol.delivery import ListDelivered, ReadInPlace
 from towline.protocol.identity import Identity, Role
 from towline.protocol.mirror import MirrorPage, ReadMirror, RefillMirror, UpdateMirror
@@ -49,6 +50,7 @@ from towline.protocol.store import (
     Put,
     Request,
     Reserve,
+    StoreDatasetFiles,
     Sweep,
     Usage,
     WarmUp,
@@ -63,6 +65,7 @@ from towline.store.server.arrivals import Arrivals
 from towline.store.server.census import Census
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.copying import Puller
+from towline.store.server.datasets.service import DatasetService
 from towline.store.server.delivery.service import DeliveryService
 from towline.store.server.fence import FOREIGN, SET_ASIDE, Fence, halt_id
 from towline.store.server.fetching import Fetcher
@@ -82,19 +85,22 @@ from towline.store.wire import MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks
 _TRANSFERS_AT_ONCE = 32  # of each kind and for each site, so that one cannot starve or deadlock another
 _PUT_DELAY_S = 0.15
 _READERS: set[Role] = set(get_args(Role)) - {"gateway"}
-_WRITERS: set[Role] = {"user", "admin", "proxy", "coordinator"}
+_WRITERS: set[Role] = {"user", "admin", "proxy", "coordinator", "store"}
 _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((Get, GetThrough, GetUsage, ReadInPlace), _READERS),
     ((Deliver,), {"coordinator"}),
     ((ListDelivered,), {"coordinator", "proxy"}),
+    ((SurveyDataset, ListDataset, ReadDataset), _READERS),
+    ((StoreDatasetFiles,), {"user", "admin"}),
     ((Put, Claim), _WRITERS),
-    ((Claim, Offer, Pull, Reserve, GetHashAges, GetNames, ListKeys, GiveUp), {"store"}),
+    ((Offer, Pull, Reserve, GetHashAges, GetNames, ListKeys, GiveUp), {"store"}),
     ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn, LeaveReport), {"proxy"}),
     ((WarmUp,), {"proxy", "store"}),
     ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, CheckRoots, Sweep, NoteHalt), {"coordinator"}),
     ((ReadMirror, UpdateMirror, RefillMirror), {"coordinator"}),
 ]
 
+_Write = Put | Claim | StoreDatasetFiles
 log = logging.getLogger(__name__)
 
 
@@ -103,7 +109,7 @@ def _authorise(peer: Identity, request: Request) -> None:
         raise StoreError(f"{peer} may not send {type(request).__name__}", "denied")
     if isinstance(request, GetUsage) and request.leader and peer.role != "coordinator":
         raise StoreError(f"{peer} is not a coordinator", "denied")
-    if peer.is_person and isinstance(request, Put | Claim) and (request.hold is None or request.hold.epoch):
+    if peer.is_person and isinstance(request, _Write) and (request.hold is None or request.hold.epoch):
         raise StoreError(f"{peer} may write only uploads", "denied")
 
 
@@ -125,6 +131,7 @@ class Requests:
         fetcher = Fetcher(fleet, store, self._own_packs, self._pacer)
         self._puller = Puller(fleet, store, self._site, fetcher, self._arrivals)
         self._deliveries = DeliveryService(fleet)
+        self._datasets = DatasetService(fleet, store.path, store.room)
         self._roots = Roots(fleet, self._site, store.collector.names)
         self._marker, self._census = Marker(fleet, store, self._site, self._roots), Census(fleet, store, self._site)
         self._forwarders = {to: Forwarder(fleet, to) for to in fleet.search_order() if to != self._site}
@@ -278,6 +285,10 @@ class Requests:
                 return self._deliveries.list_delivered(request)
             case ReadInPlace():
                 return await self.sender.of_chunks(peer, [await self._deliveries.read(request.address)], None)
+            case SurveyDataset() | ListDataset() | StoreDatasetFiles():
+                return await self._datasets.answer(request)
+            case ReadDataset():
+                return await self.sender.of_chunks(peer, [await self._datasets.pieces.read(request)], Urgency.RESTART)
             case CheckRoot():
                 return await self._roots.is_whole(request.root)
             case BeginCollection():

@@ -1,6 +1,7 @@
 """How much more a server may store, by its quota and by its disk."""
 
 import contextlib
+import math
 from collections.abc import Iterator
 
 from towline.store.api import StoreError
@@ -12,6 +13,7 @@ class Room:
     def __init__(self, index: Index, blobs: Blobs, quota_bytes: int | None) -> None:
         self._index, self._blobs, self._quota_bytes = index, blobs, quota_bytes
         self.arriving_bytes = 0  # reserved, and not yet in the index
+        self.yielding_bytes = 0  # of a cache on the same disk, which shrinks as the store grows
 
     @property
     def stored_bytes(self) -> int:
@@ -19,10 +21,13 @@ class Room:
 
     def free_bytes(self) -> int:
         with as_store_error():
-            limits = [self._blobs.free_bytes()]
-        if self._quota_bytes is not None:
-            limits.append(self._quota_bytes - self.stored_bytes)
-        return max(0, min((limit for limit in limits if limit is not None), default=1 << 60))
+            on_disk = self._blobs.free_bytes()
+        return int(
+            max(0, min(1 << 60 if on_disk is None else on_disk + self.yielding_bytes, self.unused_quota_bytes()))
+        )
+
+    def unused_quota_bytes(self) -> float:
+        return math.inf if self._quota_bytes is None else self._quota_bytes - self.stored_bytes
 
     def require(self, size_bytes: int) -> int:
         """Raises StoreError unless there is room for `size_bytes`. Returns how many bytes are free."""

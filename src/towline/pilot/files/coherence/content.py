@@ -6,7 +6,7 @@ import itertools
 import os
 from array import array
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from towline.host.tasks import Tasks, Wakeup
 from towline.net.channel import Channel
@@ -20,7 +20,8 @@ from towline.pilot.files.replica.model import AtNode, InChunk, Source, is_librar
 from towline.pilot.files.replica.replica import Preserve, Replica
 from towline.pilot.files.replica.spans import END, Spans
 from towline.protocol.base import Digest, Message, Refusal
-from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
+from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, is_in_dataset
+from towline.store.datasets.addresses import ALL_PIECES, Address
 
 _PURPOSE = "file-content"
 _LOAD_BYTES, _LOAD_PIECES = MAX_CHUNK_BYTES, 1024
@@ -80,7 +81,7 @@ class Content:
         self._request_with_read_ahead(file_id, start, end)
         while (missing := self._replica.missing.get(file_id)) and (first := missing.first_within(start, end)):
             if first[2] == UNASKED:
-                for _, _, source in self._replica.model.inodes[file_id].sources.within(first[0], first[0] + 1):
+                for _, _, source in _by_piece(self._replica.model.inodes[file_id].sources, first[0], first[0] + 1):
                     if isinstance(source, InChunk) and source.chunk in self._gone:
                         raise NoLongerInPlace(self._replica.model.path(file_id), self._gone[source.chunk])
                 self._request_with_read_ahead(file_id, start, end)
@@ -125,7 +126,7 @@ class Content:
             sources = self._replica.model.inodes[file_id].sources
             for at, stop, fetch in missing.within(start, end):
                 if fetch == UNASKED:
-                    for low, high, source in sources.within(at, stop):
+                    for low, high, source in _by_piece(sources, at, stop):
                         found += [((file_id, at, low), None)] if at < low else []
                         found.append(((file_id, low, high), source))
                         at = high
@@ -325,6 +326,18 @@ class Content:
             finally:
                 os.close(fd)
         return answers
+
+
+def _by_piece(sources: Spans[Source], start: int, end: int) -> Iterator[tuple[int, int, Source]]:
+    """A dataset's large file has one source, which this divides into pieces that a reader can get."""
+    for low, high, source in sources.within(start, end):
+        chunk = source.chunk if isinstance(source, InChunk) else ""
+        if not is_in_dataset(chunk) or (address := Address.parse(chunk)).number != ALL_PIECES:
+            yield low, high, source
+            continue
+        for origin in range(low - low % MAX_CHUNK_BYTES, high, MAX_CHUNK_BYTES):
+            piece = InChunk(str(address._replace(number=origin // MAX_CHUNK_BYTES)), origin)
+            yield max(low, origin), min(high, origin + MAX_CHUNK_BYTES), piece
 
 
 def _file_of(answered: tuple[Piece, _Answer]) -> int:

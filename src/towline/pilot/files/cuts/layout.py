@@ -25,7 +25,7 @@ from towline.pilot.files.replica.mounts import COPY, Mounts
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.replica.staging import checked, library
 from towline.protocol.base import Digest
-from towline.store.api import MAX_CHUNK_BYTES, invalid
+from towline.store.api import MAX_CHUNK_BYTES, invalid, is_in_dataset
 from towline.store.paged.names import ROOT, SCRATCH, TOPS, UNLINKED, WORK
 from towline.store.paged.records import Record
 
@@ -176,7 +176,7 @@ class _Layout:
         self.laid.size_bytes += record.size
         if any(is_library(name) for _, name in record.links):
             self.laid.libraries.append(record.id)
-        if record.size < MAX_CHUNK_BYTES:
+        if record.size < MAX_CHUNK_BYTES and not is_in_dataset(record.pieces[0].chunk):
             for piece in record.pieces:
                 self.laid.small_in_chunk[piece.chunk].append(record.id)
 

@@ -6,10 +6,12 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from towline.host.tasks import together
+from towline.pilot.files.cuts.dataset_records import DatasetRecords
 from towline.pilot.files.cuts.former_parts import combine
 from towline.pilot.files.cuts.pages import Page, ids_of, in_pages
 from towline.pilot.files.cuts.parts import PART_VERSION, Facts, decode_facts, join
 from towline.protocol.base import Digest
+from towline.protocol.jobs import DatasetUse
 from towline.protocol.orders import Launch
 from towline.store.api import Reader
 from towline.store.paged.names import FIRST_INPUT_ID, ROOT, TOPS, WORK, path_in_job
@@ -53,7 +55,8 @@ async def get_inputs(launch: Launch, reader: Reader) -> SavedFiles:
         for index in set(tree.supplied).difference(tree.given, tree.passed_on):
             if isinstance(entry := tree.entries[index], File):
                 entry.mtime_ns = max(newest_ns + 1, int(launch.placed_at * 1e9))
-    return _from_flat(tree)
+    listings = await together(reader.get_manifest(use.root) for use in launch.spec.datasets)
+    return _from_flat(tree, list(zip(launch.spec.datasets, listings, strict=True)))
 
 
 def _newest_ns(tree: Tree) -> int:
@@ -72,9 +75,16 @@ def in_job(tree: Tree) -> Iterator[tuple[int, Entry]]:
         yield file_id, entry
 
 
-def _from_flat(tree: Tree) -> SavedFiles:
-    pages = _new_pages(lambda: records_of(in_job(tree), ROOT).values())
-    return SavedFiles(PagedTree(TREE_VERSION, paths=tree.paths), pages)
+def _from_flat(tree: Tree, datasets: Sequence[tuple[DatasetUse, bytes]] = ()) -> SavedFiles:
+    def make_records() -> Collection[Record]:
+        records = records_of(in_job(tree), ROOT)
+        if datasets and tree.paths:
+            added = DatasetRecords(records, tree.paths.directory)
+            for use, listing in datasets:
+                added.add(use, listing)
+        return records.values()
+
+    return SavedFiles(PagedTree(TREE_VERSION, paths=tree.paths), _new_pages(make_records))
 
 
 def _new_pages(make_records: Callable[[], Collection[Record]]) -> Iterator[tuple[Page, list[Record]]]:

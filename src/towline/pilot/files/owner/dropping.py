@@ -5,15 +5,14 @@ each other. Such a file keeps its name, size and times, and a read brings its co
 """
 
 import asyncio
-import contextlib
 import fcntl
 import os
 import stat
 from collections import Counter
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import Iterator
 
-from towline.host.holes import punch_holes
 from towline.host.tasks import Tasks
+from towline.pilot.files.coherence.evicting import free_disk, locked
 from towline.pilot.files.replica.disk import is_in_use
 from towline.pilot.files.replica.model import InChunk, Inode, is_changed_input, is_library
 from towline.pilot.files.replica.replica import Replica
@@ -26,12 +25,6 @@ from towline.store.paged.records import Record
 from towline.store.tree_patterns import Patterns
 
 _FILES_PER_TURN = 256
-
-
-def _punch_holes(fd: int, ranges: list[tuple[int, int]]) -> None:
-    """Closes `fd`. A file system that has no holes keeps the bytes until the job leaves the node."""
-    punch_holes(fd, ranges)
-    os.close(fd)
 
 
 class Dropping:
@@ -116,20 +109,9 @@ class Dropping:
             is_stored_anyway = is_input(inode.id) and not is_changed_input(inode)
             if is_stored_anyway or self._is_read_back(inode) or any(is_library(name) for _, name in inode.links):
                 continue
-            async with self._locked(inode.id, os.O_RDONLY) as fd:
+            async with locked(self._replica, inode.id, os.O_RDONLY) as fd:
                 indexes += [] if is_in_use(fd, fcntl.F_WRLCK) else [index]
         return indexes
-
-    @contextlib.asynccontextmanager
-    async def _locked(self, file_id: int, flags: int) -> AsyncIterator[int]:
-        with self._replica.pinned(file_id):
-            fd = await self._replica.open(file_id, flags)
-            try:
-                async with self._replica.entry(file_id).lock:
-                    self._replica.drain()
-                    yield fd
-            finally:
-                os.close(fd)
 
     async def _drop_all(self, files: list[DeliveredFile]) -> None:
         replica, ids = self._replica, []
@@ -137,7 +119,7 @@ class Dropping:
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
             *_, found = self._way_to(file.path)
-            async with self._locked(found.id, os.O_RDONLY) as fd:
+            async with locked(self._replica, found.id, os.O_RDONLY) as fd:
                 sources = self._model.to_change(found.id).sources
                 for extent in extents_in_place(file, [(start, end) for start, end, _ in sources.within()]):
                     source = InChunk(extent.chunk, extent.offset - extent.chunk_offset)
@@ -148,11 +130,5 @@ class Dropping:
 
     async def _free_disk(self, ids: list[int]) -> None:
         """It can take seconds, so the processes run meanwhile."""
-        replica = self._replica
-        for file_id in filter(replica.missing.__contains__, ids):
-            async with self._locked(file_id, os.O_RDWR) as fd:
-                replica.verify(inode := self._model.inodes[file_id], fd)
-                if missing := replica.missing.get(file_id):
-                    gaps = [gap[:2] for start, end, _ in inode.in_place() for gap in missing.within(start, end)]
-                    await asyncio.to_thread(_punch_holes, os.dup(fd), gaps)
-                    replica.restore_times(inode, fd)
+        for file_id in filter(self._replica.missing.__contains__, ids):
+            await free_disk(self._replica, file_id)

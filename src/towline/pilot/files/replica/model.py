@@ -8,13 +8,13 @@ from collections.abc import Callable, Container, Iterable, Iterator, MutableMapp
 
 import msgspec
 
-from towline.pilot.files.errors import Unseen
+from towline.pilot.files.errors import ChangedDataset, Unseen
 from towline.pilot.files.replica.changes import Created, Linked, NameChange, Removed, Resized, Touched, Wrote
 from towline.pilot.files.replica.counted_writes import CountedWrites
 from towline.pilot.files.replica.spans import END, Spans
 from towline.protocol.base import Digest
 from towline.store.api import is_in_place
-from towline.store.paged.names import ROOT, SCRATCH, UNLINKED, is_input
+from towline.store.paged.names import ROOT, SCRATCH, UNLINKED, is_input, is_of_dataset
 
 MOST_NAMELESS_INPUT_BYTES = 32 << 20  # in all, of the inputs that are kept after the job has changed and removed them
 _PAGE_BYTES = 4096
@@ -327,6 +327,8 @@ class Model:
 
     def _note_changed(self, file_id: int, time_ns: int) -> Inode:
         inode = self.to_change(file_id)
+        if is_of_dataset(file_id, inode.changed_ns):
+            raise ChangedDataset(self.path(file_id))
         if time_ns > inode.changed_ns:
             inode.changed_ns = time_ns
         if time_ns > self.latest_ns:

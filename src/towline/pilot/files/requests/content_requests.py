@@ -7,6 +7,7 @@ import re
 from towline.host.tasks import Tasks
 from towline.pilot.files.coherence.claims import Claims
 from towline.pilot.files.coherence.content import Content
+from towline.pilot.files.coherence.evicting import Evicting
 from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.cuts.frozen import Cuts
 from towline.pilot.files.errors import MadeWritable, Unseen
@@ -41,7 +42,7 @@ class ContentRequests:
         self._replica, self._exchange, self._claims = replica, exchange, claims
         self._content, self._cuts, self._tracer, self._running = content, cuts, tracer, running
         self._unwatched, self._raw_calls = Unwatched(replica, claims, content, tasks), raw_calls
-        self._header = replica.file_table.header
+        self._header, self._evicting = replica.file_table.header, Evicting(replica)
         self.handlers: Handlers = {
             Kind.RECALL: lambda request: claims.recall(request.file_id),
             Kind.FETCH: lambda request: self._fetch(request.file_id, request.start, request.end),
@@ -93,6 +94,7 @@ class ContentRequests:
     async def _fetch(self, file_id: int, start: int, end: int) -> int:
         with self._replica.pinned(file_id):
             await self._content.bring(file_id, start, end)
+            await self._evicting.note_fetched(file_id)
             entry = self._replica.entry(file_id)
             if missing := self._replica.missing.get(file_id):
                 entry.show_present(*missing.gap_at(start))
@@ -119,6 +121,7 @@ class ContentRequests:
         """For a reader that does not ask. Does nothing for a file that is not the job's."""
         with contextlib.suppress(FileNotFoundError, NotADirectoryError):
             if (file_id := self._replica.id_of(os.stat(path))) is not None:
+                self._evicting.keep(file_id)
                 await self.bring(file_id, keep_current)
                 self._running.note_brought(file_id, path)
 
@@ -127,6 +130,7 @@ class ContentRequests:
             await self._keep_current(file_id)
         await self._claims.recall(file_id)
         await self._content.bring(file_id)
+        await self._evicting.note_fetched(file_id)
 
     async def _keep_current(self, file_id: int) -> None:
         """For a file that is mapped, and so is read without any call."""

@@ -10,7 +10,7 @@ from blake3 import blake3
 from towline.host.tasks import cancel_all
 from towline.protocol.jobs import Stored
 from towline.protocol.snapshot import decode_snapshot
-from towline.store.api import Data, Reader, StoreError
+from towline.store.api import Data, Reader, StoreError, is_in_dataset
 from towline.store.in_place import PIECE_BYTES, Piece, digest_in, is_in_place
 from towline.store.paged.tree import Pages, decode_paged_tree
 from towline.store.tree import TREE_VERSION, Extent, File, Tree, cut_extent, read_tree, version_of
@@ -78,7 +78,8 @@ class CountedFiles:
         named: dict[bytes, set[Piece]] = defaultdict(set)
 
         def add(extents: Iterable[Extent]) -> None:
-            for piece in (Piece.at(extent.chunk) for extent in extents if is_in_place(extent.chunk)):
+            chunks = (extent.chunk for extent in extents if not is_in_dataset(extent.chunk))
+            for piece in map(Piece.at, filter(is_in_place, chunks)):
                 named[piece.path].add(piece)
 
         for root in self._roots:

@@ -1,0 +1,26 @@
+"""Whether a file's inode, size and times can later prove that its content is unchanged."""
+
+import ctypes
+import os
+import time
+
+SETTLED_S = 2.0  # some file systems keep whole seconds
+# By the numbers of `statfs`: ext4, XFS, Btrfs, ZFS, NFS, Lustre and GPFS. Others, such as tmpfs, FAT and those of FUSE,
+# do not always move the change time.
+_KEEP_CHANGE_TIMES = {0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1, 0x6969, 0x0BD00BD0, 0x47504653}
+
+_libc = ctypes.CDLL(None)
+
+
+def keeps_change_times(fd: int) -> bool:
+    answer = (ctypes.c_long * 32)()
+    return _libc.fstatfs(fd, answer) == 0 and answer[0] in _KEEP_CHANGE_TIMES
+
+
+def shows_later_writes(fd: int) -> bool:
+    """Call it before the file is read. Only after a flush does a write through an old mapping move its time."""
+    try:
+        os.fdatasync(fd)
+        return keeps_change_times(fd) and time.time() - os.fstat(fd).st_ctime >= SETTLED_S
+    except OSError:
+        return False

@@ -1,0 +1,1 @@
+"""A store server's part in `--dataset`. `protocol/datasets.py` has the rules."""

@@ -1,0 +1,110 @@
+"""Serves a piece of a dataset's file from the nearest sound copy, and checks its hash.
+
+It tries the site's own file, the cache, the site's store, other sites' files and caches, and other sites' stores. As
+with a chunk, knowing the hash is the right to read.
+"""
+
+import asyncio
+import contextlib
+from collections import Counter
+from weakref import WeakValueDictionary
+
+from msgspec.structs import astuple
+
+from towline.protocol.datasets import ReadDataset
+from towline.store.api import Data, StoreError, digest_of
+from towline.store.datasets.reading import ask_in_turn
+from towline.store.fleet import Fleet
+from towline.store.server import site_files
+from towline.store.server.datasets.cache import PieceCache
+from towline.store.server.datasets.places import Places
+from towline.store.server.site_files import closing, in_thread, shown
+
+_READS_AT_ONCE = 16  # of the site's own files
+_FETCHES_AT_ONCE = 48
+
+
+class Pieces:
+    def __init__(self, fleet: Fleet, places: Places, cache: PieceCache) -> None:
+        self._fleet, self._places, self._cache, self._site = fleet, places, cache, places.site
+        self._reads, self._fetches = asyncio.Semaphore(_READS_AT_ONCE), asyncio.Semaphore(_FETCHES_AT_ONCE)
+        self._coming = WeakValueDictionary[tuple[object, ...], asyncio.Task[Data | StoreError]]()
+        self._overdue = Counter[str]()  # by dataset: the reads that hang
+
+    async def read(self, request: ReadDataset) -> Data:
+        """All who want one piece at the same time share one search."""
+        if request.only_there:
+            return await self._from_this_site(request)
+        if not (search := self._coming.get(key := astuple(request))) or search.done():
+            search = self._coming[key] = self._fleet.background.start(self._search(request))
+        if isinstance(result := await asyncio.shield(search), StoreError):
+            raise StoreError(str(result), result.code)
+        return result
+
+    async def _search(self, request: ReadDataset) -> Data | StoreError:
+        async with self._fetches:
+            try:
+                return await self._from_this_site(request)
+            except StoreError as error_here:
+                try:
+                    return await self._from_elsewhere(request, error_here)
+                except StoreError as error:
+                    return error
+
+    async def _from_this_site(self, request: ReadDataset) -> Data:
+        try:
+            return await self.read_in_place(request)
+        except StoreError:
+            if (data := await asyncio.to_thread(self._cache.get, request.digest)) is None:
+                raise
+            return data
+
+    async def _from_elsewhere(self, request: ReadDataset, error_here: StoreError) -> Data:
+        fleet, digest = self._fleet, request.digest
+        with contextlib.suppress(StoreError):
+            located, _ = await fleet.locate([digest], fleet.responsive(self._site))
+            if located and digest in (found := await located[digest][0].get([digest])):
+                return found[digest]
+        holders = await asyncio.to_thread(self._places.paths_of, request.name)
+        others = [site for site in fleet.search_order(holders) if site != self._site]
+        data = await ask_in_turn(fleet, others, request, [error_here])
+        await asyncio.to_thread(self._cache.put, digest, data)
+        return data
+
+    async def read_in_place(self, request: ReadDataset) -> bytes:
+        """A file system that hangs, or a file that must come from tape, counts as out of reach until it answers."""
+
+        async def attempt() -> bytes | StoreError:
+            async with self._reads:
+                return await in_thread(self._read_checked, request)
+
+        if not self._overdue[request.name]:
+            reading = self._fleet.background.start(attempt())
+            await asyncio.wait([reading], timeout=self._fleet.network.deployment.timing.lease_s)
+            if reading.done():
+                if isinstance(result := reading.result(), StoreError):
+                    raise result
+                return result
+            self._overdue[request.name] += 1
+            reading.add_done_callback(lambda _: self._overdue.subtract([request.name]))
+        raise StoreError(f"the file system of the dataset {request.name} at {self._site} does not answer")
+
+    def _read_checked(self, request: ReadDataset) -> bytes | StoreError:
+        if not request.path.startswith(b"/") or b".." in request.path.split(b"/") or b"\0" in request.path:
+            return StoreError("that is no path in a dataset", "invalid")
+        if self._site not in self._places.paths_of(request.name):
+            return StoreError("", "moved")
+        try:
+            place = f"{shown(path := self._places.top_of(request.name) + request.path)} at {self._site}"
+        except StoreError as error:
+            return StoreError(str(error), "moved")
+        try:
+            with closing(site_files.open_top()) as top, closing(site_files.open_file(top, path)) as fd:
+                data = site_files.read_piece(fd, request.number)
+        except (FileNotFoundError, NotADirectoryError):
+            return StoreError(f"{place} is gone", "moved")
+        except PermissionError:
+            return StoreError(f"{place} is closed to Towline", "moved")
+        except OSError as error:
+            return StoreError(f"{place} cannot be read: {error.strerror}")
+        return data if digest_of(data) == request.digest else StoreError(f"{place} has changed", "moved")

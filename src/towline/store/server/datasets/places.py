@@ -1,0 +1,52 @@
+"""Where the datasets lie. A server follows changes to `[datasets]` in its deployment.toml without a restart."""
+
+import contextlib
+import os
+from pathlib import Path
+
+from towline.host.home import Home
+from towline.protocol.base import Refusal
+from towline.store.api import StoreError
+from towline.store.server import site_files
+from towline.store.tree import is_within
+
+
+class Places:
+    """Its calls block."""
+
+    def __init__(self, home: Home, site: str) -> None:
+        self._home, self.site = home, site
+        self._datasets, self._version = home.deployment.datasets, (0, 0)
+        self._problem = ""  # why the file could not be read again
+
+    def paths_of(self, name: str) -> dict[str, str]:
+        """By site."""
+        with contextlib.suppress(OSError):
+            status = self._home.file.stat()
+            if (version := (status.st_size, status.st_ctime_ns)) != self._version:
+                try:
+                    self._datasets, self._problem = Home(self._home.path).deployment.datasets, ""
+                except Refusal as refusal:
+                    self._problem = f" ({refusal})"
+                self._version = version
+        return self._datasets.get(name, {})
+
+    def top_of(self, name: str) -> bytes:
+        """The real path at this site. Every user may read what lies below it."""
+        if not (path := self.paths_of(name).get(self.site)):
+            raise StoreError(
+                f"the deployment.toml at {self.site} gives the dataset {name} no path there{self._problem}. Copy"
+                f" [datasets.{name}] to that file",
+                "invalid",
+            )
+        top, home = site_files.real_path(os.fsencode(path)), self._home
+        site = home.deployment.sites[self.site]
+        private = [home.credentials, Path.home(), *(home.resolve(each.path) for each in site.stores)]
+        private += [home.resolve(each.path) for each in home.deployment.coordinators if each.site == self.site]
+        for each in private:
+            if is_within(site_files.real_path(bytes(each)), top):
+                raise StoreError(
+                    f"the dataset {name} cannot be {path} at {self.site}, since all users could then read {each}",
+                    "denied",
+                )
+        return top

@@ -1,0 +1,147 @@
+"""Answers the requests about datasets, and takes the surveys of each in turn."""
+
+import asyncio
+from collections import OrderedDict, defaultdict
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from blake3 import blake3
+
+from towline.host.tasks import batches, for_each
+from towline.protocol.datasets import ListDataset, Listed, ReadDataset, Survey, SurveyDataset
+from towline.protocol.store import MAX_DIGESTS, StoreDatasetFiles
+from towline.protocol.transfers import Urgency
+from towline.store.api import StoreError
+from towline.store.datasets.listing import content_id, in_pages
+from towline.store.fleet import Fleet
+from towline.store.in_place import PIECE_BYTES
+from towline.store.manifest import unpack_digests
+from towline.store.server import site_files
+from towline.store.server.datasets.cache import PieceCache
+from towline.store.server.datasets.hashes import KnownHashes
+from towline.store.server.datasets.pieces import Pieces
+from towline.store.server.datasets.places import Places
+from towline.store.server.datasets.survey import Surveyor, digest_of_file
+from towline.store.server.room import Room
+from towline.store.server.site_files import closing, in_thread
+from towline.store.writer import SiteWriter
+
+_ANSWER_WITHIN_S = _TRIM_EVERY_S = 1.0
+_TICKETS_KEPT, _LISTS_KEPT = 10_000, 32
+_HASHING_THREADS = _STORED_AT_ONCE = 8
+
+
+@dataclass
+class _Run:
+    """One survey, for all the tickets that came before it began."""
+
+    progress: Survey = field(default_factory=Survey)
+    ended: asyncio.Event = field(default_factory=asyncio.Event)
+    error: StoreError | None = None
+
+
+def _open_dataset(top: bytes) -> int:
+    with closing(site_files.open_top()) as root:
+        return site_files.open_directory(root, top)
+
+
+class DatasetService:
+    def __init__(self, fleet: Fleet, store_path: Path, room: Room) -> None:
+        self._fleet, self._path, self._room = fleet, store_path / "datasets", room
+        self._places = Places(fleet.network.home, fleet.network.identity.site)
+        self._cache = PieceCache(self._path / "pieces", room.unused_quota_bytes)
+        self.pieces = Pieces(fleet, self._places, self._cache)
+        self._known: dict[str, KnownHashes] = {}
+        # The next two are by dataset, and by whether the survey hashes.
+        self._turns = defaultdict[tuple[str, bool], asyncio.Lock](asyncio.Lock)
+        self._waiting: dict[tuple[str, bool], _Run] = {}
+        self._runs: OrderedDict[str, _Run] = OrderedDict()  # by ticket
+        self._lists: OrderedDict[str, list[bytes]] = OrderedDict()
+        self._hashing = asyncio.Semaphore(_HASHING_THREADS)
+        fleet.background.start(self._keep_cache_small())
+
+    async def _keep_cache_small(self) -> None:
+        await asyncio.to_thread(self._cache.load)
+        while True:
+            if self._cache.size_bytes:
+                await asyncio.to_thread(self._cache.make_room)
+            self._room.yielding_bytes = self._cache.size_bytes
+            await asyncio.sleep(_TRIM_EVERY_S)
+
+    async def answer(self, request: SurveyDataset | ListDataset | StoreDatasetFiles) -> object:
+        match request:
+            case SurveyDataset():
+                return await self._survey(request)
+            case StoreDatasetFiles():
+                await self._store(request)
+                return None
+            case ListDataset():
+                if request.page >= len(pages := self._lists.get(request.list_id, [])):
+                    raise StoreError("it no longer has that survey")
+                return pages[request.page]
+
+    async def _survey(self, request: SurveyDataset) -> Survey:
+        if not (run := self._runs.get(request.ticket)):
+            await in_thread(self._places.top_of, request.name)
+            if not (run := self._waiting.get(key := (request.name, request.hashes))):
+                run = self._waiting[key] = _Run()
+                self._fleet.background.start(self._take_turn(*key))
+            self._runs[request.ticket] = run
+            if len(self._runs) > _TICKETS_KEPT:
+                self._runs.popitem(last=False)
+        try:
+            await asyncio.wait_for(run.ended.wait(), _ANSWER_WITHIN_S)
+        except TimeoutError:
+            return run.progress
+        if run.error:
+            raise StoreError(str(run.error), run.error.code)
+        return run.progress
+
+    async def _take_turn(self, name: str, hashes: bool) -> None:
+        async with self._turns[name, hashes]:
+            run = self._waiting.pop((name, hashes))
+            try:
+                names = await self._list(name, hashes, run.progress)
+                pages, content = await asyncio.to_thread(lambda: (in_pages(names), content_id(names)))
+            except StoreError as error:
+                run.error = error
+            except OSError as error:
+                run.error = StoreError(f"it cannot survey the dataset {name}: {error.strerror}")
+            else:
+                list_id = blake3(b"".join(blake3(page).digest() for page in pages)).hexdigest(16)
+                self._lists[list_id] = self._lists.pop(list_id, pages)
+                if len(self._lists) > _LISTS_KEPT:
+                    self._lists.popitem(last=False)
+                run.progress.list_id, run.progress.content_id, run.progress.pages = list_id, content, len(pages)
+            run.ended.set()
+
+    async def _list(self, name: str, hashes: bool, progress: Survey) -> list[Listed]:
+        top = await in_thread(self._places.top_of, name)
+        if hashes and name not in self._known:
+            self._known[name] = await asyncio.to_thread(KnownHashes, self._path / f"{name}.hashes")
+        try:
+            at = await in_thread(_open_dataset, top)
+        except OSError as error:
+            return [Listed(b"", 0, content=f"cannot be listed: {error.strerror}".encode())]
+        with closing(at):
+            return await Surveyor(top, at, self._known[name] if hashes else None, progress).run(self._hashing)
+
+    async def _store(self, request: StoreDatasetFiles) -> None:
+        known, wanted = self._known.get(request.name), list[ReadDataset]()
+        writer = SiteWriter(self._fleet, self._places.site, request.hold, request.copy_to, Urgency.RESTART)
+        for path, digest, size_bytes, with_content in request.files:
+            hashed = known.files.get(path) if known else None
+            if not hashed or digest_of_file(hashed.pieces, size_bytes) != digest:
+                raise StoreError("it no longer has that survey")
+            if size_bytes > PIECE_BYTES:
+                await writer.put(hashed.pieces)
+            for number, piece in enumerate(unpack_digests(hashed.pieces) if with_content else ()):
+                wanted.append(ReadDataset(name=request.name, path=path, number=number, digest=piece))
+
+        async def store_piece(piece: ReadDataset) -> None:
+            await writer.put(await self.pieces.read_in_place(piece))
+
+        for batch in batches(wanted, MAX_DIGESTS):
+            held = await writer.claim_anywhere([piece.digest for piece in batch])
+            await for_each((piece for piece in batch if piece.digest not in held), store_piece, _STORED_AT_ONCE)
+        await writer.sync()
