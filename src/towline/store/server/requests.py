@@ -288,7 +288,7 @@ class Requests:
             case SurveyDataset() | ListDataset() | StoreDatasetFiles():
                 return await self._datasets.answer(request)
             case ReadDataset():
-                return await self.sender.of_chunks(peer, [await self._datasets.pieces.read(request)], Urgency.RESTART)
+                return await self.sender.of_chunks(peer, [await self._datasets.read(request)], Urgency.RESTART)
             case CheckRoot():
                 return await self._roots.is_whole(request.root)
             case BeginCollection():

@@ -11,7 +11,7 @@ from towline.host.tasks import batches, for_each
 from towline.protocol.datasets import ListDataset, Listed, ReadDataset, Survey, SurveyDataset
 from towline.protocol.store import MAX_DIGESTS, StoreDatasetFiles
 from towline.protocol.transfers import Urgency
-from towline.store.api import StoreError
+from towline.store.api import Data, StoreError
 from towline.store.datasets.listing import content_id, in_pages
 from towline.store.fleet import Fleet
 from towline.store.in_place import PIECE_BYTES
@@ -50,7 +50,7 @@ class DatasetService:
         self._fleet, self._path, self._room = fleet, store_path / "datasets", room
         self._places = Places(fleet.network.home, fleet.network.identity.site)
         self._cache = PieceCache(self._path / "pieces", room.unused_quota_bytes)
-        self.pieces = Pieces(fleet, self._places, self._cache)
+        self._pieces = Pieces(fleet, self._places, self._cache)
         self._known: dict[str, KnownHashes] = {}
         # The next two are by dataset, and by whether the survey hashes.
         self._turns = defaultdict[tuple[str, bool], asyncio.Lock](asyncio.Lock)
@@ -58,7 +58,16 @@ class DatasetService:
         self._runs: OrderedDict[str, _Run] = OrderedDict()  # by ticket
         self._lists: OrderedDict[str, list[bytes]] = OrderedDict()
         self._hashing = asyncio.Semaphore(_HASHING_THREADS)
-        fleet.background.start(self._keep_cache_small())
+        self._trimming: asyncio.Task[None] | None = None
+        if fleet.network.deployment.datasets:
+            self._start_trimming()
+
+    async def read(self, request: ReadDataset) -> Data:
+        self._start_trimming()
+        return await self._pieces.read(request)
+
+    def _start_trimming(self) -> None:
+        self._trimming = self._trimming or self._fleet.background.start(self._keep_cache_small())
 
     async def _keep_cache_small(self) -> None:
         await asyncio.to_thread(self._cache.load)
@@ -139,7 +148,7 @@ class DatasetService:
                 wanted.append(ReadDataset(name=request.name, path=path, number=number, digest=piece))
 
         async def store_piece(piece: ReadDataset) -> None:
-            await writer.put(await self.pieces.read_in_place(piece))
+            await writer.put(await self._pieces.read_in_place(piece))
 
         for batch in batches(wanted, MAX_DIGESTS):
             held = await writer.claim_anywhere([piece.digest for piece in batch])
