@@ -5,7 +5,7 @@ python -m benchmarks.scheduling hardware     the ensemble with each bandwidth sc
 python -m benchmarks.scheduling variants     the ensemble with other limits, rates and first guesses
 python -m benchmarks.scheduling random       seeded random traces, against the better of the other policies
 python -m benchmarks.scheduling pilot-size   one node, one member, or the scheduler's choice
-python -m benchmarks.scheduling scale        the cost of a pass at 1, 3 and 10 times the ensemble's size
+python -m benchmarks.scheduling scale        the cost of a pass on 2,500 and 20,000 nodes, with and without a long queue
 """
 
 import argparse
@@ -337,7 +337,7 @@ def _scaled(factor, queued):
 
 
 def scale(pool, args):
-    for future in [pool.submit(partial(_scaled, factor, queued)) for queued in (0, 3000) for factor in (1, 3, 10)]:
+    for future in [pool.submit(partial(_scaled, factor, queued)) for queued in (0, 12500) for factor in (1, 8)]:
         print(future.result(), flush=True)
 
 

@@ -2,7 +2,9 @@
 
 from tests.support.traces import HOUR_S, member, site, trace
 from towline.scheduler import turns
+from towline.scheduler.transfers import copies
 from towline.sim.simulate import simulate
+from towline.sim.trace import Fault
 
 
 def run(sites, members):
@@ -44,3 +46,17 @@ def test_members_of_legs_take_turns_at_the_risky_site(monkeypatch):
     lost_s = run(sites, members).summary.makespan_s - 100 * HOUR_S
     monkeypatch.setattr(turns, "sites_left_to_laggards", lambda *_: [])
     assert lost_s < 0.9 * (run(sites, members).summary.makespan_s - 100 * HOUR_S)
+
+
+def test_storage_that_is_lost_during_a_planned_move_does_not_take_a_long_stay_with_it(monkeypatch):
+    monkeypatch.setattr(copies.Copies, "periodic", lambda _: None)  # as on a link that moves keep busy
+    sites = [site(name, 1, wall_s=24 * HOUR_S, storage_bytes_s=1e11, node_bytes_s=1e11) for name in "abc"]
+    calm = trace(sites, [member(1, 4, 30 * HOUR_S, state_bytes_per_rank=5e10)], tell_bandwidths=True)
+    for link in calm.links:
+        link.bytes_s = 1e8
+    outcome = simulate(calm, timeline=True)
+    stay = outcome.members[0].spans[0]
+    (home,) = (pilot.site for pilot in outcome.timeline.pilots if pilot.id in stay.pilots)
+    calm.faults = [Fault(kind="storage_lost", site=home, at_s=stay.checkpoints_s[-1] - 1500, duration_s=3 * HOUR_S)]
+    outcome = simulate(calm)
+    assert not outcome.ended_wrongly and outcome.summary.lost_s["redone"] < HOUR_S

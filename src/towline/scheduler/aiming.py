@@ -31,8 +31,8 @@ def next_sites(job: Job) -> Collection[Site]:
 def holders(job: Job) -> list[Site]:
     """The sites that will hold the checkpoint from which the job restarts. Empty: that can still be chosen."""
     cuts = job.cuts
-    if cuts.writing and cuts.writing.parked:
-        return cuts.writing.copy_to[:2]
+    if last := cuts.last:
+        return last.copy_to[:2]
     if job.phase == "running" or cuts.held:
         return []
     return cuts.copying[-1].copy_to[:2] if cuts.copying else cuts.checkpoint_sites

@@ -1,6 +1,7 @@
 """Gives each job its processor baseline: that of its command's earlier runs, or else the one that its sites share."""
 
 from towline.scheduler.admission import refusal
+from towline.scheduler.backlog import Backlog
 from towline.scheduler.jobs import Job
 from towline.scheduler.processors import baseline_for, may_suit
 
@@ -19,10 +20,11 @@ def choose(job: Job) -> None:
         job.cpu_flags = baseline_for(sites, job.spec.compiled_for, job.spec.any_vendor)
 
 
-def fix(job: Job) -> None:
+def fix(job: Job, backlog: Backlog) -> None:
     """Repeats that already wait keep to it too, whatever is learned of the sites before they start."""
     if job.spec.command and not job.cpu_flags_fixed:
         flags = sorted(job.cpu_flags)
+        backlog.note_baseline(job.spec, flags)
         for other in job.user.jobs:
             if other.spec.command == job.spec.command:
                 other.spec.earlier_cpu_flags = flags

@@ -84,6 +84,7 @@ class Scheduler:
 
     def _place(self) -> None:
         state = self.state
+        self._handlers.admit_from_backlog()
         is_tick = state.now_s >= self._ticked_s + state.tick_s
         if is_tick:
             sharing.note_use(state, state.now_s - self._ticked_s)
@@ -101,7 +102,9 @@ class Scheduler:
         excess.shed(state)
         sick.review(state)
         state.changed = state.has_slots_to_refill = False
+        claims = len(state.claiming)
         self._is_placing = not self.placement.place()
+        state.changed |= bool(state.backlog.entries) and len(state.claiming) > claims  # the next in line may fit too
         if self._is_placing:
             return
         if is_tick or len(state.jobs) <= FEW_JOBS or self._transfers.boundaries.waiting:
@@ -134,7 +137,7 @@ class Scheduler:
             per_job_s = REFILL_GAP_S_PER_JOB if state.has_slots_to_refill else PLACEMENT_GAP_S_PER_JOB
             gap_s = per_job_s * max(len(state.jobs) - FEW_JOBS, 0)
             return min(self._placed_s + min(gap_s, state.timing.longest_placement_gap_s), state.next_departure_s)
-        if not state.jobs and not state.pilots:
+        if not (state.jobs or state.pilots or state.backlog.entries):
             return math.inf
         alarms_s = state.next_departure_s, state.next_silence_s, state.next_budget_s, state.next_home_s
         return min(self._ticked_s + state.tick_s, *alarms_s)
@@ -159,12 +162,16 @@ class Scheduler:
 
     def reason(self, job: JobId) -> str | None:
         """Why the job waits, in one line."""
+        if entry := self.state.backlog.entries.get(job):
+            return entry.blocked or "waiting behind its user's earlier jobs"
         known = self.state.jobs.get(job)
         return explain.reason(self.state, known) if known else None
 
     def why(self, now_s: float, job: JobId) -> list[str]:
         """Sentences on what the job is doing or waiting for, and when it should start."""
         self.state.advance(now_s)
+        if job in self.state.backlog.entries:
+            return ["The queue is so long that its start is estimated only once it is near the front."]
         known = self.state.jobs.get(job)
         return explain.why(self.state, known) if known else []
 

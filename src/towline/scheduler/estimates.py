@@ -1,10 +1,12 @@
 """What the scheduler learns of a site: how long its queue takes, how often it loses pilots, and its bandwidths."""
 
+import math
 from collections import deque
 from collections.abc import Iterable
 
 SAMPLES_KEPT = 200
 LEAST_STARTS = 3
+RIPE_SHARE = 0.7
 PRIOR_EVENTS = 0.3  # a first guess is worth less than one real event
 EVENTS_REMEMBERED = 200.0
 RATE_MEMORY_S = 86400.0
@@ -89,6 +91,16 @@ class Waits:
         self._given_up: deque[float] = deque(maxlen=SAMPLES_KEPT)
         self.typical_s = self._guess_s
         self.long_s = 2 * self._guess_s
+        self._last_s = math.inf
+
+    @property
+    def ripe_s(self) -> float:
+        """The age at which a request has probably had its turn. At a full site, old samples are never replaced."""
+        return min(self.typical_s, max(RIPE_SHARE * self._last_s, self._guess_s))
+
+    def started_late(self, age_s: float) -> None:
+        """Our own node limit held the request, so the queue took less than this."""
+        self._last_s = age_s
 
     def started(self, wait_s: float) -> None:
         self._started.append(wait_s)

@@ -10,6 +10,7 @@ from towline.protocol.networks import TCP
 from towline.protocol.site import UNMASKED, PilotNews, cannot_fence
 from towline.scheduler import baselines, costs, events, legs, moves, sick
 from towline.scheduler.admission import ranks_per_node, refusal
+from towline.scheduler.backlog import Entry
 from towline.scheduler.components import components_of
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import PassBoundary, RefuseJob
@@ -44,6 +45,30 @@ class EventHandlers:
             self._enter_for_job(job, event)
             job.measured.move_s = job.measured.margin_s = None
             state.refile(job)
+        elif event.job in state.backlog.entries:
+            self._enter_for_backlog(state.backlog.remove(event.job), event)
+
+    def _enter_for_backlog(self, entry: Entry, event: events.Event) -> None:
+        state = self._state
+        match event:
+            case events.JobBlocked():
+                entry.blocked, state.changed = event.reason, True
+                state.backlog.add(entry)
+            case events.PriorityChanged():
+                entry.spec.priority, state.changed = event.priority, True
+                state.backlog.add(entry)
+            case events.JobEnded():
+                pass
+            case _:
+                self._admit(entry)
+                self.enter(event)
+
+    def admit_from_backlog(self) -> None:
+        state = self._state
+        if state.backlog.entries:
+            seekers = [job for user in state.users.values() for job in user.seekers]
+            for entry in state.backlog.due(seekers, state.sites):
+                self._admit(entry)
 
     def _enter_for_site(self, site: Site, event: events.Event) -> None:
         match event:
@@ -165,8 +190,17 @@ class EventHandlers:
 
     def _submitted(self, event: events.JobSubmitted) -> None:
         state = self._state
-        if event.job in state.jobs:
+        if event.job in state.jobs or event.job in state.backlog.entries:
             return
+        entry = Entry(event, next(self._orders), state.now_s - event.age_s)
+        if state.backlog.takes(event, len(state.jobs) - len(state.placed)):
+            state.backlog.add(entry)
+            state.changed = True
+        else:
+            self._admit(entry)
+
+    def _admit(self, entry: Entry) -> None:
+        state, event = self._state, entry.spec
         for name, memory_bytes in event.ran_on.items():
             if site := state.sites.get(name):
                 site.had_memory_bytes = max(site.had_memory_bytes, memory_bytes)
@@ -181,13 +215,14 @@ class EventHandlers:
         job = state.jobs[event.job] = Job(
             spec=event,
             user=user,
-            order=next(self._orders),
+            order=entry.order,
             slots=event.ranks * event.cores_per_rank,
             per_node=per_node,
+            blocked=entry.blocked,
             misfit=misfit,
             cpu_flags=frozenset(event.cpu_flags),
             cpu_flags_fixed=bool(event.cpu_flags),
-            wait=Wait(since_s=state.now_s - event.age_s),
+            wait=Wait(since_s=entry.since_s),
             progress=Progress(event.progress_s),
             cuts=Cuts(saved_s=event.progress_s, checkpoint_sites=holders, are_possible=event.uncut_s is None),
             measured=Measured(image=CutCosts(event.state_bytes)),
@@ -282,8 +317,7 @@ class EventHandlers:
                 return
             pilot = state.pilots[news.id] = Pilot(news.id, site, news.node_count, state.now_s - news.age_s)
             site.queued[pilot.id], site.may_have_excess = pilot, True
-            if news.state == "running":
-                pilot.blocked_s = pilot.requested_s  # its wait is unknown
+            pilot.blocked_s = pilot.requested_s  # whether the queue or our own limit has held it is unknown
         if news.launched_ago_s is not None:
             pilot.launched_s = min(pilot.launched_s, state.now_s - news.launched_ago_s)
         if news.state == "ended":
@@ -324,6 +358,7 @@ class EventHandlers:
             site.waits.started(max(pilot.started_s - pilot.requested_s, 0.0))
         else:
             site.waits.gave_up(pilot.known_wait_s(now_s))
+            site.waits.started_late(now_s - pilot.requested_s)
         for index, node in enumerate(news.nodes):
             flags = frozenset(node.cpu_flags) - ({UNMASKED} if site.config.cpu_flags else set())
             flags = self._flag_sets.setdefault(flags, flags)
@@ -349,6 +384,10 @@ class EventHandlers:
         site.last_start_s = now_s
         site.grants.note_start(site.running_nodes, pilot.known_wait_s(pilot.started_s))
         site.heed_grants()
+        if (room := site.node_limit - site.running_nodes) < site.config.max_nodes_per_pilot:
+            for request in site.queued.values():
+                if request.node_count > room:
+                    request.fits_since_s = None
 
     def _check_node_limit(self, pilot: Pilot) -> None:
         """A queue holds our requests back at the node limit only if the centre has set the same limit."""

@@ -78,6 +78,7 @@ class Cut:
     sites: list[Site]  # where it is written
     asked_s: float
     parked: bool = False
+    stops_once_counted: bool = False  # until then the ranks run on, so that losing the storage loses no work
     at_boundary: bool = False
     size_bytes: float = 0.0  # once it is stored
     new_bytes: float = 0.0  # of those, what no earlier cut had written
@@ -195,6 +196,12 @@ class Cuts:
     def stored(self) -> list[Cut]:
         """The cuts that are stored but do not count yet, the newest last."""
         return [*self.copying, self.held] if self.held else self.copying.copy()
+
+    @property
+    def last(self) -> Cut | None:
+        """The cut after which a running job is to be stopped."""
+        cut = self.writing or (self.copying[-1] if self.copying else None)
+        return cut if cut and (cut.stops_once_counted or (cut.parked and cut is self.writing)) else None
 
     @property
     def stored_s(self) -> float:

@@ -79,7 +79,7 @@ def _launch(state: State, job: Job, claim: Claim) -> None:
     if job.wait.reserved_s is not None and not _is_wide(state, job):
         job.wait.reserved_s = None
     job.wait.backfilled, job.stay.knew_components = not claim.earned, job.measured.components is not None
-    baselines.fix(job)
+    baselines.fix(job, state.backlog)
     state.occupy(job, claim.gang)
     order = PlaceJob(job=job.id, shares=_shares(job, claim), cpu_flags=sorted(job.cpu_flags), why=claim.why)
     order.on_loan = job.wait.backfilled and job.wait.is_borrowing

@@ -189,14 +189,15 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
         _storage_may_be_restarting(state, site) for site in gang.sites
     ):
         return False
-    if len(gang.sites) == 1 and gang.main_site.is_congested and costs.is_dear(job, state.timing):
+    is_dear = len(gang.sites) == 1 and costs.is_dear(job, state.timing)  # it then leaves when its link falls free
+    if is_dear and gang.main_site.is_congested:
         return False
     slack_share = costs.slack_share(job, now_s)
     can_spend = job.stay.slack_spent_s + cost_s <= slack_share * job.done_s(now_s) or job.has_time_in_hand(now_s)
     is_leaving_soon = job.stay.leave_at_s - now_s < state.timing.idle_pilot_s
     expiring = [
         pilot
-        for pilot in (gang.pilots if can_spend or is_leaving_soon else ())
+        for pilot in (gang.pilots if (can_spend or is_leaving_soon) and not is_dear else ())
         if pilot.deadline_s - now_s < min(left_s, _successor_lead_s(job, pilot))
         and not state.has_blocked_request(pilot.site)
     ]

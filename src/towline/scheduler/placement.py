@@ -169,12 +169,20 @@ class Placement:
         if awaits_silent_site(self._state, job) or is_slow_to_leave(self._state, job):
             return False
         is_queueing = held and held.is_worth_waiting and job.phase != "running"
-        if held and is_queueing and (self._state.has_backlog or not held.sites[0].open):
+        if held and is_queueing and (self._state.has_backlog or not held.sites[0].open or self._is_far_back(job)):
             outage_s = max((now_s - site.gave_cuts_until_s for site in held.sites if not site.gives_cuts), default=0.0)
             waited_s = max(outage_s, now_s - job.wait.since_s - 4 * queue.turn_s(job))
             if waited_s < max(held.progress_s - job.cuts.saved_s, self._state.timing.patience_s):
                 return False
         return job in job.user.seekers
+
+    def _is_far_back(self, job: Job) -> bool:
+        """Whether a dear copy must wait for another one in the queue for its uplink."""
+        state, held = self._state, job.cuts.held
+        if not (held and costs.is_dear(job, state.timing)):
+            return False
+        line = (each for each in state.uncopied if each.cuts.held and each.cuts.held.sites == held.sites)
+        return job is not max(line, key=lambda each: (each.left_s(state.now_s), -each.order), default=job)
 
     def _may_displace(self, job: Job) -> bool:
         """A job that was itself displaced sits out a turn, so that no two rules can undo each other for ever."""

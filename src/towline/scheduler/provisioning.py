@@ -115,7 +115,7 @@ class Provisioning:
                 pilot.fits_since_s = None
                 if pilot.blocked_s is None:
                     pilot.blocked_s = now_s
-                if now_s - pilot.requested_s > site.waits.typical_s:
+                if now_s - pilot.requested_s > site.waits.ripe_s:
                     due_sizes.append(pilot.node_count)
                 continue
             if pilot.fits_since_s is None:
@@ -255,7 +255,9 @@ class Provisioning:
         wall_s = sizing.wall_time_s(self._state, site) if allowed > 0 and (fillers or missing > 0) else None
         for nodes in itertools.islice(itertools.chain(fillers, sizes), max(allowed, 0)):
             if unasked > 0:
-                unasked -= self.request(site, int(min(nodes, unasked)), sizing.staggered(site, wall_s)).node_count
+                unasked -= self.request(
+                    site, int(min(nodes, unasked)), sizing.staggered(self._state, site, wall_s)
+                ).node_count
 
     def _cancel_unaffordable(self, site: Site) -> None:
         """A request may start while no agent is there to end it, so the budget must have room for each that waits."""

@@ -28,7 +28,8 @@ def update_horizons(state: State) -> None:
     busy_share = max(site.storage.busy_share for site in state.sites.values())
     quantile = min(BEHIND_QUANTILE + BUSY_QUANTILE * busy_share, 0.9)
     all_slots = unshared = float(sum(site.slot_limit for site in state.sites.values() if site.open))
-    demands = {user: sum(job.slots for job in user.jobs) for user in state.users.values()}
+    backlog = state.backlog
+    demands = {user: sum(job.slots for job in user.jobs) + backlog.slots[name] for name, user in state.users.items()}
     weight = sum(user.weight for user in demands)
     for user in sorted(demands, key=lambda user: demands[user] / user.weight):
         share = min(demands[user], unshared * user.weight / max(weight, user.weight))
@@ -41,7 +42,7 @@ def update_horizons(state: State) -> None:
         user.ahead_s = lefts_s[int(AHEAD_QUANTILE * len(lefts_s))]
         # One member that is far behind must not make the rest careless: their own bad luck is still to come.
         user.longest_s = max(user.behind_s, (1 - LUCK_TO_COME) * lefts_s[-1])
-        work_slot_s = sum(left_s * slots for left_s, slots in known)
+        work_slot_s = sum(left_s * slots for left_s, slots in known) + backlog.work_slot_s[user.name]
         all_work_slot_s += work_slot_s
         user.horizon_s = work_slot_s / max(share, 1.0)
     state.horizon_s = all_work_slot_s / max(all_slots, 1.0)

@@ -4,7 +4,7 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from towline.scheduler.costs import fits_a_leg, leg_life_s, outflow_bytes_s, pilots_per_gang
+from towline.scheduler.costs import fits_a_leg, is_dear, leg_life_s, outflow_bytes_s, pilots_per_gang
 from towline.scheduler.demand import Need
 from towline.scheduler.sites import DAY_S, Site
 from towline.scheduler.spanning import must_span
@@ -93,6 +93,8 @@ def wall_time_s(state: State, site: Site) -> float | None:
     if state.uncounted_since_s < math.inf and any(job.cuts.held or job.departure for job in state.jobs.values()):
         return limit_s  # only a longer run is of use: see `uncounted.py`
     limit_s = _whole_legs_s(state, site, limit_s)
+    if state.backlog.entries:
+        return limit_s
     longest_s = work_slot_s = gathering_s = 0.0
     for job in state.jobs.values():
         if job.spec.time_s is None or job.left_s(state.now_s) == math.inf:
@@ -121,10 +123,10 @@ def _whole_legs_s(state: State, site: Site, limit_s: float) -> float:
     return min(math.ceil(needed_s + state.timing.idle_pilot_s), limit_s) if needed_s else limit_s
 
 
-def staggered(site: Site, wall_s: float | None) -> float | None:
+def staggered(state: State, site: Site, wall_s: float | None) -> float | None:
     """Shortens the wall time by a varying amount, so that pilots that start together do not all need a link at once."""
-    if wall_s is None:
-        return None
+    if wall_s is None or any(is_dear(job, state.timing) for job in itertools.islice(site.jobs, 1)):
+        return wall_s  # dear jobs need all the time, and spread their deadlines by leaving as links fall free
     copy_all_s = sum(job.state_bytes for job in itertools.islice(site.jobs, 1)) * len(site.jobs)
     spread_s = min(copy_all_s / outflow_bytes_s(site), 0.05 * wall_s)
     return wall_s - math.floor(spread_s * (site.requests_made * GOLDEN % 1))

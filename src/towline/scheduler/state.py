@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from towline.protocol.base import JobId, PilotId
 from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
 from towline.scheduler import costs
+from towline.scheduler.backlog import Backlog
 from towline.scheduler.instructions import Instruction, PrepareJob, ReleasePilot, StopJob
 from towline.scheduler.jobs import Claim, Departure, Gang, Job, User
 from towline.scheduler.sites import GUESSED_RTT_S, Link, Node, Pilot, Site
@@ -35,6 +36,7 @@ class State:
         self.needs_fences = False
         self.now_s = -math.inf
         self.jobs: dict[JobId, Job] = {}
+        self.backlog = Backlog()  # these are not among `jobs`
         self.users: dict[str, User] = {}
         self.recent_slots: dict[str, float] = {}  # a moving average for each user, also after their last job
         self.pilots: dict[PilotId, Pilot] = {}

@@ -18,6 +18,7 @@ UNCOPIED_SHARE = 0.125  # of a job's run time, at most, that may be saved at one
 LOSSES_PER_COPY = 0.35  # a job is copied again after so many losses of its pilots are to be expected
 USUAL_UNCOPIED_S = 3600.0  # for a job that gave no estimate
 LONGEST_UNCOPIED_S = 6 * 3600.0
+TOO_MUCH_UNCOPIED_S = 2 * LONGEST_UNCOPIED_S  # with more, a job that leaves in good time stops only once its cut counts
 # Periodic copies are at least this many copy times apart, so that no job takes much of a link.
 COPY_TIMES_PER_INTERVAL = 20
 ROUNDS_PER_INTERVAL = 1  # and at least this many times as far apart as the site's storage needs to write all its jobs
@@ -35,6 +36,7 @@ class Copies:
         self._lines: dict[Site, dict[Job, None]] = {site: {} for site in state.sites.values()}
         self._under_way: dict[Cut, Job] = {}
         self._salvaged_s = -math.inf
+        self._held_up_until_s: dict[Site, float] = {}  # a line that cannot move waits for a tick, or for a free link
 
     @property
     def wake_at_s(self) -> float:
@@ -207,7 +209,8 @@ class Copies:
     def periodic(self) -> None:
         """The job with most work at one site only goes first, and takes its newest cut."""
         # Sites compete for each other's uplinks, so the one whose jobs are most often lost chooses first.
-        waiting = [site for site, line in self._lines.items() if line]
+        now_s, held_up_until_s = self._state.now_s, self._held_up_until_s
+        waiting = [site for site, line in self._lines.items() if line and now_s >= held_up_until_s.get(site, now_s)]
         for site in sorted(waiting, key=lambda site: -site.unplanned_bytes_s / max(len(site.jobs), 1)):
             line = self._lines[site]
             while line and site.gives_cuts and not site.link_queue_s and self._copy_next(site, line):
@@ -226,6 +229,8 @@ class Copies:
         if (cut := job.cuts.held) and job in site.jobs and self._is_due(job):
             targets = routes.choose_targets(state, job, cut.sites, periodic=True)
             if not self._may_start(job, cut.sites, targets, True, len(line)):
+                if len(targets) >= state.copies:
+                    self._held_up_until_s[site] = state.now_s + state.tick_s
                 return False
             self._copy_held(job, cut, targets, Urgency.PERIODIC)
         del line[job]
@@ -284,9 +289,10 @@ class Copies:
 
     def go_on(self, job: Job, cut: Cut) -> None:
         """A cut that was being copied while it was written is stored now."""
-        if cut.parked and len(cut.copy_to) > 1 and cut.urgency != Urgency.RESTART:
+        is_awaited = cut.parked or cut.stops_once_counted
+        if is_awaited and len(cut.copy_to) > 1 and cut.urgency != Urgency.RESTART:
             self._order(job, cut, cut.copy_to, Urgency.RESTART)
-        elif not cut.parked and not cut.is_periodic and len(cut.copy_to) > 1:  # its work is safe now, and nobody waits
+        elif not is_awaited and not cut.is_periodic and len(cut.copy_to) > 1:  # its work is safe now, and nobody waits
             self._order(job, cut, cut.copy_to, Urgency.PERIODIC)
         else:  # the link over which it was written, if any, is free again
             self.begin(job, cut, cut.copy_to, cut.urgency)
@@ -297,7 +303,7 @@ class Copies:
 
     def _put_back(self, job: Job, cut: Cut) -> None:
         """The cut is not being copied any more. It is kept unless there is a newer one."""
-        cuts, cut.partly_at = job.cuts, cut.copy_to[:2]
+        cuts, cut.partly_at, cut.stops_once_counted = job.cuts, cut.copy_to[:2], False
         self.end(cut)
         cuts.copying.remove(cut)
         if all(other.number < cut.number for other in cuts.stored):
@@ -314,6 +320,7 @@ class Copies:
         cut.copy_to = []
 
     def _unload(self, cut: Cut) -> None:
+        self._held_up_until_s.clear()
         for link in cut.link_bytes:
             link.periodic_copies.pop(cut, None)
             link.urgent_bytes = max(link.urgent_bytes - cut.booked_bytes.pop(link, 0.0), 0.0)

@@ -12,7 +12,7 @@ from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 from towline.scheduler.transfers import routes
-from towline.scheduler.transfers.copies import Copies
+from towline.scheduler.transfers.copies import TOO_MUCH_UNCOPIED_S, Copies
 from towline.scheduler.transfers.rates import PASSES_PER_MOVE
 
 LINK_USE = 0.9  # of an uplink, for planned departures, less the share that all moves take of all uplinks
@@ -21,6 +21,7 @@ BACKLOG_USE = 0.5  # the least use while jobs wait for slots, since a queue of c
 RESTORES_AT_ONCE = 2  # while so many jobs restore at a site, no job leaves that site early
 STORAGE_USE = 0.6  # the share of the storage's bandwidth for the writes of planned departures
 EARLIEST = 0.6  # a job leaves a pilot at most this share of the pilot's life before its end
+TRIES_IF_EXPOSED = 2  # a job with much uncopied work leaves time for so many copies, in case its storage is lost
 LEAST_IMAGES = 3  # a job begins a leg that will not fit only if it can run for this many times what the image costs
 
 
@@ -91,7 +92,12 @@ class Departures:
             for site in gang.sites if job.left_s(now_s) > latest_s - now_s else ():  # else it should end in time
                 size_bytes = job.bytes_at(site)
                 survives = math.exp(-site.losses.per_s * max(latest_s - now_s, 0.0))
-                link_until_s[site] = min(link_until_s[site] - survives * size_bytes / spare_bytes_s[site], latest_s)
+                copy_s = size_bytes / spare_bytes_s[site]
+                is_exposed = job.done_s(latest_s) - job.cuts.saved_s > TOO_MUCH_UNCOPIED_S
+                begin_by_s = (
+                    latest_s - TRIES_IF_EXPOSED * costs.copy_s(job, site) / LINK_USE if is_exposed else latest_s
+                )
+                link_until_s[site] = min(link_until_s[site] - survives * copy_s, begin_by_s)
                 write_bytes_s = STORAGE_USE * site.storage.bytes_s if job.can_store_here else spare_bytes_s[site]
                 storage_until_s[site] = min(storage_until_s[site] - size_bytes / write_bytes_s, latest_s)
                 may_s = min(may_s, max(link_until_s[site], deadlines_s[job] - EARLIEST * site.life_s))

@@ -140,6 +140,7 @@ class Transfers:
     def committed(self, job: Job, event: events.CutCommitted) -> None:
         state, cuts = self._state, job.cuts
         holders = [state.sites[name] for name in event.sites if name in state.sites]
+        last = None if cuts.writing else cuts.last
         for cut in [cut for cut in cuts.stored if cut.number <= event.cut]:
             if cut.number == event.cut:
                 rates.copied(state, job, cut, holders)
@@ -150,6 +151,8 @@ class Transfers:
             self._drop(job, cut)
         cuts.former_sites.update(cuts.checkpoint_sites)
         cuts.checkpoint_sites, job.wait.ready_s = holders, state.now_s
+        if job.departure and last and last.number == event.cut:
+            state.stop(job, job.departure.why)
         state.changed |= job.phase != "running" and not job.claim
 
     def copy_failed(self, job: Job, number: int) -> None:

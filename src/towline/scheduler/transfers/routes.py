@@ -5,6 +5,8 @@ from towline.scheduler.jobs import Job
 from towline.scheduler.sites import Link, Site
 from towline.scheduler.state import State
 
+PERIODIC_SHARE, URGENT_SHARE = 0.5, 0.3  # of its link, that a copy must get in order to start beside others
+AT_EASE = 0.3  # a copy delays no job at storage that is busy for less than this share of its time
 OVERWORKED = 0.75  # copies avoid storage that spends more than this share of its time on restarts and copies
 QUOTA_KEPT_FREE = 0.15  # other sites' periodic copies leave this share of a quota free for the site's own jobs
 URGENT_FREE = 0.06  # the copies that stopped jobs wait for leave this share free
@@ -23,7 +25,7 @@ def route(job: Job, sources: list[Site], targets: list[Site]) -> dict[Link, floa
 
 
 def is_clear(link: Link, periodic: bool) -> bool:
-    """Whether a copy would get at least half of the link now. Periodic copies hold up only each other."""
+    """Whether a copy would get enough of the link now. Periodic copies hold up only each other."""
     if link.is_busy(periodic):
         return False
     source, target = link.source, link.target
@@ -31,7 +33,8 @@ def is_clear(link: Link, periodic: bool) -> bool:
     in_bytes_s = sum(each.bytes_s for each in target.links_in if each.is_busy(periodic))
     if not (out_bytes_s or in_bytes_s):
         return True
-    return min(source.uplink_bytes_s - out_bytes_s, target.uplink_bytes_s - in_bytes_s) >= link.bytes_s / 2
+    spare_bytes_s = min(source.uplink_bytes_s - out_bytes_s, target.uplink_bytes_s - in_bytes_s)
+    return spare_bytes_s >= link.bytes_s * (PERIODIC_SHARE if periodic else URGENT_SHARE)
 
 
 def has_a_way_out(site: Site, periodic: bool) -> bool:
@@ -102,7 +105,7 @@ def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) 
             is_busy,
             site not in next_sites,
             blocks,
-            copy_s * (1 + storage.busy_share * (len(site.jobs) + 1)),
+            copy_s * (1 + max(storage.busy_share - AT_EASE, 0.0) * (len(site.jobs) + 1)),
         )
 
     stored_at = job.cuts.held.sites if job.cuts.held and job.cuts.held.sites is sources else ()

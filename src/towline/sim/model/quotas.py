@@ -23,7 +23,7 @@ class Quotas:
         """Sets room aside for the whole of the cut. Returns whether there was enough."""
         if site in self._bytes and site not in cut.room_bytes:
             size_bytes = job.bytes_missing_at(site, cut)
-            short_bytes = self._used_bytes(site) + size_bytes - self._bytes[site]
+            short_bytes = self._used_bytes(site, size_bytes) + size_bytes - self._bytes[site]
             older = self._older(site) if short_bytes > 0 else []
             if sum(each.checkpoints[0].room_bytes[site] for each in older) < short_bytes:
                 return False
@@ -47,9 +47,14 @@ class Quotas:
             news.freeable_bytes = int(sum(job.checkpoints[0].room_bytes[site] for job in self._older(site)))
         return news
 
-    def _used_bytes(self, site: str) -> float:
-        """A cut that builds on earlier ones is charged the whole state once they are gone."""
-        if self._counted.get(site, (-math.inf,))[0] < self._world.clock.now_s - RECOUNT_S:
+    def _used_bytes(self, site: str, more_bytes: float = 0.0) -> float:
+        """A cut that builds on earlier ones is charged the whole state once they are gone.
+
+        An old count errs on the high side, so it serves while there is ample room even with `more_bytes`.
+        """
+        counted_s, used_bytes = self._counted.get(site, (-math.inf, 0.0))
+        every_s = self._world.timing.idle_pilot_s if used_bytes + more_bytes < AMPLE * self._bytes[site] else 0.0
+        if counted_s < self._world.clock.now_s - max(every_s, RECOUNT_S):
             used_bytes = 0.0
             for job in self._jobs.values():
                 cuts = [*job.checkpoints, *job.copying, job.held, job.run and job.run.cutting, job.unheard]

@@ -41,7 +41,7 @@ class Watch:
     def _waits(self) -> Iterator[Wait]:
         world = self._world
         busy = {pipe for flow in world.flows.active for pipe in flow.pipes}
-        live = [job for job in self._jobs.values() if job.known and job.ended_s is None and not job.exited]
+        live = [job for job in self._jobs.values() if not job.exited]
         for cut in (cut for job in live for cut in job.copying):
             if all(flow.is_done for flow in cut.flows):
                 # It is being committed. Every look would fall into that moment if a copy took just as long as a look.
@@ -49,12 +49,15 @@ class Watch:
             if any(target not in cut.copy_to[:2] for target, _ in cut.flows.values()):
                 # A fault has sent this copy another way, and the policy is not told of that until it counts.
                 busy.update(world.inbound[site] for site in cut.copy_to[:2] if site not in cut.parts)
+        pilots = (pilot for at_site in self._queues.live.values() for pilot in at_site)
+        warned = {run for pilot in pilots if pilot.span and pilot.span.warned_s is not None for run in pilot.on_change}
         for job in live:
             if run := job.run:
-                is_warned = not run.over and any(p.span and p.span.warned_s is not None for p in run.pilots)
+                if run.over or run not in warned:
+                    continue
                 next_s = min([math.inf, *job.boundaries_s[run.leg : run.leg + 1]]) - run.progress_s + run.progress_at_s
-                is_warned &= next_s > min(pilot.ends_s for pilot in run.pilots)  # else a boundary comes in time
-                if is_warned and not run.cutting and busy.isdisjoint(world.storage[site] for site in run.sites):
+                needs_image = next_s > min(pilot.ends_s for pilot in run.pilots)  # else a boundary comes in time
+                if needs_image and not run.cutting and busy.isdisjoint(world.storage[site] for site in run.sites):
                     yield "store", job
             elif job.held and not job.copying:
                 targets = (job.next_sites or world.sites.keys()) - job.held.parts.keys() or world.sites.keys()
