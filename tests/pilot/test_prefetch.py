@@ -9,6 +9,7 @@ from towline.pilot.node.arrivals import Arrivals
 from towline.pilot.node.prefetch import PrimedReader
 from towline.protocol.base import Endpoint
 from towline.protocol.orders import Exited, Started
+from towline.store.carrying import Cargo
 
 HOLD = """if True:
     import hashlib, os, sys, time
@@ -51,7 +52,8 @@ async def test_a_chunk_that_was_read_ahead_is_given_up_when_used():
         async def get(self, chunk):
             return b"from the store"
 
-    reader = PrimedReader(Store(), arrivals := Arrivals(None))
-    arrivals.stop_waiting()
-    reader.chunks["x"] = b"read ahead"
+    reader, cargo = PrimedReader(Store(), Arrivals(None)), Cargo(None, 100)
+    cargo.keep({"x": b"read ahead"})
+    reader.take_over(cargo)
+    reader.stop_waiting()
     assert [await reader.get("x"), await reader.get("x")] == [b"read ahead", b"from the store"]

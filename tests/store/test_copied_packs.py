@@ -153,7 +153,7 @@ async def test_a_pack_that_a_crash_left_half_written_goes_at_the_next_sweep(tmp_
     with own.writing(1, 2):
         await asyncio.to_thread(own.write, chunks)
         own.stored.cancel()
-    own._file.close()
+    own._growing._file.close()
     await store.close()
     store = await opened(tmp_path)
     await store.collector.sweep(store.collector.begin(), [CUT])

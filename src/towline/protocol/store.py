@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 
 from towline.protocol.base import Digest, Incarnation, Message, Record
+from towline.protocol.carrying import Carried, Carry
 from towline.protocol.datasets import ListDataset, ReadDataset, SurveyDataset
 from towline.protocol.delivery import ListDelivered, ReadInPlace, Round
 from towline.protocol.jobs import Stored
@@ -143,7 +144,10 @@ class Get(Message):
 
 
 class FindBlobs(Message):
-    """-> dict[Digest, tuple[str, int]]: names in the server's `chunks` directory, and sizes, for a node to read."""
+    """-> dict[Digest, tuple[str, int]]: names in the server's `chunks` directory, and sizes, for a node to read.
+
+    A chunk that lies in the index has an empty name.
+    """
 
     digests: Digests
 
@@ -395,6 +399,7 @@ class GetUsage(Message):
 Request = (
     Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | GetHashAges | GetNames | ListKeys | GiveUp
     | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn | LeaveReport | Deliver | ListDelivered | ReadInPlace
+    | Carry | Carried
     | MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep | NoteHalt | GetUsage | MirrorRequest
     | SurveyDataset | ListDataset | ReadDataset | StoreDatasetFiles
 )  # fmt: skip

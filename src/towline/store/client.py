@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 
@@ -14,13 +15,14 @@ from towline.protocol.orders import CutStored, Exited
 from towline.protocol.store import MAX_DIGESTS, Addresses, Get, GetThrough, Hold, LeaveReport, WarmUp
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, Reader, StoreError, is_in_dataset, is_in_place
+from towline.store.carrying import Cargo
 from towline.store.datasets.reading import DatasetReader
 from towline.store.datasets.surveys import SiteSurvey, survey_at
 from towline.store.deliveries import list_delivered, read_in_place
 from towline.store.direct_reads import DirectReads
 from towline.store.fleet import Fleet
 from towline.store.joining import Joiner
-from towline.store.manifest import load_manifest
+from towline.store.manifest import Manifest, load_manifest
 from towline.store.remote import Server
 from towline.store.wire import Chunks
 from towline.store.writer import SiteWriter
@@ -50,13 +52,13 @@ class NearestReader:
     def _sites(self) -> list[str]:
         return self._fleet.search_order(self._likely)
 
-    async def get(self, chunk: Digest) -> Data:
+    async def get(self, chunk: Digest, *, is_manifest: bool = False) -> Data:
         if is_in_dataset(chunk):
             return await self._fleet.patiently(lambda: self._datasets.get(chunk, self.get))
         async with self._room:
             if is_in_place(chunk):
                 return await self._fleet.patiently(lambda: read_in_place(self._fleet, chunk))
-            if self._direct and (data := await self._direct.get(chunk)) is not None:
+            if self._direct and not is_manifest and (data := await self._direct.get(chunk)) is not None:
                 return data
             if self._direct and (data := await self._get_joined(chunk)) is not None:
                 return data
@@ -91,10 +93,13 @@ class NearestReader:
             raise
 
     async def get_manifest(self, manifest: Digest) -> bytes:
-        loaded = await load_manifest(self.get, manifest)
+        return (await self.load(manifest)).payload
+
+    async def load(self, manifest: Digest) -> Manifest:
+        loaded = await load_manifest(functools.partial(self.get, is_manifest=True), manifest)
         if self._direct:
             self._direct.expect(loaded.chunks)
-        return loaded.payload
+        return loaded
 
 
 class StoreClient:
@@ -142,6 +147,9 @@ class StoreClient:
 
     def reader(self, sites: Sequence[str] = (), urgency: Urgency = Urgency.RESTART) -> Reader:
         """`sites` are tried first, after the caller's own; then every other site."""
+        return self.nearest_reader(sites, urgency)
+
+    def nearest_reader(self, sites: Sequence[str], urgency: Urgency) -> NearestReader:
         return NearestReader(self._fleet, sites, self._reading, urgency, self._update_servers)
 
     async def list_delivered(self, targets: Sequence[Target], root: Digest, taken: list[str]) -> list[DeliveredFile]:
@@ -156,7 +164,10 @@ class StoreClient:
         """The chunks that the caller's site holds by now; all of them if the site has no store to wait for."""
         if (site := self._fleet.network.identity.site) not in self._fleet.search_order():
             return list(chunks)
-        return list((await self._fleet.locate(chunks, self._fleet.responsive(site)))[0])
+        return list((await self._fleet.locate(chunks, self._fleet.responsive(site), hashed_within_s=math.inf))[0])
+
+    def cargo(self, most_bytes: int) -> Cargo:
+        return Cargo(self._fleet, most_bytes)
 
     async def all_held(self, chunks: Iterable[Digest], sites: Iterable[str], *, hashes: bool) -> bool:
         """Whether each chunk is on a server of these sites that is within reach. They are asked in turn."""

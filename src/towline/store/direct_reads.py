@@ -19,7 +19,7 @@ from towline.store.shared_disk import READ_LIMIT_S
 _LEAST_CHUNKS = 3  # of a manifest, for a look-up to be worth its round trip
 _CHUNKS_AT_ONCE = 1024
 
-_Found = dict[Digest, tuple[Path, str, int]]  # a server's directory, and a blob's name and size
+_Found = dict[Digest, tuple[Path, str, int]]  # a server's directory, and a blob's name (or none) and size
 
 
 @dataclass
@@ -40,20 +40,20 @@ def _read(digest: Digest, top: Path, blob: str, size_bytes: int) -> Data | None:
 class DirectReads:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
-        self._look_ups: dict[Digest, _LookUp] = {}
+        self._look_ups: dict[Digest, _LookUp | None] = {}
 
     def expect(self, digests: Sequence[Digest]) -> None:
-        for batch in batches(digests if len(digests) >= _LEAST_CHUNKS else (), _CHUNKS_AT_ONCE):
-            self._look_ups.update(dict.fromkeys(batch, _LookUp(batch)))
+        for batch in batches(digests, _CHUNKS_AT_ONCE):
+            self._look_ups.update(dict.fromkeys(batch, _LookUp(batch) if len(digests) >= _LEAST_CHUNKS else None))
 
     async def get(self, digest: Digest) -> Data | None:
-        if not (look_up := self._look_ups.get(digest)):
+        if not (look_up := self._look_ups.get(digest, _LookUp([digest]))):
             return None
         look_up.task = look_up.task or self._fleet.background.start(self._find(look_up.digests))
         found = await asyncio.shield(look_up.task)
         if digest not in found:  # a copy may have brought it since
             found = await self._find([digest])
-        if not (where := found.get(digest)) or self._fleet.shared_disk.is_hung:
+        if not ((where := found.get(digest)) and where[1]) or self._fleet.shared_disk.is_hung:
             return None
         with contextlib.suppress(OSError):
             return await self._fleet.on_shared_disk(READ_LIMIT_S, _read, digest, *where)

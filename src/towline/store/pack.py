@@ -11,13 +11,15 @@ one, so that both are moved past the page cache. The table alone is enough to in
 4. Handed over is not verified. A server hashes a chunk before anything relies on it.
 """
 
+import contextlib
 import errno
 import mmap
 import os
 import re
+import threading
 from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
-from typing import Annotated, NamedTuple
+from typing import Annotated, NamedTuple, Protocol
 
 import msgspec
 from blake3 import blake3
@@ -173,3 +175,49 @@ class PackFile:
 
     def close(self) -> None:
         self._file.close()
+
+
+class OpenPack(Protocol):
+    """As `PackFile`."""
+
+    def write(self, offset: int, pieces: Sequence[Data]) -> None: ...
+
+    def finish(self, offset: int, ending: bytes) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class GrowingPack:
+    """A pack that many fetches write to, each from its own thread. Every call blocks."""
+
+    def __init__(self, name: str, create: Callable[[], OpenPack]) -> None:
+        self._name, self._create = name, create
+        self._lock = threading.Lock()
+        self._file: OpenPack | None = None
+        self._end = 0
+        self.places: list[Place] = []
+        self.failure: OSError | None = None
+
+    def write(self, chunks: dict[Digest, Data]) -> None:
+        """The caller has checked the hashes. An error is raised only by `finish`, since it spoils the whole pack."""
+        try:
+            with self._lock:
+                if self.failure or not chunks:
+                    return
+                self._file, offset = self._file or self._create(), self._end
+                places, self._end = lay_out(self._name, offset, chunks)
+                self.places += places
+            self._file.write(offset, [chunks[place.digest] for place in places])
+        except OSError as error:
+            self.failure = error
+
+    def finish(self) -> bytes:
+        """Adds the table, syncs and closes. Returns the table's hash."""
+        ending, table_hash = encode_ending(self.places)
+        if self._file:
+            with contextlib.closing(self._file):
+                if not self.failure:
+                    self._file.finish(self._end, ending)
+        if self.failure:
+            raise self.failure
+        return table_hash

@@ -65,7 +65,8 @@ class Server:
         self._server_list = server_list
         self._roster: Roster | None = None
         self._spanning = spanning
-        self._copies_cross_link = network.identity.role == "store" and network.identity.site != site
+        me = network.identity
+        self._copies_cross_link = me.role in ("store", "proxy") and me.site in server_list.addresses.keys() - {site}
         self._pools: dict[Bulk, Connections] = {}
         ends = [each for name, each in network.deployment.sites.items() if name in (site, network.identity.site)]
         has_other_gateway = any(len(end.gateways) > 1 for end in ends)
@@ -280,6 +281,23 @@ class Server:
     async def stream(self, request: Message, take: Take) -> None:
         """`take` is called in a thread as chunks arrive, and may be given one twice."""
         await self._ask(request, (), take)
+
+    async def copy(
+        self, digests: list[Digest], urgency: Urgency | None, arrived: dict[Digest, int], keep: Take, *, in_parts: bool
+    ) -> None:
+        """Gives `keep` each chunk once, in a thread. A server that sends too few has found its copies damaged."""
+        asked, wrong = set(digests), set[Digest]()
+
+        def take(chunks: Chunks) -> None:
+            wrong.update(chunks.keys() - asked)
+            new = {digest: data for digest, data in chunks.items() if digest in asked and digest not in arrived}
+            arrived.update((digest, len(data)) for digest, data in new.items())
+            keep(new)
+
+        await self.stream(Get(digests=digests, urgency=urgency, unchecked=True, in_parts=in_parts), take)
+        if wrong:
+            rest = [digest for digest in digests if digest not in arrived]
+            await self.stream(Get(digests=rest, urgency=urgency, in_parts=in_parts), take)
 
     async def get(self, digests: list[Digest], urgency: Urgency | None = None) -> Chunks:
         return await self.fetch(Get(digests=digests, urgency=urgency))

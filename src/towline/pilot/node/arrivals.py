@@ -22,6 +22,7 @@ class Arrivals:
         self._awaited: dict[Digest, list[asyncio.Future[None]]] = {}
         self._asking: asyncio.Task[None] | None = None
         self._is_over = False
+        self._gap_s = _LEAST_GAP_S
 
     async def wait_for(self, chunk: Digest) -> None:
         if self._is_over:
@@ -38,20 +39,21 @@ class Arrivals:
         if self._asking:
             self._asking.cancel()
         for chunk in list(self._awaited):
-            self._let_go(chunk)
+            self.let_go(chunk)
 
     async def _ask(self) -> None:
-        gap_s = _LEAST_GAP_S
         while self._awaited:
             asked = list(self._awaited)[:MAX_DIGESTS]
             with contextlib.suppress(StoreError):
                 for chunk in await self._store.at_own_site(asked):
-                    self._let_go(chunk)
-                    gap_s = 0.0
-            await asyncio.sleep(gap_s)
-            gap_s = min(max(_LEAST_GAP_S, 1.1 * gap_s), _MOST_GAP_S)
+                    self.let_go(chunk)
+                    self._gap_s = 0.0
+            await asyncio.sleep(self._gap_s)
+            self._gap_s = min(max(_LEAST_GAP_S, 1.1 * self._gap_s), _MOST_GAP_S)
 
-    def _let_go(self, chunk: Digest) -> None:
-        for arrival in self._awaited.pop(chunk, ()):
-            if not arrival.done():
-                arrival.set_result(None)
+    def let_go(self, chunk: Digest) -> bool:
+        """Returns whether anybody was waiting for it."""
+        waiting = [arrival for arrival in self._awaited.pop(chunk, ()) if not arrival.done()]
+        for arrival in waiting:
+            arrival.set_result(None)
+        return bool(waiting)

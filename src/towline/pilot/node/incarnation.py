@@ -92,14 +92,13 @@ class NodeIncarnation:
         line = node_resources.peer_connections.open(launch, node)
         self._cuts = NodeCuts(launch.incarnation, node_resources.store, self._open_cut, line.dial_next_node)
         self._cuts.on_error = node_resources.health.doubt
-        self._arrivals = Arrivals(node_resources.store)
-        self._killing.callback(self._arrivals.stop_waiting)
         # A restore from the site's own storage yields to copies, which keep the scarcer links busy.
         is_at_hand = launch.resume and launch.nodes[node].endpoint.site in launch.resume.sites
         sites = [*(launch.resume.sites if launch.resume else ()), *launch.input_sites]
-        self._source = node_resources.store.reader(sites, Urgency.MOVE if is_at_hand else Urgency.RESTART)
-        self._reader = PrimedReader(self._source, self._arrivals)
-        self._cleanup.callback(self._reader.chunks.clear)
+        self._source = node_resources.store.nearest_reader(sites, Urgency.MOVE if is_at_hand else Urgency.RESTART)
+        self._reader = PrimedReader(self._source, Arrivals(node_resources.store))
+        self._killing.callback(self._reader.stop_waiting)
+        self._cleanup.callback(self._reader.free)
         self._knows_its_start = False
         self._times, self._pace = Stopwatch(), PaceMeter()
         self.context = NodeContext(
@@ -145,13 +144,13 @@ class NodeIncarnation:
 
     def resume_as(self, launch: Launch, *, awaits_copy: bool) -> None:
         """Gives the checkpoint to start from, or none. With `awaits_copy`, it reads only what has reached this site."""
-        if not awaits_copy:
-            self._arrivals.stop_waiting()
         self._launch.resume = launch.resume
         if not self._knows_its_start:
             self._knows_its_start = True
-            self._reader.chunks.update(self._node_resources.prefetch.hand_over(launch.incarnation.job))
+            self._reader.take_over(self._node_resources.prefetch.hand_over(launch.incarnation.job))
             self._changes.notify()
+        if not awaits_copy:
+            self._reader.stop_waiting()
 
     @property
     def can_run(self) -> bool:
@@ -319,7 +318,7 @@ class NodeIncarnation:
                 self.steps_begun, self.sights = snapshot.steps_begun, snapshot.sights
             with self.files.all_readable():
                 await self._rank_processes.load(self.steps.running(), images)
-        self._reader.chunks.clear()
+        self._reader.free()
         self._times.note("processes")
         await self._changes.until(lambda: context.page.leased)
         self._times.note("lease")

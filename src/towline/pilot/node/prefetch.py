@@ -14,9 +14,9 @@ from towline.net.link import Link
 from towline.pilot.node.arrivals import Arrivals
 from towline.protocol.base import Digest, JobId
 from towline.protocol.gang import Coming
-from towline.store.api import Data, Reader, StoreError, is_in_place
-from towline.store.client import StoreClient
-from towline.store.pool import held_bytes
+from towline.store.api import Data, StoreError, is_in_place
+from towline.store.carrying import Cargo
+from towline.store.client import NearestReader, StoreClient
 
 log = logging.getLogger(__name__)
 
@@ -63,8 +63,7 @@ class RestorePrefetch:
         self._job: JobId | None = None
         self._arrivals = Arrivals(store)
         self._waiting: asyncio.Queue[Coming] = asyncio.Queue(_MAX_WAITING)
-        self._kept: dict[Digest, Data] = {}
-        self._fetched_bytes = 0
+        self._cargo = store.cargo(self._limit_bytes)
         self._fetchers: list[asyncio.Task[None]] = []
         self._tasks = Tasks(lambda error: log.error("a chunk could not be read ahead", exc_info=error))
         self._expiry: asyncio.TimerHandle | None = None
@@ -72,41 +71,52 @@ class RestorePrefetch:
     async def serve(self, job: JobId, link: Link) -> None:
         if self._job is not None:
             return link.close()
-        self._job, waiting = job, self._waiting
+        self._job, waiting, cargo = job, self._waiting, self._cargo
+        cargo.on_arrival = self._note_arrival
         self._fetchers = [self._tasks.start(self._fetch()) for _ in range(_FETCHERS)]
         self._keep_longer()
 
         def note(_: Channel, coming: Coming) -> None:
+            cargo.expect([coming.chunk])
             with contextlib.suppress(asyncio.QueueFull):
                 waiting.put_nowait(coming)
 
         await Channel(link, Coming, note).wait_closed()
 
     async def _fetch(self) -> None:
-        while self._fetched_bytes < self._limit_bytes:
-            coming = await self._waiting.get()
-            await self._arrivals.wait_for(coming.chunk)
-            with contextlib.suppress(StoreError):
-                data = self._kept[coming.chunk] = await self._store.reader([coming.site]).get(coming.chunk)
-                self._fetched_bytes += held_bytes(data)
-                self._keep_longer()
+        """Reads what the site's servers have fetched themselves."""
+        while not (cargo := self._cargo).is_full:
+            if (coming := await self._waiting.get()).chunk not in cargo:
+                await self._arrivals.wait_for(coming.chunk)
+            if not (coming.chunk in cargo or cargo.is_full):
+                with contextlib.suppress(StoreError):
+                    cargo.keep({coming.chunk: await self._store.reader([coming.site]).get(coming.chunk)})
+
+    def _note_arrival(self, chunk: Digest) -> bool:
+        self._arrivals.let_go(chunk)
+        self._keep_longer()
+        return False
 
     def _keep_longer(self) -> None:
         if self._expiry:
             self._expiry.cancel()
         self._expiry = asyncio.get_running_loop().call_later(KEPT_S, self.hand_over)
 
-    def hand_over(self, job: JobId | None = None) -> dict[Digest, Data]:
+    def hand_over(self, job: JobId | None = None) -> Cargo:
         """Stops reading and forgets all. Any launch needs the memory back; only the awaited job gets the chunks."""
-        kept = self._kept if job == self._job else {}
+        cargo = self._cargo
+        if job is None or job != self._job:
+            cargo.stop()
+            cargo.empty()
+            cargo = self._store.cargo(self._limit_bytes)
         for fetcher in self._fetchers:
             fetcher.cancel()
         if self._expiry:
             self._expiry.cancel()
-        self._job, self._kept, self._fetched_bytes, self._fetchers = None, {}, 0, []
+        self._job, self._cargo, self._fetchers = None, self._store.cargo(self._limit_bytes), []
         self._arrivals.stop_waiting()
         self._waiting, self._arrivals = asyncio.Queue(_MAX_WAITING), Arrivals(self._store)
-        return kept
+        return cargo
 
     async def close(self) -> None:
         self.hand_over()
@@ -114,19 +124,41 @@ class RestorePrefetch:
 
 
 class PrimedReader:
-    """Serves each prefetched chunk once, and frees it. It reads any other chunk after waiting on `arrivals`."""
+    """Serves what this node has fetched or read ahead. It reads any other chunk after waiting on `arrivals`."""
 
-    def __init__(self, reader: Reader, arrivals: Arrivals) -> None:
+    def __init__(self, reader: NearestReader, arrivals: Arrivals) -> None:
         self._reader, self._arrivals = reader, arrivals
-        self.chunks: dict[Digest, Data] = {}
+        self._cargo: Cargo | None = None
+        self._siblings: dict[Digest, list[Digest]] | None = {}  # each chunk's manifest's, while a copy is coming
+
+    def take_over(self, cargo: Cargo) -> None:
+        self._cargo, cargo.on_arrival = cargo, self._arrivals.let_go
+
+    def stop_waiting(self) -> None:
+        """No copy is coming, or it has come."""
+        self._arrivals.stop_waiting()
+        self._siblings = None
+        if self._cargo:
+            self._cargo.stop()
+
+    def free(self) -> None:
+        if self._cargo:
+            self._cargo.empty()
 
     async def get(self, chunk: Digest) -> Data:
-        if chunk in self.chunks:
-            return self.chunks.pop(chunk)
-        if not is_in_place(chunk):
+        if is_in_place(chunk):
+            return await self._reader.get(chunk)
+        if self._cargo and self._siblings and (siblings := self._siblings.get(chunk)):
+            self._cargo.expect(siblings)  # whoever reads one of a manifest's chunks is likely to read the rest
+            siblings.clear()
+        if not (self._cargo and chunk in self._cargo):
             await self._arrivals.wait_for(chunk)
-        return await self._reader.get(chunk)
+        data = self._cargo.take(chunk) if self._cargo else None
+        return await self._reader.get(chunk) if data is None else data
 
     async def get_manifest(self, manifest: Digest) -> bytes:
         await self._arrivals.wait_for(manifest)
-        return await self._reader.get_manifest(manifest)
+        loaded = await self._reader.load(manifest)
+        if self._siblings is not None:
+            self._siblings |= dict.fromkeys(loaded.chunks, loaded.chunks[:])
+        return loaded.payload

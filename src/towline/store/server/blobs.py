@@ -17,7 +17,7 @@ from towline.host.disk import sync_directory
 from towline.host.holes import punch_holes
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
-from towline.store.pack import MAX_PACK_BYTES, PackFile, hold_of, place_in_name, read_range
+from towline.store.pack import MAX_PACK_BYTES, OpenPack, PackFile, hold_of, place_in_name, read_range
 from towline.store.pool import borrow
 from towline.store.server.index import INDEX_FILE
 
@@ -53,16 +53,6 @@ class Row(NamedTuple):
     @property
     def pack(self) -> str | None:
         return self.blob.partition("@")[0] if isinstance(self.blob, str) and "@" in self.blob else None
-
-
-class OpenPack(Protocol):
-    """As `PackFile`."""
-
-    def write(self, offset: int, pieces: Sequence[Data]) -> None: ...
-
-    def finish(self, offset: int, ending: bytes) -> None: ...
-
-    def close(self) -> None: ...
 
 
 class PackFiles(Protocol):

@@ -106,9 +106,9 @@ class Puller:
             return
         self._store.room.require(offer.sizes[missing[0]])
         copy = self._offered.setdefault(hold, _Copy(self._first_seen.rank(hold, offer.urgency), hold))
-        busy = [batch for batch in copy.batches.values() if batch.waiting]
         copy.add(source, {digest: offer.sizes[digest] for digest in missing}, asked_at_s)
-        for batch in [batch for batch in copy.batches.values() if batch.waiting and batch not in busy]:
+        for batch in [batch for batch in copy.batches.values() if batch.waiting and not batch.is_served]:
+            batch.is_served = True
             copy.fetchers.add(self._fleet.background.start(self._fetch_offered(hold, copy, batch)))
 
     async def _fetch_offered(self, hold: Hold, copy: _Copy, batch: Batch) -> None:

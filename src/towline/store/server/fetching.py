@@ -2,26 +2,29 @@
 
 A small copy takes a request and a file for each chunk. A large one is written as packs, and the faster it comes, the
 more chunks each request asks for. One thread then receives, hashes and writes all of those, with no event loop between.
+What a node of this site is waiting for is fetched by that node (`carriers.py`), in a batch of its own.
 """
 
 import asyncio
 import contextlib
 import itertools
 import math
-from collections import OrderedDict, deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from towline.host.clock import now_s
 from towline.protocol.base import Digest
-from towline.protocol.store import MAX_DIGESTS, Get, Hold
-from towline.protocol.transfers import Urgency
+from towline.protocol.carrying import Way
+from towline.protocol.store import MAX_DIGESTS, Hold
+from towline.protocol.transfers import Bulk, Urgency
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
 from towline.store.fleet import Fleet
 from towline.store.pack import most_bytes_for
 from towline.store.remote import Server
+from towline.store.server.carriers import Carrier, Carriers
 from towline.store.server.chunk_store import ChunkStore
-from towline.store.server.own_packs import OwnPack, OwnPacks
+from towline.store.server.own_packs import CarriedPack, OwnPack, OwnPacks
 from towline.store.server.pacing import Pacer
 from towline.store.server.precedence import Rank, Window
 from towline.store.wire import MAX_CHUNKS, Chunks, fit_messages
@@ -55,9 +58,11 @@ class Batch:
     on_stored: Callable[[], None]
     waiting: deque[Wanted] = field(default_factory=deque)
     size_bytes: int = 0  # of all that has ever been waiting
+    is_served: bool = False  # a call of `fetch_all` will fetch what is added
     source_failure: StoreError | None = None
     own_failure: StoreError | None = None
     pack: OwnPack | None = None
+    carrier: Carrier | None = None
 
     def add(self, sizes: dict[Digest, int], missed_at_s: float) -> None:
         self.waiting += (Wanted(message, missed_at_s) for message in fit_messages(sizes))
@@ -94,6 +99,7 @@ class Fetcher:
     def __init__(self, fleet: Fleet, store: ChunkStore, packs: OwnPacks, pacer: Pacer) -> None:
         self._fleet, self._store, self._packs = fleet, store, packs
         self._inflows = {each: _Inflow(pacer.streams_from(each), pacer.delay_s(each)) for each in fleet.search_order()}
+        self.carriers = Carriers(fleet.network.silence_s, fleet.background)
         self._arriving: dict[Digest, _Arrival] = {}
         self._arrived_at_s: OrderedDict[Digest, float] = OrderedDict()
 
@@ -156,19 +162,59 @@ class Fetcher:
         """
         inflow, under_way = self._inflows[batch.source.site], set[asyncio.Task[None]]()
         window = inflow.large if batch.is_bulk else inflow.small
+        shares: dict[Carrier | None, Batch] = {None: batch}  # they take turns
         try:
-            while batch.waiting and not (batch.source_failure or batch.own_failure):
-                if not self._still_wanted(batch.waiting[0]):
-                    batch.waiting.popleft()
-                    continue
+            while not (batch.source_failure or batch.own_failure) and self._next_share(shares):
                 await self._packs.keep_up()
                 await window.enter(batch.rank)
-                under_way.add(task := self._fleet.background.start(self._fetch(batch, self._take_next(batch), window)))
+                share = self._next_share(shares) or batch
+                shares[share.carrier] = shares.pop(share.carrier)
+                wanted = self._take_next(share, sum(len(each.waiting) for each in shares.values()))
+                under_way.add(task := self._fleet.background.start(self._fetch(share, wanted, window)))
                 task.add_done_callback(under_way.discard)
         finally:
-            asyncio.get_running_loop().call_soon(batch.close_pack)  # once the newest fetches have joined it
+            batch.is_served = False
+            for share in shares.values():
+                asyncio.get_running_loop().call_soon(share.close_pack)  # once the newest fetches have joined it
         if under_way:
             await asyncio.wait(under_way)
+
+    def _next_share(self, shares: dict[Carrier | None, Batch]) -> Batch | None:
+        if self.carriers.waiting_for and self._is_packed(shares[None]):
+            self._share_out(shares[None], shares)
+        for share in shares.values():
+            while share.waiting and not self._still_wanted(share.waiting[0]):
+                share.waiting.popleft()
+            if share.carrier and share.carrier.is_dropped and share.waiting:
+                shares[None].waiting.extendleft(reversed(share.waiting))
+                share.waiting.clear()
+                return shares[None]
+            if share.waiting:
+                return share
+        return None
+
+    def _share_out(self, batch: Batch, shares: dict[Carrier | None, Batch]) -> None:
+        """Moves chunks to their nodes' batches, as far as the first message of which no node is ready to fetch any."""
+        way, streams = self._way(batch), math.ceil(self._inflows[batch.source.site].large.places / len(self.carriers))
+        moved: dict[Carrier | None, dict[Digest, int]] = defaultdict(dict)
+        missed_at_s = math.inf
+
+        def carrier_of(digest: Digest) -> Carrier | None:
+            carrier = self.carriers.waiting_for.get(digest)
+            return carrier if carrier and carrier.is_connected(way, streams) else None
+
+        while batch.waiting and any(map(carrier_of, batch.waiting[0].sizes)):
+            missed_at_s = min(missed_at_s, batch.waiting[0].missed_at_s)
+            for digest, size in batch.waiting.popleft().sizes.items():
+                moved[carrier_of(digest)][digest] = size
+        batch.waiting.extendleft(Wanted(sizes, missed_at_s) for sizes in reversed(fit_messages(moved.pop(None, {}))))
+        for carrier, sizes in moved.items():
+            share = shares.setdefault(carrier, replace(batch, carrier=carrier, waiting=deque(), pack=None))
+            share.add(sizes, missed_at_s)
+
+    def _way(self, batch: Batch) -> Way:
+        bulk = Bulk(batch.rank[0], self._fleet.spanning.may_share_link(batch.source.site))
+        return Way(site=batch.source.site, server=batch.source.index, bulk=bulk)
 
     def _still_wanted(self, wanted: Wanted) -> dict[Digest, int]:
         return {
@@ -180,12 +226,12 @@ class Fetcher:
     def _is_packed(self, batch: Batch) -> bool:
         return batch.is_bulk and batch.size_bytes >= self._store.blobs.pack_files.least_packed_bytes
 
-    def _take_next(self, batch: Batch) -> list[Wanted]:
+    def _take_next(self, batch: Batch, messages_left: int) -> list[Wanted]:
         """The messages for one request: fewer towards the end, so that the streams finish together."""
         inflow, most = self._inflows[batch.source.site], 1
         if self._is_packed(batch):
             by_rate = round(inflow.count(0) * _REQUEST_S / MAX_CHUNK_BYTES)
-            most = max(1, min(by_rate, len(batch.waiting) // inflow.large.places, _MOST_MESSAGES))
+            most = max(1, min(by_rate, messages_left // inflow.large.places, _MOST_MESSAGES))
         taken, chunk_count = list[Wanted](), 0
         while batch.waiting and len(taken) < most and chunk_count <= MAX_DIGESTS - MAX_CHUNKS:
             taken.append(batch.waiting.popleft())
@@ -214,6 +260,8 @@ class Fetcher:
                     await self._fetch_to_files(batch, fitting, arrived, place.close)
             except StoreError as error:
                 batch.own_failure = error
+            if batch.carrier and (batch.own_failure or batch.source_failure):  # the pull's next round repeats it
+                batch.carrier.drop()
 
     async def _fetch_to_files(
         self, batch: Batch, digests: list[Digest], arrived: dict[Digest, int], leave: Callable[[], None]
@@ -232,11 +280,14 @@ class Fetcher:
     ) -> None:
         with self._store.room.reserving(most_bytes_for(sizes.values())):
             if not ((pack := batch.pack) and pack.is_open):
-                open_s = _AWAITED_PACK_S if batch.rank[0] <= Urgency.MOVE else _PACK_S
-                pack = batch.pack = self._packs.begin(batch.hold, open_s)
+                open_s = _AWAITED_PACK_S if batch.rank[0] <= Urgency.MOVE and not batch.carrier else _PACK_S
+                pack = batch.pack = self._packs.begin(batch.hold, open_s, batch.carrier)
             with self.bringing(list(sizes), batch.rank[0], pack.close):
                 with pack.writing(sum(sizes.values()), len(sizes)):
-                    await self._get(batch, list(sizes), arrived, pack.write, in_parts=True)
+                    if isinstance(pack, CarriedPack):
+                        arrived |= {each: sizes[each] for each in await pack.fetch(self._way(batch), list(sizes))}
+                    else:
+                        await self._get(batch, list(sizes), arrived, pack.write, in_parts=True)
                 leave()
                 if error := await asyncio.shield(pack.stored):
                     raise error
@@ -253,20 +304,7 @@ class Fetcher:
         *,
         in_parts: bool,
     ) -> None:
-        """`keep` is called in a thread. A source that sends too few has found its copies damaged."""
-        asked, wrong = set(digests), set[Digest]()
-
-        def take(chunks: Chunks) -> None:
-            wrong.update(chunks.keys() - asked)
-            new = {digest: data for digest, data in chunks.items() if digest in asked and digest not in arrived}
-            arrived.update((digest, len(data)) for digest, data in new.items())
-            keep(new)
-
-        urgency = batch.rank[0] if batch.is_bulk else None
         try:
-            await batch.source.stream(Get(digests=digests, urgency=urgency, unchecked=True, in_parts=in_parts), take)
-            if wrong:
-                rest = [digest for digest in digests if digest not in arrived]
-                await batch.source.stream(Get(digests=rest, urgency=urgency, in_parts=in_parts), take)
+            await batch.source.copy(digests, batch.rank[0] if batch.is_bulk else None, arrived, keep, in_parts=in_parts)
         except StoreError as error:
             batch.source_failure = error

@@ -6,19 +6,22 @@ synced, with its table, so it is never seen half written and never written again
 
 import asyncio
 import contextlib
-import threading
 from collections.abc import Iterator
 
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks, Wakeup, uninterrupted
+from towline.protocol.base import Digest
+from towline.protocol.carrying import Done, FetchInto, FinishPack, Way
 from towline.protocol.store import MAX_DIGESTS, Hold
 from towline.store.api import StoreError
-from towline.store.pack import MAX_PACK_CHUNKS, Place, encode_ending, lay_out, most_bytes_for
-from towline.store.server.blobs import OpenPack
+from towline.store.pack import MAX_PACK_CHUNKS, GrowingPack, OpenPack, Place, most_bytes_for
+from towline.store.server.carriers import Carrier
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.wire import Chunks, fit_messages
 
 _UNSTORED_PACKS = 8  # at most this many full packs' worth of bytes may be on the way to the index
+
+_Finished = tuple[list[Place], int, str]  # a pack's table, size and stamp
 
 
 class OwnPack:
@@ -34,11 +37,8 @@ class OwnPack:
         self._writers = self._expected_bytes = self._expected_chunks = 0
         self._changed = Wakeup()
         self.stored = background.start(self._store_when_closed(open_s))  # its result is None, or the error
-        self._lock = threading.Lock()  # the writing threads share the fields below
-        self._file: OpenPack | None = None
-        self._end = 0
-        self._places: list[Place] = []
-        self._failure: OSError | None = None
+        self._growing = GrowingPack(self._name, self._create)
+        self.write = self._growing.write
 
     @contextlib.contextmanager
     def writing(self, size_bytes: int, chunk_count: int) -> Iterator[None]:
@@ -54,21 +54,9 @@ class OwnPack:
             self._writers -= 1
             self._changed.notify()
 
-    def write(self, chunks: Chunks) -> None:
-        """Blocks. The caller has checked the hashes. An error is given by `stored`, since it spoils the whole pack."""
-        try:
-            with self._lock:
-                if self._failure or not chunks:
-                    return
-                if not self._file:
-                    self._files.make_directory(self._directory)
-                    self._file = self._files.create_pack(self._name)
-                offset = self._end
-                places, self._end = lay_out(self._name, offset, chunks)
-                self._places += places
-            self._file.write(offset, [chunks[place.digest] for place in places])
-        except OSError as error:
-            self._failure = error
+    def _create(self) -> OpenPack:
+        self._files.make_directory(self._directory)
+        return self._files.create_pack(self._name)
 
     def close(self) -> None:
         """Takes no new writers. The pack is stored as soon as its present writers have finished."""
@@ -82,24 +70,56 @@ class OwnPack:
                 await self._changed.until(lambda: not self.is_open, open_s)
                 self.is_open = False
                 await self._changed.until(lambda: not self._writers)
-                if self._places or self._failure:
-                    with self._store.medium.writing():
-                        size_bytes, stamp = await self._store.table.off_loop(self._finish)
-                    await packs.index(self._name, self._places, size_bytes, stamp, self._hold, self._began_s)
+                if finished := await self._finish():
+                    await packs.index(self._name, *finished, self._hold, self._began_s)
         except StoreError as error:
             with contextlib.suppress(StoreError):  # then the next audit finds it
                 await packs.remove(self._name)
             return error
         return None
 
-    def _finish(self) -> tuple[int, str]:
-        if self._file:
-            with contextlib.closing(self._file):
-                if not self._failure:
-                    self._file.finish(self._end, encode_ending(self._places)[0])
-        if self._failure:
-            raise self._failure
-        return self._files.open_pack(self._name)
+    async def _finish(self) -> _Finished | None:
+        if not (self._growing.places or self._growing.failure):
+            return None
+
+        def finish() -> _Finished:
+            self._growing.finish()
+            return self._growing.places, *self._files.open_pack(self._name)
+
+        with self._store.medium.writing():
+            return await self._store.table.off_loop(finish)
+
+
+class CarriedPack(OwnPack):
+    """A node writes it in the server's place. Any error drops that node. See `carriers.py`."""
+
+    def __init__(self, carrier: Carrier, store: ChunkStore, hold: Hold | None, open_s: float, tasks: Tasks) -> None:
+        super().__init__(store, hold, open_s, tasks)
+        self.carrier = carrier
+        self._has_directory = False
+        self._fetched: set[Digest] = set()
+
+    async def fetch(self, way: Way, digests: list[Digest]) -> set[Digest]:
+        """Returns those that the node has hashed and written."""
+        try:
+            if not self._has_directory:
+                await self._store.table.off_loop(self._files.make_directory, self._directory)
+                self._has_directory = True
+            done = await self.carrier.run(FetchInto(way=way, digests=digests, pack=self._name))
+        except StoreError:
+            done = Done(number=0)
+        if len(fetched := set(digests).intersection(done.fetched)) < len(digests):
+            self.carrier.drop()
+            self.close()
+        self._fetched |= fetched
+        return fetched
+
+    async def _finish(self) -> _Finished:
+        done = await self.carrier.run(FinishPack(pack=self._name))
+        places, table_hash, size_bytes, stamp = await self._store.packs.read_new_table(self._name)
+        if table_hash != done.table_hash or {place.digest for place in places} != self._fetched:
+            raise StoreError(f"{self._name} is not the file that the node wrote")
+        return places, size_bytes, stamp
 
 
 class OwnPacks:
@@ -107,8 +127,9 @@ class OwnPacks:
         self._store, self._background = store, background
         self._unstored: dict[OwnPack, None] = {}
 
-    def begin(self, hold: Hold | None, open_s: float) -> OwnPack:
-        self._unstored[pack := OwnPack(self._store, hold, open_s, self._background)] = None
+    def begin(self, hold: Hold | None, open_s: float, carrier: Carrier | None = None) -> OwnPack:
+        how = self._store, hold, open_s, self._background
+        self._unstored[pack := CarriedPack(carrier, *how) if carrier else OwnPack(*how)] = None
         pack.stored.add_done_callback(lambda _: self._unstored.pop(pack))
         return pack
 

@@ -96,6 +96,14 @@ class Packs:
         size_bytes, stamp = self._files.open_pack(pack)
         return *read_table(pack, size_bytes, functools.partial(self._files.read_part, pack)), size_bytes, stamp
 
+    async def read_new_table(self, pack: str) -> tuple[list[Place], bytes, int, str]:
+        """The same, for a file that a node has just written."""
+        for delay_s in _LOOK_AGAIN_S:
+            with contextlib.suppress(StoreError):
+                return await self._off_loop(self._read_table, pack)
+            await asyncio.sleep(delay_s)
+        return await self._off_loop(self._read_table, pack)
+
     @contextlib.contextmanager
     def taking(self, name: str) -> Iterator[None]:
         self._taking[name] += 1
@@ -111,14 +119,7 @@ class Packs:
             raise StoreError(f"{pack} is not a pack of that cut", "invalid")
         self._store.collector.touch([], request.hold)
         with self.taking(pack):
-            for delay_s in (*_LOOK_AGAIN_S, None):
-                try:
-                    places, table_hash, size_bytes, stamp = await self._off_loop(self._read_table, pack)
-                    break
-                except StoreError:
-                    if delay_s is None:
-                        raise
-                    await asyncio.sleep(delay_s)
+            places, table_hash, size_bytes, stamp = await self.read_new_table(pack)
             if (size_bytes, table_hash) != (request.size_bytes, request.table_hash):
                 raise StoreError(f"{pack} is not the file that the node wrote", "invalid")
             with self._room.reserving(size_bytes, is_written=True):

@@ -16,6 +16,7 @@ from towline.host.clock import now_s
 from towline.host.tasks import uninterrupted
 from towline.net.link import Link
 from towline.protocol.base import Digest
+from towline.protocol.carrying import Carried, Carry
 from towline.protocol.datasets import ListDataset, ReadDataset, SurveyDataset
 from towline.protocol.delivery import ListDelivered, ReadInPlace
 from towline.protocol.identity import Identity, Role
@@ -94,7 +95,7 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((StoreDatasetFiles,), {"user", "admin"}),
     ((Put, Claim), _WRITERS),
     ((Offer, Pull, Reserve, GetHashAges, GetNames, ListKeys, GiveUp), {"store"}),
-    ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn, LeaveReport), {"proxy"}),
+    ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn, LeaveReport, Carry, Carried), {"proxy"}),
     ((WarmUp,), {"proxy", "store"}),
     ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, CheckRoots, Sweep, NoteHalt), {"coordinator"}),
     ((ReadMirror, UpdateMirror, RefillMirror), {"coordinator"}),
@@ -129,6 +130,7 @@ class Requests:
         self._own_packs = OwnPacks(store, fleet.background)
         self._arrivals = Arrivals(fleet.network.deployment.timing.lease_s)
         fetcher = Fetcher(fleet, store, self._own_packs, self._pacer)
+        self._carriers = fetcher.carriers
         self._puller = Puller(fleet, store, self._site, fetcher, self._arrivals)
         self._deliveries = DeliveryService(fleet)
         self._datasets = DatasetService(fleet, store.path, store.room)
@@ -247,7 +249,12 @@ class Requests:
                 return await self.sender.of_chunks(peer, [data], request.urgency)
             case FindBlobs():
                 rows = await self._store.table.places(request.digests)
-                return {row.digest: (row.blob, row.size) for row in rows if row.owns_blob}
+                return {row.digest: (row.blob or "", row.size) for row in rows if row.owns_blob or row.blob is None}
+            case Carry():
+                return await self._carriers.named(request.carrier).next_errands()
+            case Carried():
+                self._carriers.hear(request)
+                return None
             case OpenPacks():
                 return await self._store.packs.open_directory(request.hold)
             case HandOver():

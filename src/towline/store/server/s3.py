@@ -21,9 +21,9 @@ from towline.host.aws import RenewedClient
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.store import BULK_BYTES
 from towline.store.api import MAX_CHUNK_BYTES, Data, digest_of
-from towline.store.pack import place_in_name, to_pages
+from towline.store.pack import OpenPack, place_in_name, to_pages
 from towline.store.pool import LEAST_POOLED_BYTES
-from towline.store.server.blobs import OpenPack, PackFiles, blob_name, digest_in_name
+from towline.store.server.blobs import PackFiles, blob_name, digest_in_name
 
 _OWNER = "owner-"  # with an id after it, the name of an empty object
 _ERRNO_BY_CODE = {

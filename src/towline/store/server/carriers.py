@@ -1,0 +1,113 @@
+"""Nodes that fetch a part of a copy in this server's place, because they are about to fill ranks from it.
+
+Such a chunk then passes no store host at this site, and is not read back from the storage.
+
+1. The server still decides what is fetched, from whom and when, and reserves the room. A node only runs errands.
+2. The node hashes each chunk as it arrives, writes it to a pack in the server's directory, and syncs that, just as the
+   server would. The server indexes the pack only once it has itself found that file's table as the node described it.
+3. A node that fails, hangs or leaves is dropped. Its unfinished packs are deleted, and the server fetches the rest.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Awaitable, Callable
+
+from towline.host.tasks import Tasks, Wakeup
+from towline.protocol.base import Digest
+from towline.protocol.carrying import Carried, Connect, Done, Errand, FetchInto, FinishPack, Way
+from towline.store.api import StoreError
+
+_MOST_WANTED = 1 << 20  # of all nodes together. The server fetches any more itself
+
+
+class Carrier:
+    def __init__(self, limit_s: float, background: Tasks, on_drop: Callable[["Carrier"], None]) -> None:
+        """`limit_s` is for an errand, and for the node's silence."""
+        self._limit_s, self._background, self._on_drop = limit_s, background, on_drop
+        self.is_dropped = False
+        self.wanted: list[Digest] = []
+        self._numbers = itertools.count()
+        self._unsent: list[Errand] = []
+        self._under_way: dict[int, asyncio.Future[Done | None]] = {}
+        self._connecting: dict[tuple[object, ...], asyncio.Task[None]] = {}
+        self._changed = Wakeup()
+        self._expiry = asyncio.get_running_loop().call_later(limit_s, self.drop)
+
+    def drop(self) -> None:
+        if not self.is_dropped:
+            self.is_dropped = True
+            while self._under_way:
+                self._under_way.popitem()[1].set_result(None)
+            self._changed.notify()
+            self._on_drop(self)
+
+    async def next_errands(self) -> list[Errand]:
+        self._expiry.cancel()
+        self._expiry = asyncio.get_running_loop().call_later(self._limit_s, self.drop)
+        try:
+            await self._changed.until(lambda: self._unsent or self.is_dropped, self._limit_s / 4)
+        except asyncio.CancelledError:  # the node has hung up
+            self.drop()
+            raise
+        if self.is_dropped:
+            raise StoreError("this node is no longer asked to fetch", "fenced")
+        errands, self._unsent = self._unsent, []
+        return errands
+
+    def note_done(self, done: Done) -> None:
+        if answer := self._under_way.pop(done.number, None):
+            answer.set_result(done)
+
+    async def run(self, work: Connect | FetchInto | FinishPack) -> Done:
+        """Raises StoreError only once the node is dropped."""
+        if not self.is_dropped:
+            self._unsent.append(errand := Errand(number=next(self._numbers), work=work))
+            answer = self._under_way[errand.number] = asyncio.Future[Done | None]()
+            self._changed.notify()
+            await asyncio.wait([answer], timeout=self._limit_s)
+            if answer.done() and (done := answer.result()):
+                return done
+        self.drop()
+        raise StoreError("a node that was fetching a part of the copy has stopped")
+
+    def is_connected(self, way: Way, count: int) -> bool:
+        """The first call has the node dial. Meanwhile the server's own connections keep the link busy."""
+
+        async def connect(dialling: Awaitable[Done]) -> None:
+            with contextlib.suppress(StoreError):
+                await dialling
+
+        if (key := (way.site, way.server, way.bulk)) not in self._connecting:
+            self._connecting[key] = self._background.start(connect(self.run(Connect(way=way, count=count))))
+        return self._connecting[key].done()
+
+
+class Carriers:
+    def __init__(self, limit_s: float, background: Tasks) -> None:
+        self._limit_s, self._background = limit_s, background
+        self._by_name: dict[str, Carrier] = {}
+        self.waiting_for: dict[Digest, Carrier] = {}
+
+    def __len__(self) -> int:
+        return len(self._by_name)
+
+    def named(self, name: str) -> Carrier:
+        def forget(carrier: Carrier) -> None:
+            for digest in carrier.wanted:
+                del self.waiting_for[digest]
+            # The name is kept until the node has had time to hear of it.
+            asyncio.get_running_loop().call_later(self._limit_s, self._by_name.pop, name)
+
+        if name not in self._by_name:
+            self._by_name[name] = Carrier(self._limit_s, self._background, forget)
+        return self._by_name[name]
+
+    def hear(self, news: Carried) -> None:
+        carrier = self.named(news.carrier)
+        if not carrier.is_dropped and len(self.waiting_for) < _MOST_WANTED:
+            new = {digest: carrier for digest in news.wanted if digest not in self.waiting_for}
+            self.waiting_for |= new
+            carrier.wanted += new
+        for done in news.done:
+            carrier.note_done(done)
