@@ -63,6 +63,9 @@ class Keep(Record):
     roots: list[Stored]
     holds: list[Hold]
     lasting: list[Digest] = []  # the roots that are whole at the site, and stay until a job is removed
+    # More such roots, none of which is listed twice or in `lasting`. They are packed in short lists, most of which are
+    # the same from one collection to the next.
+    archived: list[bytes] = []
 
 
 class Collected(Record):

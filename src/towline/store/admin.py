@@ -40,7 +40,7 @@ from towline.store.api import StoreError
 from towline.store.deliveries import deliverer_of
 from towline.store.fleet import Fleet
 from towline.store.hangs import SURELY_HUNG_S, or_elsewhere, unless_hung
-from towline.store.manifest import pack_digests
+from towline.store.manifest import pack_digests, unpack_digests
 from towline.store.remote import Quiet, Server
 
 _UPKEEP_PATIENCE_S = 4 * SURELY_HUNG_S  # with a hung server
@@ -74,12 +74,17 @@ async def _ask_all(
     return answers
 
 
+def _without(packed: bytes, others: bytes) -> bytes:
+    unwanted = set(unpack_digests(others) if packed else ())
+    return pack_digests(root for root in unpack_digests(packed) if root not in unwanted) if unwanted else packed
+
+
 @dataclass
 class _Remembered:
     """What the next collection at a site builds on."""
 
     lasting_id: str = ""
-    lasting: dict[Digest, None] = field(default_factory=dict)
+    lasting: dict[bytes, None] = field(default_factory=dict)  # packed lists of roots
     losses: dict[Server, str] = field(default_factory=dict)  # from the tickets of the last check, if it left no doubt
 
 
@@ -223,14 +228,15 @@ class StoreAdmin:
         """One server goes first, and the others learn from it. Returns the answers of those in reach."""
         remembered, lasting, new_id = self._remembered[site], dict.fromkeys(kept.lasting), secrets.token_hex(8)
         passing, marks = [stored for stored in kept.roots if stored.root not in lasting], dict[Server, Marked]()
+        lists = dict.fromkeys([pack_digests(lasting), *kept.archived])
         bases = {"": {}, remembered.lasting_id: remembered.lasting}
-        remembered.lasting_id, remembered.lasting = new_id, lasting
+        remembered.lasting_id, remembered.lasting = new_id, lists
 
         @functools.cache
         def change_from(base: str) -> RootsChange:
-            added = pack_digests(root for root in lasting if root not in bases[base])
-            removed = pack_digests(root for root in bases[base] if root not in lasting)
-            return RootsChange(id=new_id, base=base, added=added, removed=removed)
+            added = b"".join(packed for packed in lists if packed not in bases[base])
+            removed = b"".join(packed for packed in bases[base] if packed not in lists)
+            return RootsChange(id=new_id, base=base, added=_without(added, removed), removed=_without(removed, added))
 
         def request(server: Server) -> MarkRoots:
             change = change_from(base if (base := tickets[server].split("/")[1]) in bases else "")
