@@ -113,3 +113,17 @@ Run side by side, that gave 1.12 and 1.16 against 1.21 and 1.25. Its first three
 as before or after; we take that for the machine's neighbours.
 
 Reads were paced at 2.5 GB/s by a wrapper around `read_range`, in place of a link.
+
+## Many small ranks
+
+With 64 ranks of a few megabytes, a proxy's time goes into threads that take the interpreter's lock from each other. These are core-seconds of one proxy in
+`benchmarks/wide_gang.py --ranks 128`, three runs each on a busy machine. Each row adds to the one above.
+
+| | A move | A later cut |
+|---|---|---|
+| Before | 3.41 to 3.43 | 1.92 to 1.99 |
+| Small page tables are worked out on the event loop | 3.19 to 3.39 | 1.57 to 1.92 |
+| The ranks' manifests are put side by side, so that they share requests | 2.76 to 2.82 | 1.40 to 1.51 |
+
+The largest part that is left is handing each library to each restorer, with three system calls. Not waiting for each answer would save one of them. It was not tried, since
+Linux limits the descriptors that a user has in flight to that user's limit on open files, and a node would have thousands.

@@ -17,6 +17,7 @@ from towline.pilot.image import codec, pages
 from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.capture import CapturedProcess, CapturedRank
 from towline.pilot.image.copies import Copies, put_file
+from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.page_table import Chunk, PageTable
 from towline.pilot.image.records import FileCopy, NodeImages
 from towline.pilot.image.sharing import choose_templates
@@ -25,6 +26,7 @@ from towline.store.api import Writer
 
 _SEGMENT_PAGES = 64 * codec.RAW_PAGES_A_CHUNK  # a larger process is encoded by several threads
 _MOST_AT_ONCE, _MOST_WINDOWS = 64, 16
+_SMALL_TABLE_PAGES = 16384  # threads that work on such tables only take the interpreter's lock from each other
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
 
@@ -106,7 +108,8 @@ class FrozenImages:
                 live = (process.pid for process in captured.image.processes if process.state)
                 own = {pid: tables[p.remote.pid].pages for pid, p in zip(live, captured.processes, strict=True)}
                 await self._run(choose_templates, captured.image.processes, own)
-            manifests = {captured.rank: await self._store_rank(writer, captured, copies) for captured in self._ranks}
+            stored = await together(self._store_rank(writer, captured, copies) for captured in self._ranks)
+            manifests = {captured.rank: digest for captured, digest in zip(self._ranks, stored, strict=True)}
         finally:
             self.discard()
         payload = msgspec.msgpack.encode(msgspec.structs.replace(self._node, ranks=manifests))
@@ -120,17 +123,21 @@ class FrozenImages:
             segments = (some[first : first + _SEGMENT_PAGES] for first in range(0, len(some), _SEGMENT_PAGES))
             await together(self._store_segment(writer, process, table, segment) for segment in segments)
 
+        async def run(function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
+            return function(*arguments) if is_small else await self._run(function, *arguments)
+
         earlier_chunks = len(earlier.chunks)
-        table = await self._run(earlier.carried_to, process.space.runs)
+        is_small = len(earlier.pages) + sum(each[1] for each in process.space.runs) // PAGE_BYTES < _SMALL_TABLE_PAGES
+        table = await run(earlier.carried_to, process.space.runs)
         del earlier
         await store(table.pages)
         # Leftover pages get chunks of their own, so pages that seldom change end up apart from those that always do.
-        if earlier_chunks and len(again := await self._run(table.to_store_again, earlier_chunks)):
+        if earlier_chunks and len(again := await run(table.to_store_again, earlier_chunks)):
             leftovers = table.pages.take(again)
             leftovers["chunk"] = codec.NOT_STORED
             await store(leftovers)
             table.pages.put(again, leftovers)
-        process.state.memory = await self._run(table.finish, self._stored.key)
+        process.state.memory = await run(table.finish, self._stored.key)
         return table
 
     async def _store_segment(
