@@ -47,5 +47,8 @@ void fabric_expect_threads(void);
 /* pool.c. Not malloc, whose lock a parked thread may hold. `size` must be the same in both calls. */
 void *pool_alloc(size_t size);
 void pool_free(void *block, size_t size);
+/* Zeros, which take memory only where they are written. */
+void *fresh_pages(size_t size);
+void pages_free(void *start, size_t size);
 
 #endif

@@ -86,20 +86,26 @@ bool host_name_call(long number, const long *arguments, long *result) {
 
 enum { ADDRESS_BYTES = 256 };
 
+static bool read_entry(const char *file, unsigned index, void *entry, long size) {
+    char path[128];
+    snprintf(path, sizeof path, "%s/%s", shim_run_dir(), file);
+    long fd = SYS(open, path, O_RDONLY | O_CLOEXEC);
+    long length = SYS(pread64, fd, entry, size, index * size);
+    SYS(close, fd);
+    return length == size;
+}
+
 /* Returns `address`, filled in, or `name` if that is no process's. */
 static const char *where_is(const char *name, char address[ADDRESS_BYTES]) {
-    char path[128];
-    unsigned slot;
+    unsigned index;
     int end = 0;
     if (!name || shim_level() < SINCE_HOST_NAMES) return name;
-    if (sscanf(name, "rank-%9u%n", &slot, &end) < 1 || name[end + strspn(name + end, "-0123456789")]) return name;
-    snprintf(path, sizeof path, "%s/addresses", shim_run_dir());
+    if (sscanf(name, "rank-%9u%n", &index, &end) < 1 || name[end + strspn(name + end, "-0123456789")]) return name;
     shim_enter();
-    long fd = SYS(open, path, O_RDONLY | O_CLOEXEC);
-    long length = SYS(pread64, fd, address, ADDRESS_BYTES, (long)slot * ADDRESS_BYTES);
-    SYS(close, fd);
+    bool is_known = shim_level() < SINCE_ADDRESSES_BY_NODE || read_entry("nodes", index, &index, sizeof index);
+    is_known = is_known && read_entry("addresses", index, address, ADDRESS_BYTES);
     shim_leave();
-    return length == ADDRESS_BYTES && !address[ADDRESS_BYTES - 1] ? address : name;
+    return is_known && !address[ADDRESS_BYTES - 1] ? address : name;
 }
 
 EXPORT int getaddrinfo(const char *name, const char *service, const struct addrinfo *hints, struct addrinfo **found) {

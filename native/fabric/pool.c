@@ -16,6 +16,14 @@ static void keep(void *block, int shift) {
     free_blocks[shift] = block;
 }
 
+void *fresh_pages(size_t size) {
+    long start = SYS(mmap, 0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (start < 0) die("out of memory for messages");
+    return (void *)start;
+}
+
+void pages_free(void *start, size_t size) { SYS(munmap, start, size); }
+
 void *pool_alloc(size_t size) {
     int shift = shift_for(size);
     size_t each = 1UL << shift;
@@ -25,10 +33,9 @@ void *pool_alloc(size_t size) {
         if (each >= SLAB_BYTES) kept_large_bytes -= each;
         return block;
     }
-    long slab = SYS(mmap, 0, MAX(each, SLAB_BYTES), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (slab < 0) die("out of memory for messages");
-    for (size_t at = each; at < SLAB_BYTES; at += each) keep((char *)slab + at, shift);
-    return (void *)slab;
+    char *slab = fresh_pages(MAX(each, SLAB_BYTES));
+    for (size_t at = each; at < SLAB_BYTES; at += each) keep(slab + at, shift);
+    return slab;
 }
 
 /* The size that was freed last is the likeliest to be needed next, so blocks of that size are given back last. */
@@ -36,7 +43,7 @@ static void give_back_excess(int newest_shift) {
     for (int turn = 1; turn <= SHIFTS; turn++) {
         int shift = (newest_shift + turn) % SHIFTS;
         while (kept_large_bytes > KEPT_LARGE_BYTES && 1UL << shift >= SLAB_BYTES && free_blocks[shift])
-            SYS(munmap, pool_alloc(1UL << shift), 1UL << shift);
+            pages_free(pool_alloc(1UL << shift), 1UL << shift);
     }
 }
 
@@ -44,7 +51,7 @@ void pool_free(void *block, size_t size) {
     int shift = shift_for(size);
     size_t each = 1UL << shift;
     if (each > KEPT_LARGE_BYTES) {
-        SYS(munmap, block, each);
+        pages_free(block, each);
         return;
     }
     keep(block, shift);

@@ -19,6 +19,8 @@ static struct tuning tuning = {8, 8, 4, 256, 4, 4, 8 << 10, 64 << 10, 16 << 10, 
 
 void *pool_alloc(size_t size) { return malloc(size); }
 void pool_free(void *block, size_t size) { free(block); }
+void *fresh_pages(size_t size) { return calloc(1, size); }
+void pages_free(void *start, size_t size) { free(start); }
 
 static uint64_t word(int rank, long i) { return (rank * 0x9e3779b97f4a7c15 >> 7) + (i + 77) * 0xbf58476d1ce4e5b9; }
 static uint8_t mode_of(int rank) { return word(rank, 0) % 251; }

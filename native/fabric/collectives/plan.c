@@ -2,15 +2,20 @@
 #include "planner.h"
 #include <string.h>
 
-enum { FIRST_STEPS = 16, SCRATCH_ALIGNMENT = 64 };
+enum { FIRST_STEPS = 16, SCRATCH_ALIGNMENT = 64, MOST_POOLED_RANKS = 512 };
 struct temporary {
     struct temporary *next;
     size_t bytes;
 };
 
+/* The pool would keep nearly 1 KB for each rank. That is worth it only for plans that are made anew at every call. */
+static bool uses_pool(const struct planner *p) {
+    return p->ranks <= MOST_POOLED_RANKS || is_varied(p->call->collective);
+}
+
 void *temporary(struct planner *p, size_t count, size_t each) {
     size_t bytes = sizeof(struct temporary) + count * each;
-    struct temporary *block = memset(pool_alloc(bytes), 0, bytes);
+    struct temporary *block = uses_pool(p) ? memset(pool_alloc(bytes), 0, bytes) : fresh_pages(bytes);
     *block = (struct temporary){p->temporaries, bytes};
     p->temporaries = block;
     return block + 1;
@@ -104,7 +109,7 @@ struct plan plan_for(const struct layout *layout, const struct call *call) {
     MAKERS[call->collective](p);
     wait_for_all(p);
     if (!is_varied(call->collective)) number_messages(p);
-    for (struct temporary *block; (block = p->temporaries); pool_free(block, block->bytes))
+    for (struct temporary *block; (block = p->temporaries); (uses_pool(p) ? pool_free : pages_free)(block, block->bytes))
         p->temporaries = block->next;
     return p->plan;
 }

@@ -23,14 +23,17 @@ static uint64_t notices_seen;
 bool is_remote(int peer) { return node->mailbox_of[rank_of(id_of(peer))] < 0; }
 
 void route_reset(int peer) {
-    routes[peer] = (struct route){is_remote(peer) ? &router_carrier : &node_carrier};
-    if (peer < node->ranks && !is_remote(peer))
+    static const struct route unused;
+    if (memcmp(&routes[peer], &unused, sizeof unused)) routes[peer] = unused;
+    if (is_remote(peer)) return;
+    routes[peer].carrier = &node_carrier;
+    if (peer < node->ranks)
         routes[peer].mailbox = (void *)node + node->first_mailbox_at + node->mailbox_of[peer] * node->mailbox_bytes;
 }
 
 static void lay_routes(void) {
     ranks_on_node = (node_bytes - node->first_mailbox_at) / node->mailbox_bytes;
-    if (!routes) routes = pool_alloc((node->ranks + MAX_SPAWNED_MET) * sizeof *routes);
+    if (!routes) routes = fresh_pages((node->ranks + MAX_SPAWNED_MET) * sizeof *routes);
     for (int peer = 0; peer < node->ranks + spawned_met; peer++) route_reset(peer);
     own = self_id < FIRST_SPAWNED_ID ? routes[peer_of(self_id)].mailbox : spawned_mailbox(peer_of(self_id));
     if (!own) die("a spawned process may run only one MPI program");
@@ -156,7 +159,7 @@ static void empty_doorbell(void) {
 }
 
 size_t carrier_write(int peer, const struct iovec pieces[2]) {
-    size_t length = routes[peer].carrier->write(peer, pieces);
+    size_t length = (routes[peer].carrier ?: &router_carrier)->write(peer, pieces);
     own->peers[rank_of(id_of(peer))].sent_bytes += length;
     return length;
 }

@@ -36,8 +36,9 @@ struct parcel_ring {
     uint64_t position, consumed_seen;
 };
 
+/* Most peers' routes stay all zeros, and so take no memory. */
 extern struct route {
-    const struct carrier *carrier; /* that writes to this peer */
+    const struct carrier *carrier; /* that writes to this peer. Null stands for the router's */
     struct mailbox *mailbox; /* null for a peer on another node */
     uint64_t consumed; /* a copy of the peer's ring counter, whose cache line is too busy to read often */
     int socket; /* 0 if there is none, and -1 if it has broken */
@@ -114,7 +115,6 @@ bool replay_records(struct sockaddr_un path);
 
 /* The layer above. */
 void messages_open(void);
-void messages_meet(int peer);
 void stream_read(int peer, const char *bytes, size_t length);
 /* Where the stream's next bytes will go, if a carrier wants to put them there itself. */
 struct iovec stream_destination(int peer);

@@ -5,15 +5,9 @@ struct peer *peers;
 struct limits limits;
 static struct queue completed;
 
-void messages_meet(int peer) {
-    int64_t window = limits.first_window_bytes;
-    if (peers) peers[peer] = (struct peer){.credit = window, .window = window, .bulk_credit = limits.bulk_bytes};
-}
-
 void messages_open(void) {
     limits = node->limits;
-    peers = pool_alloc((node->ranks + MAX_SPAWNED_MET) * sizeof *peers);
-    for (int peer = 0; peer < node->ranks + spawned_met; peer++) messages_meet(peer);
+    peers = fresh_pages((node->ranks + MAX_SPAWNED_MET) * sizeof *peers);
 }
 
 struct op *op_copy(const struct op *op) {

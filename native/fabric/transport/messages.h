@@ -57,14 +57,15 @@ struct cursor { /* the frame that is being read or written */
     struct op *op;
 };
 
+/* A peer is all zeros until the two talk, and so takes no memory. */
 extern struct peer {
     struct queue sends;
     struct queue posted_parcels, unexpected_parcels;
     struct cursor out, in;
     bool writing, busy, owes_now;
     int next_busy;
-    int64_t credit, bulk_credit; /* how much this process may still send to the peer */
-    int64_t window, owed, bulk_owed;
+    int64_t spent, bulk_spent; /* what this process has sent to the peer, less the credit that has come back */
+    int64_t widening, owed, bulk_owed; /* the first is by how much the peer's window has grown */
     int64_t unmatched, small_offers; /* counts of the peer's messages that wait here */
     int64_t fewest_unmatched, held_ns; /* kept while the peer has small offers waiting */
     struct queue unconfirmed_writes; /* ours, oldest first */
@@ -72,6 +73,8 @@ extern struct peer {
     struct files_stamp stamp; /* the last stamp sent to the peer */
 } * peers;
 extern struct limits limits;
+
+static inline int64_t window_of(const struct peer *peer) { return limits.first_window_bytes + peer->widening; }
 
 static inline void push(struct queue *queue, struct op *op) {
     op->next = NULL;

@@ -21,6 +21,7 @@ enum {
 /* The file has the rings, by receiver and then by sender, and after them a counter of consumed bytes for each. */
 static char *parcel_file;
 static size_t parcel_file_bytes;
+static int first_local, end_local; /* no rank outside these is on this node */
 static bool may_borrow;
 
 struct parcel_header {
@@ -41,6 +42,7 @@ void parcels_reset(void) {
         SYS(prctl, PR_SET_PTRACER, PR_SET_PTRACER_ANY); /* as MPI libraries do. Other accounts gain nothing */
     }
     may_borrow = true;
+    end_local = 0;
     if (!parcel_file) return;
     size_t pairs = (size_t)ranks_on_node * ranks_on_node;
     if (parcel_file_bytes != pairs * (PARCEL_RING_BYTES + COUNTER_BYTES)) die("the file fabric.parcels is damaged");
@@ -48,6 +50,8 @@ void parcels_reset(void) {
     char *counters = parcel_file + pairs * PARCEL_RING_BYTES;
     for (int rank = 0; rank < node->ranks; rank++) {
         if (is_remote(rank)) continue;
+        if (!end_local) first_local = rank;
+        end_local = rank + 1;
         size_t in = node->mailbox_of[self_id] * ranks_on_node + node->mailbox_of[rank];
         size_t out = node->mailbox_of[rank] * ranks_on_node + node->mailbox_of[self_id];
         routes[rank].parcels_in =
@@ -148,7 +152,7 @@ static bool read_ring(struct parcel_ring *ring, const struct parcel *wanted) {
 
 bool parcels_read_all(void) {
     bool any = false;
-    for (int rank = 0; parcel_file && rank < node->ranks; rank++) any |= read_ring(&routes[rank].parcels_in, NULL);
+    for (int rank = first_local; rank < end_local; rank++) any |= read_ring(&routes[rank].parcels_in, NULL);
     return any;
 }
 

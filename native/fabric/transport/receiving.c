@@ -71,11 +71,11 @@ static void match(struct op *message, const struct op *receive) {
 
 static bool widen_window(int index, int64_t message_bytes) {
     struct peer *peer = &peers[index];
-    int64_t more = MAX(peer->window, 4 * message_bytes);
-    more = MIN(more, MIN(limits.max_window_bytes - peer->window, limits.growth_bytes));
-    if (peer->window + more < message_bytes) more = 0; /* it would never fit */
+    int64_t more = MAX(window_of(peer), 4 * message_bytes);
+    more = MIN(more, MIN(limits.max_window_bytes - window_of(peer), limits.growth_bytes));
+    if (window_of(peer) + more < message_bytes) more = 0; /* it would never fit */
     limits.growth_bytes -= more;
-    peer->window += more;
+    peer->widening += more;
     peer->owes_now |= peer->owed + more > 0;
     owe(index, &peer->owed, more);
     return more > 0;
@@ -106,7 +106,7 @@ static void relieve(void) {
     int64_t left = buffer_offers(&unexpected[true], bytes);
     for (struct peer *peer = peers; peer < peers + node->ranks + spawned_met; peer++) {
         left = buffer_offers(&peer->unexpected_parcels, left);
-        peer->held_ns = 0;
+        if (peer->held_ns) peer->held_ns = 0;
     }
 }
 
@@ -220,8 +220,8 @@ static void frame_begins(int index) {
     if (!is_sound(index, frame, op)) die("a damaged message has come from another rank");
     switch (frame->kind) {
     case CREDIT:
-        peer->credit += frame->tag;
-        peer->bulk_credit += frame->data;
+        peer->spent -= frame->tag;
+        peer->bulk_spent -= frame->data;
         writes_confirmed(index, frame->size);
         break;
     case SOCKET_FOLLOWS: socket_follows(index, frame->data); break;

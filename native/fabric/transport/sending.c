@@ -15,7 +15,7 @@ static void mark_busy(int index) {
 }
 
 static bool owes_credit(const struct peer *peer) {
-    return peer->owes_now || peer->owed > peer->window / 4 || peer->bulk_owed > limits.bulk_bytes / 4;
+    return peer->owes_now || peer->owed > window_of(peer) / 4 || peer->bulk_owed > limits.bulk_bytes / 4;
 }
 
 void owe(int index, int64_t *account, int64_t bytes) {
@@ -23,9 +23,9 @@ void owe(int index, int64_t *account, int64_t bytes) {
     if (owes_credit(&peers[index])) mark_busy(index);
 }
 
-static bool spend(int64_t *credit, size_t length) {
-    if ((int64_t)length + OVERHEAD_BYTES > *credit) return false;
-    *credit -= length + OVERHEAD_BYTES;
+static bool spend(int64_t *spent, int64_t limit, size_t length) {
+    if ((int64_t)length + OVERHEAD_BYTES > limit - *spent) return false;
+    *spent += length + OVERHEAD_BYTES;
     return true;
 }
 
@@ -64,7 +64,7 @@ static bool start_frame(int index) {
                           .is_parcel = !!(op->flags & IS_PARCEL)};
     switch (op->kind) {
     case EAGER:
-        if (!op->lent_at && spend(&peer->credit, op->size)) {
+        if (!op->lent_at && spend(&peer->spent, limits.first_window_bytes, op->size)) {
             frame.length = op->size;
         } else if (op->flags & FI_COMPLETION) {
             op->kind = OFFER;
@@ -74,13 +74,13 @@ static bool start_frame(int index) {
                 op->lent_at && (uintptr_t)op->lent_at < MAX_MESSAGE_BYTES && frame.ticket < 1 << LENT_TICKET_BITS;
             if (frame.is_lent) frame.ticket |= (uintptr_t)op->lent_at << LENT_TICKET_BITS;
         } else { /* the MPI library's acknowledgements, whose receives are posted */
-            peer->credit -= op->size + OVERHEAD_BYTES;
+            peer->spent += op->size + OVERHEAD_BYTES;
             frame.length = op->size;
         }
         break;
     case UNTAGGED:
         frame.length = op->size;
-        if (!spend(&peer->bulk_credit, frame.length)) return false;
+        if (!spend(&peer->bulk_spent, limits.bulk_bytes, frame.length)) return false;
         break;
     case WRITE:
         frame.tag += op->moved;
@@ -88,7 +88,7 @@ static bool start_frame(int index) {
         /* falls through */
     case DATA:
         frame.length = MIN(op->size - op->moved, (size_t)limits.bulk_bytes / PIECES_PER_BULK_WINDOW);
-        if (!spend(&peer->bulk_credit, frame.length)) return false;
+        if (!spend(&peer->bulk_spent, limits.bulk_bytes, frame.length)) return false;
         break;
     case READ: frame.ticket = ticket_for(op);
     }

@@ -38,7 +38,7 @@ void socket_adopt(int peer, int fd) {
     start_reading(peer);
 }
 
-bool socket_is_offered(int peer) { return routes[peer].socket && routes[peer].carrier == &router_carrier; }
+bool socket_is_offered(int peer) { return routes[peer].socket && !routes[peer].carrier; }
 
 /* A mark from an earlier incarnation means nothing. */
 void socket_take(int peer, uint64_t epoch) {

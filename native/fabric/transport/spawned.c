@@ -24,7 +24,6 @@ int peer_of(int id) {
         spawned[spawned_met].id = id;
         buckets[at] = ++spawned_met;
         route_reset(node->ranks + spawned_met - 1);
-        messages_meet(node->ranks + spawned_met - 1);
     }
     return node->ranks + buckets[at] - 1;
 }

@@ -70,3 +70,4 @@ class Since:
     LAUNCHED_STEPS = 5  # Towline stands in for srun and mpiexec, and fails a job that runs a queue's command
     SUCCESS_AFTER_START = 5  # what was written before MPI_Init shows no success
     STACKS = 5  # a process shows the proxy its threads' registers when it is parked, and before it dies of a fault
+    ADDRESSES_BY_NODE = 5  # the file `addresses` has an entry for each node, not for each rank

@@ -76,6 +76,8 @@ void *pool_alloc(size_t size) {
     return (blocks[block_count++] = (struct block){calloc(1, size), size}).at;
 }
 
+void *fresh_pages(size_t size) { return memset(pool_alloc(size), 0, size); }
+
 void pool_free(void *at, size_t size) {
     struct block *block = blocks + block_count - 1;
     while (block->at != at) block--;
@@ -182,7 +184,7 @@ int LLVMFuzzerTestOneInput(const char *data, size_t size) {
     for (int rank = 1; rank < RANKS; rank++) node->mailbox_of[rank] = -1;
     node->ring_bytes = RING_BYTES, node->rings_at = RINGS_AT;
     limits = (struct limits){512, 8192, 8192, 8192, 1024, 10, 1024, 1};
-    peers = pool_alloc(MAX_PEERS * sizeof *peers), routes = pool_alloc(MAX_PEERS * sizeof *routes);
+    peers = fresh_pages(MAX_PEERS * sizeof *peers), routes = fresh_pages(MAX_PEERS * sizeof *routes);
     for (int rank = 0; rank < RANKS; rank++) route_reset(rank);
     routes[1] = (struct route){&socket_carrier, .socket = 4};
     sockets_reset(), adopted_count = 1;
@@ -197,7 +199,6 @@ int LLVMFuzzerTestOneInput(const char *data, size_t size) {
     ring_with(data, size);
     goto end;
 #endif
-    for (int rank = 0; rank < RANKS; rank++) messages_meet(rank);
     assert(region_open(region, REGION_BYTES) == 0);
     access_begin(&(struct op){.flags = FI_READ, .peer = 1, .buffer = pool_alloc(700), .room = 700, .size = 700});
     access_begin(&(struct op){.flags = FI_WRITE | FI_INJECT, .peer = 1, .buffer = region, .size = 100});

@@ -12,9 +12,11 @@ import os
 import socket
 import struct
 import termios
+import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
+from towline.host.clock import now_s
 from towline.pilot.contracts import CannotCut, NodeContext
 from towline.pilot.fabric.pair_dialler import Pair, PairDialler
 from towline.pilot.fabric.placement import EARLY_RECORDS
@@ -25,6 +27,7 @@ _MAX_SOCKETS_PER_RANK = 24  # transport/carriers.h has room for 32
 # are kept for the pairs that prove busy, unless there are enough for all.
 _EARLY_SOCKETS_PER_RANK, _BUSY_RECORDS = 12, 64
 _FIRST_LOOK_S, _LAST_LOOK_S = 0.01, 0.25
+_LOOKING_SHARE = 0.02  # of a core, at most, once a look is long
 _DRAIN_EVERY_S = 0.001
 _READ_BYTES = 1 << 20
 
@@ -54,9 +57,9 @@ class DirectSockets:
         self._should_look.set()
 
     async def _watch(self) -> None:
-        near_ranks = [rank for rank, node in enumerate(self._node_of) if node in self._near]
-        early_sockets = _MAX_SOCKETS_PER_RANK if len(near_ranks) <= _MAX_SOCKETS_PER_RANK else _EARLY_SOCKETS_PER_RANK
-        pause_s = _FIRST_LOOK_S
+        near_ranks = sum(node in self._near for node in self._node_of)
+        early_sockets = _MAX_SOCKETS_PER_RANK if near_ranks <= _MAX_SOCKETS_PER_RANK else _EARLY_SOCKETS_PER_RANK
+        pause_s, look_after_s = _FIRST_LOOK_S, 0.0
         while True:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._should_look.wait(), _FIRST_LOOK_S if self._undelivered else pause_s)
@@ -64,11 +67,20 @@ class DirectSockets:
             pause_s = min(1.1 * pause_s, _LAST_LOOK_S)
             for pair in list(self._undelivered):
                 self._deliver(pair)
-            for rank, mailbox in self._mailboxes.items() if not self._draining else ():
-                records = mailbox.routed_records()
-                for peer in [peer for peer in near_ranks if records[peer] >= EARLY_RECORDS and peer > rank]:
-                    if records[peer] >= _BUSY_RECORDS or self._counts[rank] < early_sockets:
-                        self._start_dial((rank, peer))
+            if self._draining or now_s() < look_after_s:
+                continue
+            began_s = time.thread_time()
+            for rank in self._mailboxes:
+                if self._counts[rank] < _MAX_SOCKETS_PER_RANK:
+                    self._dial_partners(rank, early_sockets)
+            if (took_s := time.thread_time() - began_s) > _FIRST_LOOK_S:  # the ranks have talked to thousands
+                look_after_s = now_s() + took_s / _LOOKING_SHARE
+
+    def _dial_partners(self, rank: int, early_sockets: int) -> None:
+        for peer, records in self._mailboxes[rank].routed_records().items():
+            is_wanted = records >= (EARLY_RECORDS if self._counts[rank] < early_sockets else _BUSY_RECORDS)
+            if is_wanted and peer > rank and self._node_of[peer] in self._near:
+                self._start_dial((rank, peer))
 
     def _claim(self, pair: Pair) -> bool:
         if pair in self._tried or self._counts[pair[0]] >= _MAX_SOCKETS_PER_RANK:

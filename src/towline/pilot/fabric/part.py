@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import dataclasses
 import heapq
+import operator
 import os
 import shutil
 import socket
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -297,24 +298,29 @@ class Fabric:
     def profile(self) -> Traffic:
         if not self._mailboxes:
             return Traffic()
-        pairs = [
-            (root_rank_of(rank), peer, sent)
-            for rank, mailbox in self._mailboxes.items()
-            for peer, sent in enumerate(mailbox.sent_bytes())
-            if sent
-        ]
-        heaviest = heapq.nlargest(_REPORTED_PAIRS_PER_RANK * len(self._local), pairs, key=lambda pair: pair[2])
+        by_node = [0] * len(self._context.launch.nodes)
+        heaviest = heapq.nlargest(
+            _REPORTED_PAIRS_PER_RANK * len(self._local), self._pairs(by_node), key=operator.itemgetter(2)
+        )
         slots = numbers_in(self._step.slots)
         busiest = min((self._mailboxes[rank] for rank in self._local), key=lambda mailbox: mailbox.waited_s)
         return Traffic(
-            sent_bytes=sum(sent for _, _, sent in pairs),
-            cross_site_bytes=sum(sent for _, peer, sent in pairs if self._node_of[peer] in self._far),
-            cross_node_bytes=sum(sent for _, peer, sent in pairs if self._node_of[peer] in self._others),
+            sent_bytes=sum(by_node),
+            cross_site_bytes=sum(by_node[node] for node in self._far),
+            cross_node_bytes=sum(by_node[node] for node in self._others),
             provider_bytes=self._network.sent_bytes() if self._network else 0,
             exchanges=busiest.exchanges,
             waited_s=busiest.waited_s,
             pairs=[(slots[rank], slots[peer], sent) for rank, peer, sent in heaviest],
         )
+
+    def _pairs(self, by_node: list[int]) -> Iterator[tuple[int, int, int]]:
+        """Each sender here, receiver, and the bytes between them, which it also adds to the receiver's node's."""
+        for process, mailbox in self._mailboxes.items():
+            rank = root_rank_of(process)
+            for peer, sent in mailbox.sent_bytes().items():
+                by_node[self._node_of[peer]] += sent
+                yield rank, peer, sent
 
     def cut_status(self) -> str:
         self._read_reports()

@@ -60,7 +60,7 @@ class ProgressWatch:
             return Progress(ranks={"works"})
         families = {owner: pids for owner, pids in self._processes.families().items() if pids}
         waited_s = {owner: each.waited_s for owner, each in mailboxes.items()}
-        sent_bytes = sum(sum(each.sent_bytes()) for each in mailboxes.values())
+        sent_bytes = sum(sum(each.sent_bytes().values()) for each in mailboxes.values())
         sample = _Sample(now_s(), sent_bytes, waited_s, await asyncio.to_thread(_cpu_s, families))
         last, self._last = self._last, sample if self._processes.can_run and not self._suspensions else None
         if not (last and self._last):

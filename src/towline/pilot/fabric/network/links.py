@@ -92,10 +92,10 @@ class NetworkLinks:
             file.mailbox.sent_bytes(),
             len(file.links),
         )
-        for peer in itertools.compress(itertools.count(), records):
+        for peer in records:
             if not self._is_near[peer] or peer in file.links or (rank, peer) in self._decided:
                 continue
-            is_busy = records[peer] >= _BUSY_RECORDS or sent[peer] >= _BUSY_BYTES
+            is_busy = records[peer] >= _BUSY_RECORDS or sent.get(peer, 0) >= _BUSY_BYTES
             if count < (most if is_busy else most // 2 if records[peer] >= EARLY_RECORDS else 0):
                 count += 1
                 yield rank, peer

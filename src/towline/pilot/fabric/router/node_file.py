@@ -5,6 +5,8 @@ Each pair of ranks has a byte stream, which Python never looks into. It travels 
 
 import contextlib
 import enum
+import errno
+import itertools
 import mmap
 import os
 import secrets
@@ -117,7 +119,11 @@ class Ring:
 
 
 class Mailbox:
-    def __init__(self, memory: memoryview, ranks: int, rings_at: int, ring_bytes: int, salt: int) -> None:
+    def __init__(
+        self, path: Path, mapped: memoryview, offset: int, ranks: int, rings_at: int, ring_bytes: int, salt: int
+    ) -> None:
+        """It lies at `offset` in that file."""
+        self._path, self._offset, memory = path, offset, mapped[offset:]
         self._words = memory[:rings_at].cast("Q")
         self._ranks = ranks
         self.to_router, *inboxes = (
@@ -180,13 +186,37 @@ class Mailbox:
         for at, number in zip(_HIGHEST_CALLS, numbers, strict=False):  # format 3 has none
             self._words[at] = number
 
-    def sent_bytes(self) -> list[int]:
-        """By receiver."""
-        return self._words[_PEERS : _PEERS + 2 * self._ranks : 2].tolist()
+    def sent_bytes(self) -> dict[int, int]:
+        """By receiver, for those that have been sent anything."""
+        return self._counters(0)
 
-    def routed_records(self) -> list[int]:
-        """How many records have passed through the router, in either direction, by peer."""
-        return self._words[_PEERS + 1 : _PEERS + 2 * self._ranks : 2].tolist()
+    def routed_records(self) -> dict[int, int]:
+        """How many records have passed through the router, in either direction, for each peer that has had any."""
+        return self._counters(1)
+
+    def _counters(self, which: int) -> dict[int, int]:
+        """Reads only the pages that the rank has written, so its cost follows the rank's partners and not the job."""
+        found: dict[int, int] = {}
+        start = self._offset + 8 * _PEERS
+        for first, end in _written_spans(self._path, start, start + 16 * self._ranks):
+            peers = range((first - start) // 16, (end - start) // 16)
+            counts = self._words[_PEERS + 2 * peers.start + which : _PEERS + 2 * peers.stop : 2].tolist()
+            found.update(zip(itertools.compress(peers, counts), filter(None, counts), strict=True))
+        return found
+
+
+def _written_spans(path: Path, start: int, end: int) -> list[tuple[int, int]]:
+    """The parts of that range of a sparse file which may hold anything but zeros."""
+    spans = []
+    try:
+        with open(path, "rb", buffering=0) as file:
+            while start < end and (first := file.seek(start, os.SEEK_DATA)) < end:
+                start = min(end, _round_up(first + 1, mmap.PAGESIZE))  # SEEK_HOLE would walk on through the rings
+                spans.append((first, start))
+    except OSError as error:
+        if error.errno != errno.ENXIO:  # which says that only a hole is left
+            spans.append((start, end))
+    return spans
 
 
 def _map(path: Path) -> memoryview:
@@ -198,12 +228,12 @@ class NodeFile:
     """Only the proxy adds and removes spawned processes. Others see that in `mailboxes` after a `refresh`."""
 
     def __init__(self, run_dir: Path) -> None:
-        memory = _map(run_dir / NAME)
+        memory = _map(path := run_dir / NAME)
         salt, _, ranks, ring_bytes, first_at, mailbox_bytes, rings_at, *_ = _HEADER.unpack_from(memory)
         self.salt: int = salt
         self._words = memory[:first_at].cast("q")
         self.mailboxes = {
-            rank: Mailbox(memory[first_at + index * mailbox_bytes :], ranks, rings_at, ring_bytes, salt)
+            rank: Mailbox(path, memory, first_at + index * mailbox_bytes, ranks, rings_at, ring_bytes, salt)
             for rank, index in enumerate(self._words[_MAILBOX_OF : _MAILBOX_OF + ranks])
             if index >= 0
         }
@@ -215,8 +245,9 @@ class NodeFile:
         unfinished = self._run_dir / "new-mailbox"
         unfinished.touch(0o600)
         os.truncate(unfinished, self._mailbox_bytes)
-        self.mailboxes[spawned_id] = Mailbox(_map(unfinished), *self._shape)
-        unfinished.rename(self._run_dir / f"{_SPAWNED_PREFIX}{spawned_id}")
+        path = self._run_dir / f"{_SPAWNED_PREFIX}{spawned_id}"
+        self.mailboxes[spawned_id] = Mailbox(path, _map(unfinished), 0, *self._shape)
+        unfinished.rename(path)
         self._words[_SPAWNED_CHANGED] += 1
 
     def remove_spawned(self, spawned_id: int) -> None:
@@ -236,7 +267,7 @@ class NodeFile:
             del self.mailboxes[spawned_id]
         for spawned_id in paths.keys() - self.mailboxes.keys():
             with contextlib.suppress(FileNotFoundError):
-                self.mailboxes[spawned_id] = Mailbox(_map(paths[spawned_id]), *self._shape)
+                self.mailboxes[spawned_id] = Mailbox(paths[spawned_id], _map(paths[spawned_id]), 0, *self._shape)
         return True
 
     def share_cores(self, spin_s: float) -> None:
