@@ -58,7 +58,8 @@ enum {
     NO_ROOM,
     REMOVE_ELSEWHERE,
     UNUSED_FAILING,
-    WRITE_PROGRAM
+    WRITE_PROGRAM,
+    LAY_OUT
 };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
 /* `to` of a request about a path; `from` is then the rank. Earlier releases also send 3 to 5 for files. */
@@ -154,7 +155,8 @@ uint64_t descriptor_changes(void);
 long run_write(struct call *call);
 /* names.c */
 long on_open(struct call *), on_make(struct call *), on_link(struct call *), on_unlink(struct call *);
-long on_rename(struct call *), on_execute(struct call *);
+long on_rename(struct call *), on_execute(struct call *), on_missing(struct call *), on_watch(struct call *);
+long require_all_names(struct call *call, struct entry *directory);
 long run_removal(struct call *call, long (*handler)(struct call *));
 /* outside.c */
 long change_name_outside(struct call *call, int at, const char *path);

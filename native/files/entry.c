@@ -19,10 +19,8 @@ enum { SYSCALL = 1000, GETCWD, FUTIMENS, FUTIMES, LUTIMES, FCHMODAT, FACCESSAT, 
 enum { CANCELS = 1 << 16, VERSIONED = 1 << 17 }; /* flags: a cancellation point; the first argument is a version */
 enum { TRIED_UNMAPPED = 1 << 18 }; /* a flag that stat_from_libc adds */
 
-#define SAME(name) \
-    { #name, SYS_##name }
-#define WAITS(name) \
-    { #name, SYS_##name | CANCELS }
+#define SAME(name) {#name, SYS_##name}
+#define WAITS(name) {#name, SYS_##name | CANCELS}
 static const struct {
     const char *name;
     int32_t code;
@@ -206,6 +204,8 @@ static long dispatch(struct call *call) {
     case SYS_statx: return run_stat(call);
     case SYS_readlinkat: return run(call, on_readlink);
     case SYS_getdents64: return run(call, on_list);
+    case SYS_getdents:
+    case SYS_inotify_add_watch: return run(call, on_watch);
     case SYS_getcwd: return run(call, on_getcwd);
     case SYS_execve:
     case SYS_execveat: return run(call, on_execute);
@@ -237,9 +237,7 @@ static long dispatch(struct call *call) {
     case SYS_chdir:
     case SYS_fchdir: return change_directory(call);
     case SYS_close_range: return close_around_root(call);
-    case SYS_exit_group:
-        shim_before_exit();
-        return PASS;
+    case SYS_exit_group: shim_before_exit(); return PASS;
     default: return PASS;
     }
 }
@@ -257,16 +255,19 @@ __attribute__((always_inline)) static inline long make_mapped_call(struct call *
     int changes_descriptors = number == SYS_close || number == SYS_close_range || number == SYS_dup2 ||
                               number == SYS_dup3 || (number == SYS_fcntl && (int)call->arg[1] == F_SETFL);
     if (changes_descriptors) forget_descriptors();
+again:;
+    int64_t layings = file_table->layings;
     long result = dispatch(call);
-    if (result == PASS && number == SYS_execve)
-        return shim_execute((char *)call->arg[0], (char *)call->arg[3], (char **)call->arg[1], (char **)call->arg[2]);
-    if (result == PASS) {
+    if (result == PASS && number == SYS_execve) {
+        result = shim_execute((char *)call->arg[0], (char *)call->arg[3], (char **)call->arg[1], (char **)call->arg[2]);
+    } else if (result == PASS) {
         call->result = result = call->cancels && may_have_threads() ? perform_cancellable(call) : perform(call);
         int may_be_outside = number == SYS_openat && !call->is_in_mount && !(call->arg[2] & (O_PATH | O_DIRECTORY));
         if (may_be_outside && result >= 0 && is_of_another_process(result, (char *)call->arg[1]))
             result = SYS(close, result) ?: -EACCES;
         if (may_be_outside && result >= 0) run(call, on_opened);
     }
+    if (result == -ENOENT && may_have_appeared(call, layings)) goto again;
     if (changes_descriptors) forget_descriptors(); /* again, as another thread may have begun a run meanwhile */
     return result;
 }
@@ -430,7 +431,7 @@ __attribute__((used)) IN_ONE_FRAME static long stat_from_libc(long a, long b, lo
     int may_try = call.is_unmapped || (is_known && (call.is_in_mount || !may_lead_to_proc(path)));
     long result = may_try ? run_stat(&call) : NEEDS_MAPPING;
     if (result == -ENOENT) note_sought(path);
-    if (result != NEEDS_MAPPING) return with_errno(result);
+    if (result != NEEDS_MAPPING && !(result == -ENOENT && file_table->layings)) return with_errno(result);
     return from_libc(a, b, c, d, 0, 0, code | (call.is_unmapped ? TRIED_UNMAPPED : 0), 0, 0);
 }
 

@@ -15,7 +15,7 @@
 enum { SLOTS = 1 << 20, FIRST_FILES = 750000, MORE_SLOTS = 1 << 21, MAX_FILES = 2000000 };
 enum { LOG_BYTES = 8 << 20, BLOCK_BYTES = 1 << 16, MAX_NODES = 1 << 14 };
 enum { LINK_NAMES = 1 << 16, PATH_FACTS = 1 << 15, SOUGHT_NAMES = 1 << 12, SLOTS_PER_MARK = 64 };
-enum { FILTERS = 2, FILTER_STEPS = 254, WRITE_INTENTS = 256, FLAG_BYTES = 1024 };
+enum { FILTERS = 2, FILTER_STEPS = 254, WRITE_INTENTS = 256, FLAG_BYTES = 1024, DEFERRED_NAMES = 1 << 21 };
 enum { NO_TOKEN, SHARED_TOKEN, EXCLUSIVE_TOKEN };
 enum { USED = 1, USED_SHARED_MAPPING = 2 }; /* such a mapping can be made writable, which only the file's time shows */
 enum { DOORBELL_OFF, DOORBELL_IF_URGENT, DOORBELL_ALWAYS };
@@ -32,7 +32,8 @@ enum {
     BROUGHT = 512, /* the file is OUTSIDE, and its size, time, mode and links are shown from this table */
     MAPPED_ELSEWHERE = 1024, /* a write of up to FLAG_BYTES travels with the log, and so shows there in its turn */
     KEEPS_UNFETCHED = 2048, /* a longer one must not be overwritten until it has been fetched */
-    MAY_RUN = 4096 /* it is a program, and some node may be running it */
+    MAY_RUN = 4096, /* it is a program, and some node may be running it */
+    INCOMPLETE = 8192 /* it is a directory, and the disk may lack some of its files: pilot/files/replica/deferred.py */
 };
 
 struct lock {
@@ -142,6 +143,8 @@ struct file_table {
     _Atomic uint64_t more_probes; /* the longest search there; 0 while it is unused */
     _Atomic uint8_t read_marks[(SLOTS + MORE_SLOTS) / SLOTS_PER_MARK]; /* set after a `read_ns` in those slots */
     _Atomic uint8_t used_marks[SLOTS + MORE_SLOTS], mapped_marks[SLOTS + MORE_SLOTS]; /* for the proxy's audit */
+    _Atomic int64_t layings; /* a stamp, renewed after deferred files are laid out; 0 if none was ever deferred */
+    _Atomic uint32_t deferred_names[DEFERRED_NAMES]; /* by hash: how often a deferred file has got such a name */
 };
 
 /* Follows the file table in its file, and takes the files beyond FIRST_FILES. Its slots are numbered from SLOTS. Few

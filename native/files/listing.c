@@ -136,7 +136,8 @@ long on_list(struct call *call) {
     struct listing *listing = atomic_exchange(&kept[fd % KEPT_LISTINGS], 0);
     if (!position || !listing || listing->directory != directory->id || listing->position != position) {
         if (position || directory->flags & OUTSIDE) SYS(lseek, fd, 0, SEEK_SET);
-        result = read_names(fd, more, &listing) ?: sort_names(&listing, directory, position);
+        result = require_all_names(call, directory) ?: read_names(fd, more, &listing);
+        result = result ?: require_all_names(call, directory) ?: sort_names(&listing, directory, position);
     }
     if (more >= 0) SYS(close, more);
     if (!result) {

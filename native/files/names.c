@@ -54,6 +54,21 @@ __attribute__((noinline)) static long locate(struct call *call, int at, const ch
     return 0;
 }
 
+/* For a name that the disk lacks, or for a link to one. If it is a deferred file's, the proxy lays that out. */
+static long require_name(struct call *call, struct entry *directory, const char *name, int may_be_link) {
+    uint64_t hash = hash_bytes(directory->id, name, strcspn(name, "/"));
+    struct request request = {LAY_OUT, directory->id};
+    if (directory->flags & INCOMPLETE) request.detail = file_table->deferred_names[hash % DEFERRED_NAMES];
+    return request.detail || may_be_link ? consent_for_path(call, request, ROOT_FD, name) : 0;
+}
+
+long require_all_names(struct call *call, struct entry *directory) {
+    return directory && directory->flags & INCOMPLETE ? need(call, (struct request){LAY_OUT, directory->id}) : 0;
+}
+
+/* inotify and the old getdents show names with no call that could ask. */
+long on_watch(struct call *call) { return consent(call, (struct request){LAY_OUT}, file_table->epoch) ?: PASS; }
+
 static uint64_t fresh_id(void) { return hash_name(file_table->next_id++, "") >> 1; }
 
 /* While the token is shared no name is removed, and all nodes that create one name must arrive at one file. */
@@ -140,7 +155,7 @@ static long open_at(struct call *call, const char *path, int depth) {
     if (!place.status.st_mode) {
         if (verdict || !(flags & O_CREAT)) return verdict ?: -ENOENT;
         if (!place.parent) return change_name_outside(call, place.at, place.path);
-        return hold_token(call, exclusive ? EXCLUSIVE_TOKEN : SHARED_TOKEN) ?: create(call, &place, id_for(&place), "");
+        return require_name(call, place.parent, place.name, 0) ?: hold_token(call, exclusive ? EXCLUSIVE_TOKEN : SHARED_TOKEN) ?: create(call, &place, id_for(&place), "");
     }
     if (exclusive) return -EEXIST;
     file_table->token_uses++; /* if this call asked for the token, it has no more need of it */
@@ -180,7 +195,8 @@ long on_make(struct call *call) {
     if (!place.parent) return change_name_outside(call, place.at, place.path);
     if (call->number == SYS_mknodat && call->arg[2] & S_IFMT && !S_ISREG(call->arg[2]))
         return need(call, (struct request){UNSUPPORTED, place.parent->id, .detail = SPECIAL_FILE});
-    if ((verdict = hold_token(call, EXCLUSIVE_TOKEN))) return verdict;
+    if ((verdict = require_name(call, place.parent, place.name, 0) ?: hold_token(call, EXCLUSIVE_TOKEN)))
+        return verdict;
     return symlink ? create_link(call, &place) : create(call, &place, fresh_id(), "");
 }
 
@@ -202,6 +218,7 @@ long on_link(struct call *call) {
     if (result == PASS || result == ASK) return result;
     if ((result = SYS(newfstatat, a[0], a[1], &status, flags) ?: result)) return result;
     if (new.status.st_mode) return -EEXIST;
+    if (new.parent && (result = require_name(call, new.parent, new.name, 0))) return result;
     struct entry *entry = entry_of(&status);
     if (!entry || !new.parent) return entry || new.parent ? -EXDEV : change_name_outside(call, new.at, new.path);
     if (S_ISLNK(status.st_mode)) file_table_note_link(file_table, new.name, "");
@@ -220,7 +237,8 @@ static long displace(struct call *call, struct place *place, int64_t now_ns) {
     char kept[32];
     int keep = place->entry && !S_ISDIR(place->status.st_mode) && place->status.st_nlink == 1;
     long result = keep ? SYS(linkat, place->at, place->path, ROOT_FD, unlinked_path(kept, place->entry->id), 0) : 0;
-    if (!result && (result = perform(call)) && keep) SYS(unlinkat, ROOT_FD, kept, 0);
+    if (!result && (result = require_all_names(call, place->entry) ?: perform(call)) && keep)
+        SYS(unlinkat, ROOT_FD, kept, 0);
     if (result || !place->entry) return result;
     call->removed_bytes = keep ? place->status.st_blocks * SECTOR_BYTES : 0;
     attributes_of(place->entry)->nameless = keep;
@@ -240,21 +258,32 @@ static long rmdir_error(struct place *place) {
     return count > 2 ? -ENOTEMPTY : place->entry ? -EBUSY : 0;
 }
 
-/* Logs that a path was to be removed or renamed, from the last directory of it that exists. Returns -ENOENT. */
-__attribute__((noinline)) static long not_found(struct call *call, int at, const char *path) {
+/* The job's entry for the last directory of the path that exists, or null. `rest` is set to the path from there. */
+__attribute__((noinline)) static struct entry *last_directory(int at, const char *path, const char **rest) {
     char parent[PATH_MAX + 1];
     struct stat status;
-    const char *rest = path + strnlen(path, PATH_MAX - 1);
-    if (shim_level() < SINCE_LOGGED_MISSES) return -ENOENT;
-    if (!*path || !SYS(newfstatat, at, path, &status, AT_SYMLINK_NOFOLLOW)) return -ENOENT;
-    for (long error = -ENOENT; error; error = SYS(newfstatat, at, parent, &status, 0)) {
-        if (rest == path) return -ENOENT;
-        for (rest--; rest > path && rest[-1] != '/';) rest--;
-        strcpy(mempcpy(parent, path, rest - path), ".");
+    for (*rest = path + strnlen(path, PATH_MAX - 1); *rest > path;) {
+        for (--*rest; *rest > path && (*rest)[-1] != '/';) --*rest;
+        strcpy(mempcpy(parent, path, *rest - path), ".");
+        if (!SYS(newfstatat, at, parent, &status, 0)) return entry_of(&status);
     }
-    struct entry *directory = entry_of(&status);
-    if (directory) record(call, directory, (struct record){NOT_FOUND, .second_bytes = strlen(rest)}, "", rest);
+    return 0;
+}
+
+/* Logs that a path was to be removed or renamed, from the last directory of it that exists. Returns -ENOENT. */
+__attribute__((noinline)) static long not_found(struct call *call, int at, const char *path) {
+    struct stat status;
+    if (shim_level() < SINCE_LOGGED_MISSES || !SYS(newfstatat, at, path, &status, AT_SYMLINK_NOFOLLOW)) return -ENOENT;
+    struct entry *directory = last_directory(at, path, &path);
+    if (directory) record(call, directory, (struct record){NOT_FOUND, .second_bytes = strlen(path)}, "", path);
     return -ENOENT;
+}
+
+/* The arguments are a directory's descriptor and a path from there, at which a call has found nothing. */
+long on_missing(struct call *call) {
+    const char *rest;
+    struct entry *directory = last_directory(call->arg[0], (char *)call->arg[1] ?: "", &rest);
+    return directory ? require_name(call, directory, rest, *link_name_flag(file_table, rest, strcspn(rest, "/"))) : 0;
 }
 
 long on_unlink(struct call *call) {
@@ -284,6 +313,7 @@ long on_rename(struct call *call) {
     if (!old.parent || !new.parent || !old.entry) return -EXDEV;
     if ((int)a[4] & ~RENAME_NOREPLACE) return -EINVAL;
     if (old.entry == new.entry) return perform(call);
+    if (!new.entry && (result = require_name(call, new.parent, new.name, 0))) return result;
     if (S_ISLNK(old.status.st_mode)) file_table_note_link(file_table, new.name, "");
     struct record what = {RENAMED, .id = old.entry->id, .a = old.parent->id, .b = new.parent->id};
     what.time_ns = time_of_change();

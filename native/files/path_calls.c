@@ -80,6 +80,14 @@ static int start_of(const struct call *call, struct path_argument argument) {
     return argument.directory == NO_DIRECTORY ? AT_FDCWD : call->arg[argument.directory];
 }
 
+int may_have_appeared(const struct call *call, int64_t layings) {
+    struct path_argument arguments[2];
+    int count = file_table->layings ? find_path_arguments(call, arguments) : 0;
+    for (int i = 0; i < count; i++)
+        run(&(struct call){.arg = {start_of(call, arguments[i]), call->arg[arguments[i].path]}}, on_missing);
+    return count && layings != file_table->layings;
+}
+
 /* The program is opened through this library, which brings the content. */
 __attribute__((noinline)) static int is_unobserved(const char *path) {
     struct stat status;

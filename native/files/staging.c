@@ -25,61 +25,7 @@ int add_slot(struct file_table *file_table, struct more_files *more, uint64_t de
     return slot_number(file_table, file_table_add(file_table, device, inode, id, flags));
 }
 
-struct staged {
-    uint64_t id, number, mode, bytes; /* `number` is its name while it is staged */
-    int64_t btime_ns, mtime_ns, on_disk_ns;
-    uint64_t device, inode;
-};
-SIZE_IN_PYTHON(sizeof(struct staged), 72, towline.pilot.files.replica.staging._STAGED);
-
-static char *name_of(const struct staged *file, char *room) { return *put_number(room, file->number, 16) = 0, room; }
-
-static long fill(long fd, struct staged *file, const char *data) {
-    struct timespec time = {file->mtime_ns / 1000000000, file->mtime_ns % 1000000000};
-    struct stat status;
-    long result = SYS(write, fd, data, file->bytes);
-    if (result != (long)file->bytes) return result < 0 ? result : -ENOSPC;
-    result = SYS(utimensat, fd, 0, ((struct timespec[]){time, time}), 0) ?: SYS(fstat, fd, &status);
-    if (result) return result;
-    file->device = status.st_dev, file->inode = status.st_ino;
-    file->on_disk_ns = status.st_mtim.tv_sec * 1000000000L + status.st_mtim.tv_nsec;
-    return status.st_mode == file->mode ? 0 : SYS(fchmod, fd, file->mode & 07777);
-}
-
-/* `data` is their contents, one after another. Both functions return minus an errno if they fail. */
-int stage_files(int directory, struct staged *files, long count, const char *data) {
-    for (struct staged *file = files; file < files + count; data += file++->bytes) {
-        char name[32];
-        long fd = SYS(openat, directory, name_of(file, name), O_WRONLY | O_CREAT | O_CLOEXEC, file->mode & 0777);
-        long error = fd < 0 ? fd : fill(fd, file, data);
-        SYS(close, fd);
-        if (error) return error;
-    }
-    return 0;
-}
-
-/* Needs the lock on names. Returns the file's slot. */
-int place_staged(struct file_table *file_table, struct more_files *more, int directory, struct staged *file, int parent,
-                 const char *new_name, int64_t version, int nameless) {
-    callers_more = more;
-    struct entry *entry = file_table_add(file_table, file->device, file->inode, file->id, 0);
-    entry->size = file->bytes;
-    entry->mtime_ns = file->on_disk_ns;
-    *attributes_beside(file_table, entry) = (struct attributes){.id = file->id,
-                                                                .noted_ns = file->on_disk_ns,
-                                                                .atime_ns = file->btime_ns,
-                                                                .btime_ns = file->btime_ns,
-                                                                .mtime_ns = file->mtime_ns,
-                                                                .ctime_ns = file->mtime_ns,
-                                                                .nameless = nameless};
-    entry->version = version;
-    entry->inode = file->inode;
-    char name[32];
-    return SYS(linkat, directory, name_of(file, name), parent, new_name, 0) ?: SYS(unlinkat, directory, name, 0)
-           ?: (long)slot_number(file_table, entry);
-}
-
-/* ---- for pilot/files/cuts/layout.py: files of the right size, with no content yet ---- */
+/* ---- for pilot/files/replica/empty_files.py: files of the right size, with no content yet ---- */
 
 struct laid {
     uint64_t id, mode;
@@ -88,13 +34,12 @@ struct laid {
     uint64_t device, inode;
     int64_t on_disk_ns;
 };
-SIZE_IN_PYTHON(sizeof(struct laid), 88, towline.pilot.files.cuts.layout._LAID);
+SIZE_IN_PYTHON(sizeof(struct laid), 88, towline.pilot.files.replica.empty_files.LAID);
 
-static long shape(long fd, struct laid *file, int64_t unread_ns) {
-    struct timespec times[] = {timespec_of(unread_ns), timespec_of(file->mtime_ns)};
+static long shape(long fd, struct laid *file, int64_t atime_ns) {
+    struct timespec times[] = {timespec_of(atime_ns), timespec_of(file->mtime_ns)};
     struct stat status;
-    long error = file->size ? SYS(ftruncate, fd, file->size) : 0;
-    error = error ?: SYS(utimensat, fd, 0, times, 0) ?: SYS(fstat, fd, &status);
+    long error = SYS(utimensat, fd, 0, times, 0) ?: SYS(fstat, fd, &status);
     if (error) return error;
     file->device = status.st_dev;
     file->inode = status.st_ino;
@@ -106,7 +51,7 @@ static long shape(long fd, struct laid *file, int64_t unread_ns) {
 int make_laid_files(int root, struct laid *files, long count, const char *paths, int64_t unread_ns) {
     for (struct laid *file = files; file < files + count; file++, paths += strlen(paths) + 1) {
         long fd = SYS(openat, root, paths, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, file->mode & 0777);
-        long error = fd < 0 ? fd : shape(fd, file, unread_ns);
+        long error = fd < 0 ? fd : (file->size ? SYS(ftruncate, fd, file->size) : 0) ?: shape(fd, file, unread_ns);
         SYS(close, fd);
         if (error) return error;
     }
@@ -134,4 +79,41 @@ void enter_laid_files(struct file_table *file_table, struct more_files *more, co
         entry->inode = file->inode;
         *slots++ = slot_number(file_table, entry);
     }
+}
+
+/* ---- for pilot/files/replica/staging.py: other nodes' small files, with their content ---- */
+
+struct staged {
+    struct laid laid;
+    uint64_t number; /* its name while it is staged */
+};
+SIZE_IN_PYTHON(sizeof(struct staged), 96, towline.pilot.files.replica.staging._STAGED);
+
+static char *name_of(const struct staged *file, char *room) { return *put_number(room, file->number, 16) = 0, room; }
+
+static long fill(long fd, struct laid *file, const char *data) {
+    long result = SYS(write, fd, data, file->size);
+    return result == file->size ? shape(fd, file, file->mtime_ns) : result < 0 ? result : -ENOSPC;
+}
+
+/* `data` is their contents, one after another. Both functions return minus an errno if they fail. */
+int stage_files(int directory, struct staged *files, long count, const char *data) {
+    for (struct staged *file = files; file < files + count; data += file++->laid.size) {
+        char name[32];
+        long fd = SYS(openat, directory, name_of(file, name), O_WRONLY | O_CREAT | O_CLOEXEC, file->laid.mode & 0777);
+        long error = fd < 0 ? fd : fill(fd, &file->laid, data);
+        SYS(close, fd);
+        if (error) return error;
+    }
+    return 0;
+}
+
+/* Needs the lock on names. Returns the file's slot. */
+int place_staged(struct file_table *file_table, struct more_files *more, int directory, struct staged *file, int parent,
+                 const char *new_name, int64_t version) {
+    int slot;
+    char name[32];
+    enter_laid_files(file_table, more, &file->laid, 1, version, &slot);
+    long error = SYS(linkat, directory, name_of(file, name), parent, new_name, 0) ?: SYS(unlinkat, directory, name, 0);
+    return error ?: slot;
 }

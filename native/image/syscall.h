@@ -12,10 +12,11 @@
 static inline int is_filtered(long n) {
     enum { FACCESSAT2 = 439 };
     return n <= SYS_lstat || (n >= SYS_pread64 && n <= SYS_access) || n == SYS_execve || n == SYS_truncate ||
-           (n >= SYS_chdir && n <= SYS_readlink) || n == SYS_mknod || n == SYS_statfs ||
+           (n >= SYS_chdir && n <= SYS_chmod) || n == SYS_mknod || n == SYS_statfs ||
            (n >= SYS_openat && n <= SYS_faccessat) || n == SYS_preadv || n == SYS_pwritev || n == SYS_renameat2 ||
            n == SYS_statx || n == FACCESSAT2 || n == SYS_getuid || n == SYS_geteuid || n == SYS_getresuid ||
-           n == SYS_getgid || n == SYS_getegid || n == SYS_getresgid;
+           n == SYS_getgid || n == SYS_getegid || n == SYS_getresgid || n == SYS_getdents || n == SYS_getdents64 ||
+           n == SYS_utimensat;
 }
 
 static inline long marked_fd(long fd) { return (SHIM_MARK & -1UL << 32) | (unsigned)fd; }

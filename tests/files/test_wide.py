@@ -4,6 +4,7 @@ import asyncio
 import errno
 
 from tests.files.test_unobserved import new_kernel
+from towline.pilot.files.tracing import filters
 
 NODES = 10
 
@@ -46,6 +47,8 @@ async def test_each_kind_of_call_finds_a_file_that_another_node_has_made(job):
     }
     for folder, (code, expected) in enumerate(uses.items()):
         await maker.shell(f"mkdir {folder}; cd {folder}; echo new > draft; mv draft f; ln -s f link")
+        await job.spaces[0].flush()
+        assert (job.spaces[-1].cwd / f"{folder}/f").exists() != filters.can_notify()
         result = await user.attempt(code.format(folder))
         assert getattr(result, "errno", result) == expected, code
     assert (await job.fetch() / "0/f").read_text() == "new\n"

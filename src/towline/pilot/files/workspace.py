@@ -3,6 +3,9 @@
 import asyncio
 import contextlib
 import errno
+import fnmatch
+import functools
+import glob
 import logging
 import os
 from collections.abc import Collection, Iterable, Mapping, Sequence
@@ -16,7 +19,7 @@ from towline.pilot.directories import remove_tree
 from towline.pilot.files.coherence.claims import Claims
 from towline.pilot.files.coherence.content import Content
 from towline.pilot.files.coherence.deadlocks import Deadlocks
-from towline.pilot.files.coherence.exchange import Exchange
+from towline.pilot.files.coherence.exchange import MOST_EAGER_NODES, Exchange
 from towline.pilot.files.coherence.hub import Grant, Note, Probe, Probed, Revoke
 from towline.pilot.files.coherence.locks import Locks
 from towline.pilot.files.coherence.token_holder import TokenHolder
@@ -55,8 +58,9 @@ from towline.pilot.files.replica.model import Inode
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.requests.content_requests import ContentRequests
 from towline.pilot.files.requests.mending import Mending
+from towline.pilot.files.requests.name_requests import lay_out_for
 from towline.pilot.files.requests.outside_requests import OutsideRequests
-from towline.pilot.files.requests.requests import Requests
+from towline.pilot.files.requests.requests import Handlers, Kind, Requests
 from towline.pilot.files.requests.room import Room
 from towline.pilot.files.requests.running import Running
 from towline.pilot.files.requests.turn_requests import TurnRequests
@@ -93,6 +97,7 @@ class Workspace:
         replica = self._replica = Replica(
             root, file_table, InodeRecords(context.launch.incarnation.epoch, context.node)
         )
+        self._all_ask = replica.deferred.is_allowed = filters.can_notify() and context.launch.level >= Since.MORE_FILES
         cuts = self._cuts = Cuts(context, replica, self._on_error)
         content = self._content = Content(context, replica, cuts.preserve, tasks)
         self.looking, self.puts = Looking(replica, content), Puts(context, replica, content, cuts.sought)
@@ -120,7 +125,8 @@ class Workspace:
             replica, exchange, self._claims, content, cuts, tracer, self._running, tasks, self._raw_calls
         )
         self._mending = Mending(replica, exchange)
-        handlers = {
+        handlers: Handlers = {
+            Kind.LAY_OUT: functools.partial(lay_out_for, replica),
             **self._mending.handlers,
             **self._running.handlers,
             **Room(replica, cuts, self._unlinked).handlers,
@@ -142,6 +148,7 @@ class Workspace:
         context = self._context
         files = await (get_saved(saved, context.reader) if saved else get_inputs(context.launch, context.reader))
         facts = files.facts
+        replica.deferred.is_allowed &= files.tree.paths is not None  # or the library follows no link from outside
         self._inputs.fingerprints |= facts.outside
         self._identities.inherit(facts.outside_ids)
         for path in files.refused:
@@ -174,14 +181,15 @@ class Workspace:
             self._tasks.start(self._mending.run())
 
         await self._content.bring_all(replica.missing if self._brings_all_at_once(laid) else laid.libraries)
+        if spec.stdin:
+            await self.expect_look(self.cwd / spec.stdin)
         for program in spec.programs:
             if program.source == "input":
                 await self.materialize(self.cwd / program.executable)
 
     def _brings_all_at_once(self, laid: LaidOut) -> bool:
         """That is quicker for a few small files. Many are left until they are read, if all readers are sure to ask."""
-        all_ask = filters.can_notify() and self._context.launch.level >= Since.MORE_FILES
-        return laid.size_bytes <= _LITTLE_BYTES and (laid.count <= _FEW_FILES or not all_ask)
+        return laid.size_bytes <= _LITTLE_BYTES and (laid.count <= _FEW_FILES or not self._all_ask)
 
     def _lay_out(self, files: SavedFiles) -> LaidOut:
         context = self._context
@@ -220,11 +228,31 @@ class Workspace:
         if self._outside.memory.is_strict:
             await self._outside.memory.on_named(path, rank)
 
+    async def expect_look(self, path: Path | None) -> None:
+        """Before the proxy itself looks at a real path, or with None at any. A file may not be on the disk yet."""
+        deferred = self._replica.deferred
+        await (deferred.bring_path(bytes(path)) if path else deferred.bring_all())
+
+    async def glob(self, pattern: str) -> list[str]:
+        """The names that match, from the working directory. `**` matches any number of directories."""
+        replica, (above, last) = self._replica, os.path.split(pattern)
+        folders = os.path.join(pattern if last == "**" else above, ".")
+        for folder in glob.glob(folders, root_dir=self.cwd, recursive=True):
+            replica.drain()
+            directory = None
+            with contextlib.suppress(OSError):
+                directory = replica.model.inodes.get(replica.id_of((self.cwd / folder).stat()) or 0)
+            if directory:
+                for name in fnmatch.filter(map(os.fsdecode, directory.children), last):
+                    await replica.deferred.bring_name(directory.id, os.fsencode(name))
+        return glob.glob(pattern, root_dir=self.cwd, recursive=True)
+
     async def materialize(self, path: Path) -> None:
         """Brings a file's present content to this node, for a reader that does not ask, such as the loader.
 
         Unless it is code, which nobody rewrites while it runs, it is then kept current, as a mapping needs.
         """
+        await self.expect_look(path)
         await self._content_requests.bring_whole(bytes(path))
         if not is_code(bytes(path)):
             await self._content_requests.bring_whole(bytes(path), keep_current=True)
@@ -266,7 +294,13 @@ class Workspace:
     def _set_filters(self) -> None:
         loaders = self._glibc_calls.of_loaders() if self._context.launch.level >= Since.LOADER_FILTERS else None
         glibcs = self._glibc_calls.of_all() if loaders and self._has_own_system else None
-        chosen = filters.filters(loaders, glibcs, self._restored_ids, watches_account=self._raw_calls.watches_account)
+        chosen = filters.filters(
+            loaders,
+            glibcs,
+            self._restored_ids,
+            watches_account=self._raw_calls.watches_account,
+            defers_files=self._all_ask,
+        )
         self._replica.file_table.set_filters(chosen)
 
     def all_readable(self) -> contextlib.AbstractContextManager[None]:
@@ -292,7 +326,7 @@ class Workspace:
         """When a process of this node, or any before the last restart, first read each input. By the inputs' ids."""
         reads, replica = {}, self._replica
         for inode in filter(None, map(replica.model.peek, filter(is_input, replica.model.inodes))):
-            shown = replica.attributes(inode.id) if inode.id in replica.slots else None
+            shown = replica.attributes(inode.id) if replica.is_laid(inode.id) else None
             if inode.atime_ns != inode.btime_ns or (shown and shown.id == inode.id and shown.read_ns):
                 reads[inode.id] = inode.atime_ns if inode.atime_ns != inode.btime_ns or not shown else shown.read_ns
         return reads
@@ -430,7 +464,8 @@ def _make_file_table(context: NodeContext, root: Path) -> FileTable:
     path, epoch = context.run_dir / "files.board", context.launch.incarnation.epoch
     file_table = FileTable(path, root, epoch, alone=alone, most_files=most_files)
     spans_sites = len({node.endpoint.site for node in context.launch.nodes}) > 1
-    file_table.header.small_bytes = 0 if alone else _SMALL_BYTES_ACROSS_SITES if spans_sites else _SMALL_BYTES
+    if 1 < len(context.launch.nodes) <= MOST_EAGER_NODES:
+        file_table.header.small_bytes = _SMALL_BYTES_ACROSS_SITES if spans_sites else _SMALL_BYTES
     not_data = b"\0".join(NOT_DATA)
     file_table.header.not_data[: len(not_data)] = not_data
     for name in ("board", "socket"):

@@ -7,7 +7,7 @@ differ from node to node. So it is given paths through the run directory, which 
 import errno
 import itertools
 import os
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 from typing import Protocol
 
@@ -15,7 +15,7 @@ from towline.host.mpich import library_dirs, own_libraries
 from towline.host.native import NATIVE_DIR
 from towline.pilot.fence import NoFence
 from towline.pilot.image.layout import RUN_DIR
-from towline.pilot.image.records import CannotRestore, Place
+from towline.pilot.image.records import CannotRestore, OpenFile, Place
 from towline.pilot.software.view import JobFiles
 
 _OUR_LIBRARIES = (f"{RUN_DIR}/native", f"{RUN_DIR}/lib")
@@ -60,6 +60,16 @@ class Roots:
         if place.root not in self._roots:
             raise CannotRestore(f"the job has no directory {place.root!r} here")
         return os.path.join(self._roots[place.root], place.path)
+
+    async def expect_reopening(self, files: Iterable[OpenFile]) -> None:
+        """One of the job's files may not be on this node's disk before this. A watch must see every new name."""
+        if not self._lazy_files:
+            return
+        for file in files:
+            if file.watched:
+                await self._lazy_files.expect_look(None)
+            elif file.place and file.place.root == "job":
+                await self._lazy_files.expect_look(Path(os.fsdecode(self.path(file.place))))
 
     async def materialize(self, place: Place) -> None:
         if self._lazy_files and place.root != "bundle":

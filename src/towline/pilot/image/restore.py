@@ -155,6 +155,7 @@ class Restoration:
             pids = PidTable(generation, image.restores + 1, restored)
             pids.publish(self.context.run_dir, rank)
             descriptors = [(remotes[known], state.descriptors) for known, state in states.items()]
+            await self.roots.expect_reopening(image.files)
             host_pids = {known: remote.pid for known, remote in remotes.items()}
             await self._run(
                 reopen_all, image, descriptors, stdio, self.roots, copies, unnamed, host_pids, self.writable

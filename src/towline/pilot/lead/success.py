@@ -11,7 +11,6 @@ called MPI_Init. The log of an earlier run is often among the inputs, and a scri
 """
 
 import asyncio
-import glob
 import os
 import shlex
 from collections.abc import Iterator
@@ -103,7 +102,7 @@ async def _may_be_copied(text: str, traced: str, inode: Inode | None, nodes: Gan
 async def _search_files(text: str, traced: str, pattern: str, nodes: Gang, old_logs: OldLogs) -> str | None:
     """Returns what is wrong, if the text is not found."""
     files, reader = nodes.own.files, nodes.own.context.reader
-    matches = (files.cwd / name for name in sorted(glob.glob(pattern, root_dir=files.cwd, recursive=True)))
+    matches = (files.cwd / name for name in sorted(await files.glob(pattern)))
     paths = [path.resolve() for path in matches if path.is_file() and nodes.own.context.fence.may_read(bytes(path))]
     if not paths:
         return f"no file matches {pattern}"

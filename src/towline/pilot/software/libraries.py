@@ -176,6 +176,7 @@ class Search:
         await self._note_tried(path)
         found, links = view.peek(path, own=self.own)
         self.looked_in_job |= view.may_change(found, links)
+        await view.expect_look(found)
         if not view.exists(found):
             return None
         if found.where == "site":

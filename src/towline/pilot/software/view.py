@@ -51,6 +51,8 @@ class JobFiles(Protocol):
 
     async def check_owner(self, path: bytes, rank: int, /) -> None: ...
 
+    async def expect_look(self, path: Path | None, /) -> None: ...
+
     async def materialize(self, path: Path, /) -> None: ...
 
     async def compare_between_nodes(self, path: bytes, /) -> None: ...
@@ -243,6 +245,11 @@ class View:
             path = path.rpartition("/")[0]
         return False
 
+    async def expect_look(self, found: Found) -> None:
+        """One of the job's files may not be on this node's disk before this."""
+        if found.where == "job":
+            await self._job.expect_look(Path(found.real))
+
     def exists(self, found: Found) -> bool:
         if found.where == "bundle":
             return COPIES + found.shown in self._files.entries
@@ -278,6 +285,7 @@ class View:
     async def find(self, path: str, use: Use = Use.FOLLOW, *, own: bool = True) -> Found:
         """Fetches what the bundle has there. Raises NotBrought, or OSError with an error for the caller's call."""
         found, links = self.peek(path, use, own=own)
+        await self.expect_look(found)
         await self._note_look(found, links, use)
         if found.where == "bundle" and Use.READ in use and Use.MODULES not in use and self._lacks_names(found.shown):
             sites = (

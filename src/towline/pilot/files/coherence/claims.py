@@ -5,7 +5,7 @@ with it. A file that has been recalled is not claimed again: each write to it is
 """
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from towline.host.tasks import Wakeup
 from towline.pilot.files.coherence.exchange import Exchange
@@ -24,10 +24,11 @@ class Claims:
         self._contended: set[int] = set()
         self._own: set[int] = set()
         self._foreign: dict[int, set[int]] = defaultdict(set)  # by node
+        self._claimants = Counter[int]()  # by file: how many of those sets have it
         self._releasing = asyncio.Lock()
         self._released = Wakeup()
         if exchange.nodes > 1:
-            replica.on_written = self._on_written
+            replica.on_written, replica.deferred.is_foreign = self._on_written, self._is_foreign
 
     def _on_written(self, file_id: int, appended: bool) -> None:
         """Called in the drain that found the write, so the claim goes with the write and messages wait for both."""
@@ -44,17 +45,23 @@ class Claims:
     async def on_change(self, change: Claimed | Recalled | Released, origin: int) -> None:
         if isinstance(change, Recalled):
             if change.is_mapped and change.id in self._replica.slots:
+                self._replica.deferred.lay_out([change.id])
                 self._replica.mapped_elsewhere.add(change.id)
                 self._replica.entry(change.id).flags |= MAPPED_ELSEWHERE | KEEPS_UNFETCHED
             await self._give_up(change.id)
         elif isinstance(change, Released):
             for file_id in self._foreign.pop(origin, ()):
-                if file_id in self._replica.slots and not self._is_foreign(file_id):
-                    self._replica.entry(file_id).flags &= ~FOREIGN
+                self._claimants[file_id] -= 1
+                if not self._claimants[file_id]:
+                    del self._claimants[file_id]
+                    if self._replica.is_laid(file_id):
+                        self._replica.entry(file_id).flags &= ~FOREIGN
             self._released.notify()
         elif change.id in self._replica.slots:
+            self._claimants[change.id] += change.id not in self._foreign[origin]
             self._foreign[origin].add(change.id)
-            await self._replica.expect_no_reads(change.id)
+            if self._replica.is_laid(change.id):
+                await self._replica.expect_no_reads(change.id)
 
     async def recall(self, file_id: int) -> None:
         if self._is_foreign(file_id) and file_id not in self._contended:
@@ -74,16 +81,17 @@ class Claims:
         await self._released.until(lambda: not self.any_foreign)
 
     def forget(self, file_id: int) -> None:
-        for files in (self._written_before, self._contended, self._own, *self._foreign.values()):
+        foreign = self._foreign.values() if self._claimants.pop(file_id, 0) else ()
+        for files in (self._written_before, self._contended, self._own, *foreign):
             files.discard(file_id)
         self._released.notify()
 
     @property
     def any_foreign(self) -> bool:
-        return any(self._foreign.values())
+        return bool(self._claimants)
 
     def _is_foreign(self, file_id: int) -> bool:
-        return any(file_id in files for files in self._foreign.values())
+        return file_id in self._claimants
 
     async def _give_up(self, file_id: int) -> None:
         """Ends all of this node's claims, since a program that reads one of its files tends to read the next."""

@@ -27,10 +27,11 @@ from towline.pilot.files.replica.changes import (
     decode_changes,
     encode_changes,
 )
-from towline.pilot.files.replica.file_table import Doorbell
+from towline.pilot.files.replica.file_table import NO_SLOT, Doorbell
 from towline.pilot.files.replica.replica import Preserve, Replica
 from towline.pilot.files.replica.staging import Staged, Stager
 
+MOST_EAGER_NODES = 8  # in a wider job, most nodes never use a given file, so it is not sent or made for them unasked
 _PURPOSE = "files"
 _BATCH_CHANGES = 256  # of at most 16 KiB each
 _MAX_UNSETTLED_BYTES = 4 << 20  # beyond this the log is left to fill, and processes wait
@@ -69,7 +70,8 @@ class Exchange:
         self._relay = Relay(context.tree, self.node, context.launch.incarnation.epoch, self._send_to, self._receive)
         self._room_bytes = min(_MAX_UNSETTLED_BYTES, _MAX_UNSETTLED_BYTES_OF_ALL // self.nodes)
         self._dropped: list[int] = []  # for the next batch
-        self._changes_in_turn = 0
+        self._changes_in_turn, self._is_wide = 0, self.nodes > MOST_EAGER_NODES
+        self._unshown: set[int] = set()  # directories whose new times processes have yet to be shown
 
     def start(self, on_note: Callable[[Note], None], on_change: Callable[[Change, int], Awaitable[None]]) -> None:
         """The two functions get the notes and changes that are not about names or content, in the hub's order."""
@@ -104,7 +106,7 @@ class Exchange:
     def _receive(self, note: Note) -> None:
         if isinstance(note, Batch) and note.origin != self.node:
             changes = decode_changes(note.changes)
-            self._arrived.append((changes, self._stager.stage(changes)))
+            self._arrived.append((changes, self._stager.stage([] if self._is_wide else changes)))
         self._inbox.put_nowait(note)
 
     def send(self, note: Note) -> None:
@@ -224,6 +226,7 @@ class Exchange:
             async with self._replica.file_table.names:
                 self._replica.drain()
                 must_catch_up = await self._apply_some(todo, staged, batch.origin)
+                self._show_directories()
             if must_catch_up or not todo:
                 await self.kept_current.catch_up()
             if todo or self._changes_in_turn >= _CHANGES_PER_TURN:
@@ -241,6 +244,9 @@ class Exchange:
             if self.kept_current.must_come_before(todo[0]):
                 return True
             change = todo.popleft()
+            if self._apply_if_deferred(change, origin):
+                continue
+            self._show_directories()
             if isinstance(change, Created) and staged.holds(change):
                 staged.place(_take_neighbours(change, todo, staged.holds, staged.writes), origin)
             elif isinstance(change, Removed) and self._is_of_file(change):
@@ -258,6 +264,23 @@ class Exchange:
             else:
                 await self._on_change(change, origin)
         return False
+
+    def _apply_if_deferred(self, change: Change, origin: int) -> bool:
+        replica = self._replica
+        if self._is_wide and isinstance(change, Created) and replica.may_defer(change):
+            replica.create_deferred(change)
+            self._unshown.add(change.parent)
+        elif isinstance(change, (Wrote, Resized)) and replica.slots.get(change.id) == NO_SLOT:
+            replica.change_deferred(change, origin)
+            self._content.note_written(change.id, origin)
+        else:
+            return False
+        return True
+
+    def _show_directories(self) -> None:
+        while self._unshown:
+            self._replica.show(self._replica.model.inodes[self._unshown.pop()])
+        self._replica.note_latest()
 
     def _is_of_file(self, change: Change) -> bool:
         return not self._replica.is_directory(change.id)

@@ -98,7 +98,7 @@ class Locks:
     async def _answer(self, probe: Probe, file: _File, earlier_probe: int | None) -> None:
         await self._changed.until(lambda: earlier_probe not in self._answers)
         conflict = anywhere = has_locks = False
-        if probe.id in self._replica.slots:
+        if self._replica.is_laid(probe.id):
             with self._replica.pinned(probe.id):
                 entry = self._replica.entry(probe.id)
                 async with entry.lock:
@@ -114,7 +114,7 @@ class Locks:
                     anywhere = _has_range(fd, 0, END, exclusive=probe.exclusive)
             finally:
                 os.close(fd)
-        elif probe.whole_file:  # of a file outside, or of one of the job's that is gone
+        elif probe.whole_file and probe.id not in self._replica.slots:  # it lies outside, or is gone
             if outside := self._outside.entry(probe.id):
                 async with outside.lock:
                     outside.lock_turn = 0

@@ -122,6 +122,8 @@ class Unlinked:
             return False
         if file_id in self._replica.model.watched:  # the job's owner is reading it
             return True
+        if not self._replica.is_laid(file_id):
+            return False
         try:
             return is_open_elsewhere(self._replica.unlinked_fd, unlinked_name(file_id))
         except (PermissionError, FileNotFoundError):  # `replica.open` gets past the mode, or raises the real cause

@@ -273,11 +273,16 @@ class FrozenFiles:
 
     def _record_of(self, file_id: int) -> Record | None:
         """None if the cut does not have the file."""
-        if file_id == ROOT or file_id in self._unwanted or not (inode := self._view.get(file_id)):
+        if file_id == ROOT or file_id in self._unwanted:
             return None
-        records = self._replica.records
-        record = records.record_of(inode, Record)
-        if self._is_final:
+        records, record = self._replica.records, None
+        if file_id not in self._view.earlier:
+            record = self._replica.idle.record_of(file_id)
+        elif earlier := self._view.get(file_id):
+            record = records.record_of(earlier, Record)
+        if record is None:
+            return None
+        if self._is_final and (inode := self._view.get(file_id)):
             record.links = tuple(link for link in inode.links if link[0] not in self._in_scratch)
             if not record.links or (inode.is_nameless and not is_changed_input(inode)):
                 return None

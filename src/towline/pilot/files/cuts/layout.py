@@ -1,13 +1,11 @@
-"""Builds a node's replica at the start of an incarnation: every name and size, and none of the content.
+"""Builds a node's replica at the start of an incarnation: names and sizes, and none of the content.
 
-The kernel takes 30 microseconds to make a file, so that is done a page at a time in several threads, by
-native/files/staging.c. The files start idle, in the pages in which they came.
+The kernel takes 30 microseconds to make a file, so that is done a page at a time in several threads, and beyond the
+first thousands only when a file is looked for (`replica/deferred.py`). The files start idle, in their pages.
 """
 
-import ctypes
 import os
 import stat
-import struct
 from array import array
 from collections import defaultdict, deque
 from collections.abc import Iterable
@@ -19,17 +17,19 @@ from towline.pilot.access_times import unread_ns
 from towline.pilot.files.cuts.pages import Page
 from towline.pilot.files.cuts.saved_files import SavedFiles
 from towline.pilot.files.errors import CannotFollow
+from towline.pilot.files.replica.deferred import may_wait
+from towline.pilot.files.replica.empty_files import LAID, EmptyFiles
+from towline.pilot.files.replica.file_table import NO_SLOT
 from towline.pilot.files.replica.inode_records import has_holes
 from towline.pilot.files.replica.model import is_library
 from towline.pilot.files.replica.mounts import COPY, Mounts
 from towline.pilot.files.replica.replica import Replica
-from towline.pilot.files.replica.staging import checked, library
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, invalid, is_in_dataset
 from towline.store.paged.names import ROOT, SCRATCH, TOPS, UNLINKED, WORK
 from towline.store.paged.records import Record
 
-_LAID = struct.Struct("QQqqqqq???29x")
+MOST_LAID_AT_START = 10_000
 _MOST_THREADS = 8
 _OWNERS_RIGHTS = 0o600
 
@@ -51,8 +51,9 @@ class _Making:
 
     page: Page
     records: list[Record]
-    files: ctypes.Array[ctypes.c_char]  # a `struct laid` for each of those
-    result: Future[int]
+    deferred: list[bool]  # for each of those
+    files: EmptyFiles
+    result: Future[None]
 
 
 def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]) -> LaidOut:
@@ -130,27 +131,31 @@ class _Layout:
         return start + name
 
     def _begin(self, page: Page, records: list[Record], pool: ThreadPoolExecutor) -> _Making:
-        paths, structs, pack = [], [], _LAID.pack
-        for each in records:
-            if stat.S_ISREG(each.mode):
-                parent, name = each.links[0]
+        paths, structs, pack, defer = [], [], LAID.pack, self._replica.deferred.add
+        defers = self._count > MOST_LAID_AT_START and self._replica.deferred.is_allowed
+        deferred = [defers and len(each.links) == 1 and may_wait(each.mode, *each.links[0]) for each in records]
+        for each, is_deferred in zip(records, deferred, strict=True):
+            parent, name = each.links[0]
+            if is_deferred:
+                self._name(each.id, parent, name)
+                defer(parent, name)
+            elif stat.S_ISREG(each.mode):
                 paths.append(self._name(each.id, parent, name))
                 times_ns = each.read_ns or each.atime_ns, each.mtime_ns, each.btime_ns
                 flags = bool(each.pieces), has_holes(each), parent == UNLINKED
                 structs.append(pack(each.id, each.mode, each.size, *times_ns, each.changed_ns or each.btime_ns, *flags))
-        files = ctypes.create_string_buffer(b"".join(structs))
-        arguments = self._replica.root_fd, files, len(structs), b"\0".join(paths), self._unread_ns
-        return _Making(page, records, files, pool.submit(library(ctypes.CDLL).make_laid_files, *arguments))
+        files = EmptyFiles(structs, paths)
+        return _Making(page, records, deferred, files, pool.submit(files.make, self._replica.root_fd, self._unread_ns))
 
     def _finish(self, making: _Making) -> None:
-        checked(making.result.result())
-        count = len(making.files) // _LAID.size
-        slots, enter = array("i", [0]) * count, library(ctypes.PyDLL).enter_laid_files
-        enter(*self._table.addresses(count), making.files, count, self._table.stamp(), slots.buffer_info()[0])
-        for at, record in enumerate(making.records):
-            if record.target:
-                slots.insert(at, self._make_symlink(record))
-            elif record.pieces:
+        making.result.result()
+        slots, made = array("i"), iter(making.files.enter(self._table))
+        for record, is_deferred in zip(making.records, making.deferred, strict=True):
+            if is_deferred:
+                slots.append(NO_SLOT)
+            else:
+                slots.append(next(made) if stat.S_ISREG(record.mode) else self._make_symlink(record))
+            if record.pieces:
                 self._note_content(record)
             if len(record.links) > 1:
                 self._make_other_names(record)

@@ -109,8 +109,11 @@ class Dropping:
             is_stored_anyway = is_input(inode.id) and not is_changed_input(inode)
             if is_stored_anyway or self._is_read_back(inode) or any(is_library(name) for _, name in inode.links):
                 continue
-            async with locked(self._replica, inode.id, os.O_RDONLY) as fd:
-                indexes += [] if is_in_use(fd, fcntl.F_WRLCK) else [index]
+            if self._replica.is_laid(inode.id):
+                async with locked(self._replica, inode.id, os.O_RDONLY) as fd:
+                    if is_in_use(fd, fcntl.F_WRLCK):
+                        continue
+            indexes.append(index)
         return indexes
 
     async def _drop_all(self, files: list[DeliveredFile]) -> None:
@@ -119,14 +122,21 @@ class Dropping:
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
             *_, found = self._way_to(file.path)
+            if not replica.is_laid(found.id):
+                self._point_at_copy(found.id, file)
+                replica.mark_unasked(found.id)
+                continue
             async with locked(self._replica, found.id, os.O_RDONLY) as fd:
-                sources = self._model.to_change(found.id).sources
-                for extent in extents_in_place(file, [(start, end) for start, end, _ in sources.within()]):
-                    source = InChunk(extent.chunk, extent.offset - extent.chunk_offset)
-                    sources.set(extent.offset, extent.offset + extent.length, source)
+                self._point_at_copy(found.id, file)
                 replica.mark_all_missing(found.id, fd)
             ids.append(found.id)
         self._tasks.start(self._free_disk(ids))
+
+    def _point_at_copy(self, file_id: int, file: DeliveredFile) -> None:
+        sources = self._model.to_change(file_id).sources
+        for extent in extents_in_place(file, [(start, end) for start, end, _ in sources.within()]):
+            source = InChunk(extent.chunk, extent.offset - extent.chunk_offset)
+            sources.set(extent.offset, extent.offset + extent.length, source)
 
     async def _free_disk(self, ids: list[int]) -> None:
         """It can take seconds, so the processes run meanwhile."""

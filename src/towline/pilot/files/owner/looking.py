@@ -101,8 +101,10 @@ class Looking:
         async with replica.file_table.names:
             replica.drain()
             real = replica.mounts.real_path(os.path.join(os.fsencode(replica.mounts.working_directory), path))
+            on_disk = bytes(real) if real else os.path.join(bytes(replica.root), b"work", path)
             try:
-                file_id = replica.id_of(os.stat(real or os.path.join(bytes(replica.root), b"work", path)))
+                replica.deferred.lay_out_path(on_disk)
+                file_id = replica.id_of(os.stat(on_disk))
             except (OSError, ValueError):
                 file_id = None
         if file_id is None or file_id not in replica.model.inodes or (replica.mounts.paths and not real):

@@ -19,6 +19,7 @@ from collections.abc import Iterable, Mapping
 
 from towline.host.tasks import batches
 from towline.pilot.files.errors import Unseen
+from towline.pilot.files.replica.file_table import INCOMPLETE
 from towline.pilot.files.replica.mounts import COPY
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.replica.watches import Watches, is_local
@@ -98,7 +99,7 @@ class Audit:
                 if directory not in replica.model.directories:
                     return False
                 start, children = replica.model.path(directory, b""), replica.model.inodes[directory].children
-                file_ids = {name: children[name] for name in some if name in children}
+                file_ids = {name: children[name] for name in some if replica.is_laid(children.get(name, 0))}
                 for name in some:
                     if self._inode_at(start + name) != (replica.entry(file_ids[name]).inode if name in file_ids else 0):
                         return False
@@ -116,9 +117,10 @@ class Audit:
             replica.drain()
             if directory not in replica.model.directories:
                 return []
-            file_ids = list(replica.model.inodes[directory].children.values())
+            path = bytes(replica.root) + b"/" + replica.model.path(directory)
+            is_all_deferred = replica.entry(directory).flags & INCOMPLETE and _is_empty(path)
+            file_ids = [] if is_all_deferred else list(replica.model.inodes[directory].children.values())
             if watches and self._may_watch:
-                path = bytes(replica.root) + b"/" + replica.model.path(directory)
                 self._watches.add(directory, path, max(len(file_ids), _LEAST_EVENTS))
             return file_ids
 
@@ -128,7 +130,7 @@ class Audit:
         for count, file_id in enumerate(file_ids):
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
-            if (file := replica.idle.glance(file_id)) and stat.S_ISREG(file.mode):
+            if replica.is_laid(file_id) and (file := replica.idle.glance(file_id)) and stat.S_ISREG(file.mode):
                 parent, name = file.links[0]
                 if parent != folder:
                     folder, start = parent, replica.model.path(parent, b"")
@@ -150,6 +152,12 @@ class Audit:
     def _disks_time_ns(self) -> int:
         os.utime(self._replica.root_fd)
         return os.fstat(self._replica.root_fd).st_ctime_ns
+
+
+def _is_empty(path: bytes) -> bool:
+    with contextlib.suppress(OSError), os.scandir(path) as names:
+        return not any(names)
+    return False
 
 
 def _looks_right(replica: Replica, file_id: int, mode: int, path: bytes) -> bool:
@@ -196,7 +204,10 @@ async def _check_names(replica: Replica, directory: int) -> None:
             raise Unseen(path, "removed") from None
         if (paths := replica.mounts.paths) and path == COPY + paths.directory.rpartition(b"/")[0]:
             listed.discard(os.path.basename(paths.directory))  # in the model, that is the top called "work"
-        for name in listed.symmetric_difference(replica.model.inodes[directory].children):
+        children = replica.model.inodes[directory].children
+        if replica.entry(directory).flags & INCOMPLETE or directory == UNLINKED:
+            children = {name: file_id for name, file_id in children.items() if replica.is_laid(file_id)}
+        for name in listed.symmetric_difference(children):
             if name not in listed:
                 raise Unseen(path + b"/" + name, "removed")
             if not stat.S_ISSOCK(os.lstat(real + b"/" + name).st_mode):

@@ -1,16 +1,20 @@
 """Opening, reading and writing the files of a directory that other processes change meanwhile."""
 
 import asyncio
+import ctypes
 import errno
 import fcntl
+import functools
 import os
 import shutil
 import signal
 import stat
 from collections.abc import Callable
+from ctypes import c_char_p, c_int, c_int64, c_void_p
 from pathlib import Path
 from typing import TypeVar
 
+from towline.host.native import NATIVE_DIR
 from towline.pilot.files.errors import CannotFollow, readable
 
 _IN_THREAD_ABOVE_BYTES = 256 << 10
@@ -24,6 +28,22 @@ _MOST_RESERVED_BYTES = 256 << 20
 
 _T = TypeVar("_T")
 _Transfer = Callable[[int, list[memoryview], int], int]
+
+
+@functools.cache
+def library(kind: type[ctypes.CDLL]) -> ctypes.CDLL:
+    loaded = kind(str(NATIVE_DIR / "libtowline-file-table.so"))
+    loaded.stage_files.argtypes = [c_int, c_void_p, c_int64, c_char_p]
+    loaded.place_staged.argtypes = [c_void_p, c_void_p, c_int, c_void_p, c_int, c_char_p, c_int64]
+    loaded.make_laid_files.argtypes = [c_int, c_void_p, c_int64, c_char_p, c_int64]
+    loaded.enter_laid_files.argtypes = [c_void_p, c_void_p, c_void_p, c_int64, c_int64, c_void_p]
+    return loaded
+
+
+def checked(result: int) -> int:
+    if result < 0:
+        raise OSError(-result, os.strerror(-result))
+    return result
 
 
 def open_if_same(at: int, path: bytes, flags: int, inode: int) -> int | None:

@@ -23,7 +23,8 @@ from towline.store.tree import SOUGHT_NAME_BYTES
 SLOTS, FIRST_FILES, MORE_SLOTS, MAX_FILES = 1 << 20, 750_000, 1 << 21, 2_000_000
 LOG_BYTES, BLOCK_BYTES, MAX_NODES = 8 << 20, 1 << 16, 1 << 14
 STALE, FOREIGN, QUIET, SOLE, OUTSIDE, UNLOCKED, MAPPED, WRITABLE, UNREAD, BROUGHT = (1 << bit for bit in range(10))
-MAPPED_ELSEWHERE, KEEPS_UNFETCHED, MAY_RUN = 1 << 10, 1 << 11, 1 << 12
+MAPPED_ELSEWHERE, KEEPS_UNFETCHED, MAY_RUN, INCOMPLETE = (1 << bit for bit in range(10, 14))
+NO_SLOT = 2**31 - 1  # of a file that is not on the disk yet: see `deferred.py`
 USED, USED_BITS, ALL_UNFETCHED = 1, 0b11, (2**31 - 1) << 33  # of `used`: see native/files/data.h
 CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED, NOT_FOUND = range(9)
 TIMED, AFRESH, UNCHANGED = 0x100, 1 << 16, -(2**63)
@@ -31,7 +32,7 @@ TIMED, AFRESH, UNCHANGED = 0x100, 1 << 16, -(2**63)
 _LOG_AT: Final = 12288 + 8 * MAX_NODES  # the header, to a whole page
 _ENTRIES_AT: Final = _LOG_AT + LOG_BYTES
 _RECORD = struct.Struct("HHIQqqqQ")
-_SPINS, _NAME_BYTES, _SLOTS_PER_MARK = 50, 256, 64
+_SPINS, _NAME_BYTES, _SLOTS_PER_MARK, _DEFERRED_NAMES = 50, 256, 64, 1 << 21
 
 # kind, id, a, b, time_ns, slot, first string, second string
 Record = tuple[int, int, int, int, int, int, bytes, bytes]
@@ -60,6 +61,7 @@ def _library() -> ctypes.PyDLL:
     library.file_table_note_link.argtypes = [c_void_p, c_char_p, c_char_p]
     library.file_table_has_dead_writer.argtypes = library.file_table_count_change.argtypes = [c_void_p]
     library.hash_name.argtypes, library.hash_name.restype = [c_uint64, c_char_p], c_uint64
+    library.hash_bytes.argtypes, library.hash_bytes.restype = [c_uint64, c_char_p, c_int64], c_uint64
     return library
 
 
@@ -198,6 +200,8 @@ class _Trailer(ctypes.Structure):
         *((name, c_uint64) for name in ("most_files", "more_probes")),
         ("read_marks", c_uint8 * ((SLOTS + MORE_SLOTS) // _SLOTS_PER_MARK)),
         *((name, c_uint8 * (SLOTS + MORE_SLOTS)) for name in ("used_marks", "mapped_marks")),
+        ("layings", c_int64),
+        ("deferred_names", ctypes.c_uint32 * _DEFERRED_NAMES),
     )
 
 
@@ -221,7 +225,7 @@ class FileTable:
         self._entries = (Entry * SLOTS).from_buffer(self._memory, _ENTRIES_AT)
         self._attributes = (Attributes * SLOTS).from_buffer(self._memory, _ATTRIBUTES_AT)
         self.trailer = _Trailer.from_buffer(self._memory, _TRAILER_AT)
-        self.used_marks = self.trailer.used_marks
+        self.used_marks, self._deferred_names = self.trailer.used_marks, self.trailer.deferred_names
         self.address = ctypes.addressof(self.header)
         self._stamp = self.header.epoch = first_stamp(epoch)
         self.trailer.directory_moves = self.trailer.caught_up = self._stamp
@@ -302,6 +306,9 @@ class FileTable:
                 self.used_marks[slot := at - 1 - start] = 0
                 if (entry := self.entry(slot)).inode and not entry.flags & OUTSIDE:
                     yield entry.id
+
+    def note_deferred(self, directory: int, name: bytes) -> None:
+        self._deferred_names[_library().hash_bytes(directory, name, len(name)) % _DEFERRED_NAMES] += 1
 
     def note_link(self, name: bytes, text: bytes = b"") -> None:
         """Before a symbolic link gets this name. `text` is what a new one holds on the disk."""

@@ -32,6 +32,7 @@ _MOST_NAMES = 50_000
 _BLOCK_FILES = 512
 _MOST_UNCOMPRESSED_BYTES = 32 << 20
 _PLACE_BITS = 24
+_STORED_FIELDS = len(Record.__struct_fields__)
 
 V = TypeVar("V")
 
@@ -68,7 +69,7 @@ class _Block:
     number: int
     payload: bytes
     ids: Sequence[int]
-    slots: Sequence[int]
+    slots: "array[int]"
     is_idle: bytearray
     is_missing: bytearray  # and idle
 
@@ -162,12 +163,19 @@ class IdleFiles:
             self._last_id, self._last_place = file_id, place
         return self.blocks[self._last_place >> _PLACE_BITS], self._last_place % (1 << _PLACE_BITS)
 
-    def add(self, payload: bytes, ids: Sequence[int], slots: Sequence[int], is_missing: Iterable[bool]) -> None:
+    def add(self, payload: bytes, ids: Sequence[int], slots: "array[int]", is_missing: Iterable[bool]) -> None:
         """Takes a page of files that are in none of the tables."""
         number = next(self._numbers)
         self.blocks[number] = _Block(number, payload, ids, slots, bytearray([1]) * len(ids), bytearray(is_missing))
         for place, file_id in enumerate(ids, number << _PLACE_BITS):
             self._places.add(file_id, place)
+
+    def set_slot(self, file_id: int, slot: int) -> None:
+        """It wakes nothing."""
+        if place := self.place_of(file_id):
+            place[0].slots[place[1]] = slot
+        else:
+            self.slots[file_id] = slot
 
     def glance(self, file_id: int) -> Inode | Record | None:
         """For reading the fields that the two share. It wakes nothing."""
@@ -179,6 +187,14 @@ class IdleFiles:
         """For reading only. It wakes nothing."""
         found = self.glance(file_id)
         return self._records.inode_of(found) if isinstance(found, Record) else found
+
+    def record_of(self, file_id: int) -> Record | None:
+        """As a cut stores it. It wakes nothing."""
+        found = self.glance(file_id)
+        if isinstance(found, _Idle) and found.missing is not None:  # this incarnation has made it from an inode
+            return Record(*msgspec.structs.astuple(found)[:_STORED_FIELDS])
+        inode = self._records.inode_of(found) if isinstance(found, Record) else found
+        return self._records.record_of(inode, Record) if inode else None
 
     def _record_at(self, block: _Block, at: int) -> _Idle:
         if block not in self._uncompressed:

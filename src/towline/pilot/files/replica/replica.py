@@ -1,4 +1,4 @@
-"""This node's copy of the job's directory: a real one, with every name and size, and the content that was needed here.
+"""This node's copy of the job's directory: a real one, with the files and the content that were needed here.
 
 The job's processes change it themselves and log what they did; `drain` turns the log into changes for the other nodes.
 Their changes are applied here in the hub's order. This node's own count as later than those until the hub has
@@ -28,11 +28,13 @@ from towline.pilot.files.replica.changes import (
     Wrote,
 )
 from towline.pilot.files.replica.cleared import Cleared
+from towline.pilot.files.replica.deferred import Deferred, may_wait
 from towline.pilot.files.replica.disk import open_if_same, past_sockets, write_now
 from towline.pilot.files.replica.early_bytes import EarlyBytes
 from towline.pilot.files.replica.file_table import (
     FOREIGN,
     MAPPED,
+    NO_SLOT,
     NOT_FOUND,
     OUTSIDE,
     STALE,
@@ -72,6 +74,7 @@ class Replica:
         self.unlinked_fd = -1  # until `lay_out` has ended
         self.mounts = Mounts(root)  # until `lay_out` knows the submitter's paths
         self.modes = Modes(self.model, file_table, self.root_fd)
+        self.deferred = Deferred(self.model, self.idle, file_table, self.modes, self.root_fd, self.drain)
         self.early_bytes = EarlyBytes(file_table)
         self.cleared = Cleared(self.model)
         self.slots = self.idle.slots
@@ -102,7 +105,12 @@ class Replica:
     def is_laid_out(self) -> bool:
         return self.unlinked_fd >= 0
 
+    def is_laid(self, file_id: int) -> bool:
+        """Whether the file exists, and is on this node's disk."""
+        return self.slots.get(file_id, NO_SLOT) != NO_SLOT
+
     def entry(self, file_id: int) -> Entry:
+        """Of a file that `is_laid`."""
         return self.file_table.entry(self.slots[file_id])
 
     def id_of(self, status: os.stat_result) -> int | None:
@@ -111,7 +119,7 @@ class Replica:
         return int(entry.id) if entry and not entry.flags & OUTSIDE else None
 
     def may_be_mapped(self, file_id: int) -> bool:
-        return self.keeps_all_current or bool(self.entry(file_id).flags & MAPPED)
+        return self.keeps_all_current or (self.is_laid(file_id) and bool(self.entry(file_id).flags & MAPPED))
 
     def is_directory(self, file_id: int) -> bool:
         return stat.S_ISDIR(self.model.inodes[file_id].mode)
@@ -185,7 +193,7 @@ class Replica:
         self.model.change_names(change)
         if show:
             for file_id in {change.id, displaced.id if displaced else 0}:
-                if file_id in self.slots:
+                if self.is_laid(file_id):
                     self._show_naming(self.model.inodes[file_id])
             for parent in _parents(change):
                 self.show(self.model.inodes[parent])
@@ -197,7 +205,7 @@ class Replica:
 
     def read_ns(self, file_id: int) -> int:
         """The access time that a read on this node has given the file, or 0."""
-        shown = self.attributes(file_id) if file_id in self.slots else None
+        shown = self.attributes(file_id) if self.is_laid(file_id) else None
         return int(shown.read_ns) if shown and shown.id == file_id else 0
 
     def show(self, inode: Inode) -> None:
@@ -230,7 +238,11 @@ class Replica:
 
     async def apply_names(self, change: NameChange) -> None:
         """Applies a change of names, other than the removal of a file, which `remove_files` applies."""
-        model = self.model
+        model, replaced = self.model, self._displaced(change)
+        if isinstance(change, Renamed) and self._may_rename_in_model(change, replaced):
+            self.deferred.note_name(change.new_parent, change.new_name)
+            return self._change_names(change, show=True)
+        self.deferred.lay_out([change.id, replaced.id] if replaced else [change.id])
         if isinstance(change, Created) and change.id in model.inodes:
             async with self.entry(change.id).lock:
                 self.drain()
@@ -240,7 +252,7 @@ class Replica:
         source = [model.inodes[change.id].links[0][0]] if isinstance(change, Linked) else []
         # Moving a directory changes its entry for "..", which needs the right to write to it.
         moved = [change.id] if isinstance(change, Renamed) and self.is_directory(change.id) else []
-        displaced = [each.id] if (each := self._displaced(change)) and stat.S_ISDIR(each.mode) else []
+        displaced = [replaced.id] if replaced and stat.S_ISDIR(replaced.mode) else []
         with self.modes.way_to(*_parents(change), *source, *moved, *displaced):
             if isinstance(change, Created):
                 model.change_names(change)
@@ -250,6 +262,29 @@ class Replica:
             else:
                 self._change_names_on_disk(change)
                 self._change_names(change, show=True)
+
+    def _may_rename_in_model(self, change: Renamed, replaced: Inode | None) -> bool:
+        if self.is_laid(change.id) or (replaced and self.is_laid(replaced.id)):
+            return False
+        return self.deferred.allows(self.model.inodes[change.id].mode, change.new_parent, change.new_name)
+
+    def may_defer(self, change: Created) -> bool:
+        return self.deferred.allows(change.mode, change.parent, change.name) and change.id not in self.model.inodes
+
+    def create_deferred(self, change: Created) -> None:
+        """The caller has yet to `show` the directory."""
+        self.deferred.add(change.parent, change.name)
+        self.model.change_names(change)
+        self.slots[change.id] = NO_SLOT
+
+    def change_deferred(self, change: Wrote | Resized, origin: int) -> None:
+        self.model.change_content(change, AtNode(origin))
+        if isinstance(change, Wrote) and change.start < change.end:
+            self._mark_missing(change.id, change.start, change.end)
+        elif isinstance(change, Resized) and (missing := self.missing.get(change.id)):
+            missing.clear(change.size)
+            if not missing:
+                del self.missing[change.id]
 
     @contextlib.contextmanager
     def changing_directory(self, directory: int) -> Iterator[int]:
@@ -267,6 +302,9 @@ class Replica:
         with self.changing_directory(changes[0].parent) as at:
             for change in changes:
                 inode = self.model.inodes[change.id]
+                if not self.is_laid(inode.id):
+                    self.model.change_names(change)
+                    continue
                 if len(inode.links) == 1:
                     self._keep_unlinked(inode.id, at, change.name)
                 else:
@@ -334,6 +372,9 @@ class Replica:
     async def apply_touch(self, change: Touched) -> None:
         if (inode := self.model.inodes.get(change.id)) is None:
             return
+        if not self.is_laid(inode.id):
+            self.model.touch(change)
+            return self.deferred.lay_out([] if may_wait(inode.mode, *inode.links[0]) else [inode.id])
         async with self.entry(change.id).lock:
             self.drain()
             if change.atime_ns is not None:
@@ -390,12 +431,16 @@ class Replica:
             self.missing[file_id] = Spans()
         self.missing[file_id].set(start, end, UNASKED)
 
+    def mark_unasked(self, file_id: int) -> None:
+        """All of the file's content counts as missing, and no fetch that is under way may bring it."""
+        for start, end, _ in self.model.inodes[file_id].sources.within():
+            self._mark_missing(file_id, start, end)
+
     def mark_all_missing(self, file_id: int, fd: int) -> None:
         """Under the file's lock. Content that may be read with no call stays."""
         if not self.may_be_mapped(file_id):
             status = self.verify(inode := self.model.inodes[file_id], fd)
-            for start, end, _ in inode.sources.within():
-                self._mark_missing(file_id, start, end)
+            self.mark_unasked(file_id)
             self._conform(inode, fd, status)
 
     def _warn_readers(self, file_id: int) -> None:
@@ -434,11 +479,14 @@ class Replica:
         self._flag_missing(file_id)
 
     def forget_unlinked(self, file_id: int) -> None:
-        self.file_table.remove(self.slots.pop(file_id))
+        if (slot := self.slots.pop(file_id)) != NO_SLOT:
+            self.file_table.remove(slot)
+            os.unlink(unlinked_name(file_id), dir_fd=self.unlinked_fd)
+        else:
+            self.file_table.header.files -= 1
         self.missing.pop(file_id, None)
         self.mapped_elsewhere.discard(file_id)
         self.always_audited.discard(file_id)
-        os.unlink(unlinked_name(file_id), dir_fd=self.unlinked_fd)
         self.model.forget_unlinked(file_id)
 
     # Reaching a file.
@@ -446,6 +494,7 @@ class Replica:
     async def expect_raw_users(self) -> None:
         """Before a system call that bypasses the library goes on to a path in the job's directory."""
         self.has_raw_users = True
+        await self.deferred.bring_all()
 
     @contextlib.contextmanager
     def pinned(self, file_id: int) -> Iterator[None]:
@@ -550,9 +599,12 @@ class Replica:
     async def open(self, file_id: int, flags: int) -> int:
         """For a caller that holds no lock."""
         with contextlib.suppress(PermissionError):
-            if (fd := self.try_open(file_id, flags)) is not None:
+            if self.is_laid(file_id) and (fd := self.try_open(file_id, flags)) is not None:
                 return fd
         with self.pinned(file_id):
+            async with self.file_table.names:
+                self.drain()
+                self.deferred.lay_out([file_id])
             async with self.file_table.names, self.entry(file_id).lock:
                 self.drain()
                 with self.opened(file_id, flags) as found:

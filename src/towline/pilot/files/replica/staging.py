@@ -9,34 +9,17 @@ import functools
 import itertools
 import os
 import struct
-from ctypes import c_char_p, c_int, c_int64, c_void_p
 
-from towline.host.native import NATIVE_DIR
 from towline.pilot.files.replica.changes import Change, Created, Wrote
-from towline.pilot.files.replica.disk import past_sockets
+from towline.pilot.files.replica.disk import checked, library, past_sockets
+from towline.pilot.files.replica.empty_files import LAID
 from towline.pilot.files.replica.model import AtNode
 from towline.pilot.files.replica.replica import Replica
 from towline.store.paged.names import UNLINKED
 
-_STAGED = struct.Struct("QQQQqq24x")
+_STAGED = struct.Struct(LAID.format + "Q")
 _DIRECTORIES = 4  # the kernel makes or removes one name at a time in each
 _FILES_PER_THREAD, _IN_THREADS_FROM_FILES = 64, 8
-
-
-@functools.cache
-def library(kind: type[ctypes.CDLL]) -> ctypes.CDLL:
-    loaded = kind(str(NATIVE_DIR / "libtowline-file-table.so"))
-    loaded.stage_files.argtypes = [c_int, c_void_p, c_int64, c_char_p]
-    loaded.place_staged.argtypes = [c_void_p, c_void_p, c_int, c_void_p, c_int, c_char_p, c_int64, c_int]
-    loaded.make_laid_files.argtypes = [c_int, c_void_p, c_int64, c_char_p, c_int64]
-    loaded.enter_laid_files.argtypes = [c_void_p, c_void_p, c_void_p, c_int64, c_int64, c_void_p]
-    return loaded
-
-
-def checked(result: int) -> int:
-    if result < 0:
-        raise OSError(-result, os.strerror(-result))
-    return result
 
 
 def _whole_small_files(changes: list[Change]) -> list[tuple[Created, Wrote]]:
@@ -87,7 +70,7 @@ class Staged:
                 directory, _, address = self.places[created.id]
                 model.change_names(created)
                 model.change_content(self.writes[created.id], source)
-                place = (*table.addresses(), directory, address, at, created.name, version, parent == UNLINKED)
+                place = (*table.addresses(), directory, address, at, created.name, version)
                 replica.slots[created.id] = past_sockets(lambda: checked(place_staged(*place)), at, created.name)  # noqa: B023
 
 
@@ -115,7 +98,9 @@ class Stager:
         staged.memory.append(memory)
         for at, (created, wrote) in zip(itertools.count(0, _STAGED.size), files):
             number = next(self._numbers)
-            _STAGED.pack_into(memory, at, created.id, number, created.mode, wrote.end, created.time_ns, wrote.time_ns)
+            times_ns = created.time_ns, wrote.time_ns, created.time_ns, wrote.time_ns
+            flags = False, False, created.parent == UNLINKED
+            _STAGED.pack_into(memory, at, created.id, created.mode, wrote.end, *times_ns, *flags, number)
             staged.writes[created.id] = wrote
             staged.places[created.id] = directory, number, ctypes.addressof(memory) + at
         data = b"".join(wrote.data for _, wrote in files)

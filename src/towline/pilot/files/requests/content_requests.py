@@ -152,6 +152,8 @@ class ContentRequests:
                 await self.bring_whole(path)
             if not is_script:
                 break
+        if not preloaded:
+            await self._replica.deferred.bring_all()
         if not preloaded and (self._replica.missing or self._claims.any_foreign):
             for file_id in list(self._replica.model.inodes):
                 await self._claims.recall(file_id)

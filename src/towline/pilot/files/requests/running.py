@@ -43,6 +43,7 @@ class Running:
             return
         if news == _News.STARTS:
             self._started_elsewhere.add(file_id)
+            self._replica.deferred.lay_out([file_id])
             self._replica.entry(file_id).flags |= MAY_RUN
         elif news == _News.IS_IT_RUNNING and self._runs_here(file_id):
             self._tell(_News.IT_RUNS, file_id)

@@ -61,6 +61,8 @@ LOOKS: dict[int, PathArguments] = {
     **dict.fromkeys((262, 267, 269, 332, 439), (0, 1)),  # newfstatat, readlinkat, faccessat, statx, faccessat2
 }
 PATH_CALLS: dict[int, PathArguments] = LOOKS | {Call.OPEN: (None, 0), Call.OPENAT: (0, 1)}
+# Other calls that would miss a deferred file: getdents and getdents64, and then chmod, fchmodat and utimensat
+NEED_NAMES: dict[int, PathArguments | None] = {78: None, 217: None, 90: (None, 0), 268: (0, 1), 280: (0, 1)}
 CHANGES_DIRECTORY = (80, 81)  # chdir and fchdir
 ASKS_FOR_ACCOUNT = {102: "getuid", 107: "geteuid", 104: "getgid", 108: "getegid", 118: "getresuid", 120: "getresgid"}
 # Which arguments of a call name a process, a thread or a group. The filter looks at the last of them.
@@ -88,13 +90,15 @@ def filters(
     restored_ids: Collection[int] = (),
     *,
     watches_account: bool = False,
+    defers_files: bool = False,
 ) -> list[tuple[int, bytes]]:
     """Flags and code, in the order in which a process tries them. A container may have taken the only listener.
 
     `loaders` are the looks that need no trip to the proxy. They are None for a job of the first release, whose shim
     marks no look. `glibcs` are the only unmarked looks that survive where there is no listener. With None, all do.
     `restored_ids` are those by which the job knows the processes that are restored here.
-    With `watches_account`, the proxy also gets the unmarked calls that ask for the user or the group.
+    With `watches_account`, the proxy also gets the unmarked calls that ask for the user or the group, and with
+    `defers_files` those of NEED_NAMES.
     """
     flags = _ALL_THREADS | _SPEC_ALLOW
     fits = glibcs is not None and len(glibcs) <= _MOST_CALL_SITES
@@ -104,8 +108,9 @@ def filters(
     aimed = _if_id_is_unknown(_ranges_around(each for each in restored_ids if each < NOBODY))
     if watches_account:
         aimed = [*_by_number(dict.fromkeys(ASKS_FOR_ACCOUNT, _unless_marked(_NOTIFY))), *aimed]
-    room = _MOST_STEPS - len(_program(set(Call), _NOTIFY, [], aimed)) // _STEP.size
-    notifying = _program(set(Call), _NOTIFY, loaders and loaders[:room], aimed)
+    calls = {*Call, *(NEED_NAMES if defers_files else ())}
+    room = _MOST_STEPS - len(_program(calls, _NOTIFY, [], aimed)) // _STEP.size
+    notifying = _program(calls, _NOTIFY, loaders and loaders[:room], aimed)
     return [(flags | _NEW_LISTENER | _THREAD_ERRORS, notifying), killing]
 
 
@@ -170,10 +175,10 @@ def _by_number(cases: dict[int, list[_Step]]) -> list[_Step]:
     return steps
 
 
-def _program(calls: set[Call], action: int, passing: Sequence[CallSite] | None, aimed: list[_Step]) -> bytes:
+def _program(calls: Collection[int], action: int, passing: Sequence[CallSite] | None, aimed: list[_Step]) -> bytes:
     """The filter tests the call's number first, so that the kernel can remember which calls are always allowed."""
     unless_marked = _unless_marked(action)
-    first = {
+    first: dict[int, list[_Step]] = {
         Call.OPEN: [_argument(1), (_IF_ANY_BIT, 1, 0, WRITING), _end(_ALLOW)],
         Call.OPENAT: [_argument(2), (_IF_ANY_BIT, 1, 0, WRITING), _end(_ALLOW)],
         Call.READ: [_argument(2), (_IF_EQUAL, 0, 1, _LOADER_READ_BYTES), _end(_ALLOW)],

@@ -24,6 +24,7 @@ from towline.pilot.files.tracing.filters import (
     ASKS_FOR_ACCOUNT,
     CHANGES_DIRECTORY,
     ID_ARGUMENTS,
+    NEED_NAMES,
     PATH_CALLS,
     READS,
     WRITES,
@@ -116,6 +117,15 @@ class Guard:
                 return
             if number in ASKS_FOR_ACCOUNT:
                 await self._calls.judge_account_call(thread, address, ASKS_FOR_ACCOUNT[number])
+                error = 0
+                return
+            if number in NEED_NAMES:
+                where = NEED_NAMES[number]
+                path = (
+                    path_given(thread, where, arguments) if where else b"/proc/self/fd/%d" % c_int(arguments[0]).value
+                )
+                if self._outside.is_inside(resolve(thread, path, True) + b"/"):
+                    await self._replica.expect_raw_users()
                 error = 0
                 return
             changes = number not in CHANGES_DIRECTORY and not only_looks(number, arguments)

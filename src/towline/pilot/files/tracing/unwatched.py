@@ -32,6 +32,7 @@ class Unwatched:
         await asyncio.shield(self._preparing)
 
     async def _prepare(self) -> None:
+        await self._replica.deferred.bring_all()
         if not keeps_access_times(self._replica.root):
             self._replica.keeps_all_current = True
             await self._claims.forbid_all()
