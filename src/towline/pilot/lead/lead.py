@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from towline.host.clock import now_s
-from towline.host.tasks import Tasks, Wakeup, cancel_all
+from towline.host.tasks import Tasks, Wakeup
 from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.checkpoints import Checkpoints
 from towline.pilot.lead.cutter import Cutter
@@ -20,6 +20,7 @@ from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.last_resort import LastResort
 from towline.pilot.lead.launched_steps import LaunchedSteps, Surroundings
 from towline.pilot.lead.linger import awaited_names, limit_wait, listed
+from towline.pilot.lead.live_output import LiveOutput
 from towline.pilot.lead.networks import carried_by, has_provider
 from towline.pilot.lead.position import PositionReporter
 from towline.pilot.lead.profile import profile_of, report_paces
@@ -47,20 +48,15 @@ from towline.protocol.orders import (
     Terminated,
 )
 from towline.protocol.snapshot import Follow, Printed
-from towline.protocol.spawned import root_rank_of
 from towline.protocol.stacks import Stack
 from towline.protocol.steps import MAIN, Step, planned_steps
 from towline.protocol.store import FINAL_CUT, FINAL_CUT_AGAIN
 from towline.protocol.user_events import Position
-from towline.store.api import StoreError
 from towline.store.client import StoreClient
 
 log = logging.getLogger(__name__)
 
 FIRST_PROFILE_S, LAST_PROFILE_S = 2.0, 300.0
-MAX_FOLLOW_WAIT_S = 30.0
-MAX_FOLLOW_REPLY_BYTES = 32 << 20
-_FOLLOW_GATHER_S = 2.0
 _FINAL_RETRY_S = 1.0
 _CONNECTING_S, _CONNECTING_BEATS = 15.0, 4  # in the first 15 s, a stall counts only after this many heartbeats
 
@@ -76,6 +72,7 @@ class Lead:
         self._gang = Gang(own)
         self._changes = Wakeup()
         self._tasks = Tasks(own.crash)
+        self._live_output = LiveOutput(self._gang, self._tasks)
         self._deliveries = Deliveries(self._gang, store, self._tasks, self._changes)
         self._cutter = Cutter(self._gang, store, self._deliveries, lambda: self._launched.freeze())
         self._events = UserEvents(self._gang, self._tasks, report)
@@ -383,31 +380,9 @@ class Lead:
         return await self._cutter.looks.gather() if self._has_begun else Looks(looks=[])
 
     async def follow(self, request: Follow) -> list[Printed]:
-        """All nodes are asked before any is waited for, so that a node which never stops printing hides no other."""
-        pieces = await self._gather_output(request, 0.0, asyncio.ALL_COMPLETED) or await self._gather_output(
-            request, max(0.0, min(request.wait_s, MAX_FOLLOW_WAIT_S)), asyncio.FIRST_COMPLETED
-        )
+        pieces = await self._live_output.follow(request)
         await self.position.before_showing(pieces)
         return pieces
-
-    async def _gather_output(self, request: Follow, wait_s: float, until: str) -> list[Printed]:
-        async def read(node: int) -> list[Printed]:
-            ranks = {*self._launch.nodes[node].ranks, *(step.first_id for step in self._planned if step.is_serial)}
-            seen = {rank: offsets for rank, offsets in request.seen.items() if root_rank_of(rank) in ranks}
-            share = msgspec.structs.replace(request, seen=seen, wait_s=wait_s)
-            with contextlib.suppress(Refusal, StoreError):
-                return list(await self._gang.ask(node, share, list[Printed]))
-            await asyncio.sleep(wait_s)
-            return []
-
-        readers = [self._tasks.start(read(node)) for node in self._gang.nodes]
-        try:
-            await asyncio.wait(readers, timeout=wait_s + _FOLLOW_GATHER_S, return_when=until)
-        finally:
-            await cancel_all(readers)
-        pieces = [printed for task in readers if not task.cancelled() for printed in task.result()]
-        totals = itertools.accumulate(len(printed.data) for printed in pieces)
-        return [printed for printed, total in zip(pieces, totals, strict=True) if total <= MAX_FOLLOW_REPLY_BYTES]
 
     async def stop(self) -> None:
         await self._tasks.close()
