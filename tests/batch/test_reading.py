@@ -62,7 +62,7 @@ def test_sbatchs_variables_override_directives_and_fields_override_both(read, mo
         ("#SBATCH --tides", "--tides, which is no option"),
         ("#SBATCH -n $N", "No shell expands"),
         ("#SBATCH -n 99999999999999999999", "needs a number"),
-        ("#SBATCH -N 99999 --ntasks-per-node=99999", "at most 100,000"),
+        ("#SBATCH -N 9999 --ntasks-per-node=9999", "at most 32,768"),
         ("#SBATCH -N 2 -n 9 --ntasks-per-node=4", "9 tasks do not fit"),
         ("#SBATCH \N{EN DASH}n 2", r"'\u2013n' is no option"),
         ("#SBATCH\N{NO-BREAK SPACE}-n 2", r"'\xa0-n' is no option"),

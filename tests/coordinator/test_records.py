@@ -120,7 +120,7 @@ def test_a_long_story_keeps_its_start_and_its_end():
     [
         ({"programs": []}, "needs a program"),
         ({"programs": [Program(ranks=0, argv=["a"], executable="a")]}, "at least one rank"),
-        ({"programs": [Program(ranks=10**12, argv=["a"], executable="a")]}, "at most 100,000 ranks"),
+        ({"programs": [Program(ranks=10**12, argv=["a"], executable="a")]}, "at most 32,768 ranks"),
         ({"programs": [Program(ranks=1, argv=["a\0"], executable="a")]}, "NUL"),
         ({"inputs": "../x"}, "not a digest"),
         ({"env": {"A=B": ""}}, "environment variable"),

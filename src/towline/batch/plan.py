@@ -7,10 +7,11 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from towline.batch.request import MOST_TASKS, Component, Request
+from towline.batch.request import Component, Request
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import Program
 from towline.protocol.queue_job import QueueJob
+from towline.protocol.sizes import MAX_RANKS
 
 _LAUNCH = re.compile(r"\b(?:srun|mpiexec|mpirun)\b[^\n#;|&]{0,500}")
 _SIZES = [
@@ -39,8 +40,8 @@ def slots_by_node(part: Component, widest: int = 0) -> list[int]:
     nodes = min(tasks, max(least, -(-tasks // (per_node or tasks))))
     if part.most_nodes and nodes > part.most_nodes:
         raise Refusal(f"{tasks} tasks do not fit on {part.most_nodes} nodes of {per_node}, as the directives ask")
-    if tasks > MOST_TASKS:
-        raise Refusal(f"the directives ask for {tasks:,} tasks, and a job may have at most {MOST_TASKS:,}")
+    if tasks > MAX_RANKS:
+        raise Refusal(f"the directives ask for {tasks:,} tasks, and a job may have at most {MAX_RANKS:,}")
     return [tasks // nodes + (node < tasks % nodes) for node in range(nodes)]
 
 

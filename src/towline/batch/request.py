@@ -7,8 +7,7 @@ from typing import Literal, NamedTuple
 
 from towline.batch.arrays import parse_array
 from towline.protocol.queue_job import EarlySignal, Ending, Queue
-
-MOST_TASKS = 100_000
+from towline.protocol.sizes import MAX_RANKS
 
 
 class CannotTake(ValueError):
@@ -107,8 +106,8 @@ def switch(name: str, value: Literal["needed", "none"] = "none") -> Option:
 
 
 def count(text: str) -> int:
-    if not re.fullmatch(r"\d{1,9}", text, re.ASCII) or not 0 < int(text) <= MOST_TASKS:
-        raise CannotTake(f"needs a number from 1 to {MOST_TASKS:,}, and has {text!a}")
+    if not re.fullmatch(r"\d{1,9}", text, re.ASCII) or not 0 < int(text) <= MAX_RANKS:
+        raise CannotTake(f"needs a number from 1 to {MAX_RANKS:,}, and has {text!a}")
     return int(text)
 
 

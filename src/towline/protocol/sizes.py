@@ -5,6 +5,7 @@ import msgspec
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec
 
+MAX_RANKS, MAX_NODES = 32_768, 1024  # of one job: see journal/gang-tree.md
 MAX_SPEC_BYTES = 256 << 10
 MAX_SUBMISSION_BYTES = 24 << 20
 

@@ -10,8 +10,10 @@ A process is named by its step and rank. Where one number is needed, as in image
 plus its step's `first_id`. protocol/spawned.py has the ids of the processes that a rank spawns.
 """
 
+import bisect
 import itertools
 from collections.abc import Iterable
+from functools import cached_property
 from typing import Literal
 
 import msgspec
@@ -111,7 +113,7 @@ class Inherited(Record):
     has_withheld_input: bool = False  # so the ranks get that in its place: see pilot/node/withheld_stdin.py
 
 
-class Step(Record):
+class Step(Record, dict=True):
     number: int
     name: str
     first_id: int
@@ -144,12 +146,14 @@ class Step(Record):
     def program_index(self, rank: int) -> int:
         return next(index for index, end in enumerate(itertools.accumulate(self.counts)) if rank < end)
 
+    @cached_property
+    def _ranks_up_to(self) -> list[int]:
+        """The end of each of `slots`, as a rank. A step whose ranks go round the nodes has one for each rank."""
+        return list(itertools.accumulate(end - start for start, end in self.slots))
+
     def slot_of(self, rank: int) -> int:
-        for start, end in self.slots:
-            if rank < end - start:
-                return start + rank
-            rank -= end - start
-        raise IndexError(rank)
+        index = bisect.bisect_right(self._ranks_up_to, rank)
+        return self.slots[index][1] - self._ranks_up_to[index] + rank
 
     def id_of(self, rank: int) -> int:
         """`rank` may also be the number that a spawned process has in the step's world."""

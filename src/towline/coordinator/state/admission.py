@@ -10,13 +10,12 @@ from towline.protocol.datasets import MAX_DATASETS
 from towline.protocol.delivery import MAX_DELIVERIES, STATE_NAME, roots_for
 from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import PROJECT_NAME, JobSpec, Program
-from towline.protocol.sizes import check_size
+from towline.protocol.sizes import MAX_NODES, MAX_RANKS, check_size
 from towline.store.tree import is_within
 from towline.store.tree_patterns import Patterns
 
 MAX_KEY_CHARS = 1000
 MAX_NAME_CHARS = 200
-MAX_RANKS = 100_000
 MAX_RETRIES = 1000
 MAX_PRIORITY = 1_000_000
 
@@ -48,6 +47,7 @@ def check_specs(specs: list[JobSpec], deployment: Deployment) -> None:
         total_bytes = check_size(spec, total_bytes)
         check_sites(spec.sites, deployment)
         _check_spec(spec)
+        _check_nodes(spec, deployment)
 
 
 def check_deliveries(specs: list[JobSpec], user: str, deployment: Deployment, *, is_fenced: bool) -> None:
@@ -78,7 +78,7 @@ def _check_spec(spec: JobSpec) -> None:
         _require(bool(program.argv and program.executable), "a program needs a name")
         _require(all("\0" not in word for word in [program.executable, *program.argv]), "an argument contains a NUL")
         _require(program.source != "bundle" or spec.bundle is not None, f"{program.executable} was not uploaded")
-    _require(spec.ranks <= MAX_RANKS, f"a job may have at most {MAX_RANKS:,} ranks")
+    _require(spec.ranks <= MAX_RANKS, f"it can never fit: a job may have at most {MAX_RANKS:,} ranks")
     roots = spec.inputs, spec.bundle, *(each.root for each in spec.datasets)
     _require(all(root is None or _DIGEST.fullmatch(root) for root in roots), "not a digest")
     _require(len(spec.datasets) <= MAX_DATASETS, f"a job may have at most {MAX_DATASETS} datasets")
@@ -105,6 +105,17 @@ def _check_spec(spec: JobSpec) -> None:
         _require(each.memory_per_rank_bytes is None or each.memory_per_rank_bytes > 0, "a rank needs some memory")
     _require(0 <= spec.retries <= MAX_RETRIES, f"retries must be 0 to {MAX_RETRIES}")
     check_priority(spec.priority)
+
+
+def _check_nodes(spec: JobSpec, deployment: Deployment) -> None:
+    sites = (deployment.sites[name] for name in spec.sites or deployment.sites)
+    most_cores = max((site.slots_per_node for site in sites if site.provider), default=math.inf)
+    cores = sum(size.ranks * size.cores for size in spec.sizes)
+    _require(
+        cores <= MAX_NODES * most_cores,
+        f"it can never fit: a job may need at most {MAX_NODES:,} nodes. This one needs {cores:,} cores, and the largest"
+        f" node of its sites has {most_cores}",
+    )
 
 
 def check_priority(priority: int) -> None:
