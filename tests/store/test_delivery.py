@@ -23,6 +23,7 @@ from towline.store.api import StoreError, digest_of
 from towline.store.in_place import PIECE_BYTES, Piece, data_ranges, extents_in_place, is_in_place
 from towline.store.server.delivery.content import CountedFiles
 from towline.store.server.delivery.destination import Destination
+from towline.store.server.delivery.memory import Memory
 from towline.store.server.delivery.round import DeliveryRound
 from towline.store.server.in_place_reads import read_checked
 from towline.store.tree import Directory, Extent, File, Symlink, Tree, put_tree
@@ -52,16 +53,17 @@ class Site(MemoryStore):
         for entries in versions:
             snapshot = Snapshot(version=SNAPSHOT_VERSION, files=await put_tree(self, Tree(entries)), output=[])
             roots.append(Stored(root=await self.put_manifest(msgspec.msgpack.encode(snapshot)), sites=[]))
+        result, offer = await self.round(roots, Memory(), owner, job, given)
+        return result, {file.path: file for _, file in offer if file.site}
+
+    async def round(self, roots, memory, owner="one", job="1", given=()):
         target = Target(owner=owner, job=job, user="ann", site="a", directory=str(self.there), patterns=["*.nc"])
         with contextlib.ExitStack() as descriptors:
-            destination, counted = (
-                Destination(target, [str(self.root)], descriptors),
-                CountedFiles(roots, lambda _: self),
-            )
+            destination = Destination(target, [str(self.root)], descriptors, memory.ledger)
+            counted = CountedFiles(roots, self, memory)
             inputs = Stored(root=await put_tree(self, Tree(list(given))), sites=[])
             order = Round(target=target, ticket=1, roots=roots, inputs=inputs)
-            result, offer = await DeliveryRound(order, destination, counted, asyncio.Semaphore(4)).deliver()
-        return result, {file.path: file for _, file in offer if file.site}
+            return await DeliveryRound(order, destination, counted, asyncio.Semaphore(4)).deliver()
 
     def arrived(self):
         return {name: data for name, data in files_of(self.there).items() if not name.startswith(".towline-delivery")}

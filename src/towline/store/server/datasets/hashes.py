@@ -1,7 +1,6 @@
 """Remembers the digests of a dataset's files at this site, so that a survey reads only those that have changed.
 
-It is only a cache, in a file of batches that each have their length and their hash. Whatever goes wrong with it, the
-files are read again.
+It is only a cache: whatever goes wrong with it, the files are read again.
 """
 
 import contextlib
@@ -10,12 +9,9 @@ from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
-from blake3 import blake3
 
 from towline.host.disk import replace_file
-
-_VERSION = b"dataset hashes 1"  # part of each batch's hash, so another release's batches are passed over
-_LENGTH_BYTES, _HASH_BYTES = 8, 16
+from towline.store.server.checked_batches import framed, read_batches
 
 Stamp = tuple[int, int, int, int]
 
@@ -30,22 +26,14 @@ def stamp_of(status: os.stat_result) -> Stamp:
     return status.st_ino, status.st_size, status.st_mtime_ns % 2**64, status.st_ctime_ns % 2**64
 
 
-def _batch(files: dict[bytes, Hashed]) -> bytes:
-    data = msgspec.msgpack.encode(files)
-    return len(data).to_bytes(_LENGTH_BYTES) + blake3(_VERSION).update(data).digest(_HASH_BYTES) + data
-
-
 class KnownHashes:
     """Its calls block."""
 
     def __init__(self, path: Path) -> None:
         self._path, self._size_bytes, self._saved = path, 0, 0
         self.files: dict[bytes, Hashed] = {}  # by path
-        with contextlib.suppress(OSError), open(path, "rb") as file:
-            most_bytes = os.fstat(file.fileno()).st_size
-            while 0 < (length := int.from_bytes(file.read(_LENGTH_BYTES))) < most_bytes:
-                if file.read(_HASH_BYTES) != blake3(_VERSION).update(data := file.read(length)).digest(_HASH_BYTES):
-                    break
+        with contextlib.suppress(OSError, msgspec.DecodeError), open(path, "rb") as file:
+            for data in read_batches(file):
                 self.files |= (files := msgspec.msgpack.decode(data, type=dict[bytes, Hashed]))
                 self._size_bytes, self._saved = file.tell(), self._saved + len(files)
 
@@ -55,7 +43,7 @@ class KnownHashes:
             self._path.parent.mkdir(0o700, parents=True, exist_ok=True)
             with open(self._path, "ab") as file:
                 file.truncate(self._size_bytes)
-                file.write(batch := _batch(files))
+                file.write(batch := framed(msgspec.msgpack.encode(files)))
             self._size_bytes, self._saved = self._size_bytes + len(batch), self._saved + len(files)
 
     def keep_only(self, paths: Collection[bytes]) -> None:
@@ -63,5 +51,5 @@ class KnownHashes:
         if self._saved > 2 * len(paths):
             self.files = {path: self.files[path] for path in paths if path in self.files}
             with contextlib.suppress(OSError):
-                replace_file(self._path, batch := _batch(self.files))
+                replace_file(self._path, batch := framed(msgspec.msgpack.encode(self.files)))
                 self._size_bytes, self._saved = len(batch), len(self.files)

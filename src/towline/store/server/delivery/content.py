@@ -1,8 +1,8 @@
 """A counted snapshot's files, as a delivery reads them."""
 
 import asyncio
-from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections import OrderedDict
+from collections.abc import Sequence
 
 import msgspec
 from blake3 import blake3
@@ -10,12 +10,15 @@ from blake3 import blake3
 from towline.host.tasks import cancel_all
 from towline.protocol.jobs import Stored
 from towline.protocol.snapshot import decode_snapshot
-from towline.store.api import Data, Reader, StoreError, is_in_dataset
-from towline.store.in_place import PIECE_BYTES, Piece, digest_in, is_in_place
-from towline.store.paged.tree import Pages, decode_paged_tree
-from towline.store.tree import TREE_VERSION, Extent, File, Tree, cut_extent, read_tree, version_of
+from towline.store.api import Data, Reader
+from towline.store.in_place import PIECE_BYTES, digest_in
+from towline.store.paged.tree import decode_paged_tree
+from towline.store.server.delivery.memory import Memory
+from towline.store.server.delivery.named_pieces import NamedPieces
+from towline.store.tree import TREE_VERSION, Extent, File, Tree, cut_extent, decode_tree, read_tree, version_of
 from towline.store.tree_content import extents_within
 from towline.store.tree_namespace import Namespace
+from towline.store.tree_patterns import Patterns
 
 _CHUNKS_KEPT = 8  # neighbouring small files share one
 
@@ -37,16 +40,19 @@ def hash_piece(parts: Parts, number: int, size_bytes: int) -> bytes:
 
 
 class CountedFiles:
-    def __init__(self, roots: Sequence[Stored], reader_for: Callable[[Sequence[str]], Reader]) -> None:
-        self._roots, self._reader = roots, reader_for(roots[0].sites)
+    def __init__(self, roots: Sequence[Stored], reader: Reader, memory: Memory) -> None:
+        self._roots, self._reader = roots, reader
         self._given: asyncio.Future[Namespace] | None = None
         self._chunks: OrderedDict[str, asyncio.Future[Data]] = OrderedDict()
-        self._named: asyncio.Future[dict[bytes, set[Piece]]] | None = None
+        self.pages, self.named = memory.pages, NamedPieces(roots, self._reader, memory.summaries)
 
-    async def read_listing(self, root: Stored) -> tuple[Tree, list[bytes]]:
-        """The tree, and the paths in it that are open."""
+    async def read_listing(self, root: Stored, patterns: Patterns) -> tuple[Tree, list[bytes]]:
+        """The tree without the files that earlier rounds have dealt with, and the paths in it that are open."""
         snapshot = decode_snapshot("the checkpoint", await self._reader.get_manifest(root.root))
-        return await read_tree(self._reader, snapshot.files), snapshot.in_use or []
+        if version_of(payload := await self._reader.get_manifest(snapshot.files)) == TREE_VERSION:
+            return await self.pages.read(self._reader, decode_paged_tree(payload), patterns), snapshot.in_use or []
+        self.pages.forget()
+        return await asyncio.to_thread(decode_tree, payload), snapshot.in_use or []
 
     async def given_at(self, inputs: Stored, path: bytes) -> File | None:
         """The file that the job started with under this name."""
@@ -69,36 +75,5 @@ class CountedFiles:
             self._chunks.popitem(last=False)
         return await asyncio.shield(getting)
 
-    async def named_in_place(self) -> dict[bytes, set[Piece]]:
-        """By real path: the pieces of plain files that any of the roots names."""
-        self._named = self._named or asyncio.ensure_future(self._find_named())
-        return await asyncio.shield(self._named)
-
-    async def _find_named(self) -> dict[bytes, set[Piece]]:
-        named: dict[bytes, set[Piece]] = defaultdict(set)
-
-        def add(extents: Iterable[Extent]) -> None:
-            chunks = (extent.chunk for extent in extents if not is_in_dataset(extent.chunk))
-            for piece in map(Piece.at, filter(is_in_place, chunks)):
-                named[piece.path].add(piece)
-
-        for root in self._roots:
-            try:
-                await asyncio.to_thread(add, await self._all_extents(root))
-            except StoreError as error:
-                if error.code != "lost" or root is self._roots[0]:  # an older one may have been collected by now
-                    raise
-        return dict(named)
-
-    async def _all_extents(self, root: Stored) -> Iterator[Extent]:
-        """With those of a checkpoint's files in $TMPDIR, and of its unlinked ones."""
-        snapshot = decode_snapshot("the checkpoint", await self._reader.get_manifest(root.root))
-        if version_of(payload := await self._reader.get_manifest(snapshot.files)) == TREE_VERSION:
-            pages = await Pages.read(self._reader, decode_paged_tree(payload))
-            return (piece for _, records in pages.whole() for record in records for piece in record.pieces)
-        tree = await read_tree(self._reader, snapshot.files)
-        files = (*tree.entries, *(each.file for each in tree.nameless))
-        return (extent for file in files if isinstance(file, File) for extent in file.extents)
-
     async def close(self) -> None:
-        await cancel_all([*self._chunks.values(), *filter(None, [self._named, self._given])])
+        await cancel_all([*self._chunks.values(), *filter(None, [self._given])])

@@ -16,7 +16,7 @@ from towline.protocol.delivery import STATE_NAME, Target
 from towline.store.api import digest_of
 from towline.store.in_place import Piece, digest_at
 from towline.store.server import site_files
-from towline.store.server.delivery.ledger import LEDGER_NAME, Entry, Ledger, Stamp, has_stamp
+from towline.store.server.delivery.ledger import LEDGER_NAME, Entry, Ledger, LedgerIndex, Stamp, has_stamp
 from towline.store.server.in_place_reads import KEPT_PIECES
 from towline.store.server.site_files import closing, names_in, open_directory, open_file, status_at, sync_names
 from towline.store.times import both_times
@@ -60,7 +60,9 @@ def _open_within_roots(real: bytes, roots: Collection[str], user: str) -> int:
 
 
 class Destination:
-    def __init__(self, target: Target, roots: Collection[str], descriptors: contextlib.ExitStack) -> None:
+    def __init__(
+        self, target: Target, roots: Collection[str], descriptors: contextlib.ExitStack, index: LedgerIndex
+    ) -> None:
         def folder(at: int, name: bytes, mode: int) -> int:
             return descriptors.enter_context(closing(open_directory(at, name, made_with=mode)))
 
@@ -69,7 +71,7 @@ class Destination:
         self._all_states = folder(self._top, STATE_NAME, 0o777)
         self._state = folder(self._all_states, self._owner, 0o777)
         self._drafts, self._pieces = folder(self._state, _DRAFTS, 0o777), folder(self._state, KEPT_PIECES, 0o777)
-        self.ledger = Ledger(self._state, int(target.job))
+        self.ledger = Ledger(self._state, int(target.job), index)
         self._changed_folders: set[bytes] = set()
 
     def status_of(self, path: bytes) -> os.stat_result | None:
@@ -115,6 +117,7 @@ class Destination:
         """The entries whose drafts have yet to get their names. It deletes all other drafts."""
         if not (drafts := set(names_in(self._drafts))):
             return []
+        self.ledger.load(None)
         entered = {draft_name(entry.path, entry.marks[0]): entry for entry in self.ledger.entries.values()}
         for name in drafts - entered.keys():
             self.discard_draft(name)

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import os
 import stat
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -11,11 +12,12 @@ from towline.host.tasks import for_each
 from towline.protocol.delivery import Delivered, DeliveredFile, Round
 from towline.store.api import StoreError
 from towline.store.in_place import Piece, count_pieces, data_ranges, digest_at, extents_in_place, is_in_place
+from towline.store.server.delivery.changed_pages import Offer, links_along
 from towline.store.server.delivery.content import CountedFiles, Parts, hash_piece, mark_of
 from towline.store.server.delivery.destination import Destination, draft_name, in_the_way
 from towline.store.server.delivery.ledger import Entry, Stamp, has_stamp
 from towline.store.server.site_files import closing, in_thread, shown
-from towline.store.tree import File, Symlink, Tree, follow_links
+from towline.store.tree import File, Tree
 from towline.store.tree_namespace import Namespace
 from towline.store.tree_out import write_all
 from towline.store.tree_patterns import Patterns
@@ -23,8 +25,6 @@ from towline.store.tree_patterns import Patterns
 _FILES_AT_ONCE, _PIECES_AT_ONCE = 8, 8
 _BATCH_FILES, _BATCH_BYTES = 512, 256 << 20  # these share one sync of the ledger
 _FULL = (errno.ENOSPC, errno.EDQUOT)
-
-Offer = list[tuple[bytes, DeliveredFile]]  # each with its path below the directory
 
 
 @dataclass(slots=True)
@@ -40,28 +40,19 @@ class _Match:
         return self.file.size_bytes, self.file.mtime_ns
 
 
-def _links_to(files: Namespace, path: bytes, file: File) -> list[bytes]:
-    links = []
-
-    def link_at(place: bytes) -> bytes | None:
-        if not isinstance(link := files.entries.get(place), Symlink):
-            return None
-        links.append(link.path)
-        return link.target
-
-    if path != file.path:
-        follow_links(files.directory + b"/" + path, link_at)
-    return links
-
-
-def _matches(tree: Tree, in_use: list[bytes], patterns: Patterns) -> list[_Match]:
+def _matches(tree: Tree, in_use: list[bytes], patterns: Patterns) -> tuple[list[_Match], set[bytes]]:
+    """Also gives the open files' paths in the tree."""
     files = Namespace(tree)
-    held = {id(files.entries.get(files.resolve(os.path.join(files.directory, path)))) for path in in_use}
-    return [
-        _Match(path, file, mark_of(file.size_bytes, file.extents), id(file) in held, _links_to(files, path, file))
+    opened = {files.resolve(os.path.join(files.directory, path)) for path in in_use}
+    held = {id(files.entries.get(real)) for real in opened}
+    matches = [
+        _Match(path, file, mark_of(file.size_bytes, file.extents), id(file) in held, [])
         for path, file in files.walk(lambda _: False, lambda _: False)
         if isinstance(file, File) and patterns.choose(path)
     ]
+    for match in (each for each in matches if each.path != each.file.path):
+        _, match.links = links_along(files, match.path)
+    return matches, {real.removeprefix(files.directory + b"/") for real in opened}
 
 
 def _batches(matches: list[_Match]) -> Iterator[list[_Match]]:
@@ -87,8 +78,11 @@ class DeliveryRound:
 
     async def deliver(self) -> tuple[Delivered, Offer]:
         destination, patterns = self._destination, Patterns(self._order.target.patterns)
-        tree, in_use = await self._counted.read_listing(self._order.roots[0])
-        matches = await asyncio.to_thread(_matches, tree, in_use, patterns)
+        if not destination.ledger.is_as_left:
+            self._counted.pages.forget()
+        tree, in_use = await self._counted.read_listing(self._order.roots[0], patterns)
+        matches, opened = await asyncio.to_thread(_matches, tree, in_use, patterns)
+        await in_thread(destination.ledger.load, (match.path for match in matches))
         await self._install(await in_thread(destination.unfinished))
         for batch in _batches(await asyncio.to_thread(lambda: list(filter(self._is_due, matches)))):
             await self._deliver_batch(batch)
@@ -97,11 +91,12 @@ class DeliveryRound:
             (path, problem), more = min(self._problems.items()), len(self._problems) - 1
             others = f" and {more:,} more file{'s' * (more > 1)}" if more else ""
             self._result.problem = f"{shown(self._place_of(path))}{others} at {self._order.target.site}: {problem}"
-        return self._result, await asyncio.to_thread(self._offer, matches)
+        return self._result, await asyncio.to_thread(self._offer, matches, opened)
 
     async def delete_unneeded_pieces(self) -> None:
         if kept := await in_thread(self._destination.kept_pieces):
-            named = (piece for pieces in (await self._counted.named_in_place()).values() for piece in pieces)
+            named, top = await self._counted.named.find(kept), self._place_of(b"")
+            await in_thread(self._destination.ledger.load, (piece.path.removeprefix(top) for piece in named))
             needed = await asyncio.to_thread(lambda: {piece.digest for piece in named if not self._is_at_place(piece)})
             await in_thread(self._destination.delete_pieces, kept - needed)
 
@@ -278,10 +273,13 @@ class DeliveryRound:
         return Entry(match.path, match.stamp, match.file.mode, pieces, marks, is_own, earlier, taken_over)
 
     async def _install(self, entries: list[Entry]) -> None:
+        named = defaultdict[bytes, list[Piece]](list)
+        for piece in await self._counted.named.find({self._place_of(each.path) for each in entries if each.earlier}):
+            named[piece.path].append(piece)
+
         async def install(entry: Entry) -> None:
-            named = await self._counted.named_in_place() if entry.earlier else {}
             try:
-                await in_thread(self._destination.install, entry, named.get(self._place_of(entry.path), set()))
+                await in_thread(self._destination.install, entry, named[self._place_of(entry.path)])
             except OSError as error:
                 self._unnamed[entry.path] = entry
                 self._note_problem(entry.path, error)
@@ -292,17 +290,23 @@ class DeliveryRound:
         await for_each(entries, install, _FILES_AT_ONCE)
         await in_thread(self._destination.sync)
 
-    def _offer(self, matches: list[_Match]) -> Offer:
-        offer, dropped = list[tuple[bytes, DeliveredFile]](), set[bytes]()
+    def _offer(self, matches: list[_Match], opened: set[bytes]) -> Offer:
+        staying, offered, dropped = list[_Match](), list[tuple[File, bytes, DeliveredFile]](), set[bytes]()
         for match in matches:
             extents = match.file.extents
             if match.is_open or not (entry := self._delivered(match)):
-                offer.append((match.path, DeliveredFile(path=match.file.path)))
+                staying.append(match)
             elif match.mark == entry.marks[1] and all(_names_copy(each.chunk, match.path) for each in extents):
                 dropped.add(match.file.path)
             else:
-                offer.append((match.path, self._copy_of(match, entry.pieces)))
-        return [each for each in offer if each[1].path not in dropped]
+                offered.append((match.file, match.path, self._copy_of(match, entry.pieces)))
+        offered = [each for each in offered if each[0].path not in dropped]
+        earlier = self._counted.pages.settle((match.file for match in staying), offered)
+        return [
+            *((path, DeliveredFile(path=copy.path) if copy.path in opened else copy) for path, copy in earlier),
+            *((path, copy) for _, path, copy in offered),
+            *((each.path, DeliveredFile(path=each.file.path)) for each in staying if each.file.path not in dropped),
+        ]
 
 
 def _names_copy(chunk: str, path: bytes) -> bool:

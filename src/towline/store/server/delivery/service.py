@@ -14,9 +14,11 @@ from towline.store.api import Reader, StoreError
 from towline.store.client import NearestReader
 from towline.store.fleet import Fleet
 from towline.store.in_place import Piece
+from towline.store.server.delivery.changed_pages import Offer
 from towline.store.server.delivery.content import CountedFiles
 from towline.store.server.delivery.destination import Destination
-from towline.store.server.delivery.round import DeliveryRound, Offer
+from towline.store.server.delivery.memory import Memory
+from towline.store.server.delivery.round import DeliveryRound
 from towline.store.server.in_place_reads import read_checked
 from towline.store.server.site_files import in_thread
 from towline.store.tree_patterns import Patterns
@@ -26,6 +28,7 @@ _ROUNDS_AT_ONCE = 16
 _JOBS_REMEMBERED = 10_000
 _OFFERS_KEPT = 2  # a cut may name the checkpoint before the one that has just been delivered
 _PAGE_BYTES = 8 << 20
+_MEMORIES_BYTES, _BYTES_PER_MEMORY = 256 << 20, 64 << 10  # in all, and the least that one is counted as
 
 
 @dataclass
@@ -39,6 +42,7 @@ class DeliveryService:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet, self._site = fleet, fleet.network.identity.site
         self._jobs: OrderedDict[str, _Job] = OrderedDict()  # by owner
+        self._memories: OrderedDict[tuple[str, ...], tuple[Memory, int]] = OrderedDict()  # with their sizes
         self._rounds = asyncio.Semaphore(_ROUNDS_AT_ONCE)
         self._pieces, self._chunks, self._reads = (asyncio.Semaphore(_PIECES_IN_MEMORY) for _ in range(3))
 
@@ -74,10 +78,13 @@ class DeliveryService:
 
     async def _carry_out(self, order: Round, offers: dict[Digest, Offer]) -> Delivered:
         target, others = order.target, order.inputs.sites if order.inputs else []
-        counted = CountedFiles(order.roots, lambda sites: self._reader_for(list(dict.fromkeys([*sites, *others]))))
+        memory, _ = self._memories.pop(key := (target.owner, target.job, target.directory), (Memory(), 0))
+        counted = CountedFiles(
+            order.roots, self._reader_for(list(dict.fromkeys([*order.roots[0].sites, *others]))), memory
+        )
         roots = roots_for(self._fleet.network.deployment, self._site, target.user)
         with contextlib.ExitStack() as descriptors:
-            destination = await in_thread(Destination, target, roots, descriptors)
+            destination = await in_thread(Destination, target, roots, descriptors, memory.ledger)
             if (newest := destination.ledger.newest_job) > int(target.job):
                 raise OSError(f"Job {newest}, a later rerun, has taken the directory over")
             delivery = DeliveryRound(order, destination, counted, self._pieces)
@@ -90,11 +97,19 @@ class DeliveryService:
                 result, offer = await delivery.deliver()
             finally:
                 await counted.close()
+        self._remember(key, memory)
         offers.pop(order.roots[0].root, None)
         offers[order.roots[0].root] = offer
         for root in list(offers)[:-_OFFERS_KEPT]:
             del offers[root]
         return result
+
+    def _remember(self, key: tuple[str, ...], memory: Memory) -> None:
+        self._memories[key] = memory, _BYTES_PER_MEMORY + memory.size_bytes
+        excess_bytes = sum(size_bytes for _, size_bytes in self._memories.values()) - _MEMORIES_BYTES
+        while excess_bytes > 0:
+            _, (_, size_bytes) = self._memories.popitem(last=False)
+            excess_bytes -= size_bytes
 
     def _reader_for(self, sites: Sequence[str]) -> Reader:
         return NearestReader(self._fleet, sites, self._chunks, Urgency.PERIODIC, lambda: None)
