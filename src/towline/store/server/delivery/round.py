@@ -5,10 +5,10 @@ import errno
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from towline.host.tasks import for_each
+from towline.host.tasks import batches, for_each
 from towline.protocol.delivery import Delivered, DeliveredFile, Round
 from towline.store.api import StoreError
 from towline.store.in_place import Piece, count_pieces, data_ranges, digest_at, extents_in_place, is_in_place
@@ -23,6 +23,7 @@ from towline.store.tree_out import write_all
 from towline.store.tree_patterns import Patterns
 
 _FILES_AT_ONCE, _PIECES_AT_ONCE = 8, 8
+_FILES_PER_TRIP, _SMALL_BYTES = 64, 64 << 10  # together they take the memory of one piece
 _BATCH_FILES, _BATCH_BYTES = 512, 256 << 20  # these share one sync of the ledger
 _FULL = (errno.ENOSPC, errno.EDQUOT)
 
@@ -142,7 +143,14 @@ class DeliveryRound:
             except (OSError, StoreError) as error:
                 self._note_problem(match.path, error)
 
-        await for_each(batch, prepare, _FILES_AT_ONCE)
+        async def prepare_together(matches: Sequence[_Match]) -> None:
+            drafted.extend(await self._draft_small_files(matches))
+
+        await for_each(
+            batches(list(filter(self._is_small_and_new, batch)), _FILES_PER_TRIP), prepare_together, _FILES_AT_ONCE
+        )
+        done = {entry.path for entry in drafted}
+        await for_each((match for match in batch if match.path not in done), prepare, _FILES_AT_ONCE)
         if drafted or present:
             await in_thread(destination.enter, drafted + present)
         for entry in drafted + present:
@@ -151,6 +159,37 @@ class DeliveryRound:
         for entry in present:
             await in_thread(destination.update_attributes, entry)
         await self._install(drafted)
+
+    def _is_small_and_new(self, match: _Match) -> bool:
+        is_stored = not any(is_in_place(extent.chunk) for extent in match.file.extents)
+        return is_stored and match.file.size_bytes <= _SMALL_BYTES and match.path not in self._entries
+
+    async def _draft_small_files(self, matches: Sequence[_Match]) -> list[Entry]:
+        """In one trip to a thread, since trips cost more than such a file. It leaves out any that meets an obstacle."""
+        destination, entries = self._destination, list[Entry]()
+
+        def draft_all(contents: list[Parts]) -> None:
+            for match, parts in zip(matches, contents, strict=True):
+                name, size_bytes = draft_name(match.path, match.mark), match.file.size_bytes
+                try:
+                    if self._no_room or destination.status_of(match.path):
+                        continue
+                    entry = self._entry(match, hash_piece(parts, 0, size_bytes) if size_bytes else b"", True, None)
+                    with closing(destination.begin_draft(name)) as fd:
+                        for offset, data in parts:
+                            write_all(fd, data, offset)
+                        destination.finish_draft(fd, entry)
+                    entries.append(entry)
+                except OSError:
+                    destination.discard_draft(name)
+
+        async def read(match: _Match) -> Parts:
+            """A copy, which does not keep its whole chunk in memory."""
+            return [(at, memoryview(bytes(data))) for at, data in await self._counted.read_piece(match.file, 0)]
+
+        async with self._room:
+            await in_thread(draft_all, [await read(match) for match in matches])
+        return entries
 
     async def _look_at(self, match: _Match) -> tuple[Stamp | None, Entry | None]:
         """Gives the stamp of the job's own version, if one lies there, and an entry if nothing has to be written."""
@@ -277,17 +316,23 @@ class DeliveryRound:
         for piece in await self._counted.named.find({self._place_of(each.path) for each in entries if each.earlier}):
             named[piece.path].append(piece)
 
-        async def install(entry: Entry) -> None:
-            try:
-                await in_thread(self._destination.install, entry, named[self._place_of(entry.path)])
-            except OSError as error:
+        errors: dict[bytes, OSError] = {}
+
+        def install(some: Sequence[Entry]) -> None:
+            for entry in some:
+                try:
+                    self._destination.install(entry, named.get(self._place_of(entry.path), ()))
+                except OSError as error:
+                    errors[entry.path] = error
+
+        await for_each(batches(entries, _FILES_PER_TRIP), lambda some: in_thread(install, some), _FILES_AT_ONCE)
+        for entry in entries:
+            if error := errors.get(entry.path):
                 self._unnamed[entry.path] = entry
                 self._note_problem(entry.path, error)
             else:
                 self._result.written_files += 1
                 self._result.written_bytes += entry.stamp[0]
-
-        await for_each(entries, install, _FILES_AT_ONCE)
         await in_thread(self._destination.sync)
 
     def _offer(self, matches: list[_Match], opened: set[bytes]) -> Offer:
