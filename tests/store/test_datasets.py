@@ -1,0 +1,139 @@
+"""A store server's side of `--dataset`, and the settings."""
+
+import asyncio
+import math
+import os
+import random
+import threading
+from types import SimpleNamespace
+
+import pytest
+
+from tests.support.stores import Stores
+from towline.client.datasets import dataset_uses, survey_dataset
+from towline.embedded import describe_local
+from towline.host import change_times
+from towline.host.home import Home
+from towline.host.tasks import Tasks
+from towline.protocol.base import Refusal
+from towline.protocol.datasets import ReadDataset, Survey
+from towline.protocol.deployment import Timing
+from towline.store.api import StoreError, digest_of
+from towline.store.datasets.addresses import ONLY_PIECE, Address
+from towline.store.server import site_files
+from towline.store.server.datasets.cache import PieceCache
+from towline.store.server.datasets.hashes import KnownHashes
+from towline.store.server.datasets.pieces import Pieces
+from towline.store.server.datasets.places import Places
+from towline.store.server.datasets.survey import Surveyor
+
+
+@pytest.fixture
+def data(tmp_path):
+    (top := tmp_path / "era").mkdir()
+    (top / "winds").write_bytes(b"westerly")
+    return top
+
+
+async def survey(data):
+    """As by a server that has just started. Gives the bytes that it read, and each name's content."""
+    with site_files.closing(os.open(data, os.O_PATH)) as at:
+        surveyor = Surveyor(bytes(data), at, KnownHashes(data.with_name("hashes")), progress := Survey())
+        names = await surveyor.run(asyncio.Semaphore(2))
+    return progress.hashed_bytes, {each.path: each.content for each in names}
+
+
+async def test_only_what_has_changed_is_read_again_even_if_its_size_and_time_are_the_same(data, monkeypatch):
+    monkeypatch.setattr(change_times, "keeps_change_times", lambda _: True)
+    monkeypatch.setattr(change_times, "SETTLED_S", math.inf)
+    (data / "rain").write_bytes(random.randbytes(5_000_000))
+    assert [(await survey(data))[0] for _ in range(2)] == [5_000_008] * 2
+    monkeypatch.setattr(change_times, "SETTLED_S", -1)
+    (_, first), before = await survey(data), (data / "winds").stat()
+    assert await survey(data) == (0, first)
+    while (data / "winds").stat().st_ctime_ns == before.st_ctime_ns:
+        (data / "winds").write_bytes(b"easterly"), os.utime(data / "winds", ns=(0, before.st_mtime_ns))
+    assert await survey(data) == (8, second := first | {b"/winds": bytes.fromhex(digest_of(b"easterly"))})
+    saved = (hashes := data.with_name("hashes")).read_bytes()
+    hashes.write_bytes(saved[:-1] + bytes([saved[-1] ^ 1]))
+    assert (await survey(data))[1] == second and await survey(data) == (0, second)
+
+
+async def test_links_get_texts_that_hold_at_any_site_and_none_leads_out(data):
+    (data / "d").mkdir(), os.mkfifo(data / "pipe"), (data / ".netrc").touch()
+    texts = {"plain": "../winds", "absolute": data / "winds", "round": "../../era/winds", "out": "../.."}
+    for name, text in texts.items():
+        (data / "d" / name).symlink_to(text)
+    _, found = await survey(data)
+    assert found[b"/d/plain"] == found[b"/d/absolute"] == found[b"/d/round"] == b"../winds"
+    assert b"outside" in found[b"/d/out"] and b"pipe" in found[b"/pipe"] and b"keys" in found[b"/.netrc"]
+
+
+def test_the_cache_gives_way_to_the_store_and_serves_nothing_damaged(tmp_path):
+    room, pieces = [8 * 4096], [random.randbytes(4096) for _ in range(6)]
+    cache = PieceCache(tmp_path, lambda: room[0])
+    for piece in pieces:
+        cache.put(digest_of(piece), piece), cache.get(digest_of(pieces[0]))
+    assert [cache.get(digest_of(piece)) for piece in pieces] == [pieces[0], None, None, *pieces[3:]]
+    next(tmp_path.glob(f"*/{digest_of(pieces[5])}")).write_bytes(pieces[1])
+    assert cache.get(digest_of(pieces[5])) is None
+    room[0], cache = 2 * 4096, PieceCache(tmp_path, lambda: room[0])
+    cache.load(), cache.make_room()
+    assert len(list(tmp_path.glob("*/*"))) == 1
+
+
+async def test_a_file_system_that_hangs_is_out_of_reach_until_it_answers(data, tmp_path, monkeypatch):
+    home, freed, read_piece = describe_local(tmp_path / "home", "a"), threading.Event(), site_files.read_piece
+    home.deployment.datasets = {"era": {"a": str(data)}}
+    home.save(home.deployment)
+    deployment = SimpleNamespace(timing=SimpleNamespace(lease_s=0.05))
+    fleet = SimpleNamespace(background=Tasks(), network=SimpleNamespace(deployment=deployment))
+    pieces = Pieces(fleet, Places(home, "a"), PieceCache(tmp_path / "cache", lambda: 0))
+    monkeypatch.setattr(site_files, "read_piece", lambda *where: freed.wait() and read_piece(*where))
+
+    async def outcome(path=b"/winds"):
+        request = ReadDataset(name="era", path=path, number=0, digest=digest_of(b"westerly"), only_there=True)
+        try:
+            return await pieces.read(request)
+        except StoreError as error:
+            return error.code
+
+    outcomes = [await outcome(), await outcome()]
+    deployment.timing = Timing()
+    freed.set()
+    while (last := await outcome()) == "unreachable":
+        await asyncio.sleep(0.01)
+    assert [*outcomes, last, await outcome(b"/../era/winds")] == ["unreachable"] * 2 + [b"westerly", "invalid"]
+
+
+async def test_a_site_that_is_down_is_waited_for_and_never_taken_to_lack_a_file(data, tmp_path):
+    (empty := tmp_path / "purged").mkdir()
+    stores = Stores(tmp_path / "home", servers=1, lease_s=2.0)
+    deployment, address = stores.home.deployment, str(Address("era", digest_of(b"westerly"), ONLY_PIECE, b"/winds"))
+    deployment.datasets = {"era": {"a": str(empty), "b": str(data)}}
+    async with stores:
+        stores.kill("b", 0)
+        with pytest.raises(Refusal, match="cannot be checked just now"):
+            await survey_dataset(client := stores.client("a"), deployment, "era", None)
+        with pytest.raises(StoreError) as raised:
+            await client.reader().get(address)
+        assert raised.value.code == "unreachable"
+
+
+@pytest.mark.parametrize(
+    ("table", "problem"),
+    [
+        ("[datasets.era]", "give a path for each site"),
+        ('[datasets.era]\npath = "/data"', "each key is a site, and there is none called 'path'"),
+        ('[datasets.era]\na = "~/data"', "absolute path"),
+        ('[datasets.era]\na = "/"', "absolute path"),
+        ('[datasets.era]\na = ["/data"]', "datasets"),
+        ('[datasets."e:a"]\na = "/data"', "for the name"),
+        ('[datasets.era]\na = "/data/era"\n[datasets.all]\na = "/data"', "one lies in the other"),
+    ],
+)
+def test_bad_settings_are_explained(tmp_path, table, problem):
+    with open(describe_local(tmp_path, "a").file, "a") as file:
+        file.write(f"\n{table}\n")
+    with pytest.raises(Refusal, match=problem):
+        dataset_uses(["era", "all"], Home(tmp_path).deployment, "")
