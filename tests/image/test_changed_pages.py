@@ -36,6 +36,12 @@ async def assert_restores_rightly(job, checkpoint):
     assert f"now {digest}" in await job.output()
 
 
+@pytest.fixture(autouse=True)
+def a_manifest_for_each_rank(monkeypatch):
+    """As large ranks have."""
+    monkeypatch.setattr("towline.pilot.image.frozen._SMALL_IMAGE_BYTES", 0)
+
+
 def image_of(job, checkpoint):
     node = decode(job.store.manifests[checkpoint.manifest][0], NodeImages)
     return node.ranks[0], decode(job.store.manifests[node.ranks[0]][0], RankImage)

@@ -61,7 +61,7 @@ async def test_zero_unchanged_and_library_pages_are_not_stored_again(job, stay_p
         await job.until_printed("ready", rank)
     first = await job.cut(stay_parked)
     node = decode(await job.store.get_manifest(first.manifest), NodeImages)
-    image = decode(await job.store.get_manifest(node.ranks[0]), RankImage)
+    image = decode(node.small_ranks[0], RankImage)
     runs = np.frombuffer(b"".join(use.runs for use in image.processes[0].state.memory.chunks), RUN)
     assert 24 * MB < int(runs["count"].sum()) * 4096 < 44 * MB
     assert stored_bytes(job.store) < 2 * 44 * MB + sum(copy.size_bytes for copy in image.copies)

@@ -123,7 +123,7 @@ async def test_a_launch_that_cannot_reach_a_node_says_so(two_sites):
 
 
 async def test_a_reader_of_live_output_cannot_break_a_job_whose_store_is_away(rig):
-    nodes, spec = await rig.add_nodes("a"), await rig.spec(1, "sh", "-c", "echo early; sleep 600")
+    nodes, spec = await rig.add_nodes("a"), await rig.spec(1, "sh", "-c", "printf %2000s early; sleep 600")
     run = rig.launch(spec, nodes)
     await run.report(Started)
     await follow(rig, run, {})
@@ -136,7 +136,7 @@ async def test_a_reader_of_live_output_cannot_break_a_job_whose_store_is_away(ri
     rig.start_daemons("store-a-0")
     while not (printed := await follow(rig, run, {})):
         assert not run.reports(Broken)
-    assert printed[0].data == b"early\n"
+    assert printed[0].data == b"early".rjust(2000)
 
 
 @pytest.mark.parametrize("final", [False, True])

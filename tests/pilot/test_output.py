@@ -25,6 +25,7 @@ async def read_live(output, rank):
 @pytest.mark.parametrize("seed", range(5))
 async def test_what_follows_a_cut_is_forgotten(tmp_path, monkeypatch, seed):
     monkeypatch.setattr(output_module, "CHUNK_BYTES", 700)
+    monkeypatch.setattr(output_module, "MOST_REST_BYTES", 150 * seed)
     draw, store, saved, kept = random.Random(seed), MemoryStore(), [], b""
     for epoch in range(8):
         output = Output(tmp_path / str(epoch), store, pytest.fail)
@@ -50,6 +51,21 @@ async def test_what_follows_a_cut_is_forgotten(tmp_path, monkeypatch, seed):
         output.close()
 
 
+async def test_short_streams_need_no_chunk_and_keep_their_last_lines_through_restores(tmp_path):
+    store, saved = MemoryStore(), []
+    for epoch in range(3):
+        output = Output(tmp_path / str(epoch), store, pytest.fail)
+        await output.start([0], saved)
+        stdout, stderr = output.open_pipes(0)
+        os.write(stderr, b"%d\n" % epoch)
+        assert output.stderr_tail(0) == "\n".join(map(str, range(epoch + 1)))
+        saved = [await output.freeze().store(store)]
+        os.close(stdout)
+        os.close(stderr)
+        output.close()
+    assert not store.chunks
+
+
 async def test_text_is_found_across_chunks_and_stderr_is_cut_short(tmp_path, monkeypatch):
     monkeypatch.setattr(output_module, "CHUNK_BYTES", 4)
     output = Output(tmp_path / "output", MemoryStore(), pytest.fail)
@@ -67,6 +83,7 @@ async def test_text_is_found_across_chunks_and_stderr_is_cut_short(tmp_path, mon
 
 
 async def test_a_cut_puts_only_what_was_printed_since_the_last(tmp_path, monkeypatch):
+    monkeypatch.setattr(output_module, "MOST_REST_BYTES", 0)
     monkeypatch.setattr(output_module, "CHUNK_BYTES", 100)
     store = MemoryStore()
     output = Output(tmp_path / "output", store, pytest.fail)

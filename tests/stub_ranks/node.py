@@ -14,6 +14,7 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 from towline.host.tasks import together
 from towline.pilot.contracts import RankSetup
 from towline.pilot.fabric import part
+from towline.pilot.image.frozen import StoredRank, put_node_manifest
 from towline.pilot.image.records import IMAGE_VERSION, NodeImages
 from towline.pilot.image.restore import read_nodes
 from towline.pilot.node import rank_processes
@@ -27,11 +28,10 @@ class StubImages:
     async def store(self, writer):
         async def put(rank):
             chunk = await writer.put(b"%d " % rank + secrets.token_bytes(1000))
-            return rank, await writer.put_manifest(chunk.encode(), [chunk])
+            return StoredRank(rank, chunk.encode(), [chunk])
 
-        ranks = dict(await together(map(put, self._ranks)))
-        payload = msgspec.msgpack.encode(NodeImages(version=IMAGE_VERSION, ranks=ranks))
-        return await writer.put_manifest(payload, manifests=ranks.values())
+        ranks = await together(map(put, self._ranks))
+        return await put_node_manifest(writer, NodeImages(version=IMAGE_VERSION, ranks={}), ranks)
 
     def summary(self):
         return msgspec.msgpack.encode(NodeImages(version=IMAGE_VERSION, ranks={}))
@@ -61,7 +61,7 @@ class StubProcesses:
 
     async def load(self, saved, stdio, bind):
         async def check(rank):
-            chunk = bytes(await self._reader.get_manifest(self._saved.manifests[rank])).decode()
+            chunk = self._saved.manifests[rank].decode()
             assert bytes(await self._reader.get(chunk)).startswith(b"%d " % rank)
 
         await together(map(check, stdio))

@@ -219,7 +219,8 @@ class Rig:
         for manifest in (await self._snapshot(stored)).output:
             outputs += msgspec.msgpack.decode(await reader.get_manifest(manifest), type=list[RankOutput])
         streams = [getattr(output, stream) for output in sorted(outputs, key=lambda output: output.rank)]
-        return b"".join([await reader.get(chunk) for stream in streams for chunk in stream.chunks]).decode()
+        texts = [b"".join([await reader.get(chunk) for chunk in stream.chunks]) + stream.rest for stream in streams]
+        return b"".join(texts).decode()
 
     async def fetch(self, stored):
         reader, directory = self.store.reader(stored.sites), self.path / f"fetched-{stored.root[:8]}"

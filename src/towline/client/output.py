@@ -13,7 +13,7 @@ from towline.client.replay import Replay
 from towline.client.session import Session
 from towline.net.channel import Channel
 from towline.protocol.api import AwaitChange, Changes
-from towline.protocol.base import Incarnation, JobId, Refusal
+from towline.protocol.base import Digest, Incarnation, JobId, Refusal
 from towline.protocol.job_names import as_ranges
 from towline.protocol.jobs import ENDED, IncarnationStatus, JobStatus
 from towline.protocol.snapshot import Follow, Printed, RankOutput
@@ -56,18 +56,23 @@ async def committed(
         )
         payloads = await asyncio.gather(*map(reader.get_manifest, snapshot.output))
         ranks = [rank for payload in payloads for rank in msgspec.msgpack.decode(payload, type=list[RankOutput])]
-        chunks = [
+        chunks: list[tuple[int, bool, Digest | bytes]] = [
             (output.rank, stderr, chunk)
             for output in sorted(ranks, key=lambda output: output.rank)
             for stderr, stream in ((False, output.stdout), (True, output.stderr))
             if wanted(output.rank, stderr, stream.size_bytes)
-            for chunk in stream.chunks
+            for chunk in list[Digest | bytes]([*stream.chunks, stream.rest])
+            if chunk
         ]
+
+        async def get(chunk: Digest | bytes) -> Data:
+            return chunk if isinstance(chunk, bytes) else await reader.get(chunk)
+
         ahead: collections.deque[asyncio.Future[Data]] = collections.deque()
         try:
             for index, (rank, stderr, _) in enumerate(chunks):
                 upcoming = chunks[index + len(ahead) : index + _CHUNKS_AHEAD]
-                ahead.extend(asyncio.ensure_future(reader.get(chunk)) for _, _, chunk in upcoming)
+                ahead.extend(asyncio.ensure_future(get(chunk)) for _, _, chunk in upcoming)
                 yield rank, stderr, bytes(await ahead.popleft())
         finally:
             for pending in ahead:

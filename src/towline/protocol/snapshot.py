@@ -13,11 +13,12 @@ SNAPSHOT_VERSION = 2
 
 
 class Stream(Record):
-    """All that one rank has written to stdout or stderr: these chunks, end to end."""
+    """All that one rank has written to stdout or stderr: these chunks, end to end, and then `rest`."""
 
     size_bytes: int = 0
     chunks: list[Digest] = []
     chunk_bytes: list[int] = []  # the size of each
+    rest: bytes = b""  # too short to be worth a chunk
     tail: bytes = b""  # of stderr: its last bytes, for the reason of a failure after a restore
     counts_from: int = 0  # its size when the rank called MPI_Init, if the job has a success check
     model_ends_at: int | None = 0  # its size when the process that had done so was gone. None until then

@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import dataclass, field
-from typing import TypeVar, TypeVarTuple
+from typing import NamedTuple, TypeVar, TypeVarTuple
 
 import msgspec
 
@@ -27,6 +27,7 @@ from towline.store.api import Writer
 _SEGMENT_PAGES = 64 * codec.RAW_PAGES_A_CHUNK  # a larger process is encoded by several threads
 _MOST_AT_ONCE, _MOST_WINDOWS = 64, 16
 _SMALL_TABLE_PAGES = 16384  # threads that work on such tables only take the interpreter's lock from each other
+_SMALL_IMAGE_BYTES = 128 << 10  # of a rank's record
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
 
@@ -45,6 +46,22 @@ class _Encoder:
 
     thread: ThreadPoolExecutor
     window: Buffer | None = None  # through which a parked process passes its pages; made on first use
+
+
+class StoredRank(NamedTuple):
+    rank: int
+    image: bytes
+    chunks: list[Digest]
+
+
+async def put_node_manifest(writer: Writer, node: NodeImages, ranks: Sequence[StoredRank]) -> Digest:
+    small = {each.rank: each for each in ranks if len(each.image) <= _SMALL_IMAGE_BYTES}
+    large = {each.rank: each for each in ranks if each.rank not in small}
+    manifests = await together(writer.put_manifest(each.image, each.chunks) for each in large.values())
+    node = msgspec.structs.replace(node, ranks=dict(zip(large, manifests, strict=True)))
+    node.small_ranks = {rank: each.image for rank, each in small.items()}
+    chunks = [chunk for each in small.values() for chunk in each.chunks]
+    return await writer.put_manifest(msgspec.msgpack.encode(node), chunks, manifests)
 
 
 def _bind_thread(core: int) -> None:
@@ -109,11 +126,9 @@ class FrozenImages:
                 own = {pid: tables[p.remote.pid].pages for pid, p in zip(live, captured.processes, strict=True)}
                 await self._run(choose_templates, captured.image.processes, own)
             stored = await together(self._store_rank(writer, captured, copies) for captured in self._ranks)
-            manifests = {captured.rank: digest for captured, digest in zip(self._ranks, stored, strict=True)}
         finally:
             self.discard()
-        payload = msgspec.msgpack.encode(msgspec.structs.replace(self._node, ranks=manifests))
-        manifest = await writer.put_manifest(payload, manifests=manifests.values())
+        manifest = await put_node_manifest(writer, self._node, stored)
         await writer.sync()
         self._stored.tables = tables
         return manifest
@@ -156,7 +171,7 @@ class FrozenImages:
                 unnamed.popleft().digest = digest
         self._idle.put_nowait(encoder)
 
-    async def _store_rank(self, writer: Writer, captured: CapturedRank, copies: dict[bytes, FileCopy]) -> Digest:
+    async def _store_rank(self, writer: Writer, captured: CapturedRank, copies: dict[bytes, FileCopy]) -> StoredRank:
         image = captured.image
         image.copies = [copies[path] for path in captured.outside_files]
         image.unnamed = [await put_file(writer, file) if file else None for file in captured.files.unnamed]
@@ -164,7 +179,7 @@ class FrozenImages:
         chunks = [chunk for copy in image.copies for chunk in copy.chunks or ()]
         chunks += [chunk for file in image.unnamed for chunk in file or ()]
         chunks += [use.chunk for p in captured.processes if p.state.memory for use in p.state.memory.chunks]
-        return await writer.put_manifest(msgspec.msgpack.encode(image), chunks=chunks)
+        return StoredRank(captured.rank, msgspec.msgpack.encode(image), chunks)
 
     def summary(self) -> bytes:
         return msgspec.msgpack.encode(self._node)

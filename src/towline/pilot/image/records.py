@@ -226,10 +226,11 @@ class RankImage(Record):
 
 class NodeImages(Record):
     version: int
-    ranks: dict[int, Digest]
+    ranks: dict[int, Digest]  # the manifests of those that are not among `small_ranks`
     generation: int = 0  # of the ids of the node's new processes
     generations_held: list[int] | None = None  # by any id that its ranks may have
     generations_alive: list[int] | None = None  # by those of its processes, groups and threads; None: by any
+    small_ranks: dict[int, bytes] = {}  # each a whole `RankImage`, since a store's time goes by the number of manifests
 
 
 _Stored = TypeVar("_Stored", RankImage, NodeImages)

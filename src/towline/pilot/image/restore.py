@@ -47,7 +47,7 @@ _Arguments = TypeVarTuple("_Arguments")
 class SavedNodes:
     """What nodes of an earlier incarnation stored."""
 
-    manifests: dict[int, Digest]  # by rank
+    manifests: dict[int, Digest | bytes]  # by rank: its manifest, or the payload that this would have
     last_generation: int
     generations_held: set[int]
     generations_alive: set[int] = field(default_factory=set)
@@ -71,7 +71,7 @@ def _decode_nodes(payloads: Iterable[bytes]) -> SavedNodes:
     nodes = SavedNodes({}, 0, set())
     for payload in payloads:
         node = decode(payload, NodeImages)
-        nodes.manifests |= node.ranks
+        nodes.manifests |= node.ranks | node.small_ranks
         nodes.last_generation = node.generation
         held = GENERATIONS_OF_VERSION_5 if node.generations_held is None else node.generations_held
         nodes.generations_held.update(held)
@@ -79,10 +79,15 @@ def _decode_nodes(payloads: Iterable[bytes]) -> SavedNodes:
     return nodes
 
 
-async def read_images(reader: Reader, manifests: dict[int, Digest], ranks: Collection[int]) -> dict[int, RankImage]:
+async def read_images(
+    reader: Reader, manifests: dict[int, Digest | bytes], ranks: Collection[int]
+) -> dict[int, RankImage]:
+    async def get(manifest: Digest | bytes) -> bytes:
+        return manifest if isinstance(manifest, bytes) else await reader.get_manifest(manifest)
+
     if absent := [rank for rank in ranks if rank not in manifests]:
         raise CannotRestore(f"the checkpoint has no image of rank {absent[0]}")
-    payloads = await together(reader.get_manifest(manifests[rank]) for rank in ranks)
+    payloads = await together(get(manifests[rank]) for rank in ranks)
     images = {rank: decode(payload, RankImage) for rank, payload in zip(ranks, payloads, strict=True)}
     if lacking := missing_flags(flag for image in images.values() if image.processes for flag in image.cpu_flags):
         raise CannotRestore(

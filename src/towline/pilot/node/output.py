@@ -23,6 +23,7 @@ from towline.protocol.spawned import root_rank_of
 from towline.store.api import Reader, Writer
 
 CHUNK_BYTES = 1 << 20
+MOST_REST_BYTES = 1024
 REPLY_BYTES = 1 << 20  # of live output, from one node in one reply
 TAIL_BYTES = 2000
 TAIL_LINES = 20
@@ -33,7 +34,9 @@ class Spool:
 
     def __init__(self, path: Path, restored: Stream, reader: Reader) -> None:
         self._path = path
-        self._restored = restored
+        self._rest = restored.rest  # it counts as the start of the spool
+        tail = restored.tail[: max(0, len(restored.tail) - len(self._rest))]
+        self._restored = msgspec.structs.replace(restored, size_bytes=restored.size_bytes - len(self._rest), tail=tail)
         self._reader = reader
         self._fd: int | None = None  # most streams stay empty
         self.size_bytes, self.lines = restored.size_bytes, restored.lines
@@ -58,10 +61,11 @@ class Spool:
         return self._read_spool(offset, most_bytes)
 
     def _read_spool(self, offset: int, most_bytes: int) -> bytes:
-        if self.size_bytes == self._restored.size_bytes:
-            return b""
+        start = self._rest[offset : offset + most_bytes]
+        if self.size_bytes == self._restored.size_bytes + len(self._rest):
+            return start
         with self._path.open("rb") as file:
-            return os.pread(file.fileno(), most_bytes, offset)
+            return start + os.pread(file.fileno(), most_bytes - len(start), max(0, offset - len(self._rest)))
 
     async def contains(self, text: str, offset: int, end: int | None, traced: str = "") -> bool:
         end, search = self.size_bytes if end is None else end, WordSearch(text, traced)
@@ -85,11 +89,13 @@ class Spool:
         counts_from = min(self.counts_from, size_bytes)  # the rank may have called MPI_Init since the cut
         chunks = self._restored.chunks + self.full_chunks
         chunk_bytes = self._restored.chunk_bytes + [CHUNK_BYTES] * len(self.full_chunks)
-        for offset in range(sum(chunk_bytes), size_bytes, CHUNK_BYTES):
+        for offset in range(sum(chunk_bytes), size_bytes - MOST_REST_BYTES, CHUNK_BYTES):
             data = await self.read(offset, min(CHUNK_BYTES, size_bytes - offset))
             chunks.append(await writer.put(data))
             chunk_bytes.append(len(data))
         stream = Stream(size_bytes=size_bytes, chunks=chunks, chunk_bytes=chunk_bytes, counts_from=counts_from)
+        if rest_bytes := size_bytes - sum(chunk_bytes):
+            stream.rest = await self.read(size_bytes - rest_bytes, rest_bytes)
         stream.model_ends_at = None if (self.model_ends_at or 0) > size_bytes else self.model_ends_at
         return stream
 
