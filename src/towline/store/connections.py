@@ -22,7 +22,7 @@ class Connections:
         self._dial, self._background = dial, background
         self._idle: deque[tuple[Wire, float]] = deque()  # with when each was last used, oldest first
         self._waiting: dict[asyncio.Future[Wire], None] = {}  # in order
-        self._dials = 0
+        self.dials = 0
         self._given_back_at_s = -math.inf
 
     def count_idle(self) -> int:
@@ -64,8 +64,8 @@ class Connections:
 
     def open(self, count: int) -> list[asyncio.Task[None]]:
         """Dials until so many are idle or on their way."""
-        missing = max(0, count - self.count_idle() - self._dials)
-        self._dials += missing
+        missing = max(0, count - self.count_idle() - self.dials)
+        self.dials += missing
         return [self._background.start(self._add_one()) for _ in range(missing)]
 
     def close_idle(self) -> None:
@@ -76,12 +76,12 @@ class Connections:
         try:
             self.give_back(await self._dial(), is_new=True)
         except BaseException as error:
-            if len(self._waiting) >= self._dials and (turn := self._next_turn()):  # no other dial is left for it
+            if len(self._waiting) >= self.dials and (turn := self._next_turn()):  # no other dial is left for it
                 turn.set_exception(error if isinstance(error, OSError) else ConnectionError("the dial was broken off"))
             if not isinstance(error, OSError):
                 raise
         finally:
-            self._dials -= 1
+            self.dials -= 1
 
     def _next_turn(self) -> asyncio.Future[Wire] | None:
         while self._waiting:

@@ -193,7 +193,7 @@ class Server:
             return own
         if not (request.in_parts or self._spanning.may_share_link(self.site)):
             return self.connections
-        if not (own.is_cold() and self.connections.count_idle()):
+        if own.count_idle() or not ((own.is_cold() or own.dials) and self.connections.count_idle()):
             return own
         own.open(_DIALLED_WHILE_BORROWING)
         return self.connections

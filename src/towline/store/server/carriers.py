@@ -30,7 +30,7 @@ class Carrier:
         self._numbers = itertools.count()
         self._unsent: list[Errand] = []
         self._under_way: dict[int, asyncio.Future[Done | None]] = {}
-        self._connecting: dict[tuple[object, ...], asyncio.Task[None]] = {}
+        self._connecting: dict[tuple[str, int], asyncio.Task[None]] = {}
         self._changed = Wakeup()
         self._expiry = asyncio.get_running_loop().call_later(limit_s, self.drop)
 
@@ -78,7 +78,7 @@ class Carrier:
             with contextlib.suppress(StoreError):
                 await dialling
 
-        if (key := (way.site, way.server, way.bulk)) not in self._connecting:
+        if (key := (way.site, way.server)) not in self._connecting:
             self._connecting[key] = self._background.start(connect(self.run(Connect(way=way, count=count))))
         return self._connecting[key].done()
 
