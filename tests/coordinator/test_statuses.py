@@ -9,12 +9,14 @@ from towline.client.names import all_jobs
 from towline.coordinator.state import committed_statuses
 from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.instructions import Batch
+from towline.coordinator.state.tables import Tables
+from towline.coordinator.state.turns import at_once
 from towline.protocol.deployment import Timing
 from towline.protocol.jobs import JobStatus
 
 
 def test_a_slow_witness_does_not_keep_a_job_at_a_status_from_before_a_request():
-    context = SimpleNamespace(now_s=0.0, tables=SimpleNamespace(jobs={}), changed_in={})
+    context = SimpleNamespace(now_s=0.0, tables=Tables(), changed_in={})
     context.timing = Timing()
     statuses = CommittedStatuses(context, None)
     for revision, (promised, saving) in enumerate([("1", False), ("1", False), ("", True), ("1", True)], 1):
@@ -23,7 +25,7 @@ def test_a_slow_witness_does_not_keep_a_job_at_a_status_from_before_a_request():
         )
         statuses.publish(Batch({}, revision, [], revision, {"1": status}, promised_jobs=list(promised)))
         statuses.release(1)
-    assert statuses.release(2) == ["1"] and statuses.statuses(["1"])[0].saving and statuses.withholds("1")
+    assert statuses.release(2) == ["1"] and at_once(statuses.statuses(["1"]))[0].saving and statuses.withholds("1")
 
 
 def test_all_jobs_are_listed_a_page_at_a_time(monkeypatch):

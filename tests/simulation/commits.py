@@ -8,9 +8,11 @@ import msgspec
 
 from tests.simulation.breach import require
 from tests.simulation.cuts import judge_cut
+from towline.coordinator.state.archive import LISTING
 from towline.coordinator.state.job_states import Exit, Queued
 from towline.coordinator.state.records import Candidate, Copies, Job
-from towline.coordinator.state.tables import read_meta
+from towline.coordinator.state.story import read_story
+from towline.coordinator.state.tables import Tables, read_meta
 from towline.protocol.base import Digest, JobId
 from towline.protocol.jobs import JobSpec
 
@@ -74,8 +76,9 @@ class Commits:
         for key, value in changes.items():
             table, _, name = key.partition("/")
             row = _DECODERS[table].decode(value) if value and table in _DECODERS else None
-            if table == "job":
-                require(row, f"job {name} was deleted")
+            if table == "job" and row is None:
+                self._judge_archived(name)
+            elif table == "job":
                 jobs.append(row)
             elif isinstance(row, JobSpec):
                 history.specs[name] = row
@@ -87,6 +90,21 @@ class Commits:
             assert isinstance(job, Job)
             self._judge_change(history.jobs.get(job.id), job, meta.epoch_floor)
             history.jobs[job.id] = job
+        if self._world.removed or any(key.startswith(f"{LISTING}/") for key in changes):
+            stored = Tables(self._world.control.records).jobs
+            for name in [name for name in history.jobs if name not in stored]:
+                require(name in self._world.removed, f"job {name} was deleted")
+                del history.jobs[name]
+
+    def _judge_archived(self, name: JobId) -> None:
+        tables, old = Tables(self._world.control.records), self.history.jobs[name]
+        if name in self._world.removed:
+            return
+        require(name in tables.archive, f"job {name} was deleted")
+        job = tables.jobs[name]
+        require(old.outcome and not old.holds_slots and not old.exit, f"job {name} was archived before its end")
+        require((job, tables.specs[name]) == (old, self.history.specs[name]), f"job {name} was archived wrongly")
+        require(len(read_story(tables, job)) == job.story_lines, f"job {name} was archived without its story")
 
     def _judge_verdict(self, root: Digest, holders: list[str]) -> None:
         for site in set(self.history.holders.get(root, ())).difference(holders):

@@ -21,6 +21,7 @@ from tests.simulation import disks, links, shared_files, stores, transitions
 from tests.simulation.kernel import Kernel
 from tests.simulation.wire import Wire
 from towline.coordinator.state.machine import actions, table
+from towline.coordinator.state.sizes import SIZES
 from towline.host import ballast, disk, sqlite
 from towline.host.threads import ThreadPool
 from towline.net import lifeline
@@ -52,16 +53,22 @@ class _Threads:
         return _kernels[0].host.loop.run_in_executor(self, work, *args)
 
 
+class _Sizes:
+    def __getattr__(self, name: str) -> int:
+        return _kernels[0].sizes.get(name, getattr(SIZES, name))
+
+
 _STAND_INS: list[tuple[object, object]] = [
     # The machine
     (time, SimpleNamespace(clock_gettime=_now_s, monotonic=_now_s, time=_wall_s, CLOCK_BOOTTIME=None)),
     (secrets, SimpleNamespace(token_hex=lambda size: _kernels[0].random.randbytes(size).hex())),
-    (gc, SimpleNamespace(collect=_nothing)),
+    (gc, SimpleNamespace(collect=_nothing, callbacks=[])),
     (ThreadPoolExecutor, _Threads),
     (ThreadPool, _Threads),
     # The job's state machine is real, but watched
     (table.apply, transitions.checked_apply),
     (actions.actions, lambda job: transitions.shuffled_actions(job, _kernels[0].duty_draws)),
+    (SIZES, _Sizes()),
     # The network
     (lifeline.hold, links.hold_lifeline),
     (lifeline.watch, links.watch_lifeline),

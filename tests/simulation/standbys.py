@@ -5,7 +5,8 @@ from collections.abc import Mapping
 
 from tests.simulation.breach import require
 from towline.coordinator.standby import Standby
-from towline.coordinator.state.tables import Table, Tables
+from towline.coordinator.state.table import Table
+from towline.coordinator.state.tables import Tables
 
 
 async def follow(standby: Standby, versions: list[Mapping[str, bytes]]) -> None:
@@ -23,6 +24,13 @@ async def follow(standby: Standby, versions: list[Mapping[str, bytes]]) -> None:
 
 
 def contents(tables: Tables) -> dict[str, object]:
-    return {"meta": tables.meta} | {
-        name: dict(table) for name, table in vars(tables).items() if isinstance(table, Table)
+    """The rows, and all that is derived from them."""
+    archive, catalog = tables.archive, tables.catalog
+    return {
+        **{name: dict(table) for name, table in vars(tables).items() if isinstance(table, Table)},
+        "meta": tables.meta,
+        "index": vars(tables.index),
+        "catalog": ({name: tables.jobs[name] for name in catalog.all.above(0)}, catalog._members),
+        "archive": (len(archive), +archive.outcomes, archive._untidy, archive.roots.others),
+        "archived roots": {(*group.sites, group.is_lost): sorted(group.roots()) for group in archive.roots.groups()},
     }

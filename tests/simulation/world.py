@@ -35,6 +35,7 @@ from towline.protocol.orders import Launch
 from towline.protocol.providers import LabConfig
 
 TIMING = Timing(lease_s=10.0, patience_s=25.0, idle_pilot_s=10.0, orphan_s=120.0)
+TINY_SIZES = {"jobs_per_turn": 2, "statuses_per_turn": 1, "verdicts_per_turn": 1, "unarchived_jobs": 0}
 STORM_S = 100.0
 CALM_S = 3000.0
 ELECTION_S = 2.0
@@ -93,6 +94,8 @@ class World:
         self, seed: int, trace: Callable[[str], None] | None = None, deployment: Deployment | None = None
     ) -> None:
         self.kernel = kernel = Kernel(seed, simulated, trace)
+        if deployment is None and seed % 3:
+            kernel.sizes = TINY_SIZES | {"jobs_per_page": seed % 3}
         self.has_constant_files = deployment is None  # a test with its own deployment may count bytes
         self.deployment = deployment = deployment or draw_deployment(kernel.random)
         self.copy_s = kernel.random.choice([0.2, 1.0, 4.0])
@@ -111,6 +114,7 @@ class World:
         self.checker, self.events = Checker(self), EventChecker(self)
         self.gangs: list[Gang] = []
         self.aborted: set[JobId] = set()
+        self.removed: set[JobId] = set()  # that a test has asked to be
         self.users: list[User] = []
         self.queues = {name: Queue(self, name) for name in deployment.sites}
         self.replicas = [Replica(self, index) for index in range(len(deployment.coordinators))]

@@ -2,12 +2,12 @@
 
 import asyncio
 import contextlib
-import gc
 from pathlib import Path
 
 from towline.coordinator.control.api import ControlStore
 from towline.coordinator.control.mirrored import MirroredStore
 from towline.coordinator.control.sqlite import SqliteStore
+from towline.coordinator.garbage import keep_collections_short
 from towline.coordinator.replica import Replica
 from towline.host.daemon import run_daemon
 from towline.host.home import Home
@@ -50,7 +50,7 @@ async def serve(home: Home, site: str, index: int) -> None:
     async with contextlib.AsyncExitStack() as stack:
         control = await open_control_store(network, index)
         stack.push_async_callback(control.close)
-        replica = Replica(network, control)
+        replica = Replica(network, control, home.resolve(replicas[index].path))
         stack.callback((await network.listen(replicas[index].address, replica.on_link)).close)
         if address := replicas[index].web:
             from towline.web.server import start_web  # slow to import, and an embedded deployment has no use for it
@@ -62,6 +62,5 @@ async def serve(home: Home, site: str, index: int) -> None:
 
 
 if __name__ == "__main__":
-    gc.freeze()
-    gc.set_threshold(20_000, 5, 20)  # a full collection of a large state keeps every request waiting
+    keep_collections_short()
     run_daemon(serve)

@@ -14,6 +14,7 @@ from towline.coordinator.metrics import COMMIT_SECONDS, EVENTS
 from towline.coordinator.state import instructions as do
 from towline.coordinator.state.committed_statuses import FIRST_SILENCE_S, READ_LEASE_S
 from towline.coordinator.state.core import Coordinator
+from towline.coordinator.state.turns import Unfinished, take_turn
 from towline.coordinator.stores import StoreErrands
 from towline.host.clock import now_s
 from towline.net.channel import Channel
@@ -54,6 +55,7 @@ class Leader:
         self._loop = asyncio.get_running_loop()
         self._over: asyncio.Future[None] = self._loop.create_future()
         self._wake = asyncio.Event()
+        self._long_reads = asyncio.Lock()
         self._barrier: list[asyncio.Future[None]] = []
         self._answers: dict[int, list[asyncio.Future[list[JobId]]]] = {}
         self._watchers: dict[JobId | None, set[asyncio.Future[None]]] = {}  # None: any job
@@ -87,7 +89,11 @@ class Leader:
         """What it returns may not be committed yet."""
         if self._over.done():
             raise not_leader()
-        return look(self._state.at(now_s()))
+        try:
+            return look(self._state.at(now_s()))
+        except Deposed as damage:
+            self.give_up(damage)
+            raise not_leader() from None
 
     def apply(self, change: Callable[[Coordinator], T]) -> T:
         """A change that fails half way ends the term, so that the state is built afresh from what was committed."""
@@ -100,6 +106,16 @@ class Leader:
             raise not_leader() from None
         finally:
             self._wake.set()
+
+    async def finish(self, answer: object) -> object:
+        """Long answers share one turn in each round of the event loop, however many of them are under way."""
+        if isinstance(answer, Unfinished):
+            turns = answer.turns
+            while isinstance(answer, Unfinished):
+                async with self._long_reads:
+                    await asyncio.sleep(0)
+                    answer = self.read(lambda _: take_turn(turns))
+        return answer
 
     async def committed(self) -> None:
         """Returns once all that has happened so far is committed, and this replica is confirmed as the leader."""

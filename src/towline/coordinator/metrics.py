@@ -9,6 +9,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from towline.coordinator.state.core import Coordinator
+from towline.coordinator.state.turns import at_once
 from towline.protocol.jobs import JobState
 
 _REGISTRY = CollectorRegistry()
@@ -44,12 +45,13 @@ class _StateCollector(Collector):
         if state is None:
             return
         yield GaugeMetricFamily("towline_term", "The leader's term", value=state.context.term)
-        tally = Tally(state.views.jobs.shown(job)[0] for job in state.tables.jobs.values())
+        tally = Tally[str](state.views.jobs.shown(job)[0] for job in state.tables.index.not_fresh())
+        tally.update(state.tables.archive.outcomes, queued=len(state.tables.index.fresh))
         jobs = GaugeMetricFamily("towline_jobs", "Jobs in each state", labels=["state"])
         for name in get_args(JobState):
             jobs.add_metric([name], tally[name])
         yield jobs
-        sites = state.views.sites()
+        sites = at_once(state.views.sites())
         for field, text in _SITE_GAUGES.items():
             gauge = GaugeMetricFamily(f"towline_site_{field}", text, labels=["site"])
             for site in sites:

@@ -4,9 +4,11 @@ import asyncio
 import contextlib
 import logging
 import time
+from pathlib import Path
 from typing import Any
 
 from towline.coordinator.control.api import ControlStore, Deposed
+from towline.coordinator.garbage import free_the_last_term
 from towline.coordinator.leader import Leader, not_leader
 from towline.coordinator.metrics import REQUEST_SECONDS, exposition
 from towline.coordinator.standby import Standby
@@ -40,7 +42,9 @@ _READS = (api.GetJobs, api.AwaitChange, api.GetStory, api.Explain, api.GetSites,
 
 
 class Replica:
-    def __init__(self, network: Network, control: ControlStore) -> None:
+    def __init__(self, network: Network, control: ControlStore, directory: Path | None = None) -> None:
+        """It keeps the archive's pages in `directory`, or else in memory."""
+        self._directory = directory
         self._network = network
         self._control = control
         self._leader: Leader | None = None
@@ -66,6 +70,7 @@ class Replica:
                 recurs = now_s() - began_s < self._plan_after_s + MAX_PLAN_PAUSE_S
                 self._plan_after_s = min(2 * self._plan_after_s + 1, MAX_PLAN_PAUSE_S) if recurs else 0.0
             await asyncio.sleep(REST_S)
+            free_the_last_term()
 
     async def on_link(self, link: Link) -> None:
         if link.peer.is_person:
@@ -102,7 +107,7 @@ class Replica:
         return exposition(None)
 
     async def _lead(self) -> None:
-        standby = Standby()
+        standby = Standby(self._directory)
         term = await self._control.campaign(self._next_term_above, standby)
         try:
             began_s, deployment = now_s(), self._network.deployment
@@ -170,6 +175,7 @@ async def _ask(leader: Leader, who: Identity, request: api.Request) -> Any:
         await leader.wait_for_room()
     try:
         answer = (leader.read if isinstance(request, _READS) else leader.apply)(lambda state: state.ask(who, request))
+        answer = await leader.finish(answer)
     except Refusal as refusal:
         answer = refusal
     if isinstance(answer, Deferred):
@@ -219,7 +225,7 @@ async def _await_stop(leader: Leader, names: list[str], limit_s: float) -> None:
     until_s = now_s() + limit_s
     while now_s() < until_s:
         jobs = leader.read(lambda state: state.tables.jobs)
-        names = [name for name in names if name in jobs and jobs[name].holds_slots]
+        names = [name for name in names if (job := jobs.at_hand(name)) and job.holds_slots]
         if not names:
             return
         await leader.changed(names, until_s - now_s())

@@ -32,6 +32,12 @@ def recall_older_jobs(tables: Tables) -> None:
             tables.baselines.setdefault(command_of(tables, job), Baseline(job.cpu_flags, job.submitted_at))
 
 
+def store_recalled(tables: Tables, job: Job) -> None:
+    """For a job that goes into the archive, where no later term would look for its baseline."""
+    if job.cpu_flags and job.level < LEVEL and (baseline := tables.baselines.get(command := command_of(tables, job))):
+        tables.baselines.put(command, baseline)
+
+
 def remember(context: Context, job: Job, cpu_flags: list[str]) -> None:
     """For the job's first launch, which fixes its baseline."""
     baselines, command = context.tables.baselines, command_of(context.tables, job)

@@ -49,7 +49,7 @@ class StepsForward:
         _shift_pilot(context.tables, pilot, step_s)
         if news.id in context.unseen_pilots:
             context.unseen_pilots[news.id] += step_s
-        for job in context.tables.jobs.values():
+        for job in context.tables.index.not_fresh():
             if (
                 job.holds_slots
                 and job.incarnation

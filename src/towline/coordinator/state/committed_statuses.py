@@ -5,6 +5,9 @@ shown only for READ_LEASE_S after the term was last confirmed, and a new leader 
 
 A lone coordinator's commit may be lost with its disk. So a promise (a new job, a counted checkpoint, an end, a removal)
 is withheld until it is replicated, and the job is shown as it was before.
+
+A job that is fresh or has ended has a status here only while a change to it is not shown yet. At other times its
+records give the same.
 """
 
 from collections.abc import Iterable
@@ -14,20 +17,24 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from towline.coordinator.state.agents import CLOCK_DRIFT
+from towline.coordinator.state.catalog import Label, Numbers, number_of
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import Batch
+from towline.coordinator.state.records import Job
 from towline.coordinator.state.removals import end_of
+from towline.coordinator.state.sizes import SIZES
+from towline.coordinator.state.turns import Turns, map_in_turns
 from towline.coordinator.state.views import Views
 from towline.protocol import api
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.job_names import is_given_id, name_of
+from towline.protocol.job_names import is_given_id
 from towline.protocol.jobs import JobStatus
 from towline.protocol.waits import Withheld
 
-READ_LEASE_S = 0.5  # about as long as a large state takes to load, which it overlaps
+READ_LEASE_S = 0.5  # about as long as a large state takes to build, which it overlaps
 FIRST_SILENCE_S = READ_LEASE_S * CLOCK_DRIFT
-PAGE_BYTES = 8 << 20
+PAGE_JOBS, PAGE_BYTES = 2000, 4 << 20
 WITHHELD = Withheld()
 
 
@@ -48,9 +55,17 @@ class CommittedStatuses:
         self._postings = 0
         self._withheld: dict[JobId, list[_Withheld]] = {}  # oldest first
         self._statuses: dict[JobId, JobStatus] = {}
-        self._changed_in: dict[JobId, int] = {}
-        self._of_user: dict[str, dict[JobId, None]] = {}
-        self._post({name: views.jobs.status(job) for name, job in context.tables.jobs.items()})
+        self._may_be_needless: dict[JobId, None] = {}  # of `_statuses`
+        self._changed_in: dict[JobId, int] = {}  # the posting
+        self._forgotten_in = 0  # the newest posting of those that `_changed_in` no longer has
+        self._catalog = context.tables.catalog
+        for job in context.tables.index.begun.values():
+            self._remember(job)
+        context.before_change = self._remember
+
+    def _remember(self, job: Job) -> None:
+        if job.id not in self._statuses and number_of(job.id) in self._catalog.all:
+            self._statuses[job.id], self._may_be_needless[job.id] = self._views.jobs.status(job), None
 
     def draft(self, batch: Batch) -> None:
         jobs = self._context.tables.jobs
@@ -66,6 +81,19 @@ class CommittedStatuses:
             if name in self._withheld:
                 self._withheld[name][-1].status = status
         self._post({name: status for name, status in batch.statuses.items() if name not in self._withheld})
+        names, self._may_be_needless = self._may_be_needless, {}
+        for name in names:  # one that is not settled is posted again
+            if self.is_settled(name) and name not in self._context.tables.index.begun:
+                self._statuses.pop(name, None)
+
+    def is_settled(self, name: JobId) -> bool:
+        """Whether users are shown all that has happened to the job."""
+        return name not in self._withheld and self._context.changed_in.get(name, 0) <= self._sequence
+
+    def forget_changes(self, name: JobId) -> None:
+        """For a settled job that goes into the archive."""
+        self._context.changed_in.pop(name, None)
+        self._forgotten_in = max(self._forgotten_in, self._changed_in.pop(name, 0))
 
     def release(self, revision: int) -> list[JobId]:
         """Shows the promises up to that revision. Returns their jobs."""
@@ -85,70 +113,75 @@ class CommittedStatuses:
     def withholds(self, name: JobId) -> bool:
         return name in self._withheld
 
+    def visible_to(self, who: Identity) -> Numbers:
+        return self._catalog.all if who.role == "admin" else self._catalog.of_user(who.name)
+
     def find(self, who: Identity, ids: list[JobId]) -> list[JobId]:
         """Someone else's job is refused exactly like one that does not exist. No ids: all that the caller may see."""
-        own = self._of_user.get(who.name, {})
-        visible = self._statuses if who.role == "admin" else own
-        if "last" in ids and not own:
+        visible, last = self.visible_to(who), self._last_of(who) if "last" in ids else ""
+        if "last" in ids and not last:
             raise Refusal("you have no jobs", "unknown_job")
-        names = [next(reversed(own)) if name == "last" else name for name in ids]
-        if not all(map(self._is_id, names)):
-            names = self._by_name(own, names)
+        names = [last if name == "last" else name for name in ids]
+        if words := [name for name in names if not self._is_id(name)]:
+            newest = self._by_name(who, words)
+            names = [name if self._is_id(name) else newest.get(name, name) for name in names]
         for name in names:
-            if name not in visible:
+            if number_of(name) not in visible:
                 raise Refusal(f"you have no job {name[:80]}", "unknown_job")
-        return list(dict.fromkeys(names) or visible)
+        return list(dict.fromkeys(names) or visible.above(0))
 
     def find_any(self, who: Identity, words: list[str], *, as_names: bool) -> list[JobId]:
         """Leaves out the words that match no job."""
-        own = self._of_user.get(who.name, {})
-        visible, meanings = self._statuses if who.role == "admin" else own, self._newest_by_name(own)
-        if not as_names:
-            meanings |= {word: word for word in words if self._is_id(word)} | {"last": next(reversed(own), "")}
-        return list(dict.fromkeys(meanings[word] for word in words if meanings.get(word) in visible))
+        ids = {} if as_names else {word: word for word in words if self._is_id(word)}
+        if not as_names and "last" in words:
+            ids["last"] = self._last_of(who)
+        meanings = self._catalog.newest_by_name(who.name, [word for word in words if word not in ids]) | ids
+        visible = self.visible_to(who)
+        return list(dict.fromkeys(meanings[word] for word in words if number_of(meanings.get(word, "")) in visible))
+
+    def _last_of(self, who: Identity) -> JobId:
+        return next(self._catalog.of_user(who.name).newest_first(), "")
 
     def _is_id(self, word: str) -> bool:
         """A number that no job has been given, such as 20270106, may be a name."""
         return is_given_id(word, self._context.tables.meta.next_job)
 
-    def _newest_by_name(self, own: Iterable[JobId]) -> dict[str, JobId]:
-        """A name means the caller's newest job that has it, so a member that was run again is found."""
-        statuses = map(self._statuses.__getitem__, own)
-        return {name_of(name, job.member): job.id for job in statuses for name in (job.name, job.alias or job.name)}
+    def _by_name(self, who: Identity, words: list[str]) -> dict[str, JobId]:
+        newest = self._catalog.newest_by_name(who.name, words)
+        name = next((word for word in words if word not in newest), None)
+        if name is not None and (member := next((each for each in newest if each.startswith(f"{name}:")), None)):
+            raise Refusal(f"{name} is an array: name its members, as in {member} or {name}:1-300", "unknown_job")
+        return newest
 
-    def _by_name(self, own: Iterable[JobId], names: list[str]) -> list[JobId]:
-        newest = self._newest_by_name(own)
-        for name in names:
-            if name not in newest and (member := next((each for each in newest if each.startswith(f"{name}:")), None)):
-                raise Refusal(f"{name} is an array: name its members, as in {member} or {name}:1-300", "unknown_job")
-        return [name if self._is_id(name) else newest.get(name, name) for name in names]
+    def statuses(self, names: Iterable[JobId]) -> Turns[list[JobStatus]]:
+        """Leaves out the jobs that are removed meanwhile."""
+        return map_in_turns(self._status, names, SIZES.statuses_per_turn)
 
-    def statuses(self, names: list[JobId]) -> list[JobStatus]:
+    def statuses_of_all(self, who: Identity, ids: list[JobId]) -> Turns[list[JobStatus]]:
+        statuses = yield from self.statuses(names := self.find(who, ids))
+        if ids and len(statuses) < len(names):
+            self.find(who, names)  # which now refuses
+        return statuses
+
+    def _status(self, name: JobId) -> JobStatus | None:
         """A job with nothing uncommitted is described afresh, since its reason may change with no commit."""
-        context = self._context
-        jobs, changed_in = context.tables.jobs, context.changed_in
+        context, status = self._context, self._statuses.get(name)
+        if status and (withheld := self._withheld.get(name)):
+            is_stuck = context.now_s > withheld[0].since_s + context.timing.mirror_wait_s
+            return replace(status, cause=WITHHELD, reason=str(WITHHELD)) if is_stuck else status
+        job = context.tables.jobs.get(name) if status is None or self.is_settled(name) else None
+        return self._views.jobs.status(job) if job else status
 
-        def status(name: JobId) -> JobStatus:
-            if withheld := self._withheld.get(name):
-                is_stuck = context.now_s > withheld[0].since_s + context.timing.mirror_wait_s
-                return (
-                    replace(self._statuses[name], cause=WITHHELD, reason=str(WITHHELD))
-                    if is_stuck
-                    else self._statuses[name]
-                )
-            is_settled = name in jobs and changed_in.get(name, 0) <= self._sequence
-            return self._views.jobs.status(jobs[name]) if is_settled else self._statuses[name]
-
-        return [status(name) for name in names]
-
-    def page(self, who: Identity, after: int) -> list[JobStatus]:
+    def page(self, who: Identity, after: int) -> Turns[list[JobStatus]]:
         """All of a user's statuses may be more than a message holds."""
-        page, size_bytes = [], 0
-        for number in sorted(number for number in map(int, self.find(who, [])) if number > after):
-            if size_bytes > PAGE_BYTES:
+        page, size_bytes = list[JobStatus](), 0
+        for status in filter(None, map(self._status, self.visible_to(who).above(after))):
+            page.append(status)
+            size_bytes += len(msgpack.encode(status))
+            if size_bytes > PAGE_BYTES or len(page) >= PAGE_JOBS:
                 break
-            page += self.statuses([str(number)])
-            size_bytes += len(msgpack.encode(page[-1]))
+            if not len(page) % SIZES.statuses_per_turn:
+                yield
         return page
 
     def changed_since(self, names: list[JobId], cursor: str) -> list[JobId]:
@@ -156,14 +189,16 @@ class CommittedStatuses:
         if term != str(self._context.term) or not sequence.isdecimal() or len(sequence) > 20:
             return names
         seen = int(sequence)
-        return [name for name in names if self._changed_in[name] > seen]
+        return [name for name in names if self._changed_in.get(name, self._forgotten_in) > seen]
 
-    def changes(self, who: Identity, request: api.AwaitChange) -> api.Changes:
-        visible = self._statuses if who.role == "admin" else self._of_user.get(who.name, {})
-        removed = {name: self._end_of(who, name) for name in request.ids if request.removed_ok and name not in visible}
-        ids = [name for name in request.ids if name not in removed]
-        names = self.changed_since(self.find(who, ids) if ids or not removed else [], request.since)
-        return api.Changes(cursor=f"{self._context.term}:{self._postings}", jobs=self.statuses(names), removed=removed)
+    def changes(self, who: Identity, request: api.AwaitChange) -> Turns[api.Changes]:
+        visible, cursor = self.visible_to(who), f"{self._context.term}:{self._postings}"
+        ids = [name for name in request.ids if not request.removed_ok or number_of(name) in visible]
+        names = self.changed_since(self.find(who, ids) if ids or not request.ids else [], request.since)
+        may_go = request.removed_ok or not request.ids or not names
+        jobs = yield from (self.statuses(names) if may_go else self.statuses_of_all(who, names))
+        gone = [name for name in request.ids if request.removed_ok and number_of(name) not in visible]
+        return api.Changes(cursor=cursor, jobs=jobs, removed={name: self._end_of(who, name) for name in gone})
 
     def _end_of(self, who: Identity, name: JobId) -> api.Removed:
         end = end_of(self._context.tables, name) if self._is_id(name) else api.Removed()
@@ -183,7 +218,15 @@ class CommittedStatuses:
         self._postings += 1
         for name, status in statuses.items():
             if status:
-                self._statuses[name], self._changed_in[name] = status, self._postings
-                self._of_user.setdefault(status.user, {})[name] = None
-            elif removed := self._statuses.pop(name, None):
-                del self._changed_in[name], self._of_user[removed.user][name]
+                if name not in self._statuses:
+                    self._catalog.add(_label(status))
+                self._statuses[name], self._changed_in[name], self._may_be_needless[name] = status, self._postings, None
+                continue
+            self._context.changed_in.pop(name, None)
+            self._changed_in.pop(name, None)
+            if removed := self._statuses.pop(name, None):
+                self._catalog.discard(_label(removed))
+
+
+def _label(job: JobStatus) -> Label:
+    return Label(int(job.id), job.user, job.name, job.member, job.alias, job.array_id)

@@ -45,6 +45,11 @@ class Context:
         self._unix_offset_s = unix_s - now_s
         self.scheduler_has_news = True
         self.due: dict[JobId, None] = {}  # jobs to look at before the batch is sealed
+        # These are looked at a few in each batch, since there may be very many. `due_soon` goes first.
+        self.due_soon: dict[JobId, None] = {}
+        self.due_later: dict[JobId, None] = {}
+        self.unintroduced: dict[JobId, None] = {}  # the scheduler has yet to be told of them, and plans nothing
+        self.before_change: Callable[[Job], None] = lambda job: None  # call it before the job's rows change
         # They keep what only this leader knows in step with the records, and apply no events themselves.
         self.observers: list[Callable[[Job, Transition], None]] = []
         self.garbage_marks = 0  # grows whenever stored data stops being needed
@@ -69,6 +74,7 @@ class Context:
 
     def apply(self, job: Job, event: events.Event) -> bool:
         """Changes the job, in this batch's commit. Returns False if it is in a state that ignores the event."""
+        self.before_change(job)
         before, candidates = job.state, job.candidates
         if (lines := table.apply(job, event, self.tables.specs[job.id], self.unix_s)) is None:
             return False
@@ -94,6 +100,12 @@ class Context:
         self._changed_jobs[job] = None
         self.due[job] = None
 
+    def wake_jobs(self, *, fresh: bool = True) -> None:
+        """Has every job looked at that has not ended."""
+        self.due_soon.update(dict.fromkeys(self.tables.index.begun))
+        if fresh:
+            self.due_later.update(dict.fromkeys(self.tables.index.fresh))
+
     def promise(self, job: JobId) -> None:
         """The job has changed in a way that must never be taken back once a user has seen it."""
         self.tables.meta.promised = self.tables.meta.revision + 1
@@ -102,6 +114,7 @@ class Context:
 
     def narrate(self, job: Job, kind: str, text: str, figures: dict[str, float] | None = None) -> None:
         """Adds a line to the job's story, and saves the job."""
+        self.before_change(job)
         epoch = job.epoch or None
         line = StoryLine(at=self.unix_s, kind=kind, text=text, epoch=epoch, figures=figures or {})
         append_line(self.tables, job, line)

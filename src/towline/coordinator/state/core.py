@@ -11,6 +11,7 @@ import math
 from collections.abc import Mapping
 
 from towline.coordinator.state.agents import Agents
+from towline.coordinator.state.archiving import Archiving
 from towline.coordinator.state.baselines import recall_older_jobs
 from towline.coordinator.state.clock_steps import follow_step_back
 from towline.coordinator.state.committed_statuses import CommittedStatuses
@@ -89,6 +90,7 @@ class Coordinator:
         self._lifecycle.inherit()
         self._fencing = Fencing(context, self._lifecycle)
         self.committed_statuses = CommittedStatuses(context, self.views)
+        self._archiving = Archiving(context, self._lifecycle, self.committed_statuses)
         self._user_requests = UserRequests(
             context,
             agents,
@@ -122,7 +124,7 @@ class Coordinator:
         return self._user_requests.answer(who, request)
 
     def ended_with_slots(self, who: Identity, names: list[JobId]) -> list[JobId]:
-        jobs = filter(None, map(self.tables.jobs.get, names))
+        jobs = filter(None, map(self.tables.jobs.at_hand, names))
         return [job.id for job in jobs if job.outcome and job.holds_slots and who.may_see(job.user)]
 
     def hello(self, agent: Identity, hello: SiteHello) -> Welcome:
@@ -230,9 +232,13 @@ class Coordinator:
             return context.now_s + HALTED_TICK_S
         tick_at_s = context.now_s if self._unfinished else self._ticked_s + self._tick_s
         plan_at_s = context.now_s if context.scheduler_has_news else context.scheduler.wake_at_s
-        if plan_at_s is None or self.tables.meta.outlast_leases:
+        if plan_at_s is None or not self._may_plan:
             return tick_at_s
         return min(tick_at_s, max(plan_at_s, self._plan_from_s))
+
+    @property
+    def _may_plan(self) -> bool:
+        return not self.tables.meta.outlast_leases and not self.context.unintroduced
 
     def seal(self) -> Batch:
         batch = self._advance()
@@ -253,12 +259,13 @@ class Coordinator:
         if context.now_s >= self._ticked_s + self._tick_s:
             self._tick()
         self._maintenance.settle()
-        self._unfinished = self._submissions.settle()
+        self._unfinished = self._submissions.settle() | self._lifecycle.take_turn()
         self._lifecycle.settle()
+        self._unfinished |= self._archiving.take_turn() | self._maintenance.has_verdicts_left
         self._rollback.settle()
         wake_at_s = context.scheduler.wake_at_s
         due = context.scheduler_has_news or (wake_at_s is not None and wake_at_s <= context.now_s)
-        if due and context.now_s >= self._plan_from_s and not self.tables.meta.outlast_leases:
+        if due and context.now_s >= self._plan_from_s and self._may_plan:
             context.scheduler_has_news = False
             for plan in context.scheduler.decide(context.now_s):
                 self._follow(plan)
@@ -280,6 +287,7 @@ class Coordinator:
         self._fencing.tick()
         self._traffic.tick()
         self._experience.tick()
+        self._archiving.tick()
         self.tables.rewrite_converted()
 
     def _take_reports(self, agent: Identity, reports: list[Report]) -> None:

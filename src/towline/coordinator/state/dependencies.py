@@ -57,6 +57,16 @@ class Dependencies:
         self._context, self._replication, self._retention = context, replication, retention
         self._waiting: dict[JobId, _Waiting] = {}
         self._needed_by: dict[JobId, dict[JobId, None]] = defaultdict(dict)
+        # A new leader takes a while to look at each job of a long queue, but what they need is kept from the start.
+        specs, ended = context.tables.specs, context.tables.index.ended
+        self._untracked = {name for name, spec in specs.items() if spec.needs and spec.waits and name not in ended}
+        for name in sorted(self._untracked, key=int):
+            for needed in specs[name].needs:
+                self._needed_by[needed][name] = None
+
+    def awaits_an_end(self, job: Job) -> bool:
+        """Whether nothing is to be done for it until a job that it needs ends, which makes it due."""
+        return job.id in self._waiting and bool(self._waiting[job.id].unfinished)
 
     def obstacle(self, job: Job) -> waits.Obstacle | None:
         return self._track(job).obstacle if self._waits(job) else None
@@ -135,7 +145,7 @@ class Dependencies:
 
     def _tell_those_waiting(self, ended: Job) -> None:
         for name in self._needed_by.get(ended.id, ()):
-            if ended.id in (waiting := self._waiting[name]).unfinished:
+            if (waiting := self._waiting.get(name)) and ended.id in waiting.unfinished:
                 self._note(name, ended.id)
                 if waiting.failure or not waiting.unfinished:
                     self._context.due[name] = None
@@ -200,6 +210,7 @@ class Dependencies:
 
     def _release(self, job: Job, inputs: str) -> None:
         context, spec = self._context, self._context.tables.specs[job.id]
+        context.before_change(job)
         context.tables.specs.put(job.id, replace(spec, inputs=inputs, submitted_inputs=spec.inputs))
         context.garbage_marks += 1
         context.promise(job.id)
@@ -211,9 +222,10 @@ class Dependencies:
     def _forget(self, job: Job) -> None:
         if _hold_of(job) in self._context.tables.uploads:
             self._retention.close_upload(_hold_of(job))
-        if (waiting := self._waiting.pop(job.id, None)) is None:
+        if (waiting := self._waiting.pop(job.id, None)) is None and job.id not in self._untracked:
             return
-        if waiting.copying:
+        self._untracked.discard(job.id)
+        if waiting and waiting.copying:
             self._replication.end(waiting.copying)
         for name in self._context.tables.specs[job.id].needs:
             self._needed_by[name].pop(job.id, None)

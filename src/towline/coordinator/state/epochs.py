@@ -43,6 +43,6 @@ class EpochBlocks:
 
     def _take_next_block(self) -> None:
         tables = self._context.tables
-        highest_recorded = max((job.epoch for job in tables.jobs.values()), default=0)
+        highest_recorded = max((job.epoch for job in tables.index.not_fresh()), default=0)
         tables.meta.epoch_floor = max(self._floor + EPOCHS_PER_BLOCK, highest_recorded)
         self._context.awaited_revision, self._has_block = tables.meta.revision + 1, True

@@ -49,7 +49,7 @@ class Fencing:
         context, meta = self._context, self._meta
         if meta.is_shared and not meta.fenced_from_job and not context.deployment.users_trust_each_other:
             meta.fenced_from_job = meta.next_job
-            meta.unfenced_epochs = {job.id: job.epoch for job in context.tables.jobs.values() if job.holds_slots}
+            meta.unfenced_epochs = {job.id: job.epoch for job in context.tables.index.not_fresh() if job.holds_slots}
             context.tell(FencesNeeded())
             self.tick()
 

@@ -94,6 +94,8 @@ class JobStatuses:
             trouble = self._checkpoints.trouble(job)
             return "queued", waits.NothingCanCount(trouble) if trouble else waits.SavingLastCut()
         obstacle = self._lifecycle.obstacles.announced.get(job.id)
+        if obstacle is None and job.id in self._context.unintroduced:
+            return "queued", waits.AwaitsPlacement("the coordinator has just taken over, and is reading the queue")
         return "queued", obstacle or waits.AwaitsPlacement(self._context.scheduler.reason(job.id) or "to be placed")
 
     def _starting(self, job: Job, _: states.Starting) -> Shown:

@@ -1,5 +1,6 @@
 """Moves each job along: turns reports and the scheduler's plans into events, and takes the actions that follow."""
 
+import itertools
 from collections.abc import Callable
 
 from towline.coordinator.state.agents import Agents
@@ -20,9 +21,11 @@ from towline.coordinator.state.outcomes import Outcomes
 from towline.coordinator.state.records import Job, ProviderFailure
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
+from towline.coordinator.state.sizes import SIZES
 from towline.coordinator.state.store_maintenance import StoreMaintenance
 from towline.coordinator.state.story import MAX_LINE_CHARS, read_story
 from towline.coordinator.state.terminations import Terminations
+from towline.coordinator.state.turns import take_first
 from towline.coordinator.state.user_events import UserEvents
 from towline.protocol import orders, stops
 from towline.protocol.base import JobId
@@ -45,7 +48,14 @@ JobPlan = (
 
 
 def introduce(context: Context, replication: Replication, job: Job, age_s: float = 0.0) -> None:
-    """Tells the scheduler of a job, with whatever it has done so far."""
+    """Tells the scheduler of a job, with whatever it has done so far. It does not overtake those of an earlier term."""
+    if context.unintroduced:
+        context.unintroduced[job.id] = None
+    else:
+        _tell_scheduler(context, replication, job, age_s)
+
+
+def _tell_scheduler(context: Context, replication: Replication, job: Job, age_s: float) -> None:
     event = describe(job.id, job.user, context.tables.specs[job.id])
     event.age_s, event.priority = age_s, event.priority if job.priority is None else job.priority
     event.cpu_flags, event.progress_s, event.state_bytes = job.cpu_flags, job.progress_s, job.state_bytes
@@ -104,6 +114,7 @@ class Lifecycle:
         self.user_events = UserEvents(context, replication, retention, incarnations, checkpoints)
         self.obstacles = Obstacles(context, replication, data, incarnations, checkpoints, outcomes, self.dependencies)
         self._busy: dict[JobId, None] = {}  # jobs for which the passing of time matters
+        self._blocked: dict[JobId, None] = {}  # likewise, but these only wait for an obstacle to go
         self._duties: dict[Duty, Callable[[Job], object]] = {
             Duty.SERVE_USER: self.controls.serve_user,
             Duty.COUNT_RUN_TIME: self.controls.count_run_time,
@@ -123,8 +134,11 @@ class Lifecycle:
         context.observers.append(self._announce_end)
 
     def inherit(self) -> None:
-        context = self._context
-        jobs = context.tables.jobs.values()
+        """Leaves most of a long queue to `take_turn`, so that the running jobs' leases are renewed first."""
+        context, tables = self._context, self._context.tables
+        fresh = filter(tables.index.fresh.__contains__, tables.jobs)
+        first = [tables.jobs[name] for name in itertools.islice(fresh, SIZES.jobs_per_turn)]
+        jobs = sorted([*tables.index.not_fresh(), *first], key=lambda job: int(job.id))
         for job in jobs:
             if job.outcome is None:
                 introduce(context, self._replication, job, context.inherited_age_s(job.submitted_at))
@@ -137,6 +151,24 @@ class Lifecycle:
                 context.tell(news.JobEnded(job=job.id))
             elif job.candidates:
                 self.checkpoints.announce_found(job, job.candidates[-1])
+        context.unintroduced = dict.fromkeys(fresh)
+
+    def take_turn(self) -> bool:
+        """Makes a few more jobs due. Returns whether others still wait for that."""
+        context = self._context
+        for name in take_first(context.unintroduced, SIZES.jobs_per_turn):
+            if (job := context.tables.jobs.at_hand(name)) and not job.outcome and not job.is_terminating:
+                _tell_scheduler(context, self._replication, job, context.inherited_age_s(job.submitted_at))
+                if obstacle := self.obstacles.announced.get(name):
+                    context.tell(news.JobBlocked(job=name, reason=str(obstacle)))
+                context.due[name] = None
+        names = take_first(context.due_soon, SIZES.jobs_per_turn)
+        names += take_first(context.due_later, max(1, SIZES.jobs_per_turn // 4, SIZES.jobs_per_turn - len(names)))
+        context.due.update(dict.fromkeys(names))
+        return bool(context.unintroduced or context.due_soon or context.due_later)
+
+    def has_work_for(self, job: Job) -> bool:
+        return job.id in self._context.due or job.id in self._busy or self.deliveries.is_due(job)
 
     def report(self, site: str, agent: str, report: orders.Report) -> None:
         """Only a site that the job's newest incarnation was placed at can speak for it."""
@@ -236,7 +268,8 @@ class Lifecycle:
         self.incarnations.tick()
         self.obstacles.epochs.tick()
         self.user_events.copies.tick()
-        self._context.due.update(self._busy)
+        self._context.due_soon.update(self._busy)
+        self._context.due_later.update(self._blocked)
 
     def settle(self) -> None:
         """Takes the actions of every job that is due, until none is."""
@@ -248,6 +281,8 @@ class Lifecycle:
                 if job := context.tables.jobs.get(name):
                     self._act(job)
                 else:
+                    self._busy.pop(name, None)
+                    self._blocked.pop(name, None)
                     self.outcomes.forget(name)
                     self.deliveries.forget(name)
                     self.obstacles.throttles.forget(name)
@@ -265,10 +300,12 @@ class Lifecycle:
         self.obstacles.announce(job)
         awaits_time = job.holds_slots or job.candidates or job.exit or (job.wanted_cut and job.outcome is None)
         awaits_time = awaits_time or self.deliveries.awaits_time(job)
-        if awaits_time or self.obstacles.may_clear(job) or job.id in self.incarnations.early:
-            self._busy[job.id] = None
-        else:
-            self._busy.pop(job.id, None)
+        is_busy = awaits_time or job.id in self.incarnations.early
+        for jobs, is_among in ((self._busy, is_busy), (self._blocked, not is_busy and self.obstacles.may_clear(job))):
+            if is_among:
+                jobs[job.id] = None
+            else:
+                jobs.pop(job.id, None)
 
     def _place(self, job: Job, plan: plans.PlaceJob) -> None:
         if job.holds_slots:

@@ -61,7 +61,9 @@ class Obstacles:
 
     def may_clear(self, job: Job) -> bool:
         """Whether its obstacle may go with no event of any job."""
-        return job.id in self.announced and not (job.held_by or self.throttles.obstacle(job))
+        return job.id in self.announced and not (
+            job.held_by or self.throttles.obstacle(job) or self._dependencies.awaits_an_end(job)
+        )
 
     def find(self, job: Job) -> waits.Obstacle | None:
         """The first that applies is the one that its user is shown."""

@@ -54,8 +54,13 @@ class QueueCalls:
     def _followed(self, job: Job, call: SubmitCall) -> tuple[dict[JobId, Ending], list[str]]:
         """Also returns the words that name no job."""
         tables, asked = self._context.tables, call.spec.queue.follows if call.spec.queue else {}
+        named = {word: tables.catalog.by_queue_id(job.user, word) for word in asked}
         follows, unknown = {job.id: asked[CALLER]}, asked.keys() - {CALLER}
-        for other in tables.jobs.values() if unknown or call.is_singleton else ():
+        if not unknown and not call.is_singleton:
+            return follows, []
+        # The catalog lacks the jobs that users have not been shown yet, such as those of the script's last call.
+        archived = [name for names in named.values() for name in names if name in tables.archive]
+        for other in [*(tables.jobs[name] for name in sorted(archived, key=int)), *tables.jobs.values()]:
             if other.user != job.user:
                 continue
             spec = tables.specs[other.id]
@@ -64,4 +69,4 @@ class QueueCalls:
             for word in asked.keys() & {other.id, *((spec.queue.alias, spec.queue.array_id) if spec.queue else ())}:
                 follows[other.id] = asked[word]
                 unknown.discard(word)
-        return follows, sorted(unknown)
+        return {name: follows[name] for name in [job.id, *sorted(follows, key=int)]}, sorted(unknown)

@@ -117,14 +117,16 @@ class Retention:
         ended: dict[Digest, list[str]] = {}  # kept only where they are whole
         holds = [Hold.of_upload(name) for name, upload in tables.uploads.items() if upload.refusal is None]
         being_read: set[Digest | None] = set(tables.pins)
-        inputs: list[Digest] = []
+        inputs, archived = list(tables.index.fresh_inputs), tables.archive.roots
         for root in tables.pins:
             note(root)
         withdrawn = {copying.root for copying in replication.active if site in copying.withdrawn}
         for copying in replication.active:
             if site not in copying.withdrawn:
                 note(copying.root, [*copying.sources, *copying.done, *copying.flying])
-        for job in tables.jobs.values():
+        for root in inputs:
+            note(root)
+        for job in tables.index.not_fresh():
             counted = counted_roots(job, tables.specs[job.id])
             if job.outcome is not None and (job.incarnation is None or job.incarnation.closed):
                 ended.update((root, replication.holders(root)) for root in counted)
@@ -146,7 +148,7 @@ class Retention:
                 note(incarnation.resume)
                 if not replication.turns_away(site, incarnation.stored_sites):
                     note(incarnation.stored_root, incarnation.stored_sites)
-        for root in [root for root in tables.copies if root not in live and root not in ended]:
+        for root in [root for root in archived.others if root not in live and root not in ended]:
             tables.copies.drop(root)
         copies = self._context.deployment.copies  # a stray part of a damaged root may be what its repair needs
         kept = {root: sites for root, sites in ended.items() if site in sites or len(sites) < copies} | live
@@ -157,10 +159,17 @@ class Retention:
             kept = {root: sites for root, sites in kept.items() if root not in caches}
         changing = {copying.root for copying in replication.active}
         lasting = [root for root in dict.fromkeys([*ended, *inputs]) if site in replication.holders(root)]
+        roots, packed = [Stored(root=root, sites=sites) for root, sites in kept.items()], list[bytes]()
+        for group in archived.groups():
+            if site in (sites := [each for each in group.sites if each in replication.storage]):
+                packed += group.packed.values()
+            elif len(sites) < copies:
+                roots += [Stored(root=root, sites=sites) for root in group.roots() if root not in kept]
         return Keep(
-            roots=[Stored(root=root, sites=sites) for root, sites in kept.items()],
+            roots=roots,
             holds=holds,
-            lasting=[root for root in lasting if root not in changing],
+            lasting=[root for root in lasting if root not in changing and root not in archived],
+            archived=packed,
         )
 
     def _close_gone_incarnations(self) -> None:
@@ -169,7 +178,7 @@ class Retention:
         The report of a whole one may come late, so the hold ends only after `patience_s` with its sites in reach.
         """
         context, sites, watches = self._context, self._agents.sites, {}
-        for job in self._tables.jobs.values():
+        for job in self._tables.index.not_fresh():
             if (incarnation := job.incarnation) and job.ranks == "gone" and not incarnation.closed:
                 watch = watches[incarnation.id] = self._gone.get(incarnation.id) or Stopwatch(context)
                 is_heard = all(site not in sites or sites[site].reachable for site in incarnation.sites)

@@ -153,7 +153,7 @@ class Room:
 
     def _under_way(self) -> Iterator[tuple[str, _Cut, int]]:
         copying_to = {each.root: each.flying for each in self._replication.active if each.trouble is None}
-        for job in self._unfinished():
+        for job in self._begun():
             if not (incarnation := job.incarnation):
                 continue
             if job.is_live and incarnation.is_being_cut:
@@ -245,21 +245,21 @@ class Room:
     def _collect_soon(self, room: _SiteRoom, storage: Storage) -> None:
         room.acted_at_s, storage.needs_room = self._context.now_s, True
 
-    def _unfinished(self) -> Iterator[Job]:
-        return (job for job in self._context.tables.jobs.values() if job.outcome is None)
+    def _begun(self) -> Iterator[Job]:
+        return iter(list(self._context.tables.index.begun.values()))
 
     def _drop_stuck_cuts(self, site: str) -> bool:
         stuck = {
             each.root for each in self._replication.active if each.trouble and site in [*each.sources, *each.failures]
         }
-        victims = [(job, cut) for job in self._unfinished() for cut in job.candidates[:-1] if cut.root in stuck]
+        victims = [(job, cut) for job in self._begun() for cut in job.candidates[:-1] if cut.root in stuck]
         for job, candidate in victims:
             self._context.apply(job, CutGivenUp(candidate.cut))
         return bool(victims)
 
     def _with_spare_checkpoint(self, site: str) -> Iterator[Job]:
         replication, pins = self._replication, self._context.tables.pins
-        for job in self._unfinished():
+        for job in self._begun():
             if len(job.kept) > 1 and site in replication.holders(older := job.kept[0].root):
                 is_read = older in pins or (job.incarnation is not None and job.incarnation.resume == older)
                 if not is_read and replication.is_safe(job.kept[-1].root):

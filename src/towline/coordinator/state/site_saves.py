@@ -27,7 +27,7 @@ def save_work(context: Context, lifecycle: Lifecycle, site: str, request: SaveWo
 
     if request.asked_for is not None:
         return {name: describe(jobs[name]) for name in request.asked_for if name in jobs}
-    found = list(filter(last_ran_there, jobs.values()))
+    found = list(filter(last_ran_there, context.tables.index.begun.values()))
     for job in found:
         lifecycle.controls.checkpoint(job)
     return {job.id: describe(job) for job in found}

@@ -4,6 +4,7 @@ They come of a repair during an outage, or of the same inputs being submitted at
 the site is struck off as a holder only once enough other holders have hashed all of the root again.
 """
 
+import itertools
 from collections import defaultdict
 
 from towline.coordinator.state.context import Context
@@ -28,9 +29,16 @@ class SpareCopies:
         ended = [each for each in checks.values() if each.durable or each.lost or each.trouble]
         freed = [self._settle(site, checks.pop(each.root)) for each in ended]
         long_ago_s = context.now_s - context.timing.patience_s
-        for root in [root for root, each in context.tables.copies.items() if len(each.sites) > self._needed]:
+        archived = context.tables.archive.roots
+        groups = [
+            group.roots() for group in archived.groups() if site in group.sites and len(group.sites) > self._needed
+        ]
+        unarchived = [root for root, each in archived.others.items() if len(each.sites) > self._needed]
+        for root in itertools.chain(unarchived, *groups):
+            if len(checks) >= _CHECKS_AT_ONCE:
+                break
             is_due = root not in checks and began_s.get(root, long_ago_s) <= long_ago_s
-            if is_due and len(checks) < _CHECKS_AT_ONCE and (others := self._other_holders(root, site)):
+            if is_due and (others := self._other_holders(root, site)):
                 checks[root] = self._replication.begin(root, others, others, lambda: None, urgency=Urgency.REPAIR)
                 began_s[root] = context.now_s
         return any(freed) or any(context.now_s < began_s[root] + context.timing.lease_s for root in checks)

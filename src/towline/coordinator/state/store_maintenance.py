@@ -1,5 +1,6 @@
 """Looking after the stores: probing them, collecting what is no longer needed, and rebuilding lost copies."""
 
+import itertools
 import math
 from dataclasses import dataclass, field
 
@@ -11,6 +12,8 @@ from towline.coordinator.state.machine.events import OutputAudited
 from towline.coordinator.state.records import Copies, Job
 from towline.coordinator.state.replication import Copying, Replication, Storage
 from towline.coordinator.state.retention import counted_roots
+from towline.coordinator.state.sizes import SIZES
+from towline.coordinator.state.turns import take_first
 from towline.protocol.base import Digest
 from towline.protocol.store import Collected, DiskAge, Usage
 from towline.protocol.transfers import Urgency
@@ -18,6 +21,7 @@ from towline.scheduler.events import StorageChanged
 from towline.store.api import StoreError
 
 MAX_REPAIRS = 32
+_MOST_NAMED = 5  # jobs, in a notice
 ROOTS_PER_AUDIT_LEASE = 20  # the more an audit costs, the rarer it is
 COLLECTION_DUTY = 0.25  # the most of its time that a store spends collecting
 
@@ -40,6 +44,7 @@ class _Chores:
     audited_disks: dict[int, DiskAge] = field(default_factory=dict)  # `disks`, when the last audit began
     failing_since_s: float | None = None  # of its collections
     doubt_since_s: float | None = None
+    incomplete: dict[Digest, None] = field(default_factory=dict)  # roots of archived jobs, yet to be struck off
     told: StorageChanged | None = None
 
 
@@ -51,7 +56,9 @@ class StoreMaintenance:
         for site, chores in self._chores.items():
             chores.disks = dict(context.tables.sites[site].disks) if site in context.tables.sites else {}
         self._began_s = context.now_s
-        self._unaudited = {site for copies in context.tables.copies.values() for site in copies.sites}  # in this term
+        self._archived = archived = context.tables.archive.roots
+        self._unaudited = {site for copies in archived.others.values() for site in copies.sites}  # in this term
+        self._unaudited.update(site for group in archived.groups() for site in group.sites)
         self._repairs: dict[Digest, Copying] = {}
         self._survey_at_s = context.now_s
         self._repairs_changed = False
@@ -84,7 +91,7 @@ class StoreMaintenance:
         if storage.fault != old_fault:
             context.instruct(Log("storage", storage.fault or f"the storage at {site} is well again"))
         if storage.reachable != was_reachable:
-            self._wake_jobs()
+            context.wake_jobs()
         usage = storage.usage
         news = StorageChanged(
             site=site,
@@ -177,26 +184,43 @@ class StoreMaintenance:
     def _take_verdicts(self, site: str, result: Collected) -> None:
         context, replication = self._context, self._replication
         replication.distrust(site, set(result.incomplete) - replication.storage[site].arrived)
-        for root in result.incomplete:
-            if root in replication.storage[site].arrived:  # the store may have looked while the copy was under way
-                self._chores[site].audit_at_s = min(
-                    self._chores[site].audit_at_s, context.now_s + context.timing.lease_s
-                )
-            elif site in (holders := replication.holders(root)):
-                context.instruct(Log("storage", f"the copy of {root[:12]} at {site} is damaged or gone"))
-                holders.remove(site)
-                replication.storage[site].lost_copies = True
-                context.tables.copies.put(root, Copies(sites=holders))
-        for root in filter(replication.is_lost, result.whole):  # as when a file system was not mounted for a while
+        later = self._chores[site].incomplete
+        later.update(dict.fromkeys(result.incomplete))
+        for root in [root for root in self._needed_roots() if root in later] if later else ():
+            del later[root]
+            self._strike_off(site, root)
+        self._strike_off_more(site)
+        has_losses = any(each.lost for each in self._archived.others.values())
+        whole = result.whole if has_losses or any(group.is_lost for group in self._archived.groups()) else []
+        for root in filter(replication.is_lost, whole):  # as when a file system was not mounted for a while
             context.tables.copies.put(root, Copies(sites=[site]))
             self._survey_at_s = context.now_s
-            context.due.update((job.id, None) for job in context.tables.jobs.values() if job.missing)
+            context.due.update((job.id, None) for job in context.tables.index.not_fresh() if job.missing)
             for job in self._owners_of_output(root):
                 context.apply(job, OutputAudited(is_lost=False))
                 context.narrate(job, "found", f"its output is back at {site}")
         if result.incomplete:
             self._survey()  # at once, or the site would look well for a moment
-            self._wake_jobs()
+            context.wake_jobs()
+
+    @property
+    def has_verdicts_left(self) -> bool:
+        return any(chores.incomplete for chores in self._chores.values())
+
+    def _strike_off_more(self, site: str) -> None:
+        """A lost disk may have held more roots than one commit can change. If the term ends, the next audits again."""
+        for root in take_first(self._chores[site].incomplete, SIZES.verdicts_per_turn):
+            self._strike_off(site, root)
+
+    def _strike_off(self, site: str, root: Digest) -> None:
+        context, replication, chores = self._context, self._replication, self._chores[site]
+        if root in replication.storage[site].arrived:  # the store may have looked while the copy was under way
+            chores.audit_at_s = min(chores.audit_at_s, context.now_s + context.timing.lease_s)
+        elif site in (holders := replication.holders(root)):
+            context.instruct(Log("storage", f"the copy of {root[:12]} at {site} is damaged or gone"))
+            holders.remove(site)
+            replication.storage[site].lost_copies = True
+            context.tables.copies.put(root, Copies(sites=holders))
 
     def _note_doubts(self, site: str, result: Collected) -> None:
         """Notes roots with an unreadable part. The site still counts as their holder, unless the trouble lasts."""
@@ -210,7 +234,9 @@ class StoreMaintenance:
 
     def _explain_kept_garbage(self, storage: Storage, result: Collected) -> None:
         tables, missed = self._context.tables, set(result.missed)
-        jobs = tables.jobs.values() if missed else ()
+        some_archived = itertools.islice(filter(self._archived.__contains__, result.missed), _MOST_NAMED + 1)
+        named = dict.fromkeys(name for root in some_archived for name in tables.archive.some_jobs_with(root))
+        jobs = [*tables.jobs.values(), *(tables.jobs[name] for name in named)] if missed else []
         owners = [
             job
             for job in jobs
@@ -222,7 +248,7 @@ class StoreMaintenance:
         if result.obstacle:
             storage.notices["garbage"] = f"nothing is deleted while a manifest cannot be read: {result.obstacle}"
         elif ruined:
-            names = " ".join(ruined[:5]) + (" ..." if len(ruined) > 5 else "")
+            names = " ".join(ruined[:_MOST_NAMED]) + (" ..." if len(ruined) > _MOST_NAMED else "")
             storage.notices["garbage"] = (
                 f"older data is not deleted, since no site has a manifest that may name it: `towline remove {names}` "
                 "gives that up"
@@ -242,10 +268,13 @@ class StoreMaintenance:
         return root in self._repairs and not self._repairs[root].done
 
     def settle(self) -> None:
-        """Takes in what the repairs have found."""
+        """Takes in what the audits and the repairs have found."""
+        for site in self._chores:
+            self._strike_off_more(site)
         if not self._repairs_changed:
             return
         context, self._repairs_changed = self._context, False
+        context.wake_jobs(fresh=not context.tables.index.fresh_inputs.keys().isdisjoint(self._repairs))
         for root, copying in list(self._repairs.items()):
             if copying.lost:
                 context.tables.copies.put(root, Copies(sites=[], lost=True))
@@ -258,7 +287,6 @@ class StoreMaintenance:
             if copying.lost or copying.durable:
                 self._replication.end(self._repairs.pop(root))
                 self._survey_at_s = min(self._survey_at_s, context.now_s)
-        self._wake_jobs()
 
     def tick(self, incarnations: Incarnations) -> None:
         context = self._context
@@ -274,7 +302,8 @@ class StoreMaintenance:
             storage, audit = self._replication.storage[site], now_s >= chores.audit_at_s
             wanted = (audit or chores.garbage_marks != context.garbage_marks) and now_s >= chores.rested_at_s
             ready = storage.reachable and storage.usage.servers_up and chores.collecting_since_s is None
-            if ready and (wanted or storage.needs_room):
+            # Until all verdicts are taken in, the records name holders that a collection must not rely on.
+            if ready and not self.has_verdicts_left and (wanted or storage.needs_room):
                 chores.collecting_since_s, chores.garbage_marks = now_s, context.garbage_marks
                 chores.auditing, storage.needs_room = audit, False
                 storage.arrived.clear()
@@ -289,26 +318,30 @@ class StoreMaintenance:
 
     def _survey(self) -> None:
         """Starts repairs of the roots that have too few copies, and ends those of roots that nobody needs."""
-        context, replication, tables = self._context, self._replication, self._context.tables
+        context, replication = self._context, self._replication
         limit_s = context.timing.absent_storage_s
         present = {site for site in replication.storage if self._away_for_s(site) < limit_s}
-        short = {
-            root
-            for root, copies in tables.copies.items()
-            if not copies.lost and len(present.intersection(copies.sites)) < context.deployment.copies
-        }
+
+        def lacks_a_copy(sites: list[str], is_lost: bool) -> bool:
+            return not is_lost and len(present.intersection(sites)) < context.deployment.copies
+
+        short = {root for root, copies in self._archived.others.items() if lacks_a_copy(copies.sites, copies.lost)}
+        groups = [group for group in self._archived.groups() if lacks_a_copy(group.sites, group.is_lost)]
         for site, chores in self._chores.items():
             if chores.doubt_since_s is not None and chores.doubt_since_s < context.now_s - context.timing.patience_s:
                 short.update(root for root in replication.storage[site].doubtful if not replication.is_lost(root))
         for storage in replication.storage.values():
             storage.notices.pop("repair", None)
-        if not short and not self._repairs:
+        if not short and not groups and not self._repairs:
             return
-        jobs = sorted(tables.jobs.values(), key=lambda job: job.outcome is not None)
-        needed = dict.fromkeys(root for job in jobs for root in counted_roots(job, tables.specs[job.id]))
-        for root in [root for root in self._repairs if root not in needed]:
+        needed, copies = self._needed_roots(), context.tables.copies
+        for root in [root for root in self._repairs if root not in needed and root not in self._archived]:
             replication.end(self._repairs.pop(root))
-        if count := len(short & needed.keys()):
+        needed |= dict.fromkeys(sorted(filter(self._archived.__contains__, short)))
+        shared = (root for root in needed if root in self._archived and root in copies)
+        in_groups = {root for root in shared if lacks_a_copy(copies[root].sites, copies[root].lost)}
+        urgent = [root for root in needed if root in short or root in in_groups]
+        if count := len(urgent) - len(in_groups) + sum(group.count for group in groups):
             lacking = [storage for storage in replication.storage.values() if storage.doubtful or storage.lost_copies]
             for storage in lacking or replication.storage.values():
                 storage.notices["repair"] = f"repairing: {count:,} inputs, checkpoints or outputs lack a copy"
@@ -318,8 +351,18 @@ class StoreMaintenance:
         # A stuck repair stays, and tries again by itself, but must not keep other repairs waiting.
         stuck = sum(copying.trouble is not None for copying in self._repairs.values())
         room = min(MAX_REPAIRS + stuck, 32 * MAX_REPAIRS) - len(self._repairs)
-        for root in [root for root in needed if root in short and root not in self._repairs][: max(0, room)]:
+        in_turn = itertools.chain(urgent, *(group.roots() for group in groups))
+        for root in itertools.islice((root for root in in_turn if root not in self._repairs), max(0, room)):
             self._begin_repair(root, Urgency.REPAIR)
+
+    def _needed_roots(self) -> dict[Digest, None]:
+        """Those of the jobs that are not archived, the most urgent first."""
+        index, specs = self._context.tables.index, self._context.tables.specs
+        begun, ended = (
+            [root for job in jobs.values() for root in counted_roots(job, specs[job.id])]
+            for jobs in (index.begun, index.ended)
+        )
+        return dict.fromkeys([*begun, *index.fresh_inputs, *ended])
 
     def _begin_repair(self, root: Digest, urgency: Urgency) -> None:
         holders = self._replication.stored(root).sites
@@ -328,14 +371,12 @@ class StoreMaintenance:
     def _note_change(self) -> None:
         self._repairs_changed = True
 
-    def _wake_jobs(self) -> None:
-        jobs = self._context.tables.jobs.values()
-        self._context.due.update(dict.fromkeys(job.id for job in jobs if job.outcome is None))
-
     def _tell_owners_of_lost_output(self, root: Digest) -> None:
         for job in self._owners_of_output(root):
             self._context.apply(job, OutputAudited(is_lost=True))
             self._context.narrate(job, "lost", OUTPUT_DESTROYED)
 
     def _owners_of_output(self, root: Digest) -> list[Job]:
-        return [job for job in self._context.tables.jobs.values() if job.output == root]
+        tables = self._context.tables
+        archived = (tables.jobs[name] for name in tables.archive.jobs_with_output(root))
+        return [job for job in [*tables.index.ended.values(), *archived] if job.output == root]

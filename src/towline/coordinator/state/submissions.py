@@ -32,7 +32,8 @@ from towline.protocol.levels import FIRST_LEVEL, LEVEL
 from towline.protocol.user_events import UserEvent
 from towline.store.manifest import digest_of_list
 
-MAX_JOBS = 200_000
+MAX_OPEN_JOBS = 200_000  # that have not ended
+MAX_JOBS = 1_000_000
 MAX_PENDING_PER_USER = 64
 COPY_WINDOW = 64
 SWEEP_PAGES = 2000
@@ -62,9 +63,9 @@ class Submissions:
         self.repeats = Repeats(context)
         self._pending: dict[str, _Pending] = {}
         self._changed: dict[str, None] = {}
-        tables = context.tables
+        tables, unarchived = context.tables, context.tables.jobs.keys()
         # A removed job's story is deleted a little at a time, to keep commits small.
-        self._orphan_pages = [key for key in tables.stories if key.partition("/")[0] not in tables.jobs]
+        self._orphan_pages = [key for key in tables.stories if key.partition("/")[0] not in unarchived]
 
     def check(self, user: str, specs: list[JobSpec]) -> None:
         context = self._context
@@ -76,9 +77,13 @@ class Submissions:
             shape.uncut_s = None  # an estimate that fits no pilot fails only its own job
             if reason := context.scheduler.refusal(shape):
                 raise Refusal(reason, "never_fits")
-        if len(context.tables.jobs) + len(specs) > MAX_JOBS:
+        tables, new = context.tables, [*specs, *(spec for each in self._pending.values() for spec in each.specs)]
+        if len(tables.jobs) - len(tables.index.ended) + len(new) > MAX_OPEN_JOBS:
+            text = f"at most {MAX_OPEN_JOBS:,} jobs may wait or run at once; submit these when some have ended"
+            raise Refusal(text, "full")
+        if len(tables.jobs) + len(tables.archive) + len(new) > MAX_JOBS:
             raise Refusal(f"a deployment keeps at most {MAX_JOBS:,} jobs; remove some that have ended", "full")
-        context.tables.require_room_for([*specs, *(spec for each in self._pending.values() for spec in each.specs)])
+        tables.require_room_for(new)
 
     def known(self, user: str, key: str) -> list[JobId] | None:
         submission = self._context.tables.submissions.get(submission_name(user, key))
@@ -192,13 +197,12 @@ class Submissions:
         submission = tables.submissions[job.submission]
         submission.removed[job.id] = fingerprint(tables.specs[job.id])
         tables.submissions.put(job.submission, submission)
-        tables.jobs.drop(job.id)
-        tables.specs.drop(job.id)
+        self._context.before_change(job)
+        tables.drop_job(job.id)
         self._orphan_pages += page_keys(job)
         self._context.garbage_marks += 1
         self._context.touch(job.id)
         self._context.promise(job.id)
-        del self._context.changed_in[job.id]
 
     def forget_keys(self, removed: list[Job]) -> None:
         tables = self._context.tables

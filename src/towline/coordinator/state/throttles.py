@@ -29,8 +29,9 @@ class Throttles:
         self._context, self._awaits_room = context, awaits_room
         self._arrays: dict[tuple[str, int], _Array] = {}  # by origin and limit
         self._places: dict[JobId, tuple[_Array, _Place]] = {}
-        for job in context.tables.jobs.values():
-            self.advance(job)
+        for name in sorted((name for name, spec in context.tables.specs.items() if spec.members_at_once), key=int):
+            if job := context.tables.jobs.get(name):
+                self.advance(job)
 
     def advance(self, job: Job) -> None:
         spec = self._context.tables.specs[job.id]

@@ -18,6 +18,8 @@ from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention, submission_name
 from towline.coordinator.state.story import read_story
 from towline.coordinator.state.submissions import Submissions
+from towline.coordinator.state.timelines import timeline
+from towline.coordinator.state.turns import take_turn
 from towline.coordinator.state.views import Views
 from towline.protocol import api
 from towline.protocol.base import JobId, Refusal
@@ -78,13 +80,13 @@ class UserRequests:
                 return self._steer(who, request)
             case api.GetJobs() if request.missing_ok or request.as_names:
                 found = self.committed_statuses.find_any(who, request.ids, as_names=request.as_names)
-                return self.committed_statuses.statuses(found)
+                return take_turn(self.committed_statuses.statuses(found))
             case api.GetJobs(ids=[], after=int(after)):
-                return self.committed_statuses.page(who, after)
+                return take_turn(self.committed_statuses.page(who, after))
             case api.GetJobs():
-                return self.committed_statuses.statuses(self.committed_statuses.find(who, request.ids))
+                return take_turn(self.committed_statuses.statuses_of_all(who, request.ids))
             case api.AwaitChange():
-                return self.committed_statuses.changes(who, request)
+                return take_turn(self.committed_statuses.changes(who, request))
             case api.GetStory():
                 return read_story(self.context.tables, self._find_one(who, request.id))
             case api.Explain():
@@ -117,12 +119,12 @@ class UserRequests:
                     self.context, who, request, [each.job for each in self.lifecycle.incarnations.active.values()]
                 )
             case api.GetSites():
-                return self.views.sites()
+                return take_turn(self.views.sites())
             case api.GetPilots():
-                return self.views.pilots(who, request.include_ended)
+                return take_turn(self.views.pilots(who, request.include_ended))
             case api.GetTimeline():
-                statuses = self.committed_statuses.statuses(self.committed_statuses.find(who, []))
-                return self.views.timeline(statuses, request.last_s, self.committed_statuses.withholds)
+                parts = self.context, self.committed_statuses, self.lifecycle.incarnations, self.views.traffic
+                return take_turn(timeline(*parts, who, request.last_s))
         return None
 
     def _cancel(self, who: Identity, job: Job) -> None:
