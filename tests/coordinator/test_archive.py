@@ -120,7 +120,7 @@ def test_removing_an_archived_job_frees_its_data_and_its_rows_and_no_others():
     assert not scene.servers_with(output) and scene.ask(api.GetJobs()) == others
     assert scene.ask(api.AwaitChange(ids=["1"], removed_ok=True)).removed["1"].state == "completed"
     archive = scene.stored.archive
-    assert list(archive._part(archive._page_of[2], 0)) == [job for job in archive._page_of]
+    assert list(archive._part(archive._page_of[2], 0)) == list(archive._page_of)
     scene.remove("2", "3", "4")
     scene.settle()
     assert not any(key.startswith(("archive", "copies/", "submission/")) for key in scene.control.records)

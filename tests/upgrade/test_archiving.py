@@ -59,7 +59,7 @@ def test_ended_jobs_are_archived_through_a_kill_and_still_serve(old, new, tmp_pa
         assert new("logs", "gyre").stdout == "result\n"
         new("drain", "local", "--undo")
         new("rerun", 1)
-        new("submit", "--input-from", "1:out", "-n", 1, "sh", "-c", "cat $(find . -name out)")
+        new("submit", "--input-from", "1:out", "-n", 1, "--", "sh", "-c", "cat $(find . -name out)")
         new("wait", MEMBERS + 2, MEMBERS + 3)
         assert new("logs", MEMBERS + 2).stdout == new("logs", MEMBERS + 3).stdout == "result\n"
         new("remove", "1-40")
