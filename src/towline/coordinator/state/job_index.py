@@ -18,7 +18,7 @@ class JobIndex:
         self.fresh: dict[JobId, JobSpec] = {}
         self.fresh_inputs = Counter[Digest]()
         self.begun: dict[JobId, Job] = {}  # neither fresh nor ended
-        self.ended: dict[JobId, Job] = {}  # the last to have changed comes last
+        self.ended: dict[JobId, Job] = {}  # the last to have ended, or to have left the archive, comes last
 
     def note(self, name: JobId, job: Job | None, spec: JobSpec | None) -> None:
         """Call it whenever either row has changed."""
@@ -26,14 +26,13 @@ class JobIndex:
             self.fresh_inputs[root] -= 1
             if not self.fresh_inputs[root]:
                 del self.fresh_inputs[root]
-        self.ended.pop(name, None)
-        if job and spec and not job.outcome and not _is_fresh(job):
-            self.begun[name] = job
-            return
-        self.begun.pop(name, None)
-        if job and spec and job.outcome:
-            self.ended[name] = job
-        elif job and spec:
+        is_fresh = job is not None and _is_fresh(job)
+        for jobs, has_ended in ((self.begun, False), (self.ended, True)):
+            if job and spec and not is_fresh and has_ended == (job.outcome is not None):
+                jobs[name] = job
+            else:
+                jobs.pop(name, None)
+        if spec and is_fresh:
             self.fresh[name] = spec
             for root in spec.roots:
                 self.fresh_inputs[root] += 1
