@@ -19,13 +19,16 @@ class _Freezer:
         gc.unfreeze()
         self._is_thawed = True
 
+    def start_afresh(self) -> None:
+        self._thaw_above_blocks, self._is_thawed = max(_LEAST_BLOCKS, 2 * sys.getallocatedblocks()), False
+        gc.freeze()
+
     def __call__(self, phase: str, info: dict[str, int]) -> None:
         if phase != "stop" or info["generation"] < 2:
             return
-        blocks = sys.getallocatedblocks()
         if self._is_thawed:
-            self._thaw_above_blocks, self._is_thawed = max(_LEAST_BLOCKS, 2 * blocks), False
-        if blocks > self._thaw_above_blocks:
+            self.start_afresh()
+        elif sys.getallocatedblocks() > self._thaw_above_blocks:
             self.thaw()
         else:
             gc.freeze()
@@ -38,6 +41,12 @@ def keep_collections_short() -> None:
     gc.freeze()
     gc.set_threshold(10_000, 2, 2)
     gc.callbacks.append(_freezer)
+
+
+def spare_the_new_term() -> None:
+    """What a standby has loaded is no garbage, and a failover is the worst time to find that out."""
+    if _freezer in gc.callbacks:
+        _freezer.start_afresh()
 
 
 def free_the_last_term() -> None:

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from towline.coordinator.control.api import ControlStore, Deposed
-from towline.coordinator.garbage import free_the_last_term
+from towline.coordinator.garbage import free_the_last_term, spare_the_new_term
 from towline.coordinator.leader import Leader, not_leader
 from towline.coordinator.metrics import REQUEST_SECONDS, exposition
 from towline.coordinator.standby import Standby
@@ -109,6 +109,7 @@ class Replica:
     async def _lead(self) -> None:
         standby = Standby(self._directory)
         term = await self._control.campaign(self._next_term_above, standby)
+        spare_the_new_term()
         try:
             began_s, deployment = now_s(), self._network.deployment
             given = (deployment, term.number, standby.tables, began_s, time.time(), self._plan_after_s)

@@ -276,7 +276,7 @@ class Coordinator:
         elapsed_s, self._ticked_s = self.context.now_s - self._ticked_s, self.context.now_s
         for active in self._lifecycle.incarnations.active.values():
             if active.profile and active.job.ranks == "running" and len(active.sites) > 1:
-                self._traffic.add_messages(active.sites, active.profile.cross_site_bytes_s * elapsed_s)
+                self._traffic.add_messages(list(active.sites), active.profile.cross_site_bytes_s * elapsed_s)
         self._agents.tick()
         self._pilots.tick(self._agents.silent_for_s)
         self._replication.tick()

@@ -37,7 +37,7 @@ MAX_SPANS = 50_000
 class Active:
     job: Job
     incarnation: IncarnationRecord
-    sites: list[str]
+    sites: dict[str, int]  # its ranks at each
     awaited: list[str]  # the sites whose nodes have not all taken the launch
     unaccepted: Stopwatch
     standstill: Stopwatch  # for one cause, and since its nodes last stored anything
@@ -312,7 +312,7 @@ class Incarnations:
     def _activate(self, job: Job, incarnation: IncarnationRecord) -> Active:
         context, sites = self._context, incarnation.sites
         stopwatches = Stopwatch(context), Stopwatch(context), Stopwatch(context)
-        active = self.active[job.id] = Active(job, incarnation, list(sites), list(sites), *stopwatches)
+        active = self.active[job.id] = Active(job, incarnation, sites, list(sites), *stopwatches)
         for site in active.sites:
             self._at_site.setdefault(site, {})[job.id] = active
         for pilot in incarnation.pilots:

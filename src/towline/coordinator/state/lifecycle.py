@@ -65,9 +65,15 @@ def _tell_scheduler(context: Context, replication: Replication, job: Job, age_s:
         event.earlier_cpu_flags = earlier.cpu_flags
     spec = context.tables.specs[job.id]
     for node in job.incarnation.nodes if job.incarnation else ():
-        memory_bytes = sum(spec.size_at(rank).memory_bytes or 0 for rank in node.ranks)
+        memory_bytes = _memory_bytes(spec, node.ranks)
         event.ran_on[node.endpoint.site] = max(event.ran_on.get(node.endpoint.site, 0), memory_bytes)
     context.tell(event)
+
+
+def _memory_bytes(spec: JobSpec, ranks: list[int]) -> int:
+    if len(spec.programs) == 1:
+        return len(ranks) * (spec.size_at(0).memory_bytes or 0)
+    return sum(spec.size_at(rank).memory_bytes or 0 for rank in ranks)
 
 
 def describe(job: JobId, user: str, spec: JobSpec) -> news.JobSubmitted:

@@ -143,7 +143,7 @@ class Retention:
                 # A failed cut's hold has ended too. The lead builds no later cut on a cut that it could not store.
                 answered = max(incarnation.stored_cut, incarnation.answered_cut)
                 holds.append(Hold.of_cut(incarnation.id, answered + 1 if answered else 0))
-                if site in incarnation.sites and job.ranks == "starting":
+                if job.ranks == "starting" and site in incarnation.sites:
                     being_read.update([incarnation.resume, *tables.specs[job.id].roots])
                 note(incarnation.resume)
                 if not replication.turns_away(site, incarnation.stored_sites):

@@ -22,7 +22,7 @@ unless another site takes it or it would not fit even in an empty store.
 
 import math
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from towline.coordinator.state.context import Context
@@ -139,7 +139,7 @@ class Room:
     def _needs(self, job: Job, copy_to: list[str]) -> dict[str, int]:
         """Each site writes what its ranks have changed, and another that is to hold the cut may need all of it."""
         assert job.incarnation
-        size_bytes, ranks = self._size_bytes(job), job.incarnation.sites
+        size_bytes, ranks = self._size_bytes(job), self._lifecycle.incarnations.active[job.id].sites
         builds_on_last = 0 < job.incarnation.stored_cut == job.incarnation.answered_cut
         changed_bytes = self._changed_bytes.get(job.id, size_bytes) if builds_on_last else size_bytes
         shares = {site: changed_bytes * count // sum(ranks.values()) for site, count in ranks.items()}
@@ -180,7 +180,8 @@ class Room:
             if job.candidates and job.candidates[-1].written_bytes is not None:
                 earlier_bytes = int(_MEMORY_OF_SIZES * self._changed_bytes.get(name, self._size_bytes(job)))
                 self._changed_bytes[name] = max(job.candidates[-1].written_bytes, earlier_bytes)
-        next_needs = {name: self._next_needs(job) for name, job in running.items()}
+        in_doubt = {} if self._has_room_for_any(site, running.values()) else running
+        next_needs = {name: self._next_needs(job) for name, job in in_doubt.items()}
         self._sites[site].reserved = {cut: size_bytes for where, cut, size_bytes in self._under_way() if where == site}
         self._replication.storage[site].freeable_bytes = sum(map(self._size_bytes, self._with_spare_checkpoint(site)))
         self._make_room(site, self._shortage_bytes(site, next_needs))
@@ -188,13 +189,19 @@ class Room:
             name: reason for name, needs in next_needs.items() if (reason := self._reason(running[name], needs))
         }
 
+    def _has_room_for_any(self, site: str, running: Iterable[Job]) -> bool:
+        """Usually it has, and there is then no need to work out where each job's next cut would go."""
+        usage = self._replication.storage[site].usage
+        if usage.full or self._refused or any(room.is_exhausted for room in self._sites.values()):
+            return False
+        return max([0, *self._changed_bytes.values(), *map(self._size_bytes, running)]) <= usage.free_bytes
+
     def _next_needs(self, job: Job) -> dict[str, int]:
         """The job's next cut probably goes to the same sites as its last."""
         if job.id in self._refused:
             return self._refused[job.id].needs
-        assert job.incarnation
         holders = self._replication.holders(job.kept[-1].root) if job.kept else []
-        own = [site for site in job.incarnation.sites if site in self._sites]
+        own = [site for site in self._lifecycle.incarnations.active[job.id].sites if site in self._sites]
         roomiest = sorted(self._sites, key=lambda site: -self._replication.storage[site].usage.free_bytes)
         return self._needs(job, list(dict.fromkeys([*own, *holders, *roomiest])))
 

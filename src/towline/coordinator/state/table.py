@@ -15,6 +15,7 @@ class Table(dict[str, T], Generic[T]):
         super().__init__()
         self.name = name
         self.decode: Callable[[bytes], T] = msgspec.msgpack.Decoder(shape).decode
+        self.encode: Callable[[T], bytes] = msgspec.msgpack.Encoder().encode
         self.changed: dict[str, None] = {}  # a set with a repeatable order
         self.on_change: Callable[[str, T | None], None] | None = None  # is given the key, and the row that it had
 

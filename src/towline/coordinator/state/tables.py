@@ -14,6 +14,7 @@ from towline.coordinator.state.archived_roots import ArchivedRoots
 from towline.coordinator.state.catalog import Catalog, Label
 from towline.coordinator.state.earlier_records import convert_job
 from towline.coordinator.state.job_index import JobIndex
+from towline.coordinator.state.pilot_rows import decode_pilot, encode_pilot
 from towline.coordinator.state.records import (
     RECORDS_VERSION,
     Account,
@@ -92,6 +93,8 @@ class Tables:
         self.jobs.on_change, self.specs.on_change = self._note_job, self._note_spec
         self.copies.on_change = archive.roots.note_copies
         self.copies.decode = functools.lru_cache(self.copies.decode)  # most rows are alike, and none changes in place
+        for pilots in (self.pilots, self.past_pilots):
+            pilots.encode, pilots.decode = encode_pilot, decode_pilot
         self._last_spec: JobSpec | None = None
         self._stored_meta: bytes | None = None
         self._limit_bytes, self._size_bytes, self._sizes = limit_bytes, 0, dict[str, int]()
@@ -220,7 +223,7 @@ class Tables:
         changes, self.archive.changed = self.archive.changed, {}
         for table in self._tables.values():
             for key in table.changed:
-                changes[f"{table.name}/{key}"] = None if (row := table.at_hand(key)) is None else encode(row)
+                changes[f"{table.name}/{key}"] = None if (row := table.at_hand(key)) is None else table.encode(row)
             table.changed.clear()
         if changes or encode(self.meta) != self._stored_meta:
             self.meta.revision, self.meta.committed_at = self.meta.revision + 1, unix_s
