@@ -52,7 +52,13 @@ class Search:
     # Libraries that Towline supplies or imposes, whatever a run path says.
     replaced: set[str] = field(default_factory=set)
     looked_in_job: bool = False  # the search looked in the job's directory or in /dev/shm, so its result may change
+    tried: set[str] = field(default_factory=set)
     _has_tuned_builds: dict[str, bool] = field(default_factory=dict)
+
+    def can_change(self) -> bool:
+        """Whether anything that the job does could give this search another result."""
+        is_writable = (self.view.may_write(Found("site", os.path.normpath(path), path)) for path in self.tried)
+        return self.looked_in_job or bool(self.by_path) or not self.own or any(is_writable)
 
     def must_ignore_rpath(self, user: Loaded) -> bool:
         """Whether the file's DT_RPATH, which the loader tries first, could lead to a site's or a replaced library."""
@@ -115,6 +121,8 @@ class Search:
         """Finds one library for `user`. Returns None to leave the search to the loader. Raises NotBrought."""
         if "/" in name:
             path = os.path.join(self.cwd, name.replace("$ORIGIN", os.path.dirname(user.path)))
+            self.tried.add(path)
+            self.looked_in_job |= self.view.may_change(*self.view.peek(path, own=self.own))
             return await self._try(name, (await self.view.find(path, own=self.own)).shown, user)
         if GLIBC.fullmatch(name):
             return None
@@ -167,6 +175,7 @@ class Search:
         return self.view.was(self.view.peek(path)[0].shown, own=True) is Was.FILE
 
     async def _note_tried(self, path: str) -> None:
+        self.tried.add(path)
         await self.view.note_read(path, own=self.own)
         if await self.view.check_owner(path, self.rank):
             self.looked_in_job = True

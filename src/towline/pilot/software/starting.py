@@ -7,6 +7,7 @@ brought, if any. A site's program runs on the site's.
 
 import asyncio
 import contextlib
+import copy
 import functools
 import os
 import re
@@ -18,6 +19,7 @@ from towline.host.cpu import cpu_flags
 from towline.host.elf import ELF_MAGIC, SYSTEM_LIBRARY_DIRS, Loaded, is_elf, read_linkage, tuned_levels
 from towline.host.mpich import LIBMPI, MPICH_NAMES, own_libraries
 from towline.pilot.files.tracing.unobserved import interpreter_of
+from towline.pilot.software.lasting import LastingAnswers
 from towline.pilot.software.left_behind import Misled
 from towline.pilot.software.libraries import NO_FILE, Library, Search, sites_library
 from towline.pilot.software.links import SHARED_LINKS, Links, folder_for
@@ -55,6 +57,14 @@ class Caller:
     library_path: str
     preload: str = ""
     rank: int | None = None
+
+    @property
+    def preloads(self) -> list[str]:
+        return _entries(self.preload, "[: ]")
+
+    @property
+    def own_preloads(self) -> list[str]:
+        return [each for each in self.preloads if not each.startswith(_TOWLINES)]
 
     @property
     def own_library_path(self) -> list[str]:
@@ -105,6 +115,7 @@ class Starter:
         self._software, self._view, self._run_dir = software, view, run_dir
         self._bundle, self._real_bundle = view.stable(str(bundle)), bundle
         self._links, self._sites_files = Links(run_dir), sites_files
+        self._starts, self._openings = LastingAnswers[Start](), LastingAnswers[list[str]]()
 
     def _search(self, caller: Caller, *, own: bool) -> Search:
         view, cwd = self._view, self._view.shown(caller.cwd)
@@ -184,14 +195,24 @@ class Starter:
         self, program: Loaded, found: Found, start: Start, caller: Caller, *, is_own: bool
     ) -> Start:
         """`start` says how the kernel would start the program if Towline changed nothing."""
-        view = self._view
-        preloads = _entries(caller.preload, "[: ]")
-        added = [each for each in preloads if not each.startswith(_TOWLINES)]
-        if not added and is_plain_command(program):
-            library_path, preload = ":".join(caller.own_library_path), ":".join(without_mpi(preloads))
+        if not caller.own_preloads and is_plain_command(program):
+            library_path, preload = ":".join(caller.own_library_path), ":".join(without_mpi(caller.preloads))
             caller = replace(caller, library_path=library_path, preload=preload)
             start.env |= {"LD_LIBRARY_PATH": caller.library_path, "LD_PRELOAD": caller.preload}
-        search = self._search(caller, own=is_own or bool(added))
+        search = self._search(caller, own=is_own or bool(caller.own_preloads))
+
+        async def work() -> tuple[Start, bool]:
+            plain = Start(start.file, start.words, dict(start.env), is_lasting=True)
+            return await self._load_binary(program, found, plain, caller, search), not search.can_change()
+
+        question = program, found, start.file, *start.words, replace(caller, rank=None), is_own
+        answer = copy.deepcopy(await self._starts.get(question, work))
+        answer.is_lasting &= start.is_lasting
+        return answer
+
+    async def _load_binary(self, program: Loaded, found: Found, start: Start, caller: Caller, search: Search) -> Start:
+        view, preloads, added = self._view, caller.preloads, caller.own_preloads
+        is_own = view.is_own(found)
         is_mpi = any(MPICH_NAMES.fullmatch(name) for name in program.linkage.needed)
         folders = (os.path.join(search.cwd, each) for each in search.library_path)
         if not (
@@ -289,6 +310,14 @@ class Starter:
         loaded = NO_FILE
         for path in filter(None, (program, user)):
             loaded = await self._already_loaded(os.path.join(search.cwd, path), loaded)
+
+        async def work() -> tuple[list[str], bool]:
+            names = await self._find_library(name, loaded, search, folder)
+            return names, self._view.is_copy(names[0]) and not search.can_change()
+
+        return await self._openings.get((name, loaded, folder, replace(caller, rank=None), search.own), work)
+
+    async def _find_library(self, name: str, loaded: Loaded, search: Search, folder: str) -> list[str]:
         library = await search.find(name, loaded)
         if self._uses_mpich and name not in search.replaced and _is_an_mpich(library or sites_library(name), name):
             return [LIBMPI]
@@ -302,7 +331,7 @@ class Starter:
         chosen, linked = [*search.libraries.values(), *search.left_to_loader()], self._to_link(library, search)
         by_path = [each for each in search.by_path.values() if each.found.where != "site" and each.name[0] == "/"]
         is_hidden = await asyncio.to_thread(any, map(search.is_hidden_by_rpath, search.libraries.values()))
-        is_for_all_programs = self._reads_links and not via_loader  # a link there would reach each of them
+        is_for_all_programs = self._reads_links and folder == SHARED_LINKS  # a link there would reach each of them
         if is_hidden or by_path or self._links.taken(folder, chosen) or (is_for_all_programs and linked):
             return [library.file, self._links.stub(library, [*chosen, *by_path])]
         self._links.share(folder, () if is_for_all_programs else chosen, linked)
