@@ -16,6 +16,7 @@ import multiprocessing
 import os
 import random
 import shutil
+import subprocess
 import sys
 import tempfile
 import time
@@ -62,8 +63,9 @@ class Run:
             user.leader.patience_s = None
 
     def logged(self, text):
-        logs = [file.read_text().splitlines() for file in self.path.glob("**/coordinator*.log")]
-        return [[json.loads(line) for line in lines if text in line and line.endswith("}")] for lines in logs]
+        command = ["grep", "-hF", text, *self.path.glob("logs/coordinator*.log")]
+        lines = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+        return [json.loads(line) for line in lines if line.endswith("}")]
 
     async def until(self, condition, limit_s=600):
         async with asyncio.timeout(limit_s):
@@ -87,7 +89,7 @@ class Run:
     async def restart(self, name):
         async def stands_by():
             logs = await asyncio.to_thread(self.logged, "standing by")
-            return any(line["at"] > began_at for lines in logs for line in lines)
+            return any(line["at"] > began_at for line in logs)
 
         if not self.args.sqlite:
             began_at = time.time()
@@ -178,7 +180,7 @@ class Run:
             if task.done():
                 task.result()
 
-    async def fail_over(self):
+    async def fail_over(self, is_last):
         """A tenth of the members are cancelled just before, so that others are launching. Returns how many suffered."""
         cancelled, self.running = self.running[::10], [job for at, job in enumerate(self.running) if at % 10]
         before = {job.id: len(job.incarnations) for job in await self.rig.admin.status(*self.running)}
@@ -192,22 +194,24 @@ class Run:
         after = await self.rig.admin.status(*self.running)
         restarted = sum(len(job.incarnations) != before[job.id] or job.state != "running" for job in after)
         logs = await asyncio.to_thread(self.logged, '"paused"')
-        paused = len({line.get("job") for lines in logs for line in lines if line["at"] > killed_at})
+        paused = len({line.get("job") for line in logs if line["at"] > killed_at})
         say(
             f"FAILOVER: a status after {took_s:.1f} s, a submission after {submitted_s:.1f} s; "
             f"of {len(after)} jobs {paused} paused, {restarted} restarted"
         )
-        async with self.phase("  the killed replica returns"):
-            await self.restart(name)
+        if not is_last:
+            async with self.phase("  the killed replica returns"):
+                await self.restart(name)
         return paused + restarted
 
     async def lose_a_store(self):
         self.rig.kill("store-site1-0")
         shutil.rmtree(self.rig.home.resolve(self.rig.home.deployment.sites["site1"].stores[0].path))
         self.rig.start("store-site1-0")
-        await asyncio.sleep(self.args.repair_s)
-        sites = await self.rig.admin.leader.call(api.GetSites(), list[api.SiteStatus])
-        say(next((site.problem for site in sites if site.problem), "no site has a problem"))
+        for _ in range(3):
+            await asyncio.sleep(self.args.repair_s / 3)
+            sites = await self.rig.admin.leader.call(api.GetSites(), list[api.SiteStatus])
+            say(" ", next(site.problem for site in sites if site.name == "site1") or "the site has no problem")
 
 
 async def measure(path, args):
@@ -225,7 +229,7 @@ async def measure(path, args):
         run.load += [asyncio.create_task(run.browse()), asyncio.create_task(run.list_all())]
         async with run.phase("with the web page and a list"):
             await asyncio.sleep(args.steady_s)
-        suffered = sum([await run.fail_over() for _ in range(args.failovers)])
+        suffered = sum([await run.fail_over(not left) for left in reversed(range(args.failovers))])
         if args.repair_s:
             async with run.phase("a store is lost"):
                 await run.lose_a_store()

@@ -66,7 +66,7 @@ def isolate_its_pilot(stage):
 BROKEN = {
     "records are forgotten": (
         *(1, "acknowledged, but is not listed", NARROW, restart_the_coordinator),
-        *("src/towline/coordinator/state/tables.py", "for key in sorted(records, ", "for key in sorted([], "),
+        *("src/towline/coordinator/state/tables.py", "row = key.partition(", "row = META_KEY.partition("),
     ),
     "part of a gang starts": (
         *(2, "started in a gang of only", WIDE, leave_alone),

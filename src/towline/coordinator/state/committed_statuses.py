@@ -34,7 +34,7 @@ from towline.protocol.waits import Withheld
 
 READ_LEASE_S = 0.5  # about as long as a large state takes to build, which it overlaps
 FIRST_SILENCE_S = READ_LEASE_S * CLOCK_DRIFT
-PAGE_JOBS, PAGE_BYTES = 2000, 4 << 20
+PAGE_JOBS, PAGE_BYTES = 2000, 1 << 20
 WITHHELD = Withheld()
 
 
