@@ -3,12 +3,15 @@
 The programs check every message's place in its order, its size and its bytes, so a run that ends well has had the
 results of an uninterrupted one. After each move, no process, descriptor or file of the old ranks may be left, and the
 new ranks may have nothing of the old provider's.
+
+With `--heavy` the programs make one-sided calls and collectives, and must print what they print on one node.
 """
 
 import argparse
 import asyncio
 import collections
 import gc
+import itertools
 import os
 import random
 import subprocess
@@ -17,11 +20,13 @@ from pathlib import Path
 
 import psutil
 
+from tests.fabric.against_stock import lines_of
 from tests.support.memory_store import MemoryStore
 from tests.support.mesh import Mesh, spec_of, until
 
 NETWORKS = ("shm", "tcp;ofi_rxm", "tcp")
 COMMANDS = (["chatter"], ["unruly", "signals"], ["handles"], ["chatter"], ["cases", "threads"], ["unruly", "children"])
+HEAVY_COMMANDS = (["one_sided", 140], ["collectives", 60], ["collectives", 30, "threads"])
 RANKS, CUTS_PER_JOB = 4, 20
 
 
@@ -98,16 +103,55 @@ async def run(path, programs, cuts, seed, networks=NETWORKS, commands=COMMANDS):
     return counts
 
 
+def _has_ended(mesh):
+    return mesh.fabrics[mesh.node_of(0)].has_ended_mpi(0)
+
+
+async def compare_job(path, command, networks, chance):
+    counts, store, saved, spec = collections.Counter(), MemoryStore(), None, spec_of(RANKS, *command)
+    async with Mesh(path, spec, [("a", list(range(RANKS)))]) as mesh:
+        await mesh.finish()
+        expected, lines = lines_of(mesh), set()
+    for network in itertools.cycle(networks):
+        layout = _layout(chance) if saved else [("a", [0, 2]), ("a", [1, 3])]
+        async with Mesh(path, spec, layout, store, saved, network=network) as mesh:
+            await until(
+                lambda: mesh.check_health() or not mesh.network_files() or mesh.provider_bytes() or _has_ended(mesh)  # noqa: B023
+            )
+            for _ in range(chance.randint(1, 3)):
+                await asyncio.sleep(chance.expovariate(1 / 0.02))
+                saved = await mesh.cut()
+                counts.update(["cuts", f"cuts on {network if mesh.provider_bytes() else 'tcp'}"])
+            if _has_ended(mesh):
+                await mesh.finish()
+                assert lines | lines_of(mesh) == expected
+                return counts
+            await asyncio.sleep(0.05)  # what was printed before the cut is still in a pipe
+            mesh.check_health()
+            lines |= lines_of(mesh)
+        counts["moves"] += 1
+
+
+async def run_heavy(path, programs, cuts, seed, networks):
+    counts = collections.Counter()
+    for number, (name, *arguments) in enumerate(itertools.cycle(HEAVY_COMMANDS)):
+        counts += await compare_job(path, [programs / name, *arguments], networks, random.Random(f"{seed}/{number}"))
+        print(name, *arguments, dict(counts), flush=True)
+        if counts["cuts"] >= cuts:
+            return counts
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cuts", type=int, default=1000)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--on", action="append", metavar="NETWORK", help=f"default: {' '.join(NETWORKS)}")
+    parser.add_argument("--heavy", action="store_true")
     args = parser.parse_args()
     os.environ.setdefault("FI_TCP_IFACE", "lo")
     with tempfile.TemporaryDirectory() as name:
-        build(Path(name), *{command[0] for command in COMMANDS})
-        asyncio.run(run(Path(name), Path(name), args.cuts, args.seed, args.on or NETWORKS))
+        build(Path(name), *{command[0] for command in COMMANDS + HEAVY_COMMANDS})
+        asyncio.run((run_heavy if args.heavy else run)(Path(name), Path(name), args.cuts, args.seed, args.on or NETWORKS))
 
 
 if __name__ == "__main__":
