@@ -116,7 +116,7 @@ async def compare_job(path, command, networks, chance):
         layout = _layout(chance) if saved else [("a", [0, 2]), ("a", [1, 3])]
         async with Mesh(path, spec, layout, store, saved, network=network) as mesh:
             await until(
-                lambda: mesh.check_health() or not mesh.network_files() or mesh.provider_bytes() or _has_ended(mesh)  # noqa: B023
+                lambda: mesh.check_health() or not mesh.network_files() or mesh.provider_bytes() or _has_ended(mesh)
             )
             for _ in range(chance.randint(1, 3)):
                 await asyncio.sleep(chance.expovariate(1 / 0.02))
@@ -151,7 +151,9 @@ def main():
     os.environ.setdefault("FI_TCP_IFACE", "lo")
     with tempfile.TemporaryDirectory() as name:
         build(Path(name), *{command[0] for command in COMMANDS + HEAVY_COMMANDS})
-        asyncio.run((run_heavy if args.heavy else run)(Path(name), Path(name), args.cuts, args.seed, args.on or NETWORKS))
+        asyncio.run(
+            (run_heavy if args.heavy else run)(Path(name), Path(name), args.cuts, args.seed, args.on or NETWORKS)
+        )
 
 
 if __name__ == "__main__":

@@ -19,7 +19,7 @@ async def send_as_rank_0(mesh, *, secret_off_by, epoch_off_by):
     contact, sent = mesh.network_files()[1].contact, mesh.network_files()[0].links[1].sent
     secret, epoch = contact.secret ^ secret_off_by, mesh.contexts[0].launch.incarnation.epoch - epoch_off_by
     packets = [PACKET.pack(secret, sent + ahead, 0, epoch, 0, 80, 0, 2) + b"\xff" * 80 for ahead in range(20)]
-    command = port_command(provider_named(mesh.network), next(mesh.network_dir.path.iterdir()), uuid.uuid4(), 0, 1)
+    command = port_command(provider_named(mesh.network), next(mesh.network_dir.path.glob("*/")), uuid.uuid4(), 0, 1)
     sender = await asyncio.create_subprocess_exec(sys.executable, "-m", __name__, stdin=asyncio.subprocess.PIPE)
     await sender.communicate(pickle.dumps((command, contact.name, [*packets, b"short"])))
     assert sender.returncode == 0

@@ -32,7 +32,7 @@ _SECTIONS, _SECTION = struct.Struct("<40xQ10xHH"), struct.Struct("<8xQ8xQQ")
 _CLASS_64, _ET_DYN, _PF_X, _SHF_EXECINSTR = 2, 3, 1, 4
 _PT_LOAD, _PT_DYNAMIC, _PT_INTERP = 1, 2, 3
 _DT_NEEDED, _DT_STRTAB, _DT_RPATH, _DT_RUNPATH, _DT_FLAGS_1, _DF_1_PIE = 1, 5, 15, 29, 0x6FFFFFFB, 0x8000000
-_DT_STRSZ, _DT_SONAME = 10, 14
+_DT_STRSZ, _DT_SONAME, _DT_INIT_ARRAYSZ, _DT_FINI_ARRAYSZ = 10, 14, 27, 28
 _ORIGIN = re.compile(r"\$(ORIGIN\b|\{ORIGIN\})")
 _GLIBC_VERSION = re.compile(rb"\0GLIBC_2\.(\d{1,3})")
 _CACHE_LINE = re.compile(r"^\s+(\S+) \(libc6,x86-64(?:, OS ABI[^)]*)?\) => (/.*)$", re.MULTILINE)
@@ -157,6 +157,16 @@ def code_of(data: mmap.mmap | bytes) -> list[range]:
         return loaded
     sections = (_SECTION.unpack_from(data, table_at + number * entry_bytes) for number in range(count))
     return [range(at, at + size) for flags, at, size in sections if flags & _SHF_EXECINSTR and at + size <= len(data)]
+
+
+def without_constructors(library: bytes) -> bytes:
+    """A copy whose constructors and destructors the loader does not run. Raises ValueError, as `segments_of` does."""
+    copy = bytearray(library)
+    for segment in (each for each in segments_of(library) if each.kind == _PT_DYNAMIC):
+        for at in range(segment.offset, segment.offset + segment.size_bytes - _TAG.size, _TAG.size):
+            if (tag := _TAG.unpack_from(library, at)[0]) in (_DT_INIT_ARRAYSZ, _DT_FINI_ARRAYSZ):
+                _TAG.pack_into(copy, at, tag, 0)
+    return bytes(copy)
 
 
 def parse_linkage(data: mmap.mmap | bytes) -> Linkage:

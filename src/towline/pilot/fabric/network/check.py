@@ -12,6 +12,7 @@ import time
 import uuid
 from pathlib import Path
 
+from towline.pilot.fabric.network.idle_libraries import copy_idle_libraries
 from towline.pilot.fabric.network.port import NAME_BYTES, Port, PortError
 from towline.pilot.fabric.network.providers import Provider, port_command, provider_named
 
@@ -57,14 +58,15 @@ def _has_ended(line: socket.socket) -> bool:
 def main(name: str, directory: str) -> int:
     provider, world, lines = provider_named(name), uuid.uuid4(), socket.socketpair(type=socket.SOCK_SEQPACKET)
     signal.signal(signal.SIGINT, signal.SIG_DFL)
+    copy_idle_libraries(provider, Path(directory))
     side = int(bool(child := os.fork()))
     lines[1 - side].close()
     try:
-        port = Port(port_command(provider, Path(directory), world, side, 2))
+        port = Port(port_command(provider, Path(directory), world, side, 2, Path(directory)))
         _exchange(provider, port, side, lines[side])
         port.close()
     except (PortError, OSError) as error:
-        print(error, flush=True)
+        os.write(1, f"{error}\n".encode())  # in one piece, since both processes may fail at once
         return 1
     return bool(child and os.waitpid(child, 0)[1])
 

@@ -16,6 +16,7 @@ from collections.abc import AsyncIterator, Collection, Iterator, Mapping, Sequen
 from towline.host.tasks import Tasks
 from towline.pilot.contracts import CannotCut, NodeContext
 from towline.pilot.fabric.network.directory import incarnation_id
+from towline.pilot.fabric.network.idle_libraries import copy_idle_libraries
 from towline.pilot.fabric.network.neighbours import Neighbours, Pair
 from towline.pilot.fabric.network.providers import port_command, provider_named
 from towline.pilot.fabric.network.rank_file import PortState, RankFile
@@ -46,10 +47,11 @@ class NetworkLinks:
         self._directory.mkdir(exist_ok=True)
         self._is_near = [node in near for node in node_of]
         self._provider = provider = provider_named(context.launch.nodes[context.node].network)
+        copy_idle_libraries(provider, context.network_dir)
         world = uuid.uuid5(incarnation_id(context.launch), str(step))
         self.files: dict[int, RankFile] = {}
         for index, rank in enumerate(mailboxes):
-            command = port_command(provider, self._directory, world, index, len(mailboxes))
+            command = port_command(provider, self._directory, world, index, len(mailboxes), context.network_dir)
             self.files[rank] = RankFile(context.run_dir, rank, mailboxes[rank], command)
         self._neighbours = Neighbours(context, self.files, node_of, provider.most_links)
         self._look_s = min(_LONGEST_LOOK_S, context.home.deployment.timing.patience_s / _LOOKS_PER_PATIENCE)

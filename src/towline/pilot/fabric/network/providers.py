@@ -73,9 +73,17 @@ def provider_named(name: str) -> Provider:
     return next(known, Provider(name, most_links=48))
 
 
-def port_command(provider: Provider, memory_dir: Path, world: uuid.UUID, index: int, count: int) -> bytes:
+def sites_library_dirs() -> list[str]:
+    return [each for each in os.environ.get("LD_LIBRARY_PATH", "").split(":") if os.path.isabs(each)]
+
+
+def port_command(
+    provider: Provider, memory_dir: Path, world: uuid.UUID, index: int, count: int, copies_dir: Path | None = None
+) -> bytes:
     """For `shim_half_start`, in one of the `count` ranks on this node. All that are to talk must share `world`."""
-    search = [each for each in os.environ.get("LD_LIBRARY_PATH", "").split(":") if os.path.isabs(each)]
+    search = sites_library_dirs()
+    if copies_dir:  # a port sees `memory_dir` as its /dev/shm
+        search.insert(0, f"/dev/shm/{os.path.relpath(copies_dir, memory_dir)}")
     env = {"FI_UNIVERSE_SIZE": str(provider.most_links), **provider.defaults}
     env |= {name: value for name, value in os.environ.items() if name.startswith(_SITES_VARIABLES)}
     env |= {**_FOR_ALL, **provider.demands, "LD_LIBRARY_PATH": ":".join(search)}
