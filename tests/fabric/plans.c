@@ -1,7 +1,6 @@
 /* Runs every rank's plan in one process, with a fold that neither commutes nor associates. Build it with the planner.
  *   plans TRIALS   random calls on random layouts
- *   plans          prints how many messages pass between nodes for 512 ranks on 8: in an allreduce, and in a small
- *                  alltoall, alltoallv, gatherv and scatterv */
+ *   plans          prints how many messages pass between nodes for 512 ranks on 8: in an allreduce, and in a small alltoall */
 #include "fabric/collectives/plan.h"
 #include <assert.h>
 #include <stdio.h>
@@ -51,25 +50,16 @@ static struct message *post(int from, int to, int ordinal, const char *bytes, si
     return queues[from][to] = message;
 }
 
-static struct bundle_reader bundles_of(const struct rank *r, const struct step *step) {
-    return (struct bundle_reader){r->bases[SCRATCH] + step->from.at, step->bundles.count, step->bundles.room};
-}
-
 static void send_step(int me, const struct step *step) {
     struct rank *r = &ranks[me];
     char *bytes = r->bases[step->to.base] + step->to.at;
-    size_t size = step->bundles.count ? bundle_select(bundles_of(r, step), step->rank, bytes, step->bytes) : step->bytes;
+    size_t size = step->bytes;
     struct message *message = post(me, step->rank, step->ordinal, bytes, size);
+    assert(node[step->relay] == node[me]);
     bool far = site[me] != site[step->rank];
     message->crossings = r->crossings + far;
     if (step->from_mode_at != NO_MODE) message->mode = r->bases[SCRATCH][step->from_mode_at];
     tally.between_nodes += node[me] != node[step->rank], tally.site_bytes += far * size;
-}
-
-static void open_step(int me, const struct step *step) {
-    struct bundle_reader reader = bundles_of(&ranks[me], step);
-    struct label label;
-    for (const char *block; (block = bundle_next(&reader, me, &label));) post(label.sender, me, 0, block, label.bytes);
 }
 
 static bool receive_step(int me, const struct step *step) {
@@ -96,8 +86,6 @@ static bool advance(int me) {
         assert(step->to.base != INPUT || step->verb == SEND);
         if (step->verb == COPY) memmove(to, from, step->bytes);
         if (step->verb == SEND) send_step(me, step);
-        if (step->verb == PACK) bundle_pack((char *)to, (struct label){me, step->rank, step->bytes}, (char *)from);
-        if (step->verb == OPEN) open_step(me, step);
         for (size_t i = 0; step->verb == FOLD && i < step->bytes / 8; i++)
             to[i] = fold((struct value){from[i], modes[step->from_mode_at]}, (struct value){to[i], modes[step->to_mode_at]}).word;
         if (step->verb == FOLD) modes[step->to_mode_at] = MIN(modes[step->to_mode_at], modes[step->from_mode_at]);
@@ -187,30 +175,18 @@ static void try_at_random(int size) {
     struct block blocks[MOST];
     for (int rank = 0; rank < size; rank++) blocks[rank] = (struct block){rank * call.count, 8 * (rand() % (count + 1))};
     if (collective == ALLGATHER && rand() % 2) call.receives = blocks;
-    call.avoids_bundles = collective == ALLTOALLV && rand() % 4 == 0;
+    call.may_relay = is_varied(collective) && rand() % 4, call.may_go_in_parts = rand() % 4;
     run(size, call);
     assert(tally.crossings <= 1);
     assert(collective != BROADCAST || tally.site_bytes == call.count * (sites - 1));
 }
 
-/* Under the sanitizer: labels that lie about their blocks lead outside neither bundle. */
-static void select_from_damaged_bundles(void) {
-    size_t room = 1 + rand() % 100, selected_room = sizeof(struct label) + rand() % 100;
-    char *bundles = malloc(3 * room), *selected = malloc(selected_room);
-    for (size_t at = 0; at < 3 * room; at++) bundles[at] = rand() % 8 ? 0 : rand() % 4 ? rand() % 60 : rand();
-    assert(bundle_select((struct bundle_reader){bundles, 3, room}, 0, selected, selected_room) <= selected_room);
-    free(bundles), free(selected);
-}
-
 int main(int argc, char **argv) {
     for (int trial = 0; argc > 1 && trial < atoi(argv[1]); trial++) try_at_random(2 + rand() % (trial % 50 ? 40 : 200));
-    for (int trial = 0; argc > 1 && trial < 100 * atoi(argv[1]); trial++) select_from_damaged_bundles();
     if (argc > 1) return 0;
     for (int rank = 0; rank < MOST; rank++) node[rank] = rank / 64 * 64;
     run(MOST, (struct call){ALLREDUCE, .extent = 8, .count = 1});
     printf("%ld", tally.between_nodes);
     tuning.bundled_block_bytes = 64, tuning.node_pair_bytes = 64 << 10;
     run(MOST, (struct call){ALLTOALL, .extent = 1, .count = 8}), printf(" %ld", tally.between_nodes);
-    for (int collective = ALLTOALLV; collective <= SCATTERV; collective++)
-        run(MOST, (struct call){collective, .extent = 1, .count = 64}), printf(" %ld", tally.between_nodes);
 }

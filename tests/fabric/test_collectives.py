@@ -11,7 +11,7 @@ from tests.fabric.against_stock import lines_of, lines_through_moves
 from tests.support.memory_store import MemoryStore
 from tests.support.mesh import Mesh, spec_of, until
 from towline.pilot.fabric import placement
-from towline.protocol.levels import LEVEL, Since
+from towline.protocol.levels import Since
 
 NATIVE = Path(__file__).parents[2] / "native"
 MPICHS_OWN = {"MPIR_CVAR_BARRIER_INTRA_ALGORITHM": "auto"}
@@ -21,7 +21,7 @@ ROUNDS = 24
 @pytest.fixture(scope="module")
 def plans(tmp_path_factory):
     program = tmp_path_factory.mktemp("plans") / "plans"
-    names = "plan", "levels", "reductions", "exchanges", "alltoall", "bundles"
+    names = "plan", "levels", "reductions", "exchanges", "alltoall", "varied"
     planner = (NATIVE / "fabric" / "collectives" / f"{name}.c" for name in names)
     options = ["-O1", "-D_GNU_SOURCE", f"-I{NATIVE}", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
     subprocess.run(["cc", *options, "-o", program, Path(__file__).with_name("plans.c"), *planner], check=True)
@@ -35,7 +35,7 @@ def test_any_layout_folds_one_tree_and_crosses_between_sites_once(plans):
 
 def test_small_calls_on_eight_nodes_send_few_messages_between_them(plans):
     counts = subprocess.check_output([plans], text=True, env={"ASAN_OPTIONS": "detect_leaks=0"}).split()
-    assert list(map(int, counts)) == [8 * 7, 8 * 7, 512 * 7, 7, 7]  # allreduce, alltoall, alltoallv, gatherv, scatterv
+    assert list(map(int, counts)) == [8 * 7, 8 * 7]  # allreduce, alltoall
 
 
 def test_a_full_pool_keeps_the_block_that_was_freed_last(tmp_path):
@@ -131,32 +131,33 @@ async def test_a_communicator_that_only_reduces_learns_of_a_move_once_all_have_c
         saved = await mesh.cut()
     async with Mesh(tmp_path, spec, [("a", [0, 1]), ("b", [2, 3, 4, 5])], store, saved) as mesh:
         await mesh.finish()
-        pairs = mesh.fabrics[1].profile().pairs
-    calls = {sender: sent // 2000 for sender, receiver, sent in pairs if receiver == 0}
+        calls = {sender: box.sent_bytes().get(0, 0) // 2000 for sender, box in mesh.fabrics[1].mailboxes().items()}
     assert calls[2] > 700  # two partial sums in each call
     assert 20 < calls[3] < 70  # straight to the root, as on one node, until the last rank's calls have ended
 
 
-@pytest.mark.parametrize("level", [Since.OWN_COLLECTIVES, LEVEL])
-async def test_alltoallv_uses_bundles_only_in_an_older_job_and_while_they_save_messages(tmp_path, level):
+async def test_a_job_of_level_1_that_starts_mpi_today_gets_the_same_bits(tmp_path, programs):
+    spec = spec_of(4, programs / "collectives", 6)
+    async with Mesh(tmp_path, spec, [("a", [0, 1]), ("a", [2, 3])], level=Since.OWN_COLLECTIVES) as mesh:
+        await mesh.finish()
+        assert lines_of(mesh) == await lines_on_one_node(tmp_path, spec)
+
+
+async def test_a_long_reduction_in_parts_has_mpichs_bits(tmp_path):
     script = """if 1:
-        import sys, numpy
+        import hashlib, numpy
         from mpi4py import MPI
-        world, room = MPI.COMM_WORLD, numpy.zeros(400)
-        counts = [100 * (sys.argv[1] == "all" or rank == 3 - world.rank) for rank in range(4)]
-        for _ in range(300): world.Alltoallv([numpy.ones(400), counts], [room, counts])
-        print(room.sum())
+        world = MPI.COMM_WORLD
+        for count in 131_072, 400_001:
+            own = numpy.random.default_rng(world.rank).normal(size=count)
+            world.Reduce(own, at_root := numpy.zeros(count), root=3)
+            world.Iallreduce(MPI.IN_PLACE, own).Wait()
+            print(world.rank, hashlib.sha256(at_root.tobytes() + own.tobytes()).hexdigest())
     """
-    direct, bundled = (290 * 800, 300 * 900), (0, 1000)
-    for partners, total, (least_bytes, most_bytes) in (
-        ("all", 400, bundled if level < Since.DIRECT_VARIED_COLLECTIVES else direct),
-        ("one", 100, direct),
-    ):
-        spec = spec_of(4, sys.executable, "-c", script, partners)
-        async with Mesh(tmp_path, spec, [("a", [0, 1]), ("a", [2, 3])], level=level) as mesh:
-            assert await mesh.finish() == [f"{total}.0\n"] * 4
-            sent = {(sender, receiver): size for sender, receiver, size in mesh.fabrics[0].profile().pairs}
-        assert least_bytes <= sent.get((0, 3), 0) <= most_bytes  # bundles go from 0 to 2, and from 1 to 3
+    ours, mpichs = (spec_of(5, sys.executable, "-c", script, env=env) for env in ({}, MPICHS_OWN))
+    async with Mesh(tmp_path, ours, [("a", [0, 1, 2]), ("a", [3, 4])]) as mesh:
+        await mesh.finish()
+        assert lines_of(mesh) == await lines_on_one_node(tmp_path, mpichs)
 
 
 @pytest.mark.parametrize("layout", [[("a", [0, 1])], [("a", [0]), ("b", [1])]], ids=["together", "apart"])

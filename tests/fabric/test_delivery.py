@@ -162,5 +162,7 @@ async def test_the_profile_counts_traffic_by_pair(tmp_path):
         traffic = mesh.fabrics[0].profile()
     assert traffic.sent_bytes == pytest.approx(10e6, rel=0.01)
     assert traffic.cross_site_bytes == pytest.approx(5e6, rel=0.01)
-    assert {pair[:2] for pair in traffic.pairs[:2]} == {(0, 1), (1, 2)}
+    weights = {(rank, peer): weight for rank, peer, weight in traffic.pairs}
+    assert set(sorted(weights, key=weights.get)[-2:]) == {(0, 3), (1, 0)}  # each waits for the rank before it
+    assert min(weights[0, 1], weights[1, 2]) >= 5e6
     assert 50 <= traffic.exchanges <= 53

@@ -2,12 +2,14 @@
 
 import asyncio
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
 from tests.support.mesh import Mesh, spec_of
 from towline.host.clock import now_s
+from towline.scheduler.components import components_of
 
 STEPS = 100  # so that the waits at the start count for little
 TWO_SITES = [("a", [0, 1]), ("b", [2, 3])]
@@ -43,3 +45,20 @@ async def test_the_rank_that_sets_the_pace_counts_its_waits(tmp_path, waits, how
     assert 0 <= reported.exchanges - STEPS * crossings_per_step < STEPS  # a server makes three times as many
     # A rank that polls cannot tell time without a core from computing.
     assert (waited_cpu_s if how == "poll" else waited_s) / 1.3 < reported.waited_s < now_s() - began_s - computed_s
+
+
+@pytest.mark.parametrize(("sums_over", "groups"), [("model", [[0, 2], [1, 3]]), ("world", None)])
+async def test_components_show_in_the_waits_whatever_the_bytes(tmp_path, sums_over, groups):
+    script = f"""if 1:
+        from mpi4py import MPI
+        world = MPI.COMM_WORLD
+        model = world.Split(world.rank % 2)
+        for step in range(400):
+            model.Sendrecv_replace(bytearray(1000), 1 - model.rank)
+            {sums_over}.Allreduce(MPI.IN_PLACE, bytearray(1), MPI.BOR)
+            if step % 20 == 0: world.Sendrecv_replace(bytearray(100_000), world.rank ^ 1)
+    """
+    async with Mesh(tmp_path, spec_of(4, sys.executable, "-c", script), [("a", [0, 1]), ("a", [2, 3])]) as mesh:
+        await mesh.finish()
+        found = components_of(4, [pair for fabric in mesh.fabrics for pair in fabric.profile().pairs])
+    assert (found and found.groups) == groups

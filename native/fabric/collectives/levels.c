@@ -1,8 +1,6 @@
 /* Forms the levels of groups, chooses who owns what in each, and moves finished data between them. */
 #include "planner.h"
 
-enum { SLICE_UNIT = 64 }; /* elements: each keeps its place in a vector register, however the vector is sliced */
-
 int members_of(const struct planner *p, const int *group, int rank, int *members) {
     int count = 0;
     EACH (other)
@@ -118,7 +116,7 @@ struct range passes(const struct planner *p, int level, int from, int to) {
 /* Swapping */
 
 int relay_for(struct planner *p, const int *group, int from, int to) {
-    if (p->node[from] == p->node[to] || p->site[from] != p->site[to]) return from;
+    if (p->node[from] == p->node[to] || p->site[from] != p->site[to] || !p->tuning->relayed_bytes) return from;
     int earlier = 0;
     for (int rank = 0; rank < group[to]; rank++) earlier += group[rank] == rank && rank != group[from];
     int count = members_of(p, p->node, from, p->members);

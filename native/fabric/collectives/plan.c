@@ -41,7 +41,7 @@ struct step *add_step(struct planner *p, int verb, int rank, struct spot from, s
         plan->steps = steps;
         plan->room = room;
     }
-    plan->steps[plan->count] = (struct step){verb, rank, 0, from, to, bytes, NO_MODE, NO_MODE};
+    plan->steps[plan->count] = (struct step){verb, rank, p->me, 0, from, to, bytes, NO_MODE, NO_MODE};
     return &plan->steps[plan->count++];
 }
 

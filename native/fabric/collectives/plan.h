@@ -44,7 +44,8 @@ struct call {
     long count; /* of the elements in one rank's block */
     /* By rank, where blocks differ: both if it `is_varied`, and `receives` for an ALLGATHER. Otherwise null. */
     const struct block *sends, *receives;
-    bool avoids_bundles; /* as in an ALLTOALLV when bundles have lately saved no rank a message */
+    bool may_relay; /* see transport/relays.c */
+    bool may_go_in_parts; /* a long reduction */
     bool has_fixed_shape; /* a small broadcast then passes between the same ranks, whatever its length */
     bool stays_whole; /* a broadcast then counts as small, whatever its length */
 };
@@ -62,29 +63,16 @@ struct spot {
  * modes, which its result then has. So it does not matter which rank folds, even if the ranks' own modes differ. */
 enum { OWN_MODE_AT = 0, NO_MODE = -1 };
 
-/* A bundle is a row of blocks, each after a label. A label with no bytes ends it. */
-struct label {
-    int32_t sender, receiver;
-    uint32_t bytes;
-};
-
-/* `count` bundles in memory, each `room` bytes after the last. */
-struct bundles {
-    int count;
-    size_t room;
-};
-
-/* WAIT is for all that has begun. FOLD: to = from OP to. PACK copies a block for `rank`, and puts a label before it.
- * OPEN delivers this rank's blocks from `bundles`. A SEND that has `bundles` first collects the blocks for `rank`. */
+/* WAIT is for all that has begun. FOLD: to = from OP to. MEET gives `rank` a moment to reach the stage in `ordinal`. */
+enum { HAS_ENTERED = 1, HAS_HANDED_OVER };
 struct step {
-    enum { SEND, RECEIVE, WAIT, COPY, FOLD, PACK, OPEN } verb;
-    int rank;
+    enum { SEND, RECEIVE, WAIT, COPY, FOLD, MEET } verb;
+    int rank, relay; /* a SEND with no relay names its sender */
     int ordinal; /* how many messages the two have had before in this call, in this direction */
     struct spot from, to;
     size_t bytes;
     long from_mode_at,
         to_mode_at; /* a SEND carries the mode at `from_mode_at`, and a RECEIVE stores it at `to_mode_at` */
-    struct bundles bundles; /* at `from` */
 };
 
 struct plan {
@@ -93,24 +81,11 @@ struct plan {
     size_t scratch_bytes;
     bool is_large; /* no message can come before its room is free, so all receives may be posted at the start */
     bool spares_receiver; /* senders lend nothing, since one receiver of many blocks copies faster out of rings */
-    bool has_bundles, bundles_pay; /* bundles pay if they save this rank some messages between nodes */
+    bool is_relay; /* it then waits for no rank that it would not wait for anyway */
 };
 
 /* These two use the pool, so call them inside fabric_enter. */
 struct plan plan_for(const struct layout *layout, const struct call *call);
 void plan_free(struct plan *plan);
-
-/* bundles.c. A damaged bundle cannot make these read or write outside the room that they are given. */
-struct bundle_reader {
-    const char *bundle;
-    int count;
-    size_t room, at;
-};
-
-void bundle_pack(char *at, struct label label, const char *block);
-/* The next block for `receiver`, or null. */
-const char *bundle_next(struct bundle_reader *reader, int receiver, struct label *label);
-/* Makes a bundle of all the blocks for `receiver`, and returns its size. */
-size_t bundle_select(struct bundle_reader reader, int receiver, char *to, size_t room);
 
 #endif

@@ -11,6 +11,7 @@
 #define EACH(rank) for (int rank = 0; rank < p->ranks; rank++)
 
 enum { MAX_LEVELS = 40 };
+enum { SLICE_UNIT = 64 }; /* elements: each keeps its place in a vector register, however the vector is sliced */
 struct range {
     long low, high;
 }; /* of elements */
@@ -101,7 +102,7 @@ void receive_blocks(struct planner *p);
 /* alltoall.c */
 void plan_alltoall(struct planner *p);
 
-/* bundles.c */
+/* varied.c */
 void plan_varied(struct planner *p);
 
 #endif

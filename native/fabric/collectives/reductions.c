@@ -166,16 +166,36 @@ static struct pieces fold_up(struct planner *p, int level, struct pieces held) {
     return joined;
 }
 
-void plan_reduction(struct planner *p) {
+static void reduce_part(struct planner *p, size_t at) {
     size_t bytes = bytes_of(p, p->call->count);
     p->plan.is_large = bytes >= 2 * (size_t)p->tuning->slice_bytes;
+    p->top = 0;
     make_levels(p, bytes);
     choose_owners(p);
-    if (p->call->collective == REDUCE && p->me != p->call->root) p->output = scratch(p, bytes);
-    struct pieces held = {&(struct piece){.row = {INPUT}, .mode_at = OWN_MODE_AT}, 1};
+    p->output = p->call->collective == REDUCE && p->me != p->call->root ? scratch(p, bytes) : (struct spot){OUTPUT, at};
+    struct pieces held = {&(struct piece){.row = {INPUT, at}, .mode_at = OWN_MODE_AT}, 1};
     for (int level = 1; level <= p->top; level++) held = fold_up(p, level, held);
     struct range owned = p->levels[p->top].owns[p->me];
     if (length_of(owned))
         copy(p, held.at->row, after(p->output, bytes_of(p, owned.low)), bytes_of(p, length_of(owned)));
     come_down(p);
+}
+
+/* The parts of a long vector use the same scratch memory, which so stays in the caches. Each would cross between sites. */
+void plan_reduction(struct planner *p) {
+    enum { MOST_PARTS = 64, LEAST_SLICES = 32 };
+    struct call whole = *p->call, part = whole;
+    long parts = bytes_of(p, whole.count) / (MAX(p->ranks, LEAST_SLICES) * p->tuning->slice_bytes);
+    if (parts < 2 || p->spans_sites || !whole.may_go_in_parts) return reduce_part(p, 0);
+    size_t first_scratch = p->plan.scratch_bytes, most_scratch = 0;
+    p->call = &part;
+    for (long done = 0; done < whole.count; done += part.count) {
+        part.count = MIN((whole.count / MIN(parts, MOST_PARTS) + SLICE_UNIT) & -SLICE_UNIT, whole.count - done);
+        p->plan.scratch_bytes = first_scratch;
+        reduce_part(p, bytes_of(p, done));
+        wait_for_all(p);
+        most_scratch = MAX(most_scratch, p->plan.scratch_bytes);
+    }
+    p->plan.scratch_bytes = most_scratch;
+    p->plan.is_large = false; /* so no receive is posted while an earlier part has its room */
 }

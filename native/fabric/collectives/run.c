@@ -3,13 +3,14 @@
 #include <string.h>
 #include <xmmintrin.h>
 
-enum { NUMBER_BITS = 24, ORDINAL_BITS = 20 }; /* of a parcel's tag, below the communicator's context */
+/* A call waits for its neighbours for about as long as the sends on sockets would take that they can save it. */
+enum { PATIENCE_NS = 10000, PATIENCE_PER_STEP_NS = 1000 };
 
 /* What each parcel carries beside its bytes. */
 union note {
     struct {
         uint8_t operand_mode, sender_mode;
-        bool modes_differ, bundles_pay : 1, was_truncated : 1; /* the last with SINCE_TRUNCATION_NOTES */
+        bool modes_differ, : 1, was_truncated : 1;
         int32_t generation;
     };
     uint64_t word;
@@ -44,8 +45,8 @@ static char *address_of(const struct run *run, struct spot spot) {
 }
 
 static uint64_t tag_of(const struct run *run, int ordinal) {
-    uint64_t call = (uint64_t)run->communicator->context << NUMBER_BITS | run->number % (1 << NUMBER_BITS);
-    return call << ORDINAL_BITS | ordinal;
+    uint64_t within_context = ((uint64_t)run->number << ORDINAL_BITS | ordinal) % (1UL << CALL_BITS);
+    return (uint64_t)run->communicator->context << CALL_BITS | within_context;
 }
 
 static struct parcel parcel_of(const struct run *run, int at) {
@@ -54,36 +55,17 @@ static struct parcel parcel_of(const struct run *run, int at) {
                            step->bytes, &run->receipts[at]};
 }
 
-static struct bundle_reader bundles_of(const struct run *run, const struct step *step) {
-    return (struct bundle_reader){address_of(run, step->from), step->bundles.count, step->bundles.room};
-}
-
-static void pack_step(const struct run *run, const struct step *step) {
-    struct label label = {run->communicator->layout.me, step->rank, step->bytes};
-    bundle_pack(address_of(run, step->to), label, address_of(run, step->from));
-}
-
-static void open_step(const struct run *run, const struct step *step) {
-    const struct communicator *c = run->communicator;
-    struct bundle_reader reader = bundles_of(run, step);
-    struct label label;
-    for (const char *block; (block = bundle_next(&reader, c->layout.me, &label));) {
-        if (label.sender < 0 || label.sender >= c->layout.ranks) die("a damaged message has come from another rank");
-        whole_parcel_arrives(c->peers[label.sender], tag_of(run, 0), 0, block, label.bytes);
-    }
-}
-
 static void send_step(struct run *run, const struct step *step) {
     union note note = {.word = 0};
     note.operand_mode = step->from_mode_at == NO_MODE ? 0 : run->scratch[step->from_mode_at];
     note.sender_mode = run->mode;
     note.modes_differ = run->modes_differ;
     note.generation = run->heard_generation;
-    note.bundles_pay = run->bundles_pay;
-    note.was_truncated = run->too_long && !is_varied(run->call.collective) && shim_level() >= SINCE_TRUNCATION_NOTES;
+    note.was_truncated = run->too_long && !is_varied(run->call.collective);
     struct parcel parcel = parcel_of(run, run->next_step);
     parcel.size -= run->missing_bytes;
-    if (step->bundles.count) parcel.size = bundle_select(bundles_of(run, step), step->rank, parcel.buffer, parcel.size);
+    parcel.relay = run->communicator->peers[step->relay];
+    if (step->relay != run->communicator->layout.me) meet_at_stage(parcel.relay, tag_of(run, HAS_ENTERED), run->until_ns);
     parcel_send(&parcel, note.word, !run->plan->plan.spares_receiver);
 }
 
@@ -91,7 +73,6 @@ static void take_note(struct run *run, const struct step *step, const struct rec
     union note note = {.word = receipt->note};
     if (step->to_mode_at != NO_MODE) run->scratch[step->to_mode_at] = note.operand_mode;
     run->modes_differ |= note.modes_differ || note.sender_mode != run->mode;
-    run->bundles_pay |= note.bundles_pay;
     run->heard_generation = MAX(run->heard_generation, note.generation);
     run->too_long |= receipt->size > step->bytes || note.was_truncated;
     run->too_short |= receipt->size < step->bytes;
@@ -132,7 +113,8 @@ static bool all_have_ended(struct run *run) {
         }
         if ((steps[at].verb == SEND || steps[at].verb == RECEIVE) && receipt->state < ENDED_UNSEEN) {
             int peer = peers[steps[at].rank];
-            if (is_remote(peer)) run->awaited = run->awaited == NO_PEER || run->awaited == peer ? peer : ANY_PEER;
+            bool is_only_source = !run->call.may_relay && (run->awaited == NO_PEER || run->awaited == peer);
+            if (is_remote(peer)) run->awaited = is_only_source ? peer : ANY_PEER;
             all = false;
         }
         if (all) run->first_awaited = at + 1;
@@ -157,8 +139,8 @@ static bool take_steps(struct run *run) {
         if (step->verb == SEND) send_step(run, step);
         if (step->verb == RECEIVE) post_if_large(run, run->next_step);
         if (step->verb == FOLD) fold_step(run, step, &thread_mode);
-        if (step->verb == PACK) pack_step(run, step);
-        if (step->verb == OPEN) open_step(run, step);
+        if (step->verb == MEET)
+            meet_at_stage(run->communicator->peers[step->rank], tag_of(run, step->ordinal), run->until_ns);
         if (step->verb != COPY) continue;
         char *from = address_of(run, step->from), *to = address_of(run, step->to);
         if (from != to) memmove(to, from, step->bytes);
@@ -194,43 +176,33 @@ void run_begin(struct run *run) {
     c->unfinished_calls++;
 }
 
-/* Applies what an ended call has learnt. All ranks do this at the same point in their sequence of calls. */
-static void learn_from(struct communicator *c, const struct recent_call *ended) {
-    c->agreed_generation = MAX(c->agreed_generation, ended->heard);
-    if (ended->bundles_were_useless) c->unbundled_calls = c->layout.tuning->unbundled_calls;
-}
-
 /* False if earlier calls may yet change the layout that this one must use. */
 static bool start_steps(struct run *run) {
     struct communicator *c = run->communicator;
     struct recent_call *recent = &c->recent[run->number % MOST_OVERLAPPING];
     if (run->number != c->calls_planned || recent->is_running) return false;
-    learn_from(c, recent);
+    c->agreed_generation = MAX(c->agreed_generation, recent->heard); /* at the same call on all ranks */
     c->calls_planned++;
     recent->is_running = true;
-    run->call.avoids_bundles = run->call.collective == ALLTOALLV && c->unbundled_calls;
-    c->unbundled_calls -= run->call.avoids_bundles;
-    /* In the libraries, a rank of these waits only for those that it trades with, and not for a relay. */
-    if (is_varied(run->call.collective) && shim_level() >= SINCE_DIRECT_VARIED_COLLECTIVES)
-        run->call.avoids_bundles = true;
+    run->call.may_relay = is_varied(run->call.collective) && run->blocks && shim_level() >= SINCE_RELAYED_PARCELS;
+    run->call.may_go_in_parts = shim_level() >= SINCE_REDUCTIONS_IN_PARTS;
     run->plan = plan_acquire(c, &run->call);
     const struct plan *plan = &run->plan->plan;
-    run->bundles_pay = plan->bundles_pay;
     run->scratch = pool_alloc(memory_bytes(plan));
     run->scratch[OWN_MODE_AT] = run->mode;
     run->receipts = memset(run->scratch + plan->scratch_bytes, 0, plan->count * sizeof(struct receipt));
     for (int at = 0; plan->is_large && at < plan->count; at++) post_if_large(run, at);
     note_send();
+    if (run->call.may_relay) run->until_ns = now_ns() + PATIENCE_NS + plan->count * PATIENCE_PER_STEP_NS;
+    run->is_relay = plan->is_relay && relay_open(tag_of(run, 0));
     return true;
 }
 
 static void finish(struct run *run) {
     struct communicator *c = run->communicator;
     struct recent_call *recent = &c->recent[run->number % MOST_OVERLAPPING];
-    /* In an alltoallv with bundles, all hear from all. */
-    bool were_useless = run->call.collective == ALLTOALLV && run->plan->plan.has_bundles && !run->bundles_pay;
-    *recent = (struct recent_call){false, were_useless, run->heard_generation};
-    if (run->blocks) learn_from(c, recent);
+    *recent = (struct recent_call){false, run->heard_generation};
+    if (run->blocks) c->agreed_generation = MAX(c->agreed_generation, recent->heard);
     if (run->blocks && all_hear_all(&run->call)) c->modes_differ |= run->modes_differ;
     c->unfinished_calls--;
     pool_free(run->scratch, memory_bytes(&run->plan->plan));
@@ -239,7 +211,7 @@ static void finish(struct run *run) {
 
 bool run_advance(struct run *run) {
     if (!run->plan && !start_steps(run)) return false;
-    if (!take_steps(run)) return false;
+    if (!take_steps(run) || (run->is_relay && !relay_close())) return false;
     finish(run);
     return true;
 }

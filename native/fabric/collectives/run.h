@@ -23,9 +23,8 @@ struct communicator {
     int agreed_generation;
     uint32_t calls_begun, calls_planned, unfinished_calls;
     uint64_t silent_calls; /* how many calls in a row have passed no news from one rank to all */
-    int64_t unbundled_calls; /* how many more alltoallv calls will go without bundles */
     struct recent_call {
-        bool is_running, bundles_were_useless;
+        bool is_running;
         int heard;
     } recent[MOST_OVERLAPPING]; /* by the calls' numbers */
     struct cached_plan *plans[CACHED_PLANS];
@@ -56,7 +55,8 @@ struct run {
     int next_step, first_awaited;
     int heard_generation;
     uint8_t mode;
-    bool modes_differ, bundles_pay;
+    int64_t until_ns; /* it waits for its neighbours */
+    bool modes_differ, is_relay;
 };
 
 /* Takes over `peers`, which is from the pool. */

@@ -60,22 +60,25 @@ ssize_t cancel_receive(fid_t endpoint, void *context) {
     return 0;
 }
 
+bool report_completion(const struct op *op, char *out, size_t index) {
+    size_t length = MIN(op->size, op->room), left = op->size - length;
+    uint64_t flags = op->flags & ~(FI_COMPLETION | FI_PEEK | FI_CLAIM | FI_INJECT | WILDCARD);
+    struct fi_cq_err_entry entry = {op->context, flags, length, op->buffer, op->data, op->tag, left, op->error};
+    memcpy(out + index * ENTRY_BYTES(op->error), &entry, ENTRY_BYTES(op->error));
+    if (op->error == FI_ENOMSG) return false;
+    note_completion(op->peer, !(op->flags & FI_RECV) ? 0 : op->flags & FI_TAGGED ? 1 : 2);
+    return op->flags & FI_RECV;
+}
+
 /* Reads the completions at the head of the queue that are errors, or those that are not. */
 static ssize_t read_completions(char *out, size_t room, bool errors) {
-    size_t each = errors ? offsetof(struct fi_cq_err_entry, err_data) : sizeof(struct fi_cq_tagged_entry), count = 0;
+    size_t count = 0;
     fabric_enter();
     if (!completion_peek()) progress();
     bool delivers = accesses_have_delivered();
     for (struct op *op; count < room && (op = completion_peek()) && !!op->error == errors; completion_drop()) {
-        size_t length = MIN(op->size, op->room);
-        uint64_t flags = op->flags & ~(FI_COMPLETION | FI_PEEK | FI_CLAIM | FI_INJECT | WILDCARD);
-        struct fi_cq_err_entry entry = {op->context,       flags,    length, op->buffer, op->data, op->tag,
-                                        op->size - length, op->error};
-        memcpy(out + each * count++, &entry, each);
         if (op->flags & WILDCARD) wildcard_hooks.reported(op->context);
-        if (op->error == FI_ENOMSG) continue;
-        note_completion(!(op->flags & FI_RECV) ? 0 : op->flags & FI_TAGGED ? 1 : 2);
-        if (op->flags & FI_RECV) delivers = true;
+        delivers |= report_completion(op, out, count++);
     }
     bool more = completion_peek();
     fabric_leave();

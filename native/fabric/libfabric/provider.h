@@ -29,6 +29,8 @@ static inline int peer_at(fi_addr_t address) { return address == FI_ADDR_UNSPEC 
 extern struct fi_ops_msg untagged_calls;
 extern struct fi_ops_tagged tagged_calls;
 extern struct fi_ops_cq completion_calls;
+#define ENTRY_BYTES(error) (error ? offsetof(struct fi_cq_err_entry, err_data) : sizeof(struct fi_cq_tagged_entry))
+bool report_completion(const struct op *op, char *out, size_t index); /* returns whether it delivers a message */
 ssize_t cancel_receive(fid_t endpoint, void *context);
 /* If set, it sees each send first, between fabric_enter and fabric_leave. True if it will make that send itself. */
 extern bool (*holds_send_back)(const struct op *send);

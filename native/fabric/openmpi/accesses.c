@@ -70,7 +70,7 @@ static void take_answer(int peer, const struct atomic *answer) {
     if (!asked || asked->flags != FI_ATOMIC || asked->peer != peer) die("a damaged message has come from another rank");
     if (asked->buffer) memcpy(asked->buffer, &(uint64_t){answer->operand & ~asked->ignore}, asked->size);
     access_is_done(asked->context);
-    note_completion(2);
+    note_completion(peer, 2);
     ticket_end(answer->ticket);
     pool_free(asked, sizeof *asked);
 }

@@ -36,26 +36,14 @@ static bool advance(struct queue *wanted) {
 
 /* Reads the completions at the head of the queue that are errors, or those that are not. */
 static ssize_t read_messages(char *out, size_t room, bool errors) {
-    size_t each = errors ? offsetof(struct fi_cq_err_entry, err_data) : sizeof(struct fi_cq_tagged_entry), count = 0;
+    size_t count = 0;
     bool has_claimed = false;
     before_reading_messages();
     fabric_enter();
     bool delivers = advance(&messages);
     while (count < room && messages.head && !!messages.head->error == errors) {
         struct op *op = pull(&messages, &messages.head);
-        size_t length = MIN(op->size, op->room);
-        struct fi_cq_err_entry entry = {op->context,
-                                        op->flags & ~(FI_COMPLETION | FI_PEEK | FI_CLAIM),
-                                        length,
-                                        op->buffer,
-                                        op->data,
-                                        op->tag,
-                                        op->size - length,
-                                        op->error};
-        memcpy(out + each * count++, &entry, each);
-        bool is_message = op->flags & FI_RECV && op->error != FI_ENOMSG;
-        if (op->error != FI_ENOMSG) note_completion(is_message);
-        delivers |= is_message;
+        delivers |= report_completion(op, out, count++);
         has_claimed |= (op->flags & (FI_PEEK | FI_CLAIM)) == FI_CLAIM;
         note_claimed(op);
         pool_free(op, sizeof *op);
@@ -64,7 +52,7 @@ static ssize_t read_messages(char *out, size_t room, bool errors) {
     fabric_leave();
     if (delivers) shim_await_lease();
     for (size_t i = 0; has_claimed && i < count; i++) {
-        const struct fi_cq_tagged_entry *entry = (void *)(out + each * i);
+        const struct fi_cq_tagged_entry *entry = (void *)(out + i * ENTRY_BYTES(errors));
         if (entry->flags & FI_RECV) unpack_matched(entry->buf, entry->len);
     }
     if (count) after_reading_messages();

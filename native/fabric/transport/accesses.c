@@ -19,7 +19,7 @@ void region_close(uint64_t key) {
 
 static void finish_access(struct op *access) {
     finished_accesses++;
-    note_completion(2);
+    note_completion(access->peer, 2);
     op_complete(access);
 }
 

@@ -43,6 +43,7 @@ extern struct route {
     uint64_t consumed; /* a copy of the peer's ring counter, whose cache line is too busy to read often */
     int socket; /* 0 if there is none, and -1 if it has broken */
     bool reads_socket, may_have_spill;
+    bool more_follows; /* another write comes at once, so this one may wait for it */
     struct pair *pair; /* network.c's, once the proxies have introduced the two */
     struct parcel_ring parcels_in, parcels_out;
 } * routes;

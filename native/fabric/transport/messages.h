@@ -26,6 +26,7 @@ enum kind {
     WRITE,
     READ,
     NETWORK_FOLLOWS,
+    RELAYED, /* an EAGER parcel on its way to or from a relay. Its ticket has the sender above the receiver */
     /* never sent: */ REGION,
     WHOLE
 };
@@ -101,6 +102,8 @@ void op_complete(struct op *op);
 void send_later(struct op *op);
 /* Queues a copy of the caller's op, and writes what it can. */
 void send_now(const struct op *op, enum kind kind, bool copies_bytes);
+/* False, with nothing done, unless the frame's header can be written at once. */
+bool begin_relayed_frame(int relay, const struct op *send);
 /* Adds to one of the peer's `owed` fields, and sees that a CREDIT goes when it is due. */
 void owe(int peer, int64_t *account, int64_t bytes);
 /* Writes what has been held up. True if anything moved. */
@@ -128,6 +131,11 @@ bool progress_on_standby(void);
 /* Copies a lent parcel out of its sender's memory. False if the sender must send the bytes instead. */
 bool parcel_borrow(struct op *offer);
 void parcel_ends(struct op *op);
+
+/* relays.c */
+extern size_t parcels_to_pass_on;
+bool parcel_hand_over(const struct op *send, int relay);
+struct op *parcel_to_pass_on(const struct frame *frame);
 
 /* accesses.c */
 extern size_t regions_open;

@@ -56,6 +56,7 @@ struct mailbox {
     OWN_LINE _Atomic uint64_t sleeps; /* whoever clears this flag must ring the rank's doorbell */
     _Atomic uint64_t notices; /* counts sockets sent to the doorbell, and spills written */
     _Atomic uint64_t router_wants_room[MAX_PLANES];
+    _Atomic uint64_t relaying, stage; /* see relays.c. Earlier releases have padding here */
     OWN_LINE uint64_t phase;
     uint64_t exchanges, waited_ns;
     uint64_t plane; /* the router plane that reads this rank's TO_ROUTER ring */
@@ -69,6 +70,11 @@ struct mailbox {
         uint64_t sent_bytes;
         uint64_t routed_records; /* to and from the router */
     } peers[]; /* by rank, with the processes that it has spawned */
+};
+
+/* A mailbox ends with one of these for each rank: in how many of its exchanges the process has waited for that one. */
+struct waits {
+    uint64_t count, last_exchange;
 };
 
 /* Python addresses these in 64-bit words. */

@@ -111,6 +111,7 @@ void parcel_send(const struct parcel *parcel, uint64_t note, bool may_lend) {
     }
     struct op op = op_for(parcel, FI_SEND);
     op.data = note;
+    if (parcel->relay != self_id && parcel_hand_over(&op, parcel->relay)) return;
     if (may_lend && route->mailbox && parcel->size >= (size_t)placement_of(newest_generation())->tuning.lent_bytes)
         op.lent_at = op.buffer;
     message_send(&op);
@@ -174,7 +175,7 @@ void parcel_receive(const struct parcel *parcel) {
 
 void parcel_look(const struct parcel *parcel) {
     bool is_posted = parcel->receipt->state != NOT_POSTED;
-    if (read_ring(&routes[parcel->peer].parcels_in, is_posted ? NULL : parcel)) note_completion(1);
+    if (read_ring(&routes[parcel->peer].parcels_in, is_posted ? NULL : parcel)) note_completion(parcel->peer, 1);
     if (parcel->receipt->state != NOT_POSTED) return;
     for (struct op *message = peers[parcel->peer].unexpected_parcels.head; message; message = message->next)
         if (message->tag == parcel->tag) return parcel_receive(parcel);
@@ -192,5 +193,5 @@ bool parcel_borrow(struct op *offer) {
 
 void parcel_ends(struct op *op) {
     *(struct receipt *)op->context = (struct receipt){op->data, op->size, ENDED_UNSEEN};
-    note_completion(op->flags & FI_RECV ? 1 : 0);
+    note_completion(op->peer, op->flags & FI_RECV ? 1 : 0);
 }

@@ -44,6 +44,7 @@ static void ask_for(struct op *message) {
 static void complete_if_whole(struct op *message) {
     if (message->moved < message->size) return;
     if (message->kind == WRITE || message->kind == READ) return access_filled(message);
+    if (message->kind == RELAYED) return send_later(message);
     if (!message->matched) return;
     if (message->size > message->room) message->error = FI_ETRUNC;
     op_complete(message);
@@ -193,6 +194,11 @@ void whole_parcel_arrives(int index, uint64_t tag, uint64_t note, const void *by
     complete_if_whole(message);
 }
 
+static struct op *relayed_parcel_begins(const struct frame *frame) {
+    struct frame direct = {frame->tag, frame->data, frame->size, .kind = EAGER, .is_parcel = true};
+    return (int)frame->ticket == self_id ? message_begins(frame->ticket >> 32, &direct) : parcel_to_pass_on(frame);
+}
+
 /* Whether the peer can have sent this frame. `op` is the holder of the frame's ticket. */
 static bool is_sound(int index, const struct frame *frame, const struct op *op) {
     /* An op that is still being written cannot have been answered. */
@@ -200,6 +206,9 @@ static bool is_sound(int index, const struct frame *frame, const struct op *op) 
     switch (frame->kind) {
     case EAGER:
     case UNTAGGED: return frame->length == frame->size;
+    case RELAYED:
+        return frame->size && frame->length == frame->size &&
+               MAX(frame->ticket >> 32, (uint32_t)frame->ticket) < (uint64_t)node->ranks;
     case OFFER: return !frame->length && frame->size <= MAX_MESSAGE_BYTES;
     case TAKE: return !frame->length && is_answer && op->kind == OFFER;
     case DATA: return is_answer && (op->kind == DATA || op->kind == READ) && frame->length <= op->size - op->moved;
@@ -245,6 +254,7 @@ static void frame_begins(int index) {
         break;
     case WRITE:
     case READ: peer->in.op = access_arrives(index, frame); break;
+    case RELAYED: peer->in.op = relayed_parcel_begins(frame); break;
     default: peer->in.op = message_begins(index, frame);
     }
 }

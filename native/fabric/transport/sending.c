@@ -78,6 +78,10 @@ static bool start_frame(int index) {
             frame.length = op->size;
         }
         break;
+    case RELAYED:
+        op->moved = 0; /* it has counted the bytes that came */
+        frame.length = op->size;
+        break;
     case UNTAGGED:
         frame.length = op->size;
         if (!spend(&peer->bulk_spent, limits.bulk_bytes, frame.length)) return false;
@@ -105,7 +109,7 @@ static void end_frame(int index) {
     if (!op || op->kind == OFFER || op->kind == READ) return; /* the ticket keeps the op until the answer comes */
     op->moved += peer->out.frame.length;
     if (op->moved < op->size) return push(&peer->sends, op); /* at the back: smaller messages pass */
-    queued_copies -= op->owns_buffer;
+    *(op->kind == RELAYED ? &parcels_to_pass_on : &queued_copies) -= op->owns_buffer;
     op_release_buffer(op);
     if (op->kind == WRITE)
         push(&peer->unconfirmed_writes, op);
@@ -124,6 +128,8 @@ static bool write_to(int index) {
             {(char *)&out->frame + in_frame, sizeof out->frame - in_frame},
             {out->frame.length ? out->op->buffer + out->op->moved + in_body : "", out->frame.length - in_body},
         };
+        struct op *next = out->frame.kind == RELAYED ? peer->sends.head : NULL;
+        routes[index].more_follows = next && (next->kind == RELAYED || next->kind == EAGER); /* those never wait */
         size_t length = carrier_write(index, pieces);
         if (!length) break;
         moved = true;
@@ -134,6 +140,17 @@ static bool write_to(int index) {
     }
     if (peer->writing || peer->sends.head) mark_busy(index);
     return moved;
+}
+
+bool begin_relayed_frame(int relay, const struct op *send) {
+    struct frame frame = {send->tag, send->data, send->size, (uint64_t)self_id << 32 | send->peer, send->size, RELAYED};
+    struct iovec pieces[] = {{&frame, sizeof frame}, {send->buffer, send->size}};
+    size_t length = peers[relay].writing ? 0 : carrier_write(relay, pieces); /* a ring's least record holds a header */
+    if (!length) return false;
+    peers[relay].out = (struct cursor){frame, length, op_copy(send)};
+    peers[relay].writing = length < sizeof frame + send->size;
+    (peers[relay].writing ? mark_busy : end_frame)(relay);
+    return true;
 }
 
 void send_later(struct op *op) {

@@ -67,7 +67,8 @@ static void stop_polling_in_vain(void) {
 
 static size_t socket_write(int peer, const struct iovec pieces[2]) {
     struct msghdr message = {.msg_iov = (struct iovec *)pieces, .msg_iovlen = 2};
-    long length = SYS(sendmsg, routes[peer].socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    int flags = MSG_DONTWAIT | MSG_NOSIGNAL | (routes[peer].more_follows ? MSG_MORE : 0);
+    long length = SYS(sendmsg, routes[peer].socket, &message, flags);
     if (length < 0 && length != -EAGAIN) socket_failed(peer);
     return MAX(length, 0);
 }

@@ -77,6 +77,7 @@ extern void (*on_standby_poll)(void);
 /* parcels.c. A parcel is a message between two ranks that the MPI library never sees. No two that are under way between
  * a pair may have the same tag. Only from SINCE_OWN_COLLECTIVES on. */
 enum { SMALL_PARCEL_BYTES = 2000 };
+enum { ORDINAL_BITS = 20, CALL_BITS = 44 }; /* a tag has an ordinal, above it a call's number, and then a context */
 
 struct receipt {
     uint64_t note; /* what the sender gave beside the bytes */
@@ -90,6 +91,7 @@ struct parcel {
     char *buffer;
     size_t size;
     struct receipt *receipt; /* zeros at first. The receipt must stay in place until the parcel has ended */
+    int relay; /* of a send: the peer that takes it if that is a relay in this call, or the sender itself */
 };
 
 /* With `may_lend`, a large parcel within a node is lent: the receiver copies it straight from the sender's buffer. */
@@ -97,10 +99,16 @@ void parcel_send(const struct parcel *parcel, uint64_t note, bool may_lend);
 /* Posts a receive, which is optional. Whoever awaits a parcel must call `parcel_look` until it has ended. */
 void parcel_receive(const struct parcel *parcel);
 void parcel_look(const struct parcel *parcel);
-/* Delivers a parcel that came in a small ring or a bundle, and not in the peer's stream. */
+/* Delivers a parcel that came in a small ring, and not in the peer's stream. */
 void whole_parcel_arrives(int peer, uint64_t tag, uint64_t note, const void *bytes, size_t size);
 /* Call it for all awaited peers before looking for any, so that the cache misses overlap. */
 void parcel_prefetch(int peer, size_t size);
+
+/* relays.c. `tag` is the call's first. After an open that has succeeded, poll until the close does. */
+bool relay_open(uint64_t tag);
+bool relay_close(void);
+/* Waits until a peer on this node has reached that tag, or the deadline. If the peer is this rank, says that it has. */
+void meet_at_stage(int peer, uint64_t stage, int64_t deadline_ns);
 
 /* waiting.c */
 /* One round of reading and writing. If rounds keep finding nothing, it yields the core or sleeps. */
@@ -113,7 +121,7 @@ extern void (*on_spinning)(void *caller);
 void note_send(void);
 /* `crossings`: how often a message passed between two processes for the completed op. 0 for a send, and 2 for a
  * request's answer. */
-void note_completion(int crossings);
+void note_completion(int peer, int crossings);
 /* Put these around an MPI call that blocks, since only there may `progress` sleep. They nest, and need no fabric_enter.
  */
 void blocking_call_begins(void);

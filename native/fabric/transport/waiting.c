@@ -63,7 +63,14 @@ void note_send(void) {
     end_idling();
 }
 
-void note_completion(int its_crossings) {
+static void count_wait_for(int peer) {
+    struct waits *waits = (struct waits *)(own->peers + node->ranks) + rank_of(id_of(peer));
+    waits->count += waits->last_exchange != own->exchanges + exchanges;
+    waits->last_exchange = own->exchanges + exchanges;
+}
+
+void note_completion(int peer, int its_crossings) {
+    if (its_crossings && peer != ANY_PEER) count_wait_for(peer);
     if (has_sent) crossings = MAX(crossings, its_crossings);
     end_idling();
 }

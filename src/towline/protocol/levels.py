@@ -32,10 +32,7 @@ class Since:
     KEPT_THREAD_IDS = 1  # a restored thread has the id that it had, so timers can be tied to it
 
     # Level 4 is that of `eda2cb8`. No release had level 2 or 3.
-    TRUNCATION_NOTES = 4  # a collective's parcel says if an earlier one was too long for its buffer
-    DIRECT_VARIED_COLLECTIVES = 4  # calls such as MPI_Alltoallv send to each partner, and never through a relay
-    BROADCASTS_OF_ANY_LENGTH = 4  # a broadcast's receivers may offer more room than its root sends
-    IMMEDIATE_CONTEXTS = 4  # collectives that do not block have a context of their own
+    TODAYS_COLLECTIVES = 4  # below it, a rank that starts MPI on today's C has all ranks use the library's collectives
     LATE_CLOSING = 4  # a communicator, or the world, is closed only after the program's delete callbacks
     WINDOW_BOUNDS = 4  # ranks exchange the sizes of their windows, so that accesses can be checked
     LINKS_FOR_MPI_READS = 4  # MPI_File_open reads an outside file through a link in the scratch directory
@@ -69,5 +66,7 @@ class Since:
     RECORDED_LOOKS = 5  # a job with a user's key records what it sees outside its directory
     LAUNCHED_STEPS = 5  # Towline stands in for srun and mpiexec, and fails a job that runs a queue's command
     SUCCESS_AFTER_START = 5  # what was written before MPI_Init shows no success
+    RELAYED_PARCELS = 5  # in calls such as MPI_Alltoallv, ranks that are in the call pass on their neighbours' blocks
+    REDUCTIONS_IN_PARTS = 5  # a long vector is reduced in parts that stay in the caches
     STACKS = 5  # a process shows the proxy its threads' registers when it is parked, and before it dies of a fault
     ADDRESSES_BY_NODE = 5  # the file `addresses` has an entry for each node, not for each rank

@@ -11,6 +11,7 @@
 #include "fabric/transport/parcels.c"
 #include "fabric/transport/placement.c"
 #include "fabric/transport/receiving.c"
+#include "fabric/transport/relays.c"
 #include "fabric/transport/rings.c"
 #include "fabric/transport/run_dir.c"
 #include "fabric/transport/sending.c"
@@ -44,7 +45,7 @@ void die(const char *cause) { abort(); }
 static jmp_buf refused;
 void die(const char *cause) { longjmp(refused, 1); }
 #endif
-void note_completion(int crossings) {}
+void note_completion(int peer, int crossings) {}
 int shim_hide_fd(int fd) { return fd; }
 void note_routed_bytes(size_t bytes) {}
 int shim_connect(const char *name, int socket_type) { return -1; }
@@ -64,6 +65,7 @@ typeof(shim_half_call_shielded) shim_half_call_shielded __attribute__((alias("un
 typeof(shim_half_drop) shim_half_drop __attribute__((alias("unused")));
 typeof(start_standing_by) start_standing_by __attribute__((alias("unused")));
 typeof(hold_handlers_until_leave) hold_handlers_until_leave __attribute__((alias("unused")));
+typeof(progress_for) progress_for __attribute__((alias("unused")));
 typeof(release_handlers) release_handlers __attribute__((alias("unused")));
 void fabric_enter(void) {}
 void fabric_leave(void) {}

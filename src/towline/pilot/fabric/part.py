@@ -3,13 +3,11 @@
 import asyncio
 import contextlib
 import dataclasses
-import heapq
-import operator
 import os
 import shutil
 import socket
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -34,7 +32,8 @@ _KIB, _MIB = 1 << 10, 1 << 20
 _MAX_RING_BYTES, _MIN_RING_BYTES = _MIB, 16 * _KIB
 _SPIN_ON_OWN_CORE_S, _SPIN_ON_SHARED_CORE_S = 0.1, 0.002
 _SPIN_ACROSS_SITES_S = 0.0003  # a longer wait is for the link, and the router needs the core meanwhile
-_REPORTED_PAIRS_PER_RANK = 8
+_REPORTED_PAIRS_PER_RANK = 6
+_BYTES_PER_WAIT = 10_000_000  # what a link between sites carries while a message crosses it
 TRUNKS = 8  # from a node to others of its site. A job in which a node has no more others than this needs none
 _PARCELS_SHARE = 8  # the rings for small collectives may take this fraction (1/8) of the free memory
 
@@ -48,7 +47,13 @@ class Traffic(Record):
     provider_bytes: int = 0  # of those, over a libfabric provider
     exchanges: int = 0  # by the rank that waited least: times that it waited for a message after sending one
     waited_s: float = 0.0  # by that rank, blocked or polling. It computed for the rest, so it sets the pace
-    pairs: list[tuple[int, int, int]] = []  # the heaviest (slot, slot, bytes)
+    pairs: list[tuple[int, int, int]] = []  # the heaviest (slot, slot, weight)
+
+
+def _heaviest_peers(sent_bytes: dict[int, int], waits: dict[int, int]) -> list[tuple[int, int]]:
+    """A pair's weight is what it would cost to part the two, in bytes."""
+    weights = Counter(sent_bytes) + Counter({peer: count * _BYTES_PER_WAIT for peer, count in waits.items()})
+    return weights.most_common(_REPORTED_PAIRS_PER_RANK)
 
 
 def _limits(ranks: int) -> Limits:
@@ -207,7 +212,7 @@ class Fabric:
     def _prepare_collectives(self, free_bytes: int) -> None:
         launch, run_dir = self._context.launch, self._context.run_dir
         sites = [node.endpoint.site for node in launch.nodes]
-        placement.write(run_dir, launch.incarnation.epoch, self._node_of, sites, placement.TUNING)
+        placement.write(run_dir, launch.incarnation.epoch, self._node_of, sites, placement.tuning_for(launch))
         if len(self._local) > 1 and parcel_rings.file_bytes(len(self._local)) <= free_bytes // _PARCELS_SHARE:
             self._parcels = parcel_rings.ParcelRings(run_dir, self._local, self._file.salt)
 
@@ -299,9 +304,12 @@ class Fabric:
         if not self._mailboxes:
             return Traffic()
         by_node = [0] * len(self._context.launch.nodes)
-        heaviest = heapq.nlargest(
-            _REPORTED_PAIRS_PER_RANK * len(self._local), self._pairs(by_node), key=operator.itemgetter(2)
-        )
+        heaviest = []
+        for process, mailbox in self._mailboxes.items():
+            sent_bytes = mailbox.sent_bytes()
+            for peer, sent in sent_bytes.items():
+                by_node[self._node_of[peer]] += sent
+            heaviest += [(root_rank_of(process), *each) for each in _heaviest_peers(sent_bytes, mailbox.waits())]
         slots = numbers_in(self._step.slots)
         busiest = min((self._mailboxes[rank] for rank in self._local), key=lambda mailbox: mailbox.waited_s)
         return Traffic(
@@ -311,16 +319,8 @@ class Fabric:
             provider_bytes=self._network.sent_bytes() if self._network else 0,
             exchanges=busiest.exchanges,
             waited_s=busiest.waited_s,
-            pairs=[(slots[rank], slots[peer], sent) for rank, peer, sent in heaviest],
+            pairs=[(slots[rank], slots[peer], weight) for rank, peer, weight in heaviest],
         )
-
-    def _pairs(self, by_node: list[int]) -> Iterator[tuple[int, int, int]]:
-        """Each sender here, receiver, and the bytes between them, which it also adds to the receiver's node's."""
-        for process, mailbox in self._mailboxes.items():
-            rank = root_rank_of(process)
-            for peer, sent in mailbox.sent_bytes().items():
-                by_node[self._node_of[peer]] += sent
-                yield rank, peer, sent
 
     def cut_status(self) -> str:
         self._read_reports()

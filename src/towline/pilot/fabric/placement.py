@@ -9,6 +9,10 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from towline.protocol.levels import Since
+from towline.protocol.networks import TCP
+from towline.protocol.orders import Launch
+
 NAME = "fabric.placement"
 EARLY_RECORDS = 3  # a pair of ranks with few sockets gets one after this many records through the routers
 
@@ -36,6 +40,13 @@ class Tuning(NamedTuple):
 
 
 TUNING = Tuning()
+# A provider's message costs about as much as one within a node, so passing through a neighbour rarely pays.
+_ON_A_PROVIDER = {"relayed_bytes": 0, "bundled_block_bytes": 2 << 10, "node_pair_bytes": 8 << 10}
+
+
+def tuning_for(launch: Launch) -> Tuning:
+    has_provider = launch.level >= Since.RELAYED_PARCELS and all(node.network != TCP for node in launch.nodes)
+    return TUNING._replace(**_ON_A_PROVIDER) if has_provider else TUNING
 
 
 def write(run_dir: Path, epoch: int, node_of: Sequence[int], sites: Sequence[str], tuning: Tuning) -> None:

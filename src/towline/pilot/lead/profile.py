@@ -9,7 +9,7 @@ from towline.protocol.base import Incarnation
 from towline.protocol.gang import MeasurePace, Usage
 from towline.protocol.orders import NodePace, Paced, Profile, Report
 
-PAIRS_PER_RANK = 4
+PAIRS_PER_RANK = 6  # as many as a node reports for each, or a component that trades less would be left with none
 LEAST_COMPUTING = 1e-4
 FIRST_PACE_S = 2.0
 

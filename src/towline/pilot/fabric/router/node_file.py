@@ -194,13 +194,17 @@ class Mailbox:
         """How many records have passed through the router, in either direction, for each peer that has had any."""
         return self._counters(1)
 
-    def _counters(self, which: int) -> dict[int, int]:
+    def waits(self) -> dict[int, int]:
+        """In how many of its exchanges the rank has waited for each peer. Those of earlier releases count none."""
+        return self._counters(0, _PEERS + 2 * self._ranks)
+
+    def _counters(self, which: int, table: int = _PEERS) -> dict[int, int]:
         """Reads only the pages that the rank has written, so its cost follows the rank's partners and not the job."""
         found: dict[int, int] = {}
-        start = self._offset + 8 * _PEERS
+        start = self._offset + 8 * table
         for first, end in _written_spans(self._path, start, start + 16 * self._ranks):
             peers = range((first - start) // 16, (end - start) // 16)
-            counts = self._words[_PEERS + 2 * peers.start + which : _PEERS + 2 * peers.stop : 2].tolist()
+            counts = self._words[table + 2 * peers.start + which : table + 2 * peers.stop : 2].tolist()
             found.update(zip(itertools.compress(peers, counts), filter(None, counts), strict=True))
         return found
 
@@ -289,7 +293,7 @@ class NodeFile:
     ) -> "NodeFile":
         """`ring_bytes` is a power of two. The file is sparse: a ring takes memory only once it is used."""
         first_at = _round_up(8 * (_MAILBOX_OF + ranks), mmap.PAGESIZE)
-        rings_at = _round_up(8 * (_PEERS + 2 * ranks), mmap.PAGESIZE)
+        rings_at = _round_up(8 * (_PEERS + 4 * ranks), mmap.PAGESIZE)
         mailbox_bytes = rings_at + RINGS * ring_bytes
         salt = secrets.randbits(64) | 1
         layout = ranks, ring_bytes, first_at, mailbox_bytes, rings_at
