@@ -175,3 +175,6 @@ def test_what_cannot_be_right_is_refused_and_the_doctor_says_so_too(lab, make):
     shutil.rmtree(era.east), shutil.rmtree(era.west)
     with pytest.raises(Refusal, match="cannot be listed: No such file"):
         era.submit("true")
+    era.east.mkdir()
+    with pytest.raises(Refusal, match="is empty at every site"):
+        era.submit("true")

@@ -144,6 +144,8 @@ def _join(dataset: Dataset, lists: dict[tuple[str, ...], list[Listed]], tops: di
             )
         dataset.names.append(each)
         dataset.holders.append(holders)
+    if len(joined) == 1:
+        raise Refusal(f"the dataset {dataset.name} is empty at every site. Check that {place(*joined[b''])} is mounted")
     dataset.content_id = content_id(dataset.names)
 
 

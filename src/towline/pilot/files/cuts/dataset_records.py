@@ -41,7 +41,8 @@ class DatasetRecords:
             self._make(self._free_place(use, path), Listed(path, stat.S_IFLNK | 0o777, content=top))
 
     def _make(self, link: tuple[int, bytes], listed: Listed) -> Record:
-        record = Record(next(self._ids), listed.mode, (link,), listed.mtime_ns, listed.mtime_ns, listed.mtime_ns)
+        mode = listed.mode & ~(stat.S_ISUID | stat.S_ISGID)
+        record = Record(next(self._ids), mode, (link,), listed.mtime_ns, listed.mtime_ns, listed.mtime_ns)
         record.target = listed.content if stat.S_ISLNK(listed.mode) else b""
         check_records([record])
         self._records[record.id] = record
