@@ -107,11 +107,12 @@ def test_a_changed_or_purged_file_comes_from_another_site_also_after_a_move(make
 def test_a_file_that_no_site_has_fails_the_job_by_name_and_a_rerun_reads_the_same_version(make):
     era = make()
     job = era.submit(f"{AWAIT_GO}; cat {era.east}/1990/rain")
+    wait_until(lambda: era.client.status(job).state == "running", 200)  # so that `go` comes with a checkpoint
     (era.east / "1990/rain").unlink(), (era.west / "1990/rain").write_text("snow\n"), era.go(job)
     reason = era.failure_of(job)
     assert f"{era.east}/1990/rain at east is gone" in reason and f"{era.west}/1990/rain at west has changed" in reason
     (era.east / "1990/rain").write_text(era.rain)
-    assert era.output_of(era.client.rerun(job)[0]) == era.rain
+    assert era.output_of(era.client.rerun(job, from_checkpoint=True)[0]) == era.rain
 
 
 def test_what_only_one_site_has_is_stored_before_the_job_is_accepted(lab, make):
