@@ -1,6 +1,7 @@
 """The scheduler's figures, on a simulated clock.
 
 python -m benchmarks.scheduling traces [NAME ...] [--policies towline chained no-migration] [--seeds 5] [--only SITE]
+python -m benchmarks.scheduling table        the same, with one line for each trace and policy
 python -m benchmarks.scheduling hardware     the ensemble with each bandwidth scaled at random
 python -m benchmarks.scheduling variants     the ensemble with other limits, rates and first guesses
 python -m benchmarks.scheduling random       seeded random traces, against the better of the other policies
@@ -37,7 +38,7 @@ def checked(outcome):
     return outcome
 
 
-def measure(trace, seed, policy="towline", only=(), **told):
+def _told_sites(trace, only, **told):
     """`told` changes what the policy is told of every batch site. With `only`, the other sites run no pilots."""
     sites = {
         name: msgspec.structs.replace(config, **told) if config.kind == "batch" else config
@@ -45,8 +46,12 @@ def measure(trace, seed, policy="towline", only=(), **told):
     }
     for name in sites.keys() - set(only or sites):
         sites[name] = msgspec.structs.replace(sites[name], provider=None)
+    return sites
+
+
+def measure(trace, seed, policy="towline", only=(), **told):
     began_s = time.process_time()
-    outcome = checked(simulate(trace, seed, policy, timeline=True, sites=sites))
+    outcome = checked(simulate(trace, seed, policy, timeline=True, sites=_told_sites(trace, only, **told)))
     waits_s = defaultdict(list)
     for job in outcome.members:
         if job.first_start_s is not None:
@@ -134,7 +139,7 @@ def start(pool, args, trace, policy="towline", **told):
 def traces(pool, args):
     loaded = {name: load_trace(TRACES / f"{name}.json") for name in args.names or USUAL}
     for site in (site for trace in loaded.values() for site in trace.sites):
-        site.nodes_bypass_store_hosts |= args.bypass_store_hosts
+        site.nodes_bypass_store_hosts &= not args.through_store_hosts
     started = {
         (name, policy): start(pool, args, trace, policy, **({"max_queued_pilots": args.queued} if args.queued else {}))
         for name, trace in loaded.items()
@@ -154,6 +159,32 @@ def traces(pool, args):
                 f"  {user}: {len(waits_s)} members start after {median_h:.2f} h (median), {longest_h:.2f} h (max); "
                 f"none ran for at most {runs[0]['shut_out_s'][user] / HOUR_S:.2f} h"
             )
+
+
+def _row(name, seed, policy, only):
+    trace = load_trace(TRACES / f"{name}.json")
+    began_s = time.process_time()
+    outcome = simulate(trace, seed, policy, sites=_told_sites(trace, only))
+    is_idle = policy == "towline" and outcome.first_needless_wait
+    faults = ["MEMBERS ENDED WRONGLY"] * bool(outcome.ended_wrongly) + [f"seed {seed}: {is_idle}"] * bool(is_idle)
+    return outcome.summary.makespan_s / HOUR_S, outcome.summary.goodput, time.process_time() - began_s, faults
+
+
+def table(pool, args):
+    seeds = range(args.first_seed, args.first_seed + args.seeds)
+    started = {
+        (name, policy): [pool.submit(_row, name, seed, policy, args.only) for seed in seeds]
+        for name in args.names or USUAL
+        for policy in args.policies
+    }
+    for (name, policy), futures in started.items():
+        hours, goodputs, cpu_s, faults = zip(*(future.result() for future in futures), strict=True)
+        print(
+            f"{name}, {policy}: {statistics.mean(hours):.2f} h ({' '.join(f'{each:.1f}' for each in hours)}), "
+            f"goodput {statistics.mean(goodputs):.3f}, {statistics.mean(cpu_s):.0f} s",
+            *sorted({fault for each in faults for fault in each}),
+            flush=True,
+        )
 
 
 def ensemble_variants():
@@ -344,6 +375,7 @@ def scale(pool, args):
 def main():
     commands = {
         "traces": traces,
+        "table": table,
         "variants": variants,
         "hardware": hardware,
         "random": random_traces,
@@ -359,7 +391,7 @@ def main():
     parser.add_argument("--policies", nargs="+", default=["towline"])
     parser.add_argument("--seeds", type=int, default=5)
     parser.add_argument("--first-seed", type=int, default=1)
-    parser.add_argument("--bypass-store-hosts", action="store_true", help="nodes write and read the storage themselves")
+    parser.add_argument("--through-store-hosts", action="store_true", help="no node can see the storage itself")
     parser.add_argument("--queued", type=int, help="the most requests that may wait at once at a batch site")
     parser.add_argument("--only", nargs="+", default=(), metavar="SITE", help="run jobs at these sites alone")
     parser.add_argument("--waits", action="store_true", help="list the waits of each user, for the first seed")

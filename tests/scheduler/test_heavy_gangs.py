@@ -60,3 +60,21 @@ def test_storage_that_is_lost_during_a_planned_move_does_not_take_a_long_stay_wi
     calm.faults = [Fault(kind="storage_lost", site=home, at_s=stay.checkpoints_s[-1] - 1500, duration_s=3 * HOUR_S)]
     outcome = simulate(calm)
     assert not outcome.ended_wrongly and outcome.summary.lost_s["redone"] < HOUR_S
+
+
+def fast_storage(name, nodes, **more):
+    return site(name, nodes, storage_bytes_s=1e11, node_bytes_s=1e11, uplink_bytes_s=3e8, **more)
+
+
+def test_a_long_dear_job_does_not_wait_for_a_much_shorter_one():
+    sites = [fast_storage("a", 2, wall_s=48 * HOUR_S), site("b", 1, slots=1)]
+    members = [member(each, 4, 12 * HOUR_S + each, state_bytes_per_rank=1e11) for each in range(2)]
+    members.append(member("long", 4, 40 * HOUR_S, state_bytes_per_rank=1e11, submit_s=600))
+    assert run(sites, members).members[-1].first_start_s < 2.5 * HOUR_S
+
+
+def test_an_image_inside_a_leg_saves_work_where_pilots_often_crash():
+    sites = [site(name, 1, wall_s=48 * HOUR_S, crashes_per_node_hour=0.05, uplink_bytes_s=2e7) for name in "ab"]
+    job = member(1, 4, 200 * HOUR_S, state_bytes_per_rank=2e9, leg_s=4 * HOUR_S)
+    crashes = [each for each in run(sites, [job]).members[0].interruptions if "lost" in each.cause]
+    assert len(crashes) > 3 and max(each.redone_s for each in crashes) < HOUR_S

@@ -51,8 +51,8 @@ def test_nodes_may_bypass_the_store_hosts():
             "output"
         ]
 
-    assert output_s() == pytest.approx(3e11 / Costs().store_host_bytes_s, rel=0.02)
-    assert output_s(nodes_bypass_store_hosts=True) == pytest.approx(100, rel=0.02)
+    assert output_s(nodes_bypass_store_hosts=False) == pytest.approx(3e11 / Costs().store_host_bytes_s, rel=0.02)
+    assert output_s() == pytest.approx(100, rel=0.02)
 
 
 def test_the_limit_falls_with_legs_and_rises_with_output():

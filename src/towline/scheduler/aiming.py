@@ -14,6 +14,7 @@ from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
 
 PATIENT_MOVES = 4  # a job waits for slots at its own site for this many times the cost of a move
+DEAR_GAIN = 0.5  # a dear job changes sites only to lose less than this share of what it loses at its own
 GANGS_ON_ORDER = 4  # a site that is so many gangs short will surely have slots for a job that made way
 
 
@@ -74,6 +75,8 @@ def worse_than_waiting(state: State, job: Job, wanted_back: Counter[Site]) -> li
         return []
     slack_share, held_at = costs.slack_share(job, state.now_s), holders(job)
     own = costs.site_overhead(job, home) + home.on_demand * slack_share
+    if costs.is_dear(job, state.timing):  # going elsewhere would tie its copy to one link, so a small gain is none
+        own *= DEAR_GAIN
     return [
         site
         for site in job.per_node

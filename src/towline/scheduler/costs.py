@@ -145,7 +145,7 @@ def margin_s(job: Job, sites: dict[Site, int], timing: Timing) -> float:
     return min(2 * store_s(job, sites) + min(timing.departure_margin_s, SPARE_LIFE * life_s), 0.4 * life_s)
 
 
-def least_life_s(job: Job, site: Site, timing: Timing) -> float:
+def least_life_s(job: Job, site: Site, timing: Timing, wants_fresh: bool = True) -> float:
     """The least time that a pilot must have left to be worth starting the job on. A fresh pilot always has enough."""
     sites = {site: job.spec.ranks}
     if not job.cuts.are_possible:
@@ -153,7 +153,7 @@ def least_life_s(job: Job, site: Site, timing: Timing) -> float:
     least_s = min(margin_s(job, sites, timing) + 3 * move_s(job, sites), 0.55 * site.life_s)
     if job.legs.lengths_s and fits_a_leg(job, site, timing):
         return max(least_s, leg_life_s(job, site, timing, legs.length_s(job)))
-    if site.ripe_nodes > AMPLE_SUCCESSORS * site.node_limit and is_dear(job, timing):
+    if wants_fresh and site.ripe_nodes > AMPLE_SUCCESSORS * site.node_limit and is_dear(job, timing):
         return max(least_s, min(LEAST_STAY * site.life_s, least_s + job.most_left_s(job.progress.at_s)))
     return least_s
 

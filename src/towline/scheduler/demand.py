@@ -14,6 +14,7 @@ from towline.scheduler.sites import Site
 from towline.scheduler.spanning import is_acceptable, is_worth_spanning, limits, must_span, splits
 from towline.scheduler.state import State
 
+LIVES_FOR_A_BETTER_HOME = 4  # a job that outlasts so many pilots asks for a better site even before its first start
 ASK_PAYBACK = 2 * PAYBACK  # stricter than for the move itself, since a pilot that no job moves to stands idle
 
 
@@ -147,7 +148,12 @@ class Demand:
         self._earlier_homes += earlier
         if fitting or must_span(job):
             asked.update({site: max(home[site], asked.get(site, 0)) for site in home if not site.on_demand})
-        if fitting and not earlier and any(site.on_demand for site in home):
+        outlives_s = (job.spec.time_s or 0.0) / LIVES_FOR_A_BETTER_HOME
+        if (
+            fitting
+            and not earlier
+            and any(site.on_demand or (site.life_s < outlives_s and not job.stay.site) for site in home)
+        ):
             self._second_homes.append((job, next(iter(home))))
 
     def _slowest_parts_first(self, job: Job, home: dict[Site, int]) -> dict[Site, int]:
@@ -247,14 +253,14 @@ class Demand:
         if not here and all(site.on_demand >= first.on_demand and self._overhead(job, site) >= own for site in fitting):
             self._at_their_best.add(kind)
             return
-        slack_share = costs.slack_share(job, now_s)
+        slack_share, is_dear = costs.slack_share(job, now_s), costs.is_dear(job, self._state.timing)
 
         def loss(site: Site) -> float:
             return self._overhead(job, site) + site.on_demand * slack_share
 
         def gain_s(site: Site) -> float:
             left_then_s = job.left_s(now_s) - site.waits.typical_s
-            if left_then_s < 8 * queue.turn_s(job):
+            if left_then_s < (1 if is_dear else 8) * queue.turn_s(job):
                 return 0.0
             if here:
                 return math.inf
@@ -263,7 +269,7 @@ class Demand:
 
         best = max((site for site in fitting if here or site is not first), key=gain_s, default=None)
         is_moving_anyway = best and first.life_s < best.life_s and first.life_s < job.left_s(now_s)
-        if best and gain_s(best) > (
-            1 if is_moving_anyway and costs.is_dear(job, self._state.timing) else ASK_PAYBACK
-        ) * costs.usual_move_s(job):
+        if best and gain_s(best) > (1 if is_moving_anyway and is_dear else ASK_PAYBACK) * costs.usual_move_s(job):
             self._add(job, {best: ranks - here.get(best, 0)})
+            if is_dear and (need := self.needs[best]).least_life_s == math.inf:
+                need.least_life_s = costs.least_life_s(job, best, self._state.timing)

@@ -18,10 +18,11 @@ Parts = list[tuple[Node, int]]
 class Room:
     """The slots that a job could have: those that are free, its own, and those of the jobs that it would displace."""
 
-    def __init__(self, state: State, job: Job, avoid: Iterable[Pilot] = ()) -> None:
+    def __init__(self, state: State, job: Job, avoid: Iterable[Pilot] = (), wants_fresh: bool = True) -> None:
         self._state = state
         self._job = job
         self._avoid = set(avoid)
+        self._wants_fresh = wants_fresh
         self._tenants: dict[Node, list[tuple[Job, int]]] = {}
         self._pilots: dict[Site, dict[str, Pilot]] = {}
         self._displaced: set[Job] = set()
@@ -143,7 +144,7 @@ class Room:
         if not pilots:
             return offers
         job = self._job
-        least_deadline_s = self._state.now_s + costs.least_life_s(job, site, self._state.timing)
+        least_deadline_s = self._state.now_s + costs.least_life_s(job, site, self._state.timing, self._wants_fresh)
         for pilot in pilots.values():
             if (
                 pilot.retiring

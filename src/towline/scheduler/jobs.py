@@ -20,6 +20,7 @@ Phase = Literal["waiting", "starting", "running", "stopping"]
 OVERESTIMATE = 3  # users ask for up to about this many times what a job takes
 OVERRUN = 0.03  # the share of its estimate by which a job may run longer
 LEGS_KEPT = 24
+MUCH_UNCOPIED_S = 12 * 3600.0  # twice what periodic copies allow where the links can keep up
 
 
 class Gang:
@@ -386,6 +387,9 @@ class Job:
     def done_s(self, now_s: float) -> float:
         progress = self.progress
         return progress.base_s + progress.speed * (now_s - progress.at_s)
+
+    def has_much_uncopied(self, at_s: float) -> bool:
+        return self.done_s(at_s) - self.cuts.saved_s > MUCH_UNCOPIED_S
 
     def left_s(self, now_s: float) -> float:
         """Run time to go. Infinite without an estimate, or once the estimate has proved too low."""

@@ -96,7 +96,7 @@ class Placement:
         self._wanted_back = aiming.slots_wanted_back(state, seekers)
         self._free_idle_claims(seekers)
         reserved = [job for user in users for job in user.seekers if job.wait.reserved_s is not None]
-        heads = [queue.queue_of(user, state.now_s)[0] for user in users] if reserved else []
+        heads = [queue.queue_of(user, state.now_s)[0] for user in users if user.seekers] if reserved else []
         for job in sorted(reserved, key=lambda job: (-job.bulk, job.order)):
             rivals = [head for head in heads if not self._holders_of(head).isdisjoint(self._holders_of(job))]
             if any(other.user is job.user and other.spec.priority > job.spec.priority for other in rivals):
@@ -240,8 +240,7 @@ class Placement:
             if (claim := job.claim) and site in claim.gang.sites and job.left_s(state.now_s) > job.user.behind_s:
                 changed, instructions = state.changed, len(state.instructions)
                 state.drop_claim(job)
-                if not (self.trade_places(job) and job.claim and job.claim.earned):  # else it would try at every pass
-                    state.drop_claim(job)
+                if not self.trade_places(job):
                     state.claim(job, claim)
                     state.changed, state.instructions[instructions:] = changed, []
 
@@ -265,7 +264,8 @@ class Placement:
         at_once = min(MOVES_AT_ONCE + behind_moves // MOVES_PER_TRADE, MOST_TRADES)
         least_worth = usual_worth * (1 + costs.usual_move_s(job) / max(job.left_s(now_s), 1.0))
         safer = (other for other in ahead if other.gang and costs.worth(job, other.gang, now_s) > least_worth)
-        return self._displace(job, safer, "it had time in hand, and gave its safer slots to job", at_once)
+        why = "it had time in hand, and gave its safer slots to job"
+        return self._displace(job, safer, why, at_once, is_trade=True)
 
     def _barred_sites(self, job: Job, gang: Gang) -> list[Site]:
         """The sites that are reserved for a larger job, if this job would be in its way there."""
@@ -292,10 +292,10 @@ class Placement:
         why = "its user held more than a fair share, and it made way for job"
         return self._displace(job, sharing.over_their_share(state, job), why, MOVES_AT_ONCE_BY_RIGHT)
 
-    def _displace(self, job: Job, candidates: Iterable[Job], why: str, at_once: float) -> bool:
+    def _displace(self, job: Job, candidates: Iterable[Job], why: str, at_once: float, is_trade: bool = False) -> bool:
         """Moves out as few of the candidates as will make room, or none if all of them would not."""
         state = self._state
-        room = Room(state, job)
+        room = Room(state, job, wants_fresh=is_trade)
         busy = busy_sites(state, at_once)
         spans = must_span(job)
         gang = None
@@ -309,7 +309,8 @@ class Placement:
             gang = room.across_sites()
         if gang is None:
             return False
-        displaced = room.displaced_by(gang)
+        if not (displaced := room.displaced_by(gang)) and is_trade:
+            return False
         state.displace(job, Claim(gang, displaced, "other jobs made way"), why, optional=at_once < math.inf)
         return True
 

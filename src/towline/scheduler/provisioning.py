@@ -140,7 +140,7 @@ class Provisioning:
                     surplus -= job.slots
         out_of_requests = len(site.running) >= site.config.max_pilots and need.missing_slots > 0
         in_the_way = self._in_the_way(site, need, idle)
-        chosen = []
+        chosen, is_slow = [], sizing.is_slow(state, site)
         for pilot in idle:
             idle_s = state.now_s - pilot.idle_since_s
             is_fresh_enough = need.takes_fresh and uncounted.is_fresh(state, pilot)
@@ -154,6 +154,8 @@ class Provisioning:
                 why = "its nodes are too small for the jobs that wait"
             elif idle_s >= state.timing.idle_pilot_s and surplus >= pilot.slots:
                 why = "no job needs it"
+            elif is_slow and not pilot.was_used and pilot is not idle[-1] and surplus >= 2 * pilot.slots:
+                why = "a fresher spare has started"
             else:
                 continue
             surplus -= 0 if pilot.retiring else pilot.slots

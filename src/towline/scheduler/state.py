@@ -76,7 +76,7 @@ class State:
 
     def has_blocked_request(self, site: Site) -> bool:
         """Whether a request has waited its turn there, and is held only by our own node limit."""
-        return self.now_s - site.blocked_at_s < self.timing.patience_s
+        return site.ripe_nodes > 0 or self.now_s - site.blocked_at_s < self.timing.patience_s
 
     def wind_up_s(self, site: Site) -> float:
         return site.config.wind_up_s(self.timing) + self.timing.scheduler_tick_s

@@ -13,6 +13,7 @@ from towline.scheduler.state import State
 TAIL = 0.3  # a job may end last if it has this share of the time of all the work left to run
 ROUNDS_IN_HAND = 2.0  # the most unsaved work at a site, as a multiple of the time to write all its jobs
 WIDER = 8  # a job gives no turn to one that is smaller by more than this factor
+PRESSED_TURN = 0.1  # of the usual turn, if the job that waits is dear and its user's others are plainly shorter
 LIFE_BEFORE_TRADE = 0.1
 IMAGES_PER_LEAD = 2  # a member leaves the safer sites only to one that is behind it by the cost of so many images
 LEAD_SHARE = 0.03  # a member trades places only with one that is behind it by this share of their run time,
@@ -35,9 +36,11 @@ def with_time_in_hand(state: State, job: Job) -> Iterator[Job]:
         and other.spec.priority <= job.spec.priority
         and (is_surely_last or other.spec.time_s != job.spec.time_s)
     )
-    for other in _ahead(state, others, left_s - turn_s(job)):
+    is_pressed = is_surely_last and not job.user.is_ensemble and costs.is_dear(job, state.timing)
+    share = PRESSED_TURN if is_pressed else 1.0
+    for other in _ahead(state, others, left_s - share * turn_s(job)):
         is_fair_swap = other.slots <= WIDER * job.slots and other.wait.reserved_s is None
-        has_had_a_turn = min(other.likely_left_s(now_s), 2 * (now_s - other.stay.placed_s)) > turn_s(other)
+        has_had_a_turn = min(other.likely_left_s(now_s), 2 * (now_s - other.stay.placed_s)) > share * turn_s(other)
         if is_fair_swap and has_had_a_turn and _can_overlap(job, other):
             yield other
 
@@ -92,6 +95,7 @@ def _ahead(state: State, jobs: Iterable[Job], most_left_s: float) -> Iterator[Jo
     return (
         job
         for left_s, _, job in sorted(found)
+        if not job.has_much_uncopied(state.now_s)
         if not legs.is_inside_leg(job) and can_move(state, job) and left_s + _worst_loss_s(job, left_s) < most_left_s
     )
 

@@ -18,7 +18,6 @@ UNCOPIED_SHARE = 0.125  # of a job's run time, at most, that may be saved at one
 LOSSES_PER_COPY = 0.35  # a job is copied again after so many losses of its pilots are to be expected
 USUAL_UNCOPIED_S = 3600.0  # for a job that gave no estimate
 LONGEST_UNCOPIED_S = 6 * 3600.0
-TOO_MUCH_UNCOPIED_S = 2 * LONGEST_UNCOPIED_S  # with more, a job that leaves in good time stops only once its cut counts
 # Periodic copies are at least this many copy times apart, so that no job takes much of a link.
 COPY_TIMES_PER_INTERVAL = 20
 ROUNDS_PER_INTERVAL = 1  # and at least this many times as far apart as the site's storage needs to write all its jobs

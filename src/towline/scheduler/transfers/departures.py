@@ -12,7 +12,7 @@ from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 from towline.scheduler.transfers import routes
-from towline.scheduler.transfers.copies import TOO_MUCH_UNCOPIED_S, Copies
+from towline.scheduler.transfers.copies import Copies
 from towline.scheduler.transfers.rates import PASSES_PER_MOVE
 
 LINK_USE = 0.9  # of an uplink, for planned departures, less the share that all moves take of all uplinks
@@ -93,7 +93,7 @@ class Departures:
                 size_bytes = job.bytes_at(site)
                 survives = math.exp(-site.losses.per_s * max(latest_s - now_s, 0.0))
                 copy_s = size_bytes / spare_bytes_s[site]
-                is_exposed = job.done_s(latest_s) - job.cuts.saved_s > TOO_MUCH_UNCOPIED_S
+                is_exposed = job.has_much_uncopied(latest_s) and costs.is_dear(job, state.timing)
                 begin_by_s = (
                     latest_s - TRIES_IF_EXPOSED * costs.copy_s(job, site) / LINK_USE if is_exposed else latest_s
                 )

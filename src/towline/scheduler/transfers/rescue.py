@@ -33,6 +33,7 @@ def urgency(state: State, job: Job) -> Urgency:
     is_near = (
         job.gang.deadline_s - state.now_s < AMPLE_WRITES * _write_s(job, site) + AMPLE_ROUNDS * site.storage.round_s
     )
+    is_near |= not (job.can_store_here or job.departure.optional) and costs.is_dear(job, state.timing)  # over a link
     return Urgency.RESCUE if job.departure.is_last_chance or is_warned(job) or is_near else Urgency.MOVE
 
 

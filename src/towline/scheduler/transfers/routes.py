@@ -101,7 +101,7 @@ def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) 
         # The copy also takes the target's storage from the jobs that run there.
         return (
             *first,
-            storage.busy_share * len(site.jobs) if storage.busy_share > OVERWORKED and not job.claim else 0.0,
+            storage.busy_share * len(site.jobs) if storage.busy_share > OVERWORKED else 0.0,
             is_busy,
             site not in next_sites,
             blocks,
