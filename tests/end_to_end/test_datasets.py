@@ -95,7 +95,9 @@ def test_a_changed_or_purged_file_comes_from_another_site_also_after_a_move(make
     script = f"exec 3<{era.east}/1990/winds; head -c 10 <&3 >start.$PMI_RANK; {AWAIT_GO}"
     job = era.submit(f"{script}; cat start.$PMI_RANK - <&3 | md5sum; cat {era.east}/1990/rain", ranks=2, sites="east")
     wait_until(lambda: era.client.status(job).state == "running" and len(era.client.ls(job)) == 2, 200)
+    assert "has changed" not in era.lab.towline("cat", job, era.west / "empty").stderr
     era.client.hold([job])
+    assert "lies in a dataset" in era.lab.towline("ls", job, era.west, check=False).stderr
     before = (era.east / "1990/winds").stat()
     (era.east / "1990/winds").write_bytes(WINDS[::-1]), (era.east / "1990/rain").unlink()
     os.utime(era.east / "1990/winds", ns=(before.st_atime_ns, before.st_mtime_ns))

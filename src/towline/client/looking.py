@@ -18,7 +18,7 @@ from towline.protocol.looking import MAX_LISTED, MAX_READ_BYTES, FilePiece, Hold
 from towline.protocol.looks import GetLooks, Look, Looks
 from towline.protocol.stacks import NO_STACKS, GetStacks, Stack
 from towline.store.api import Reader
-from towline.store.tree import Directory, File, Symlink, read_tree
+from towline.store.tree import Directory, File, Symlink, is_within, read_tree
 from towline.store.tree_content import StoredContent
 from towline.store.tree_namespace import Named, Namespace
 
@@ -61,6 +61,16 @@ class _Committed:
         entry = Directory(b"") if real == self._files.directory else self._files.entries.get(real)
         return real, entry if self._files.travels(real) else None
 
+    def is_in_dataset(self, path: bytes) -> bool:
+        """No checkpoint shows such a file, and it cannot change."""
+        real = os.fsdecode(self.find(path)[0])
+        return any(is_within(real, top) for each in self.job.datasets for top in each.paths)
+
+    def missing(self, path: bytes) -> Refusal:
+        if not self.is_in_dataset(path):
+            return _missing(self.job, path)
+        return Refusal(f"{os.fsdecode(path)} lies in a dataset, which only a running job shows", "no_such_file")
+
     def listing(self, path: bytes) -> list[Listed] | None:
         real, entry = self.find(path)
         if not isinstance(entry, Directory):
@@ -69,7 +79,7 @@ class _Committed:
 
     async def read(self, path: bytes, offset: int, _: Holding = "none") -> FilePiece:
         if not isinstance(file := self.find(path)[1], File):
-            raise Refusal(f"{os.fsdecode(path)} is a directory", "no_such_file") if file else _missing(self.job, path)
+            raise Refusal(f"{os.fsdecode(path)} is a directory", "no_such_file") if file else self.missing(path)
         data = await self._content.read(file, offset, offset + MAX_READ_BYTES)
         return FilePiece(data=data, size_bytes=file.size_bytes, mtime_ns=file.mtime_ns)
 
@@ -153,9 +163,9 @@ async def list_files(session: Session, name: JobId, path: bytes, tell: Tell) -> 
         except Gone:
             _say_what_is_shown(job, tell)
             if saved is None:
-                raise _missing(job, path) from None
+                raise committed.missing(path) from None
             listed = saved
-    saved_by_name = {each.name: each for each in saved or ()}
+    saved_by_name = {each.name: each for each in (listed if committed.is_in_dataset(path) else saved or ())}
     return [_status(each, saved_by_name.get(each.name)) for each in listed]
 
 
@@ -170,7 +180,8 @@ async def read_file(session: Session, name: JobId, path: bytes, tell: Tell) -> A
                 _say_what_is_shown(job, tell)
                 source, piece = committed, await committed.read(path, 0)
             saved = committed.find(path)[1]
-            if not isinstance(saved, File) or (saved.size_bytes, saved.mtime_ns) != (piece.size_bytes, piece.mtime_ns):
+            stamp = (saved.size_bytes, saved.mtime_ns) if isinstance(saved, File) else None
+            if stamp != (piece.size_bytes, piece.mtime_ns) and not committed.is_in_dataset(path):
                 tell(f"{os.fsdecode(path)} has changed since {committed_name(job)}, so this has not counted yet")
             try:
                 async for data in read_whole(source, path, piece):

@@ -244,8 +244,9 @@ class JobStatus(Record):
     # If it resumes another job's checkpoint: the id of the first job in that line, and when that was submitted.
     goes_on_from: tuple[JobId, float] | None = None
     rerun_of: list[JobId] = []  # the last few jobs of which it is a rerun, directly or not
-    input_path: str = ""  # this and the next are as in `JobSpec`
+    input_path: str = ""  # this and the next two are as in `JobSpec`
     deliveries: list[Delivery] = []
+    datasets: list[DatasetUse] = []
     array_id: JobId = ""  # this and the next are as in `QueueJob`
     alias: str = ""  # it names the job as well as its id does
     events: list[UserEvent] = []  # its newest signals and puts, and all that it has yet to get

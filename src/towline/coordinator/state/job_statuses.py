@@ -62,6 +62,7 @@ class JobStatuses:
             alias=spec.queue.alias if spec.queue else "",
             input_path=spec.input_path,
             deliveries=spec.deliveries,
+            datasets=spec.datasets,
             events=job.events,
         )
         if job.kept:
