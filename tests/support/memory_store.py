@@ -45,6 +45,9 @@ class MemoryStore:
         self.got_bytes += len(self.chunks[chunk])
         return self.chunks[chunk]
 
+    def expect(self, chunks):
+        pass
+
     async def get_manifest(self, manifest):
         if manifest not in self.manifests:
             raise StoreError(f"no manifest {manifest}", "lost")

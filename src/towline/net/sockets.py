@@ -104,6 +104,12 @@ def favour_bursts(sock: socket.socket) -> None:
                 sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
 
 
+def favour_throughput(sock: socket.socket) -> None:
+    """Chooses BBR if this account may, for a copy that nothing paces. Reno's streams crawl for seconds after a loss."""
+    with contextlib.suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+
+
 @contextlib.contextmanager
 def closed_on_error(sock: socket.socket) -> Iterator[socket.socket]:
     try:

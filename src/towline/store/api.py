@@ -8,7 +8,7 @@ A cut may name a chunk or manifest without putting it again if the job's inputs 
 reach it, or if an earlier cut put it, a `sync` after that returned, and every cut since then has named it.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from typing import Literal, Protocol
 
@@ -86,3 +86,6 @@ class Reader(Protocol):
 
     async def get_manifest(self, manifest: Digest) -> bytes:
         """Its payload."""
+
+    def expect(self, chunks: Sequence[Digest]) -> None:
+        """Says that these will all be read soon. It only saves time."""

@@ -22,7 +22,7 @@ from towline.store.deliveries import list_delivered, read_in_place
 from towline.store.direct_reads import DirectReads
 from towline.store.fleet import Fleet
 from towline.store.joining import Joiner
-from towline.store.manifest import Manifest, load_manifest
+from towline.store.manifest import load_manifest
 from towline.store.remote import Server
 from towline.store.wire import Chunks
 from towline.store.writer import SiteWriter
@@ -93,13 +93,13 @@ class NearestReader:
             raise
 
     async def get_manifest(self, manifest: Digest) -> bytes:
-        return (await self.load(manifest)).payload
-
-    async def load(self, manifest: Digest) -> Manifest:
         loaded = await load_manifest(functools.partial(self.get, is_manifest=True), manifest)
+        self.expect(loaded.chunks)
+        return loaded.payload
+
+    def expect(self, chunks: Sequence[Digest]) -> None:
         if self._direct:
-            self._direct.expect(loaded.chunks)
-        return loaded
+            self._direct.expect(chunks)
 
 
 class StoreClient:
@@ -147,9 +147,6 @@ class StoreClient:
 
     def reader(self, sites: Sequence[str] = (), urgency: Urgency = Urgency.RESTART) -> Reader:
         """`sites` are tried first, after the caller's own; then every other site."""
-        return self.nearest_reader(sites, urgency)
-
-    def nearest_reader(self, sites: Sequence[str], urgency: Urgency) -> NearestReader:
         return NearestReader(self._fleet, sites, self._reading, urgency, self._update_servers)
 
     async def list_delivered(self, targets: Sequence[Target], root: Digest, taken: list[str]) -> list[DeliveredFile]:

@@ -246,6 +246,7 @@ class Restoration:
         fence = self.context.fence
         limits.lift_for_restore(remote.pid)
         filling = await self._run(filling_for, remote, state, self._windows)
+        self.context.reader.expect(filling.chunks)
         kept = await self._run(stretches_in_common, state, template[0], template[1].addresses()) if template else []
         await self._run(
             rebuild.map_memory, remote, state, filling, locate, [file.fileno() for file in unnamed], kept, fence

@@ -95,7 +95,7 @@ class NodeIncarnation:
         # A restore from the site's own storage yields to copies, which keep the scarcer links busy.
         is_at_hand = launch.resume and launch.nodes[node].endpoint.site in launch.resume.sites
         sites = [*(launch.resume.sites if launch.resume else ()), *launch.input_sites]
-        self._source = node_resources.store.nearest_reader(sites, Urgency.MOVE if is_at_hand else Urgency.RESTART)
+        self._source = node_resources.store.reader(sites, Urgency.MOVE if is_at_hand else Urgency.RESTART)
         self._reader = PrimedReader(self._source, Arrivals(node_resources.store))
         self._killing.callback(self._reader.stop_waiting)
         self._cleanup.callback(self._reader.free)

@@ -6,7 +6,7 @@ It is only a cache. The restore reads what the root names, and finds some of it 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from towline.host.tasks import Tasks
 from towline.net.channel import Channel
@@ -14,9 +14,9 @@ from towline.net.link import Link
 from towline.pilot.node.arrivals import Arrivals
 from towline.protocol.base import Digest, JobId
 from towline.protocol.gang import Coming
-from towline.store.api import Data, StoreError, is_in_place
+from towline.store.api import Data, Reader, StoreError, is_in_place
 from towline.store.carrying import Cargo
-from towline.store.client import NearestReader, StoreClient
+from towline.store.client import StoreClient
 
 log = logging.getLogger(__name__)
 
@@ -126,10 +126,9 @@ class RestorePrefetch:
 class PrimedReader:
     """Serves what this node has fetched or read ahead. It reads any other chunk after waiting on `arrivals`."""
 
-    def __init__(self, reader: NearestReader, arrivals: Arrivals) -> None:
+    def __init__(self, reader: Reader, arrivals: Arrivals) -> None:
         self._reader, self._arrivals = reader, arrivals
         self._cargo: Cargo | None = None
-        self._siblings: dict[Digest, list[Digest]] | None = {}  # each chunk's manifest's, while a copy is coming
 
     def take_over(self, cargo: Cargo) -> None:
         self._cargo, cargo.on_arrival = cargo, self._arrivals.let_go
@@ -137,7 +136,6 @@ class PrimedReader:
     def stop_waiting(self) -> None:
         """No copy is coming, or it has come."""
         self._arrivals.stop_waiting()
-        self._siblings = None
         if self._cargo:
             self._cargo.stop()
 
@@ -148,9 +146,6 @@ class PrimedReader:
     async def get(self, chunk: Digest) -> Data:
         if is_in_place(chunk):
             return await self._reader.get(chunk)
-        if self._cargo and self._siblings and (siblings := self._siblings.get(chunk)):
-            self._cargo.expect(siblings)  # whoever reads one of a manifest's chunks is likely to read the rest
-            siblings.clear()
         if not (self._cargo and chunk in self._cargo):
             await self._arrivals.wait_for(chunk)
         data = self._cargo.take(chunk) if self._cargo else None
@@ -158,7 +153,9 @@ class PrimedReader:
 
     async def get_manifest(self, manifest: Digest) -> bytes:
         await self._arrivals.wait_for(manifest)
-        loaded = await self._reader.load(manifest)
-        if self._siblings is not None:
-            self._siblings |= dict.fromkeys(loaded.chunks, loaded.chunks[:])
-        return loaded.payload
+        return await self._reader.get_manifest(manifest)
+
+    def expect(self, chunks: Sequence[Digest]) -> None:
+        self._reader.expect(chunks)
+        if self._cargo:
+            self._cargo.expect(chunks)

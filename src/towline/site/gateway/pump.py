@@ -15,7 +15,7 @@ import threading
 from collections.abc import Mapping
 
 from towline.host.clock import now_s
-from towline.net.sockets import favour_bursts
+from towline.net.sockets import favour_bursts, favour_throughput
 from towline.site.gateway.outflow import Flow
 
 _PIPE_BYTES = 512 << 10
@@ -54,8 +54,8 @@ class Pump:
 
     def join(self, first: socket.socket, second: socket.socket, flows: Mapping[socket.socket, Flow] = {}) -> None:
         """Takes both sockets over, and closes them when they are done. `flows` limit what is written to either."""
-        favour_bursts(first)
-        favour_bursts(second)
+        for sock in (first, second):
+            (favour_throughput if sock in flows and not flows[sock].is_paced else favour_bursts)(sock)
         with contextlib.suppress(PermissionError):  # past the account's allowance; the next pair tries again
             fcntl.fcntl(self._inlet, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
         self._arrivals.put((_End(first, flows.get(second)), _End(second, flows.get(first))))

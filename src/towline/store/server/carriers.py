@@ -26,7 +26,7 @@ class Carrier:
         """`limit_s` is for an errand, and for the node's silence."""
         self._limit_s, self._background, self._on_drop = limit_s, background, on_drop
         self.is_dropped = False
-        self.wanted: list[Digest] = []
+        self.wanted: set[Digest] = set()
         self._numbers = itertools.count()
         self._unsent: list[Errand] = []
         self._under_way: dict[int, asyncio.Future[Done | None]] = {}
@@ -106,8 +106,9 @@ class Carriers:
     def hear(self, news: Carried) -> None:
         carrier = self.named(news.carrier)
         if not carrier.is_dropped and len(self.waiting_for) < _MOST_WANTED:
-            new = {digest: carrier for digest in news.wanted if digest not in self.waiting_for}
-            self.waiting_for |= new
-            carrier.wanted += new
+            for digest in news.wanted:  # the later word stands, since the first may have been the old node's guess
+                self.waiting_for.get(digest, carrier).wanted.discard(digest)
+                self.waiting_for[digest] = carrier
+                carrier.wanted.add(digest)
         for done in news.done:
             carrier.note_done(done)

@@ -36,6 +36,7 @@ _REQUEST_S = 0.015  # a request asks for as many bytes as have lately arrived in
 _MOST_MESSAGES = 8  # in one request
 _RATE_MEMORY_S = 0.1
 _OVERTAKE_S = 1.0
+_PRESSING_DEPTH = 2
 _AWAITED_PACK_S, _PACK_S = 0.1, 2.0  # how long a pack stays open, if ranks may be filled from it, and otherwise
 
 
@@ -71,6 +72,11 @@ class Batch:
     def close_pack(self) -> None:
         if self.pack:
             self.pack.close()
+
+
+def _depth(batch: Batch) -> int:
+    """A copy that a job stands still for keeps more under way, so that a slow stream or a busy host leaves no gap."""
+    return _PRESSING_DEPTH if batch.rank[0] <= Urgency.MOVE else 1
 
 
 @dataclass(eq=False)
@@ -230,7 +236,7 @@ class Fetcher:
         """The messages for one request: fewer towards the end, so that the streams finish together."""
         inflow, most = self._inflows[batch.source.site], 1
         if self._is_packed(batch):
-            by_rate = round(inflow.count(0) * _REQUEST_S / MAX_CHUNK_BYTES)
+            by_rate = round(inflow.count(0) * _REQUEST_S * _depth(batch) / MAX_CHUNK_BYTES)
             most = max(1, min(by_rate, messages_left // inflow.large.places, _MOST_MESSAGES))
         taken, chunk_count = list[Wanted](), 0
         while batch.waiting and len(taken) < most and chunk_count <= MAX_DIGESTS - MAX_CHUNKS:
@@ -244,7 +250,8 @@ class Fetcher:
 
         def leave() -> None:
             self._inflows[batch.source.site].count(size_bytes := sum(arrived.values()))
-            window.leave(batch.rank[0], now_s() - began_s if size_bytes > MAX_CHUNK_BYTES // 4 else None)
+            took_s = (now_s() - began_s) / _depth(batch)
+            window.leave(batch.rank[0], took_s if size_bytes > MAX_CHUNK_BYTES // 4 else None)
 
         with contextlib.ExitStack() as place:
             place.callback(leave)
