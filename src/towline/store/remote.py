@@ -79,6 +79,8 @@ class Server:
         self._quiet = False
         self._lag_s = self._hung_s = 0.0
         self.takes_parts = False
+        # In the server's own process: answers a request with no connection, or gives None if that one needs it.
+        self.shortcut: Callable[[Message], Awaitable[Any] | None] = lambda _: None
         self.shared_directory: Path | None = None
         self.unshared_since_s = -math.inf  # when this host last found that it cannot use the server's directory
         self._checking: asyncio.Task[None] | None = None
@@ -270,22 +272,31 @@ class Server:
             raise StoreError(decode(header.body, str), header.error)
         return header
 
+    def _by_shortcut(self, request: Message) -> Awaitable[Any] | None:
+        if answer := self.shortcut(request):
+            self._roster = None  # its list of servers is this process's
+        return answer
+
     async def call(self, request: Message, reply: Any = None, chunks: Sequence[Data] = ()) -> Any:
+        if answer := self._by_shortcut(request):
+            return await answer
         return decode((await self._ask(request, chunks)).body, reply)
 
     async def fetch(self, request: Message) -> Chunks:
+        if answer := self._by_shortcut(request):
+            return dict(await answer)
         found: Chunks = {}
         await self._ask(request, (), found.update)
         return found
 
     async def stream(self, request: Message, take: Take) -> None:
-        """`take` is called in a thread as chunks arrive, and may be given one twice."""
+        """`take` is called as in `Wire.call`, and may be given one twice."""
         await self._ask(request, (), take)
 
     async def copy(
         self, digests: list[Digest], urgency: Urgency | None, arrived: dict[Digest, int], keep: Take, *, in_parts: bool
     ) -> None:
-        """Gives `keep` each chunk once, in a thread. A server that sends too few has found its copies damaged."""
+        """Gives `keep` each chunk once. A server that sends too few has found its copies damaged."""
         asked, wrong = set(digests), set[Digest]()
 
         def take(chunks: Chunks) -> None:

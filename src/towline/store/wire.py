@@ -75,6 +75,7 @@ class Wire:
         self._max_header_bytes = max_header_bytes
         self._framing = SealedFrames(link.send_key, link.receive_key)
         self._busy: asyncio.Future[Any] | None = None
+        self._is_closed = False
         self.lag_s = self.hung_s = 0.0
         self.roster: Roster | None = None
         timeout = struct.pack("ll", *divmod(int(link.silence_s * 1e6), 1_000_000))
@@ -89,6 +90,7 @@ class Wire:
         self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _NEAR_BUFFER_BYTES)
 
     def close(self) -> None:
+        self._is_closed = True
         if self._busy and not self._busy.done():
             # Closing under the thread would let it use the descriptor's next owner.
             with contextlib.suppress(OSError):
@@ -112,36 +114,76 @@ class Wire:
         return result
 
     async def call(self, request: object, chunks: Sequence[Data], take: Take) -> Header:
-        """`take` is given the chunks of each part and of the reply, in a thread."""
+        """`take` is given the chunks of each part and of the reply. It may block only if the request is `in_parts`."""
 
-        def exchange() -> Header:
+        def send() -> None:
             sizes = dict(enumerate(map(len, chunks)))
             *parts, last = fit_parts(sizes) if len(fit_messages(sizes)) > 1 else [list(sizes)]
             for part in parts:
                 self._send(request, [chunks[at] for at in part], is_part=True)
             self._send(request, [chunks[at] for at in last])
+
+        def receive(header: Header) -> Header:
             while True:
-                if (header := self._read_header()).sizes:
+                if header.sizes:
                     take(self._read_chunks(header.sizes))
                 if not header.is_part:
                     return header
+                header = self._read_header()
 
-        return await self._in_thread(exchange)
+        def exchange(begin: Callable[[], None]) -> Header:
+            begin()
+            return receive(self._read_header())
+
+        if getattr(request, "in_parts", False) or sum(map(len, chunks)) > _ON_LOOP_BYTES or len(chunks) > MAX_CHUNKS:
+            return await self._in_thread(lambda: exchange(send))
+        if unsent := self._send_at_once(request, chunks):
+            return await self._in_thread(lambda: exchange(lambda: self._write(unsent)))
+        if not await self._await_header(self.silence_s):
+            return await self._in_thread(lambda: receive(self._read_header()))
+        header = self._read_header()
+        return receive(header) if self._have_arrived(header) else await self._in_thread(lambda: receive(header))
+
+    def _send_at_once(self, body: object, chunks: Sequence[Data]) -> memoryview:
+        """Returns what the socket did not take."""
+        message = memoryview(b"".join(self._frames(body, chunks)))
+        with contextlib.suppress(BlockingIOError):
+            return message[self._sock.send(message, socket.MSG_DONTWAIT) :]
+        return message
+
+    def _peek(self) -> bytes | None:
+        with contextlib.suppress(BlockingIOError):
+            return self._sock.recv(_ON_LOOP_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+        return None
+
+    async def _await_header(self, limit_s: float) -> bool:
+        """Waits, with no thread, for the peer to speak. Returns whether a small header has arrived whole."""
+        loop, is_over = asyncio.get_running_loop(), asyncio.Event()
+        loop.add_reader(fd := self._sock.fileno(), is_over.set)
+        waiting, timer = loop.create_future(), loop.call_later(limit_s, is_over.set)
+        self._busy = waiting
+        try:
+            await is_over.wait()
+        finally:
+            loop.remove_reader(fd)
+            timer.cancel()
+            waiting.set_result(None)
+        if self._is_closed:
+            raise ConnectionError(f"the connection to {self.peer} was closed here")
+        if (arrived := self._peek()) is None:
+            raise TimeoutError(f"{self.peer} fell silent")
+        size = self._framing.size_at(arrived, 0, self._max_header_bytes) if len(arrived) >= LENGTH_BYTES else 0
+        return SEALED_OVERHEAD_BYTES < size <= len(arrived)
+
+    def _have_arrived(self, header: Header) -> bool:
+        """Whether the chunks after it are small, and can be read without waiting."""
+        size_bytes = sum(header.sizes)
+        if header.is_part or size_bytes > _ON_LOOP_BYTES:
+            return False
+        return not size_bytes or size_bytes + SEALED_OVERHEAD_BYTES <= len(self._peek() or b"")
 
     async def next_request(self, idle_s: float) -> Header:
-        """An idle connection uses no thread."""
-        loop, readable = asyncio.get_running_loop(), asyncio.Event()
-        loop.add_reader(self._sock.fileno(), readable.set)
-        try:
-            async with asyncio.timeout(idle_s):
-                await readable.wait()
-        finally:
-            loop.remove_reader(self._sock.fileno())
-        arrived = self._sock.recv(_ON_LOOP_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
-        size = self._framing.size_at(arrived, 0, self._max_header_bytes) if len(arrived) >= LENGTH_BYTES else 0
-        if SEALED_OVERHEAD_BYTES < size <= len(arrived):
-            return self._read_header()
-        return await self._in_thread(self._read_header)
+        return self._read_header() if await self._await_header(idle_s) else await self._in_thread(self._read_header)
 
     async def read_chunks(self, header: Header) -> Chunks:
         """Of a request, with all its parts."""
@@ -158,16 +200,13 @@ class Wire:
                 chunks |= self._read_chunks(header.sizes)
             return chunks
 
-        return await self._in_thread(lambda: read(header)) if header.sizes or header.is_part else {}
+        return read(header) if self._have_arrived(header) else await self._in_thread(lambda: read(header))
 
     async def reply(self, body: object, chunks: Sequence[Data] = (), bytes_s: float | None = None) -> None:
         if sum(map(len, chunks)) > _ON_LOOP_BYTES:
             return await self._in_thread(lambda: self._send(body, chunks, bytes_s=bytes_s))
-        message = memoryview(b"".join(self._frames(body, chunks)))
-        with contextlib.suppress(BlockingIOError):
-            message = message[self._sock.send(message, socket.MSG_DONTWAIT) :]
-        if message:
-            await self._in_thread(lambda: self._write(message))
+        if unsent := self._send_at_once(body, chunks):
+            await self._in_thread(lambda: self._write(unsent))
 
     async def send_parts(self, reads: Sequence[Callable[[], Sequence[Data]]], bytes_s: float | None) -> None:
         """Each of `reads` blocks, and gives the chunks of one part. One thread reads and sends them all."""

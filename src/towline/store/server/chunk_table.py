@@ -202,8 +202,9 @@ class ChunkTable:
             with contextlib.suppress(StoreError):
                 await self.off_loop(self._blobs.delete, row.blob)
 
-        self.thinned_packs.update(row.pack for row in rows if row.pack)
-        await for_each([row for row in rows if not row.pack and row.owns_blob], delete, 4)
+        packs = [row.pack for row in rows]
+        self.thinned_packs.update(filter(None, packs))
+        await for_each([row for row, pack in zip(rows, packs, strict=True) if not pack and row.owns_blob], delete, 4)
 
     async def delete(self, rows: Sequence[Row], with_files: Sequence[Row], *, unread: bool = False) -> int:
         """Returns the bytes freed. `unread`: the rows were listed without their data."""

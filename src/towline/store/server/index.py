@@ -8,6 +8,7 @@ has been examined. It is replaced only on proof of damage, and what can still be
 """
 
 import asyncio
+import contextlib
 import errno
 import functools
 import logging
@@ -34,6 +35,7 @@ from towline.store.api import StoreError
 INDEX_VERSION = 3
 INDEX_FILE, MIRROR_FILE = "index.sqlite", "mirror.sqlite"  # in the server's `path`
 _FULL_VACUUM = 1
+_CACHE_BYTES = 32 << 20
 
 
 def _own_size(row: str) -> str:
@@ -181,6 +183,9 @@ class Index:
         self._inode = path.stat().st_ino
         self._before_commit = before_commit
         self._reader, self._scanner = connect(path), connect(path)
+        for db in (self._writer, self._scanner):  # or one commit's pages, and a large index's inner ones, do not fit
+            with contextlib.suppress(sqlite3.Error, UnicodeError):
+                db.execute(f"PRAGMA cache_size = -{_CACHE_BYTES >> 10}")
         self._reading, self._scanning = threading.Lock(), threading.Lock()
         self._checker, self._checking = connect(path), threading.Lock()
         self._thread = ThreadPool(1, "index")

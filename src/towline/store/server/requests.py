@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from towline.host.clock import now_s
 from towline.host.tasks import uninterrupted
 from towline.net.link import Link
-from towline.protocol.base import Digest
+from towline.protocol.base import Digest, Message
 from towline.protocol.carrying import Carried, Carry
 from towline.protocol.datasets import ListDataset, ReadDataset, SurveyDataset
 from towline.protocol.delivery import ListDelivered, ReadInPlace
@@ -145,6 +145,25 @@ class Requests:
         self._left_reports = LeftReports(fleet.network.deployment.timing.patience_s)
         self._first_seen = FirstSeen()
         self._file_system = RightOfWay()
+        fleet.servers(self._site)[int(identity.name)].shortcut = self._shortcut
+
+    def _shortcut(self, request: Message) -> Awaitable[object] | None:
+        """Half of the requests that a small job causes are those that a server asks of itself."""
+        is_plain_get = isinstance(request, Get) and request.digests and not (request.in_parts or request.unchecked)
+        return (
+            self._answer_itself(cast(Request, request)) if is_plain_get or isinstance(request, Claim | Pull) else None
+        )
+
+    async def _answer_itself(self, request: Request) -> object:
+        try:
+            answer = await self._answer(self._fleet.network.identity, request, {})
+        except StoreError as error:
+            raise self._named(error) from None
+        return answer.found if isinstance(answer, Sending) else answer
+
+    def _named(self, error: StoreError) -> StoreError:
+        is_named = str(error).startswith(("store ", "no ")) or error.code not in ("full", "unreachable")
+        return error if is_named else StoreError(f"{self._name}: {error}", error.code)
 
     async def serve(self, link: Link) -> None:
         wire = Wire(link, MAX_LEADER_HEADER_BYTES if link.peer.role == "coordinator" else MAX_HEADER_BYTES)
@@ -172,8 +191,7 @@ class Requests:
                     await wire.send_parts(answer.parts, answer.bytes_s)
                     await wire.while_working(asyncio.ensure_future(self.sender.finish(answer)))
             except StoreError as error:
-                named = str(error).startswith(("store ", "no ")) or error.code not in ("full", "unreachable")
-                return await wire.refuse(error if named else StoreError(f"{self._name}: {error}", error.code))
+                return await wire.refuse(self._named(error))
             if isinstance(answer, Sending):
                 await wire.reply(None, answer.chunks, answer.bytes_s)
             else:

@@ -14,6 +14,7 @@ import asyncio
 import contextlib
 import functools
 import math
+from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 
 from towline.host.clock import now_s
@@ -31,6 +32,7 @@ _MANIFESTS_AT_ONCE = 32
 _BATCHES_AT_ONCE = 4  # of manifests; each takes several round trips to another site, and a commit
 _MAX_COPY_ROUNDS = 5
 RECHECKED_BYTES = 64_000_000  # of the chunks that a cut reuses
+_REMEMBERED_ROOTS = 64
 _LEAST_LEFT_BYTES = MAX_CHUNK_BYTES  # less is read sooner than another site could be asked whether it will fetch them
 
 Manifests = dict[Digest, Manifest | StoreError]  # without their payloads
@@ -82,6 +84,7 @@ def _side_by_side(digests: Iterable[Digest], manifests: Manifests) -> list[Diges
 class Roots:
     def __init__(self, fleet: Fleet, site: str, names: NameTable) -> None:
         self._fleet, self._site, self._names = fleet, site, names
+        self._rechecked: OrderedDict[Digest, list[Digest]] = OrderedDict()  # by root, for a request that is repeated
 
     async def _sizes_here(
         self, digests: Sequence[Digest], hashed_since_s: float, afresh: bool = False
@@ -143,17 +146,23 @@ class Roots:
         await together(map(ask, self._fleet.responsive(self._site)))
         return ages_s
 
-    async def _trusted(self, sizes: dict[Digest, int]) -> dict[Digest, None]:
+    async def _trusted(self, sizes: dict[Digest, int], request: MakeDurable) -> dict[Digest, None]:
         """The chunks of a cut that need not be hashed again."""
         if sum(sizes.values()) <= RECHECKED_BYTES:
             return {}
         ages_s, room_bytes = await self._hash_ages_s(list(sizes)), RECHECKED_BYTES
         trusted = dict.fromkeys(digest for digest in sizes if ages_s.get(digest, math.inf) < TRUSTED_FOR_CUTS_S)
-        for digest in sorted(trusted, key=ages_s.__getitem__, reverse=True):
-            if room_bytes <= 0:
-                break
-            room_bytes -= sizes[digest]
-            del trusted[digest]
+        if not (request.asked_ago_s and request.root in self._rechecked):
+            self._rechecked[request.root] = []
+            for digest in sorted(trusted, key=ages_s.__getitem__, reverse=True):
+                if room_bytes <= 0:
+                    break
+                room_bytes -= sizes[digest]
+                self._rechecked[request.root].append(digest)
+        for digest in self._rechecked[request.root]:
+            trusted.pop(digest, None)
+        if len(self._rechecked) > _REMEMBERED_ROOTS:
+            self._rechecked.popitem(last=False)
         return trusted
 
     async def _hash_beside_copies(self, digests: Sequence[Digest], request: MakeDurable, since_s: float) -> None:
@@ -178,7 +187,7 @@ class Roots:
         """What is here already is hashed while the rest is on its way."""
         here = await self._sizes_here(digests, -math.inf)
         since_s = asked_at_s - (0.0 if request.afresh else self._fleet.network.deployment.timing.lease_s)
-        trusted = await self._trusted(here) if request.is_cut and not request.afresh else {}
+        trusted = await self._trusted(here, request) if request.is_cut and not request.afresh else {}
         due = [digest for digest in digests if digest in here and digest not in trusted]
         if missing := [digest for digest in digests if digest not in here]:
             await self._refuse_if_too_large(missing, request)

@@ -3,7 +3,7 @@
 import functools
 from collections import Counter
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from towline.protocol.base import Digest
 from towline.protocol.identity import Identity
@@ -16,7 +16,7 @@ from towline.store.server.forwarding import Fresh
 from towline.store.server.inspection import Finding
 from towline.store.server.pacing import Pacer
 from towline.store.server.precedence import RightOfWay
-from towline.store.wire import MAX_CHUNKS, fit_parts
+from towline.store.wire import MAX_CHUNKS, Chunks, fit_parts
 
 _SENT_TO = "sent_to:"  # begins the name of the index's fact for each site
 
@@ -29,6 +29,7 @@ class Sending:
     chunks: Sequence[Data] = ()
     parts: Sequence[Callable[[], Sequence[Data]]] = ()
     findings: list[Finding] = field(default_factory=list)  # what reading the parts has shown
+    found: Chunks = field(default_factory=dict)  # `chunks` by their digests, if they were read from the disk
 
 
 class Sender:
@@ -57,7 +58,7 @@ class Sender:
         found = await self._store.read(request.digests[:MAX_CHUNKS], unchecked=request.unchecked)
         if not found:
             self._raise_doubt(request.digests)
-        return await self.of_chunks(peer, list(found.values()), request.urgency)
+        return replace(await self.of_chunks(peer, list(found.values()), request.urgency), found=found)
 
     def _take_fresh(self, peer: Identity, digests: Sequence[Digest]) -> list[Data]:
         """Nothing if the chunk must be read from the disk anyway."""
