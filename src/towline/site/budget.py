@@ -17,6 +17,8 @@ from towline.site.leases import Leases
 from towline.site.pilot import Pilot
 from towline.site.pilots import Pilots
 
+SLOW_CLOCK = 1.01  # the queue, which charges, may count so many seconds for each one of an agent or a proxy
+
 
 class Budget:
     def __init__(self, pilots: Pilots, leases: Leases, timing: Timing, now_s: float) -> None:
@@ -78,7 +80,7 @@ class Budget:
             since_s = max(pilot.launched_at_s or self._told_at_s, self._told_at_s)
             left_slot_s -= slots * max((pilot.since_s if pilot.state == "ended" else now_s) - since_s, 0.0)
             live_slots += slots * (pilot.state != "ended")
-        self._ends_at_s = now_s + left_slot_s / max(live_slots, 1) - self._margin_s
+        self._ends_at_s = now_s + left_slot_s / max(live_slots, 1) / SLOW_CLOCK - self._margin_s
         unwatched_s = self._timing.unwatched_pilot_s
         costs = (self._slots(each) * min(unwatched_s, each.request.wall_s or math.inf) for each in self._waiting())
         self._reserve_s = sum(costs) / max(live_slots, 1)
