@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable, Sequence
 from typing import TypeVar, cast
 
@@ -23,6 +24,7 @@ class Wire:
         self._chunks: Sequence[bytes] = ()
         self.roster: Roster | None = None
         self.hung_s = 0.0
+        self.silent_since_s = math.inf  # it sends nothing while it works, so its silence tells nothing
 
     def keep_senders_back(self) -> None:
         pass

@@ -24,6 +24,7 @@ from towline.protocol.store import Get, Roster
 from towline.protocol.transfers import Bulk, Urgency
 from towline.store.api import Data, StoreError
 from towline.store.connections import Connections
+from towline.store.hung_gateways import HungGatewayWatch
 from towline.store.server_list import ServerList
 from towline.store.spanning import Spanning
 from towline.store.stragglers import Pace, WatchedFetch
@@ -71,6 +72,8 @@ class Server:
         ends = [each for name, each in network.deployment.sites.items() if name in (site, network.identity.site)]
         has_other_gateway = any(len(end.gateways) > 1 for end in ends)
         self._paces: dict[Urgency | None, Pace] = defaultdict(lambda: Pace(has_other_gateway=has_other_gateway))
+        has_other_way = has_other_gateway and site != me.site
+        self._gateway_watch = HungGatewayWatch(self._dial, self.close, background) if has_other_way else None
         self.connections = self._pool(_UNHINDERED)
         self._probe_at_s: float | None = None
         self._timed_out = False
@@ -208,14 +211,23 @@ class Server:
         return Wire(link, MAX_LEADER_HEADER_BYTES)
 
     async def _exchange(
-        self, request: Message, chunks: Sequence[Data], take: Take, *, fresh: bool = False, oldest: bool = False
+        self,
+        request: Message,
+        chunks: Sequence[Data],
+        take: Take,
+        *,
+        fresh: bool = False,
+        oldest: bool = False,
+        is_last_try: bool = False,
     ) -> Header:
         if self._copies_cross_link and isinstance(request, Get) and request.digests:
             return await self._fetch_across_link(request, take)
         connections = self._connections_of(request)
         wire = await (self._dial() if fresh else connections.take(oldest=oldest))
+        watch = None if is_last_try else self._gateway_watch
         try:
-            answer = await wire.call(request, chunks, take)
+            with watch.over(wire) if watch else contextlib.nullcontext():
+                answer = await wire.call(request, chunks, take)
         except BaseException:
             wire.close()
             raise
@@ -257,7 +269,8 @@ class Server:
                 self.close()
                 if isinstance(error, TimeoutError) and (not reusing or self.site == self._network.identity.site):
                     raise
-                header = await self._exchange(request, chunks, take)  # it has restarted, or a gateway has gone
+                # It has restarted, or a gateway has gone or hangs.
+                header = await self._exchange(request, chunks, take, is_last_try=True)
         except OSError as error:
             self._probe_at_s, self._timed_out = now_s() + _PROBE_EVERY_S, isinstance(error, TimeoutError)
             self._quiet = False

@@ -10,6 +10,7 @@ A request or a reply may take several messages, of which all but the last are ma
 
 import asyncio
 import contextlib
+import math
 import select
 import socket
 import struct
@@ -20,6 +21,7 @@ from typing import Annotated, Any, TypeVar
 
 import msgspec
 
+from towline.host.clock import now_s
 from towline.host.threads import ThreadPool
 from towline.net.channel import decoder_of
 from towline.net.frames import LENGTH_BYTES, SEALED_OVERHEAD_BYTES, SealedFrames
@@ -34,6 +36,7 @@ MAX_CHUNKS = 1024  # in one message, and together at most MAX_CHUNK_BYTES
 MAX_REQUEST_MESSAGES = 8  # one request carries at most as much as this many messages
 MAX_HEADER_BYTES = 1 << 20
 MAX_LEADER_HEADER_BYTES = 64 << 20  # a coordinator lists every root
+STILL_WORKING_EVERY_S = 0.5
 _FRAME_BYTES = 1 << 20
 _NEAR_BUFFER_BYTES = 192 << 10
 _ON_LOOP_BYTES = 32 << 10  # less work than handing it to a thread
@@ -71,6 +74,8 @@ class Wire:
 
     def __init__(self, link: Link, max_header_bytes: int = MAX_HEADER_BYTES) -> None:
         self.peer, self.silence_s = link.peer, link.silence_s
+        self.silent_since_s = math.inf  # set while a small request waits for its answer to begin
+        self._speaks_every_s = min(STILL_WORKING_EVERY_S, link.silence_s / 4)
         self._sock = link.sock
         self._max_header_bytes = max_header_bytes
         self._framing = SealedFrames(link.send_key, link.receive_key)
@@ -139,6 +144,7 @@ class Wire:
             return await self._in_thread(lambda: exchange(send))
         if unsent := self._send_at_once(request, chunks):
             return await self._in_thread(lambda: exchange(lambda: self._write(unsent)))
+        self.silent_since_s = now_s()
         if not await self._await_header(self.silence_s):
             return await self._in_thread(lambda: receive(self._read_header()))
         header = self._read_header()
@@ -220,7 +226,7 @@ class Wire:
 
         sending = asyncio.ensure_future(self._in_thread(send))
         try:
-            while not (await asyncio.wait([sending], timeout=self.silence_s / 4))[0]:
+            while not (await asyncio.wait([sending], timeout=self._speaks_every_s))[0]:
                 if writing.acquire(blocking=False):  # it waits for the disk
                     try:
                         self._say_still_working()
@@ -251,7 +257,7 @@ class Wire:
             work.cancel()
 
     async def _wait_watching(self, work: asyncio.Future[Any]) -> bool:
-        """Returns whether `work` has ended within a quarter of the silence that the caller allows."""
+        """Returns whether `work` has ended before it is time to tell the caller again."""
         loop, fd = asyncio.get_running_loop(), self._sock.fileno()
         gone: asyncio.Future[None] = loop.create_future()
 
@@ -264,7 +270,7 @@ class Wire:
 
         loop.add_reader(fd, look)
         try:
-            await asyncio.wait([work, gone], timeout=self.silence_s / 4, return_when=asyncio.FIRST_COMPLETED)
+            await asyncio.wait([work, gone], timeout=self._speaks_every_s, return_when=asyncio.FIRST_COMPLETED)
         finally:
             loop.remove_reader(fd)
         if gone.done():
@@ -327,6 +333,8 @@ class Wire:
     def _read_frame(self, limit_bytes: int) -> bytes:
         length = self._fill(memoryview(bytearray(LENGTH_BYTES)))
         frame = memoryview(bytearray(self._framing.size_at(length, 0, limit_bytes)))
+        if self.silent_since_s < math.inf:
+            self.silent_since_s = now_s() if len(frame) == SEALED_OVERHEAD_BYTES else math.inf
         self._fill(frame[LENGTH_BYTES:])
         return self._framing.open(frame)
 

@@ -1,0 +1,63 @@
+"""Ends a call to another site whose connection leads through a gateway that hangs.
+
+A hung process's kernel still acknowledges, so only the server's silence shows it. A server that works on a request says
+so twice a second. If a call hears nothing for longer while the server answers a new connection, the fault is on the
+way. `net/channel.py` does the same for channels.
+"""
+
+import asyncio
+import contextlib
+import weakref
+from collections.abc import Awaitable, Callable, Iterator
+
+from towline.host.clock import now_s
+from towline.host.tasks import Tasks
+from towline.store.wire import STILL_WORKING_EVERY_S, Wire
+
+_SILENT_S = 2 * STILL_WORKING_EVERY_S
+_LOOK_EVERY_S = 0.25
+
+# A caller has one `Tasks` for all its servers.
+_watches_of: "weakref.WeakKeyDictionary[Tasks, weakref.WeakSet[HungGatewayWatch]]" = weakref.WeakKeyDictionary()
+
+
+class HungGatewayWatch:
+    """For the calls to one server."""
+
+    def __init__(self, dial: Callable[[], Awaitable[Wire]], close_idle: Callable[[], None], background: Tasks) -> None:
+        self._dial, self._close_idle, self._background = dial, close_idle, background
+        _watches_of.setdefault(background, weakref.WeakSet()).add(self)
+        self._wires: set[Wire] = set()
+        self._looking: asyncio.Task[None] | None = None
+
+    @contextlib.contextmanager
+    def over(self, wire: Wire) -> Iterator[None]:
+        self._wires.add(wire)
+        if not self._looking or self._looking.done():
+            self._looking = self._background.start(self._keep_looking())
+        try:
+            yield
+        finally:
+            self._wires.remove(wire)
+
+    async def _keep_looking(self) -> None:
+        while self._wires:
+            since_s = now_s() - _SILENT_S
+            is_alive = any(wire.silent_since_s < since_s for wire in self._wires) and await self._answers()
+            await asyncio.sleep(_LOOK_EVERY_S)  # a server that was only busy has spoken to all its callers by then
+            if is_alive and (hung := [wire for wire in self._wires if wire.silent_since_s < since_s]):
+                self._leave(hung)
+
+    def _leave(self, hung: list[Wire]) -> None:
+        """The same caller's idle connections to other servers may lead through that gateway too."""
+        for watch in _watches_of[self._background]:
+            watch._close_idle()
+        for wire in hung:
+            wire.close()
+
+    async def _answers(self) -> bool:
+        try:
+            (await self._dial()).close()
+        except OSError:
+            return False
+        return True
