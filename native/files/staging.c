@@ -25,6 +25,11 @@ int add_slot(struct file_table *file_table, struct more_files *more, uint64_t de
     return slot_number(file_table, file_table_add(file_table, device, inode, id, flags));
 }
 
+void note_deferred(struct file_table *table, uint64_t directory, const char *name) { /* names, up to an empty one */
+    for (long bytes; (bytes = strlen(name)); name += bytes + 1)
+        table->deferred_names[hash_bytes(directory, name, bytes) % DEFERRED_NAMES]++;
+}
+
 /* ---- for pilot/files/replica/empty_files.py: files of the right size, with no content yet ---- */
 
 struct laid {
@@ -58,7 +63,6 @@ int make_laid_files(int root, struct laid *files, long count, const char *paths,
     return 0;
 }
 
-/* While no process runs. */
 void enter_laid_files(struct file_table *file_table, struct more_files *more, const struct laid *files, long count,
                       int64_t version, int *slots) {
     callers_more = more;

@@ -82,8 +82,8 @@ class Pages:
     def payload_of(self, page: StoredPage) -> bytes:
         return self._payloads.get(page.manifest, page.payload)
 
-    def whole(self) -> Iterator[tuple[StoredPage | None, list[Record]]]:
-        """Each page with its checked records, directories first. None for a page to which shares have been added."""
+    def whole(self) -> Iterator[tuple[StoredPage, list[Record]]]:
+        """Each page with its checked records, directories first. One that shares add to is no longer that manifest."""
         shares: dict[int, list[Share]] = {}
         for page in self._tree.shares:
             for share in decode_page(self.payload_of(page), list[Share]):
@@ -96,7 +96,9 @@ class Pages:
             check_records(records)
             if {stat.S_ISDIR(record.mode) for record in records} != {count < len(self._tree.directories)}:
                 raise invalid("invalid saved files: a page is empty, or has both directories and files")
-            yield None if shared else page, records
+            if shared:
+                page = StoredPage("", b"", sum(1 + len(record.pieces) for record in records), page.fingerprint)
+            yield page, records
 
     def listing(self) -> Listing:
         children: dict[int, dict[bytes, Record]] = defaultdict(dict)
@@ -123,6 +125,11 @@ class Pages:
 
 
 def _add_shares(record: Record, shares: list[Share]) -> None:
+    first = shares[0]
+    is_one_piece = len(shares) == len(first.pieces) == len(record.pieces) == 1 and not record.pieces[0].chunk
+    if is_one_piece and first.pieces[0].length == record.pieces[0].length and not (first.read_ns or record.read_ns):
+        record.pieces = first.pieces  # as below, but five times as fast
+        return
     pieces = [*(piece for piece in record.pieces if piece.chunk), *(piece for each in shares for piece in each.pieces)]
     if sum(piece.length for piece in pieces) != sum(piece.length for piece in record.pieces):
         raise invalid("invalid saved files: a node's part is missing")

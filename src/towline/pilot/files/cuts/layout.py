@@ -77,6 +77,7 @@ class _Layout:
         self._directories: dict[int, Record] = {}
         # By directory: the start of a path there, and its names and their ids. Each name ends in a zero byte.
         self._places: dict[int, tuple[bytes, bytearray, array[int]]] = {}
+        self._incomplete: set[int] = set()  # the directories with deferred files
         self._unread_ns = unread_ns(os.fstat(replica.root_fd).st_ctime_ns)
 
     def make(self, pages: Iterable[tuple[Page, list[Record]]]) -> None:
@@ -131,19 +132,20 @@ class _Layout:
         return start + name
 
     def _begin(self, page: Page, records: list[Record], pool: ThreadPoolExecutor) -> _Making:
-        paths, structs, pack, defer = [], [], LAID.pack, self._replica.deferred.add
+        paths, structs, pack = [], [], LAID.pack
         defers = self._count > MOST_LAID_AT_START and self._replica.deferred.is_allowed
         deferred = [defers and len(each.links) == 1 and may_wait(each.mode, *each.links[0]) for each in records]
         for each, is_deferred in zip(records, deferred, strict=True):
             parent, name = each.links[0]
             if is_deferred:
                 self._name(each.id, parent, name)
-                defer(parent, name)
+                self._incomplete.add(parent)
             elif stat.S_ISREG(each.mode):
                 paths.append(self._name(each.id, parent, name))
                 times_ns = each.read_ns or each.atime_ns, each.mtime_ns, each.btime_ns
                 flags = bool(each.pieces), has_holes(each), parent == UNLINKED
                 structs.append(pack(each.id, each.mode, each.size, *times_ns, each.changed_ns or each.btime_ns, *flags))
+        self._table.header.files += sum(deferred)
         files = EmptyFiles(structs, paths)
         return _Making(page, records, deferred, files, pool.submit(files.make, self._replica.root_fd, self._unread_ns))
 
@@ -202,6 +204,8 @@ class _Layout:
 
     def _children_of(self, directory: int) -> dict[bytes, int]:
         _, names, ids = self._places.pop(directory)
+        if directory in self._incomplete:
+            self._replica.deferred.note_names(directory, bytes(names))
         return dict(zip(bytes(names).split(b"\0"), ids, strict=False))
 
 

@@ -15,7 +15,7 @@ from towline.protocol.jobs import DatasetUse
 from towline.protocol.orders import Launch
 from towline.store.api import Reader
 from towline.store.paged.names import FIRST_INPUT_ID, ROOT, TOPS, WORK, path_in_job
-from towline.store.paged.records import Record, records_of
+from towline.store.paged.records import Record, encode_page, records_of
 from towline.store.paged.tree import PagedTree, Pages, decode_paged_tree
 from towline.store.tree import TREE_VERSION, Directory, Entry, File, HardLink, Tree, read_tree, version_of
 
@@ -96,8 +96,8 @@ def _new_pages(make_records: Callable[[], Collection[Record]]) -> Iterator[tuple
 
 def _stored_pages(pages: Pages) -> Iterator[tuple[Page, list[Record]]]:
     for stored, records in pages.whole():
-        if stored and stored.manifest:
-            summary = (stat.S_ISDIR(records[0].mode), stored.weight, stored.fingerprint)
-            yield Page(pages.payload_of(stored), ids_of(records), *summary, stored=stored), records
+        summary = ids_of(records), stat.S_ISDIR(records[0].mode), stored.weight, stored.fingerprint
+        if stored.manifest:
+            yield Page(pages.payload_of(stored), *summary, stored=stored), records
         else:
-            yield Page.of(records, _NO_NODE), records
+            yield Page(encode_page(records), *summary), records

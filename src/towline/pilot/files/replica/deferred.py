@@ -59,6 +59,10 @@ class Deferred:
 
     def note_name(self, parent: int, name: bytes) -> None:
         """When a deferred file gets this name. Needs the lock on names, if any process runs."""
+        self.note_names(parent, name + b"\0")
+
+    def note_names(self, parent: int, names: bytes) -> None:
+        """Each ends in a zero byte. It does no harm if some are of files that are on the disk."""
         table = self._table
         if parent not in self._incomplete:
             if not table.trailer.layings:
@@ -66,7 +70,7 @@ class Deferred:
                 table.trailer.layings = table.stamp()
             table.entry(self._idle.slots[parent]).flags |= INCOMPLETE
             self._incomplete.add(parent)
-        table.note_deferred(parent, name)
+        table.note_deferred(parent, names)
 
     def lay_out(self, file_ids: Iterable[int]) -> None:
         """Those that are deferred. Needs the lock on names, and a drain under it.

@@ -61,7 +61,7 @@ def _library() -> ctypes.PyDLL:
     library.file_table_note_link.argtypes = [c_void_p, c_char_p, c_char_p]
     library.file_table_has_dead_writer.argtypes = library.file_table_count_change.argtypes = [c_void_p]
     library.hash_name.argtypes, library.hash_name.restype = [c_uint64, c_char_p], c_uint64
-    library.hash_bytes.argtypes, library.hash_bytes.restype = [c_uint64, c_char_p, c_int64], c_uint64
+    library.note_deferred.argtypes = [c_void_p, c_uint64, c_char_p]
     return library
 
 
@@ -225,7 +225,7 @@ class FileTable:
         self._entries = (Entry * SLOTS).from_buffer(self._memory, _ENTRIES_AT)
         self._attributes = (Attributes * SLOTS).from_buffer(self._memory, _ATTRIBUTES_AT)
         self.trailer = _Trailer.from_buffer(self._memory, _TRAILER_AT)
-        self.used_marks, self._deferred_names = self.trailer.used_marks, self.trailer.deferred_names
+        self.used_marks = self.trailer.used_marks
         self.address = ctypes.addressof(self.header)
         self._stamp = self.header.epoch = first_stamp(epoch)
         self.trailer.directory_moves = self.trailer.caught_up = self._stamp
@@ -307,8 +307,9 @@ class FileTable:
                 if (entry := self.entry(slot)).inode and not entry.flags & OUTSIDE:
                     yield entry.id
 
-    def note_deferred(self, directory: int, name: bytes) -> None:
-        self._deferred_names[_library().hash_bytes(directory, name, len(name)) % _DEFERRED_NAMES] += 1
+    def note_deferred(self, directory: int, names: bytes) -> None:
+        """Each name ends in a zero byte."""
+        _library().note_deferred(self.address, directory, names)
 
     def note_link(self, name: bytes, text: bytes = b"") -> None:
         """Before a symbolic link gets this name. `text` is what a new one holds on the disk."""

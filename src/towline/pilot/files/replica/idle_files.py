@@ -141,7 +141,8 @@ class IdleFiles:
         self._places, self._numbers = IdMap(), itertools.count()
         self._uncompressed: OrderedDict[_Block, tuple[bytes, Sequence[int]]] = OrderedDict()  # with the records' starts
         self._uncompressed_bytes = self._woken_names = 0
-        self._last_id, self._last_place = -1, 0  # of an idle file: most callers ask about one several times in a row
+        self._last_id = -1  # most callers ask about one file several times in a row
+        self._last_place: tuple[_Block, int] | None = None
 
     def clear(self) -> None:
         for table in (self.inodes.awake, self.slots.awake, self.missing.awake, self.blocks, self._uncompressed):
@@ -158,10 +159,10 @@ class IdleFiles:
 
     def place_of(self, file_id: int) -> tuple[_Block, int] | None:
         if file_id != self._last_id:
-            if (place := self._places.get(file_id)) is None:
-                return None
-            self._last_id, self._last_place = file_id, place
-        return self.blocks[self._last_place >> _PLACE_BITS], self._last_place % (1 << _PLACE_BITS)
+            self._last_id, self._last_place = file_id, None
+            if (place := self._places.get(file_id)) is not None:
+                self._last_place = self.blocks[place >> _PLACE_BITS], place % (1 << _PLACE_BITS)
+        return self._last_place
 
     def add(self, payload: bytes, ids: Sequence[int], slots: "array[int]", is_missing: Iterable[bool]) -> None:
         """Takes a page of files that are in none of the tables."""
@@ -169,6 +170,7 @@ class IdleFiles:
         self.blocks[number] = _Block(number, payload, ids, slots, bytearray([1]) * len(ids), bytearray(is_missing))
         for place, file_id in enumerate(ids, number << _PLACE_BITS):
             self._places.add(file_id, place)
+        self._last_id = -1
 
     def set_slot(self, file_id: int, slot: int) -> None:
         """It wakes nothing."""

@@ -41,8 +41,8 @@ class _Decoded(Pages):
     def __init__(self, pages: Iterable[list[Record]]) -> None:
         self._decoded = list(pages)
 
-    def whole(self) -> Iterator[tuple[StoredPage | None, list[Record]]]:
-        return ((None, records) for records in self._decoded)
+    def whole(self) -> Iterator[tuple[StoredPage, list[Record]]]:
+        return ((StoredPage("", b"", 0, 0), records) for records in self._decoded)
 
 
 def key_of(page: StoredPage) -> str:
