@@ -42,11 +42,12 @@ class NamedPieces:
 
     async def find(self, wanted: set[bytes] | set[Digest]) -> set[Piece]:
         """Those with any of these real paths, or of these digests."""
-        hashes, keys = set(map(hash, wanted)), set[str]()
+        hashes, keys, passed_over = set(map(hash, wanted)), set[str](), set[str]()
 
         async def look_at(part: tuple[StoredPage, bool]) -> None:
             (page, is_flat), key = part, key_of(part[0])
-            if key in self._summaries and hashes.isdisjoint(self._summaries[key]):
+            if key in passed_over or (key in self._summaries and hashes.isdisjoint(self._summaries[key])):
+                passed_over.add(key)  # the roots share most of their pages
                 return
             if key not in self._pieces:
                 payload = page.payload or await self._reader.get_manifest(page.manifest)
