@@ -22,7 +22,7 @@ def file_bytes(local_ranks: int) -> int:
 
 class ParcelRings:
     def __init__(self, run_dir: Path, local: Sequence[int], salt: int) -> None:
-        self._local, self._salt = local, salt
+        self._local, self._salt, self._path = local, salt, run_dir / NAME
         with open(os.open(run_dir / NAME, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600), "r+b") as file:
             file.truncate(file_bytes(len(local)))
             self._memory = memoryview(mmap.mmap(file.fileno(), 0))
@@ -33,10 +33,12 @@ class ParcelRings:
         rings_end = count * count * _RING_BYTES
         counters = self._memory[rings_end:].cast("Q")
         consumed = counters[:: _COUNTER_BYTES // 8].tolist()
-        stamps = self._memory[:rings_end].cast("Q")
+        places = (pair * _RING_BYTES + position % _RING_BYTES for pair, position in enumerate(consumed))
+        with self._path.open("rb") as file:  # a look through the mapping would allocate each ring that was never used
+            stamps = memoryview(b"".join(os.pread(file.fileno(), 8, place) for place in places)).cast("Q")
         records = dict.fromkeys(self._local, b"")
         for pair, position in enumerate(consumed):
-            if stamps[(pair * _RING_BYTES + position % _RING_BYTES) // 8] != position ^ self._salt:
+            if stamps[pair] != position ^ self._salt:
                 continue
             data = self._memory[pair * _RING_BYTES :][:_RING_BYTES]
             for sender, parcel in Ring(data, counters[pair * _COUNTER_BYTES // 8 :], self._salt).records(consume=False):

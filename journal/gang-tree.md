@@ -1,0 +1,45 @@
+# A gang as a tree
+
+**Problem.** The widest job is to have 30,000 ranks on 470 nodes. The lead dialled and polled every node, half of them through the gateways. Every node got a list of all ranks, and at a restore read three manifests
+of every other node: 660,000 reads in all.
+
+## The tree
+
+`protocol/gang_tree.py` gives each node at most 16 children, and the lead one more for each other site. So 470 nodes are at most three hops from the lead, and one connection crosses to each site.
+`pilot/node/branch.py` passes calls down, and answers and changed states up. `protocol/gang.py` has the rules.
+
+| Who repeats a call whose connection has broken, by reasoning | |
+|---|---|
+| The lead. An inner node tries once, and reports the failure | One silent leaf makes a whole site repeat a call every second, and a `Store` may take minutes. |
+| Each hop, for as long as it takes | After the lead has repeated a `Begin`, an inner node holds two. The second may arrive after `Forget`, and start the step again. |
+| Each hop, while its parent waits (chosen) | It needs `Abandon`, and then behaves like the direct call that it replaces. |
+
+- Answers are passed on whole and not reduced, so no caller changed. The lead's work still grows with the nodes, at one decode each. The barrier `settle` takes 0.015 s on 128 nodes.
+- A site's answers now share a frame of 64 MiB. An answer that is over its share is left out, and the lead asks for it by itself.
+- Only a node's parent calls it silent. Sickness and breakage never went through the lead: each proxy tells its own agent. A refusal carries its node's number.
+- There is no way round a lost inner node, since the loss of any node ends the incarnation.
+- Files keep their own connections on the same shape, because their stream is ordered.
+
+## The snapshot's index
+
+The root lists each node's slots as ranges. A restoring node reads the manifests of the nodes that had its slots, and the lead also those of the earlier lead, which had the serial steps. Two facts concern all ranks: the highest
+call counts, and the generations of process ids in use. Nodes send theirs with the answer to `Store`, and the lead stores the sum as one more manifest of each part, so the readers hardly changed. Had the lead read the
+manifests back instead, each cut would have taken a further round of reads. A snapshot of an earlier release has no index, and is read whole.
+
+## What the walls really were
+
+The guess was that the lead's connections were the wall. They were not the first, nor the second. Profiles are of `benchmarks.wide_gang --ranks 8192 --stub`, on a loaded machine, one run each.
+
+| Wall | How it showed | Change | Gain by itself |
+|---|---|---|---|
+| Scans of every local rank's counters for every peer | 65% of the proxies' time. With the tree in place, 30,000 stub ranks still lost their first incarnation, three times of three | The fabric reads only the counters that were written | A proxy's move: 0.98 to 0.48 core-s |
+| Three small objects in the store for each rank, at 0.2 to 0.4 ms each for each copy | The stores used more CPU in a cut than all proxies | An image's record of up to 128 KiB, and up to 1 KiB at the end of a stream, lie in the node's manifest | Eight servers, one cut: 19.3 to 6.5 core-s, and 5.0 to 1.6 s. Cancel and `logs`: 16 to 1.6 s. For 512 real ranks that print nothing: 3.7 to 3.3 core-s |
+| [Library searches](library-searches.md), with Open MPI | | | |
+| Following a job, by reading | Each reply asked every node twice, and sifted all ranks' offsets once for each node: 14 million steps at 30,000 | `lead/live_output.py` keeps each node's poll open | A quiet node is asked twice for 20 lines of another, and not 40 times |
+| `Step.slot_of`, by reading | It walked a span for each rank of a step that goes round the nodes | Bisection | Not measured |
+| A cut looked at each ring for parcels through its mapping | 3% of the proxies' time | `pread`, which allocates nothing | By arithmetic, up to 16 MiB of `/dev/shm` on a node of 64 ranks |
+
+Ranks as ranges take a launch of 30,000 from about 150 to 65 KB, by arithmetic. Each node still gets every node's address, and reads a root that names every node's manifests. Both grow with the nodes, which is why
+the limit has a number of nodes too. The limit counts the nodes that a job needs on the largest nodes of its sites. The scheduler may still place it on more, smaller ones.
+
+The price of small records in the node's manifest: a node that takes over a few ranks of another reads the records of all of them, up to 128 KiB each.
