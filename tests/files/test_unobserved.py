@@ -130,6 +130,8 @@ async def test_so_is_one_of_a_log_that_another_node_writes_without_notice(job, r
     a, b = await job.start(2)
     for _ in range(3):
         await b.shell("echo line >> log")
+        await job.spaces[1].flush()  # or a write that arrives after the read fails the job before the cut can
+    assert job.spaces[0]._claims.any_foreign
     await a.shell(f"{raw}/dynamic r log || true")
     with pytest.raises(CannotCut, match="log was read"):
         await job.cut()
