@@ -35,10 +35,16 @@ from towline.store.server.room import Room
 from towline.store.server.verifier import Verifier
 
 _ROWS_AT_ONCE = 256
+_FEW_ROWS, _TINY_BYTES = 16, 32 << 10
 _INSERT_ATTEMPTS = 5
 
 Look = Callable[[Row], Finding | None]
 log = logging.getLogger(__name__)
+
+
+def _is_tiny(row: Row) -> bool:
+    """Such a chunk came with its row, and is hashed sooner than a thread could be woken."""
+    return row.blob is None and isinstance(row.data, bytes) and len(row.data) <= _TINY_BYTES
 
 
 class ChunkStore:
@@ -87,7 +93,12 @@ class ChunkStore:
         return findings
 
     async def _examine_and_act(self, digests: Sequence[Digest], look: Look) -> list[Finding]:
-        findings = await self.table.off_loop(lambda: self.examine(self.table.rows(digests), look))
+        if len(digests) > _FEW_ROWS:
+            findings = await self.table.off_loop(lambda: self.examine(self.table.rows(digests), look))
+        elif all(map(_is_tiny, rows := await self.table.few_rows(digests))):
+            findings = self.examine(rows, look)
+        else:
+            findings = await self.table.off_loop(self.examine, rows, look)
         await self.act_on(findings)
         return findings
 

@@ -61,6 +61,8 @@ class ChunkTable:
         self.thinned_packs: set[str] = set()  # packs that may have room to free
         self._changing: Counter[Digest] = Counter()  # their files are being written or deleted
         self._watchers: list[set[Digest]] = []
+        self._querying = asyncio.Lock()
+        self._next_query: tuple[list[Digest], asyncio.Task[dict[Digest, Row]]] | None = None
 
     async def close(self) -> None:
         await self.index.close()
@@ -101,6 +103,21 @@ class ChunkTable:
     def rows(self, digests: Sequence[Digest]) -> list[Row]:
         """Blocks."""
         return list(itertools.starmap(Row, self._select("*", digests)))
+
+    async def few_rows(self, digests: Sequence[Digest]) -> list[Row]:
+        """Callers that wait together share one query, which begins only after each of them has asked."""
+
+        async def query(asked: list[Digest]) -> dict[Digest, Row]:
+            async with self._querying:
+                self._next_query = None
+                return {row.digest: row for row in await self.off_loop(self.rows, asked)}
+
+        if not self._next_query:
+            self._next_query = (asked := list[Digest]()), asyncio.create_task(query(asked))
+            self._next_query[1].add_done_callback(lambda task: task.cancelled() or task.exception())
+        self._next_query[0].extend(digests)
+        rows = await asyncio.shield(self._next_query[1])
+        return [rows[digest] for digest in dict.fromkeys(digests) if digest in rows]
 
     async def places(self, digests: Sequence[Digest]) -> list[Row]:
         """The rows without their data."""
@@ -214,8 +231,10 @@ class ChunkTable:
             # that was read from it, so any name that is not this chunk's is taken to match.
             sql = """DELETE FROM chunks WHERE digest = ?1 AND (blob IS ?2 OR NOT instr(blob, ?1) OR ?2 LIKE '%\ufffd%')
                 AND (?3 OR data IS ?4 OR typeof(data) NOT IN ('blob', 'null'))"""
-            gone = [row for row in rows if db.execute(sql, (row.digest, row.blob, unread, row.data)).rowcount]
-            return sum(row.size for row in gone if isinstance(row.size, int) and not row.pack)
+            values = [(row, row.pack, (row.digest, row.blob, unread, row.data)) for row in rows]
+            db.executemany(sql, [each for _, pack, each in values if pack])
+            gone = [row for row, pack, each in values if not pack and db.execute(sql, each).rowcount]
+            return sum(row.size for row in gone if isinstance(row.size, int))
 
         digests = [row.digest for row in rows]
         with self.changing_files(digests):
