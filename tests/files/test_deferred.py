@@ -14,7 +14,9 @@ from tests.files.test_unobserved import new_kernel
 from tests.support.lab import wait_until
 from tests.support.rig import Rig
 from towline.pilot.contracts import CannotCut
+from towline.pilot.files.owner.sights import inode_at
 from towline.pilot.files.replica.file_table import MAX_FILES
+from towline.protocol.delivery import DeliveredFile, DropFiles, FindDroppable
 from towline.protocol.jobs import SuccessCheck
 from towline.protocol.levels import Since
 from towline.protocol.orders import Exited
@@ -87,8 +89,21 @@ async def test_the_proxy_finds_such_files_too(job):
         assert sorted(await job.spaces[0].glob(pattern)) == names
 
 
+async def test_a_delivered_file_is_dropped_without_being_laid_out(job):
+    _, b = await job.start(2)
+    await b.shell("echo content > f")
+    await job.cut()
+    files = [DeliveredFile(path=b"f", site="a", place=b"/results/f", size_bytes=8, pieces=bytes(32))]
+    for space in job.spaces:
+        request = FindDroppable(files=files, unchanged_since_ns=space.dropping.latest_ns)
+        assert (await space.dropping.answer(request)).indexes == [0]
+        await space.dropping.answer(DropFiles(attempt=1, files=files))
+        assert inode_at(space._replica.model, b"work/f").in_place()
+    assert on_disks(job) == [[], ["f"]]
+
+
 async def test_nothing_is_deferred_for_the_processes_of_an_earlier_release(job, monkeypatch):
-    monkeypatch.setattr("tests.files.nodes.LEVEL", Since.MORE_FILES - 1)
+    monkeypatch.setattr("tests.files.nodes.LEVEL", Since.DEFERRED_FILES - 1)
     a, _ = await job.start(2)
     await a.shell("touch f")
     saved = await job.cut()

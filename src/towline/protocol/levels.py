@@ -60,6 +60,7 @@ class Since:
     CHECKED_EXTERNAL32 = 5  # a type that the program's own MPI lays out otherwise in external32 fails the job
     CHECKED_RAW_CALLS = 5  # a program whose own system calls cannot be followed is refused, or kept off the node
     MORE_FILES = 5  # a process knows the second part of the file table, so a job may have two million files
+    DEFERRED_FILES = 5  # a process asks for a file that its node lacks, and marks those that it uses for the audit
     LINGER_LIMIT = 5  # a background process that outlasts --linger fails the job
     OWNED_SHM_NAMES = 5  # any use of a name in /dev/shm by another rank than its maker fails the job, on any node
     NO_DROPPED_WRITES = 5  # a write to a hard link's copy, or below a cache that is not known, fails the job

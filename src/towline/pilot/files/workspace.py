@@ -97,7 +97,8 @@ class Workspace:
         replica = self._replica = Replica(
             root, file_table, InodeRecords(context.launch.incarnation.epoch, context.node)
         )
-        self._all_ask = replica.deferred.is_allowed = filters.can_notify() and context.launch.level >= Since.MORE_FILES
+        self._all_ask = filters.can_notify() and context.launch.level >= Since.DEFERRED_FILES
+        replica.deferred.is_allowed = self._all_ask
         cuts = self._cuts = Cuts(context, replica, self._on_error)
         content = self._content = Content(context, replica, cuts.preserve, tasks)
         self.looking, self.puts = Looking(replica, content), Puts(context, replica, content, cuts.sought)

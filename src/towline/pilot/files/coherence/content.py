@@ -27,6 +27,7 @@ _PURPOSE = "file-content"
 _LOAD_BYTES, _LOAD_PIECES = MAX_CHUNK_BYTES, 1024
 _LOADS_AT_ONCE = 12
 _SMALL_BYTES, _SMALL_FILES = 64 << 10, 128  # reading one small file brings this many others from the same node
+_MOST_SMALL_FILES = 400_000  # of all nodes, that are remembered for that. The oldest are forgotten
 _LEAST_AHEAD_BYTES, _MOST_AHEAD_BYTES = 1 << 20, 64 << 20
 _RETRY_S = 0.005
 
@@ -69,7 +70,9 @@ class Content:
 
     def note_written(self, file_id: int, node: int) -> None:
         if file_id in self._replica.missing and self._replica.model.inodes[file_id].size <= _SMALL_BYTES:
-            self._small_at_node[node][file_id] = None
+            (small := self._small_at_node[node])[file_id] = None
+            if len(small) > (most := _MOST_SMALL_FILES // len(self._context.launch.nodes)):
+                self._small_at_node[node] = dict.fromkeys(itertools.islice(small, most // 2, None))
 
     def forget(self, file_id: int) -> None:
         for files in self._small_at_node.values():

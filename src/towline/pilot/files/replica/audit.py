@@ -34,7 +34,7 @@ _LEAST_EVENTS = 100  # before a watch is given up
 class Audit:
     def __init__(self, replica: Replica, level: int) -> None:
         self._replica, self._watches = replica, Watches()
-        self._may_watch = level >= Since.MORE_FILES and is_local(replica.root_fd)
+        self._may_watch = level >= Since.DEFERRED_FILES and is_local(replica.root_fd)
         # By directory: its path, and its inode and change time on the disk when its names were last known to be right.
         self._listed: dict[int, tuple[bytes, tuple[int, int]]] = {}
 
