@@ -12,7 +12,7 @@
 #include <stddef.h>
 #include <stdint.h>
 
-enum { SLOTS = 1 << 20, FIRST_FILES = 750000, MORE_SLOTS = 1 << 21, MAX_FILES = 2000000 };
+enum { SLOTS = 1 << 20, FIRST_FILES = 750000, MORE_SLOTS = 1 << 21, MAX_FILES = 2200000 };
 enum { LOG_BYTES = 8 << 20, BLOCK_BYTES = 1 << 16, MAX_NODES = 1 << 14 };
 enum { LINK_NAMES = 1 << 16, PATH_FACTS = 1 << 15, SOUGHT_NAMES = 1 << 12, SLOTS_PER_MARK = 64 };
 enum { FILTERS = 2, FILTER_STEPS = 254, WRITE_INTENTS = 256, FLAG_BYTES = 1024, DEFERRED_NAMES = 1 << 21 };

@@ -67,7 +67,7 @@ async def test_deferred_files_count_towards_the_limit(job):
     job.header(1).files = MAX_FILES - 3
     await a.shell("touch 1 2 3")
     assert (await b.attempt("open('4', 'w')")).errno == errno.ENOSPC
-    assert "only 2,000,000" in job.failures.pop()
+    assert "only 2,200,000" in job.failures.pop()
 
 
 async def test_a_stranger_in_a_deferred_files_place_stops_the_cut(job):

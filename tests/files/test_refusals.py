@@ -95,7 +95,7 @@ async def test_a_file_past_the_limit_fails_the_job(job):
     job.header(0).files = MAX_FILES
     for call in ("open('f', 'w')", "os.open('.', os.O_TMPFILE | os.O_RDWR)"):
         assert (await a.attempt(call)).errno == errno.ENOSPC
-        assert "only 2,000,000" in job.failures.pop()
+        assert "only 2,200,000" in job.failures.pop()
 
 
 async def test_a_mapping_that_is_made_writable_later_is_found_out(job):

@@ -20,7 +20,7 @@ from towline.host.native import NATIVE_DIR
 from towline.store.times import mtime_of
 from towline.store.tree import SOUGHT_NAME_BYTES
 
-SLOTS, FIRST_FILES, MORE_SLOTS, MAX_FILES = 1 << 20, 750_000, 1 << 21, 2_000_000
+SLOTS, FIRST_FILES, MORE_SLOTS, MAX_FILES = 1 << 20, 750_000, 1 << 21, 2_200_000
 LOG_BYTES, BLOCK_BYTES, MAX_NODES = 8 << 20, 1 << 16, 1 << 14
 STALE, FOREIGN, QUIET, SOLE, OUTSIDE, UNLOCKED, MAPPED, WRITABLE, UNREAD, BROUGHT = (1 << bit for bit in range(10))
 MAPPED_ELSEWHERE, KEEPS_UNFETCHED, MAY_RUN, INCOMPLETE = (1 << bit for bit in range(10, 14))
