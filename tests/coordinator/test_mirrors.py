@@ -190,6 +190,30 @@ async def test_a_term_can_be_given_up_just_as_its_mirrors_hear_of_a_commit(store
             await term.resign()
 
 
+async def test_commits_go_on_while_the_records_are_read_for_a_mirror_and_it_gets_them_too(stores):
+    term = await first_term(with_empty_disk(stores, "first"))
+    await term.commit(changes(1, changed=b"old", deleted=b"old"))
+    has_read, may_end, load = asyncio.Event(), asyncio.Event(), term._local.load
+
+    async def load_slowly():
+        records = await load()
+        has_read.set()
+        await may_end.wait()
+        return records
+
+    term._local.load = load_slowly
+    async with asyncio.timeout(60):
+        for mirror, news in term._mirrors.items():
+            mirror.restart(None)
+            news.set()
+        await has_read.wait()
+        await term.commit(changes(2, changed=b"new", deleted=None))
+        may_end.set()
+        await term.replicated()
+    await term.resign()
+    assert await (await with_empty_disk(stores, "second").campaign()).load() == changes(2, changed=b"new")
+
+
 async def test_records_larger_than_a_message_reach_a_mirror_and_come_back(stores):
     records = {f"key{number}": bytes([number]) * (1 << 20) for number in range(70)}
     term = await with_empty_disk(stores, "first").campaign()

@@ -39,7 +39,10 @@ class Term(Protocol):
         """The size of the records beyond which no further job may be accepted."""
 
     async def load(self) -> dict[str, bytes]:
-        """Every record, with the effect of every commit of earlier terms that succeeded or ever will."""
+        """Every record, with the effect of every commit of earlier terms that succeeded or ever will.
+
+        A key that this term commits meanwhile may show its old value or its new one.
+        """
 
     async def commit(self, changes: Changes) -> None:
         """Stores all of `changes` durably or none, and only if no later term has begun.

@@ -280,6 +280,7 @@ class MirroredTerm:
         self._first_proven = math.inf  # the revision of the term's first commit after it was proven
         self._overtaken = asyncio.Event()
         self._writing = asyncio.Lock()
+        self._loads: dict[object, dict[str, bytes | None]] = {}  # what has been committed during each that is under way
         self._progress = asyncio.Event()
         # Each with the event that wakes its sender.
         self._mirrors = {Mirror(server, first.revision): asyncio.Event() for server in servers}
@@ -309,12 +310,22 @@ class MirroredTerm:
     async def _load_checked(self, mirror: Mirror | None = None) -> tuple[dict[str, bytes], Lineage]:
         """Damage ends the term, and the next one catches up from a mirror.
 
-        Commits go on while the records are checked. `mirror`, which is to be refilled, notes all those after the load.
+        Commits go on meanwhile, or leases would run out. `mirror`, which is to be refilled, notes the later ones.
         """
-        async with self._writing:
-            records, lineage = await self._local.load(), self._lineage
-            if mirror:
-                mirror.restart(lineage.revision)
+        meanwhile = self._loads[token := object()] = {}
+        try:
+            records = await self._local.load()
+            async with self._writing:
+                lineage = self._lineage
+        finally:
+            del self._loads[token]
+        if mirror:
+            mirror.restart(lineage.revision)
+        for key, value in meanwhile.items():
+            if value is None:
+                records.pop(key, None)
+            else:
+                records[key] = value
         try:
             if (await check_in_slices(records)).lineage != lineage:
                 raise Damaged("its disk has lost its newest commits")
@@ -355,6 +366,8 @@ class MirroredTerm:
             changes = {**changes, LINEAGE_KEY: msgspec.msgpack.encode(lineage)}
             await self._local.commit(changes)
             self._lineage = lineage
+            for meanwhile in self._loads.values():
+                meanwhile.update(changes)
             if proven == (self.number, revision):
                 self._first_proven = min(self._first_proven, revision)
             for mirror, news in self._mirrors.items():

@@ -23,6 +23,7 @@ from towline.protocol.versions import check_version
 
 SQLITE_VERSION = 1
 RETRY_S = 0.2
+_PAGE_RECORDS = 500
 # The only record in a file that has replaced a damaged one, so that the file is not taken for a new deployment's.
 _REPLACED_KEY = "replaces-a-damaged-file"
 
@@ -105,7 +106,17 @@ class SqliteTerm:
         self._store = store
 
     async def load(self) -> dict[str, bytes]:
-        return await self._store.transact(lambda database: dict(database.execute("SELECT key, value FROM records")))
+        """A page at a time, so that commits can go between."""
+        records: dict[str, bytes] = {}
+
+        def next_page(database: sqlite3.Connection) -> dict[str, bytes]:
+            query = "SELECT key, value FROM records WHERE key >= ? ORDER BY key LIMIT ?"
+            rows = database.execute(query, (next(reversed(records), ""), _PAGE_RECORDS))
+            return {key: value for key, value in rows if key not in records}
+
+        while page := await self._store.transact(next_page):
+            records.update(page)
+        return records
 
     async def commit(self, changes: Changes) -> None:
         def write(database: sqlite3.Connection) -> None:
