@@ -1,4 +1,4 @@
-"""What a job would lose if its node kept other jobs' cuts in memory. journal/alternatives/keepers.md has the design.
+"""What a job would lose if its node kept other jobs' cuts in memory. journal/keepers.md has the design.
 
 .venv/bin/python -m benchmarks.keeper_noise [--ranks 16] [--mb-s 500]
 
