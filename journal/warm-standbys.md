@@ -34,7 +34,8 @@ The floor is the election, about 1.8 s with no records at all. At full size a st
 
 It has no standby, so a restart loads everything. If a mirror is a commit behind, as is usual after a crash under load, the mirror is written afresh before users are answered.
 At full size (1.3 GB) that failed: all agents were dropped 20 s into the term, and no user had an answer 70 s into it. The likely cause is that each mirror's refill held the commit lock while it read all records. Now the read
-takes no lock, and the commits made meanwhile are laid over it. That was not measured again at full size. Sending a mirror only what it lacks would be the real cure.
+takes no lock, and the commits made meanwhile are laid over it. That was not measured again at full size. With 125,000 ended and 25,000 queued jobs on 2,048 nodes,
+on a loaded machine, no job then paused, but users waited 32 s, and the leader grew from 394 to 1,245 MiB, since each refill loads its own copy. Sending a mirror only what it lacks would be the real cure.
 
 ## A replica's return
 
