@@ -22,4 +22,5 @@ Another test failed once because a source that was asked again for a cut chose *
 
 Its 24,000 rows lie on as many pages of the index by hash, and each page is read, logged and written back. But the server made 152,000 reads, since one commit's pages did not fit SQLite's default cache of 2 MB.
 With 32 MB it makes 81,000, and a removal among 3 million chunks went from 2.0 to 1.4 core-s. Rows in packs are also deleted by one call, which was not timed apart.
+**The target is still missed:** among 4 million it took 1.7 core-s, with the benchmark's own writes, at a load of 55. Writes waited at most 0.09 s then, but 0.3 to 0.6 s after a restart, and 0.5 s while the server did nothing.
 Larger commits would share few pages, and writes would wait longer. An index by a short key would have a fifth of the pages, but needs a migration of every row.
