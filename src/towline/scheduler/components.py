@@ -2,12 +2,13 @@
 
 Within a component, neighbours wait for each other at every exchange, so one such pair across a link slows all of them.
 Components meet only now and then, which shows in pairs that are light for both of their ranks.
+A pair's weight counts how often its ranks wait for each other, and to a lesser degree their bytes.
 """
 
 from dataclasses import dataclass
 from typing import TypeVar
 
-LIGHT = 0.2  # a light pair has less than this share of the bytes of either rank's heaviest
+LIGHT = 0.2  # a light pair has less than this share of the weight of either rank's heaviest
 MOST_COMPONENTS = 16  # with more, the traffic shows no coupled model
 Place = TypeVar("Place")
 
@@ -30,11 +31,11 @@ class Components:
 
 
 def components_of(rank_count: int, pairs: list[tuple[int, int, int]]) -> Components | None:
-    """`pairs` are (rank, rank, bytes). None if the ranks all hang together."""
+    """`pairs` are (rank, rank, weight). None if the ranks all hang together."""
     pairs = [(a, b, size) for a, b, size in pairs if size and a != b and 0 <= a < rank_count and 0 <= b < rank_count]
     heaviest = [0] * rank_count
-    for one, other, size_bytes in pairs:
-        heaviest[one], heaviest[other] = max(heaviest[one], size_bytes), max(heaviest[other], size_bytes)
+    for one, other, size in pairs:
+        heaviest[one], heaviest[other] = max(heaviest[one], size), max(heaviest[other], size)
     weighed = [(one, other, size / min(heaviest[one], heaviest[other])) for one, other, size in pairs]
     group_of = [[rank] for rank in range(rank_count)]
     for one, other, weight in weighed:

@@ -32,14 +32,14 @@ def _divide(ranks: list[int], sizes: list[int], pairs: Pairs) -> list[list[int]]
         start += size
     if len(sizes) == 1 or not pairs:
         return blocks
-    return min(blocks, _grow(ranks, sizes, pairs), key=lambda groups: _crossing_bytes(groups, pairs))
+    return min(blocks, _grow(ranks, sizes, pairs), key=lambda groups: _crossing_weight(groups, pairs))
 
 
 def _grow(ranks: list[int], sizes: list[int], pairs: Pairs) -> list[list[int]]:
     neighbours: dict[int, list[tuple[int, int]]] = {}
-    for one, other, size_bytes in pairs:
-        neighbours.setdefault(one, []).append((other, size_bytes))
-        neighbours.setdefault(other, []).append((one, size_bytes))
+    for one, other, weight in pairs:
+        neighbours.setdefault(one, []).append((other, weight))
+        neighbours.setdefault(other, []).append((one, weight))
     left = dict.fromkeys(ranks)
     groups = []
     for size in sizes:
@@ -52,14 +52,14 @@ def _grow(ranks: list[int], sizes: list[int], pairs: Pairs) -> list[list[int]]:
                 continue
             del left[rank]
             group.append(rank)
-            for other, size_bytes in neighbours.get(rank, ()):
+            for other, weight in neighbours.get(rank, ()):
                 if other in left:
-                    pull[other] = pull.get(other, 0) + size_bytes
+                    pull[other] = pull.get(other, 0) + weight
                     heapq.heappush(frontier, (-pull[other], other))
         groups.append(sorted(group))
     return groups
 
 
-def _crossing_bytes(groups: list[list[int]], pairs: Pairs) -> int:
+def _crossing_weight(groups: list[list[int]], pairs: Pairs) -> int:
     home = {rank: index for index, group in enumerate(groups) for rank in group}
-    return sum(size_bytes for one, other, size_bytes in pairs if home.get(one) != home.get(other))
+    return sum(weight for one, other, weight in pairs if home.get(one) != home.get(other))
