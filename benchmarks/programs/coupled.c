@@ -1,19 +1,19 @@
-/* coupled SECONDS AIR_RANKS: an atmosphere on the first ranks, and an ocean on the rest.
+/* coupled SECONDS AIR_RANKS FIELD_BYTES: an atmosphere on the first ranks, and an ocean on the rest.
  *
  * Each takes steps of 40 ms with ten halo exchanges and a sum. Every 20 steps, each ocean rank swaps fields with an
- * atmosphere rank, and these have as many bytes as a halo has had meanwhile. Rank 0 prints each period's mean step. */
+ * atmosphere rank. Rank 0 prints each period's mean step. */
 #include "clock.h"
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 
 #define WORLD MPI_COMM_WORLD
-enum { STEPS = 20, EXCHANGES = 10, HALO = 200, FIELDS = STEPS * EXCHANGES * HALO };
+enum { STEPS = 20, EXCHANGES = 10, HALO = 200, MOST = 1 << 20 };
 static const double STEP_S = 0.04;
 
 /* Returns the number that came with the other's message. */
 static double swap(double number, int count, int to, int from, MPI_Comm comm) {
-    static double out[FIELDS], in[FIELDS];
+    static double out[MOST], in[MOST];
     out[0] = out[count - 1] = number;
     MPI_Sendrecv(out, count, MPI_DOUBLE, to, 0, in, count, MPI_DOUBLE, from, 0, comm, MPI_STATUS_IGNORE);
     if (in[0] != in[count - 1]) MPI_Abort(WORLD, 3);
@@ -35,11 +35,12 @@ static void step(MPI_Comm model) {
 }
 
 int main(int argc, char **argv) {
-    int me, ranks, air = atoi(argv[2]), goes_on = 1;
+    int me, ranks, air = atoi(argv[2]), fields = atoi(argv[3]) / sizeof(double), goes_on = 1;
     MPI_Comm model;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(WORLD, &me);
     MPI_Comm_size(WORLD, &ranks);
+    if (fields < 1 || fields > MOST) MPI_Abort(WORLD, 2);
     MPI_Comm_split(WORLD, me < air, 0, &model);
     double end_s = now() + atof(argv[1]);
     for (int period = 0; goes_on; period++) {
@@ -47,8 +48,8 @@ int main(int argc, char **argv) {
         for (int i = 0; i < STEPS; i++) step(model);
         goes_on = now() < end_s; /* rank 0 decides, and the fields take that to the ocean */
         if (me < air) MPI_Bcast(&goes_on, 1, MPI_INT, 0, model);
-        for (int other = me + air; me < air && other < ranks; other += air) swap(goes_on, FIELDS, other, other, WORLD);
-        if (me >= air) goes_on = swap(0, FIELDS, me % air, me % air, WORLD);
+        for (int other = me + air; me < air && other < ranks; other += air) swap(goes_on, fields, other, other, WORLD);
+        if (me >= air) goes_on = swap(0, fields, me % air, me % air, WORLD);
         if (!me) printf("%s%.3f", period ? ", " : "{\"steps_ms\": [", (now() - start_s) / STEPS * 1e3);
     }
     if (!me) puts("]}");

@@ -116,7 +116,7 @@ struct range passes(const struct planner *p, int level, int from, int to) {
 /* Swapping */
 
 int relay_for(struct planner *p, const int *group, int from, int to) {
-    if (p->node[from] == p->node[to] || p->site[from] != p->site[to] || !p->tuning->relayed_bytes) return from;
+    if (p->node[from] == p->node[to] || p->site[from] != p->site[to]) return from;
     int earlier = 0;
     for (int rank = 0; rank < group[to]; rank++) earlier += group[rank] == rank && rank != group[from];
     int count = members_of(p, p->node, from, p->members);

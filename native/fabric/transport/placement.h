@@ -17,7 +17,7 @@ struct tuning {
     int64_t bundle_bytes; /* provided that a block for each rank of a node fits in this size */
     int64_t unbundled_calls; /* read only by the C of level 1 */
     int64_t node_pair_bytes; /* up to this size, all that one node has for another in an alltoall is one message */
-    int64_t relayed_bytes; /* up to this size, other ranks of the root's node help it scatter. 0: no relays at all */
+    int64_t relayed_bytes; /* up to this size, other ranks of the root's node help it scatter. 0 also turns off relays.c */
     int64_t lent_bytes; /* a parcel of this size in a node is read straight from its sender's memory */
     int64_t light_spin_ns; /* how long a rank with a core of its own polls while the routers have little to do, */
     int64_t light_bytes; /* which is while it has passed them fewer bytes than this in each recent exchange */

@@ -40,7 +40,7 @@ class Tuning(NamedTuple):
 
 
 TUNING = Tuning()
-# A provider's message costs about as much as one within a node, so passing through a neighbour rarely pays.
+# A provider's message costs about as much as one within a node, so only tiny blocks are worth combining.
 _ON_A_PROVIDER = {"relayed_bytes": 0, "bundled_block_bytes": 2 << 10, "node_pair_bytes": 8 << 10}
 
 
