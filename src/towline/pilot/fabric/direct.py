@@ -41,6 +41,7 @@ class DirectSockets:
         self._near = near
         self._sockets: dict[Pair, socket.socket] = {}
         self._counts: Counter[int] = Counter()  # by rank: sockets held or being dialled
+        self._looked_at: dict[int, int] = {}  # each rank's `router_position` when its counters were last read
         self._tried: set[Pair] = set()
         self._undelivered: set[Pair] = set()
         self._dials: set[asyncio.Task[None]] = set()
@@ -54,6 +55,7 @@ class DirectSockets:
 
     def look_now(self) -> None:
         """A rank has begun to talk to another at this site."""
+        self._looked_at.clear()
         self._should_look.set()
 
     async def _watch(self) -> None:
@@ -70,8 +72,10 @@ class DirectSockets:
             if self._draining or now_s() < look_after_s:
                 continue
             began_s = time.thread_time()
-            for rank in self._mailboxes:
-                if self._counts[rank] < _MAX_SOCKETS_PER_RANK:
+            for rank, mailbox in self._mailboxes.items():
+                position = mailbox.router_position()
+                if position != self._looked_at.get(rank, 0) and self._counts[rank] < _MAX_SOCKETS_PER_RANK:
+                    self._looked_at[rank] = position
                     self._dial_partners(rank, early_sockets)
             if (took_s := time.thread_time() - began_s) > _FIRST_LOOK_S:  # the ranks have talked to thousands
                 look_after_s = now_s() + took_s / _LOOKING_SHARE

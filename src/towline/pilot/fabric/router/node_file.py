@@ -198,6 +198,11 @@ class Mailbox:
         """In how many of its exchanges the rank has waited for each peer. Those of earlier releases count none."""
         return self._counters(0, _PEERS + 2 * self._ranks)
 
+    def router_position(self) -> int:
+        """It grows with each record that the rank writes to its router, or reads from it."""
+        first_read = _FIRST_RING + _RING_WORDS + _CONSUMED
+        return self._words[_FIRST_RING] + sum(self._words[first_read::_RING_WORDS][:MAX_PLANES])
+
     def _counters(self, which: int, table: int = _PEERS) -> dict[int, int]:
         """Reads only the pages that the rank has written, so its cost follows the rank's partners and not the job."""
         found: dict[int, int] = {}
