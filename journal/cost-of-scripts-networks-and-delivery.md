@@ -11,7 +11,7 @@
 
 The main job is level. The short job was slower in every pair, and nobody has profiled that. The untested suspects are the imports that a client and a proxy have gained, the decoding of the site's libraries, and a node's checks at its start.
 
-Two more observations have no explanation yet:
+Two more observations, of which the second has no explanation yet:
 
-- With one gateway frozen for 7 s, a `rerun` waited for its thaw in 13 of 20 tries on a loaded machine. Before these changes it had in none of four.
+- With one gateway frozen for 7 s, a `rerun` waited for its thaw in 13 of 20 tries on a loaded machine. Before these changes it had in none of four. That was [chance](bugs/frozen-gateway-holds-up-a-submission.md).
 - The simulated `mixed` trace took 70.6 h at a goodput of 0.80 on seed 1, where five seeds had given 66.9 to 71.4 h and 0.816. It needs 12 minutes of CPU. `ensemble` took 32.2 h on that seed.

@@ -31,7 +31,7 @@ A job of ten nodes or more has one more router process on each node, the switch.
   `Settle` did not change, and a stream can move between trunks and lanes at any time: the receiver orders packets and drops copies.
 - **Nobody holds up another.** A switch always reads, and has a queue for each trunk. Each stream has a window of 32 MB divided by the nodes, and at least 128 KB. The ranks' credits
   alone would let a gather put 16 MB for each rank into the eight switches before its root. A stream that is stuck for a second also takes a detour, whose ways there
-  and back share no node with the usual ones. I checked that for all pairs on sites of 5 to 235 nodes. Beside a site of two or three nodes a few pairs have no such way, and
+  and back share no node with the usual ones. I checked that for all pairs on a dozen layouts, with sites of 5 to 235 nodes. Beside a site of two or three nodes a few pairs have no such way, and
   a site of one node reaches another site only through its partner.
 - **Who gets lanes.** My first rule was 32 packets, the point at which passing on has cost as much as a handshake. That only postpones the storm to the 32nd alltoall. So a stream must have a tenth of its
   plane's packets, which no stream of an even all-to-all has. Inside a site 4 MB earn a lane too, so a heavy transpose there still ends up with quadratic connections, but only as it pays for them.

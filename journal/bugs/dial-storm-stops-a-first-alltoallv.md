@@ -1,6 +1,6 @@
 # A first alltoallv on 48 nodes over two sites never ended
 
-Found by a model testing at scale. The job was stopped after 90 s as "cannot reach", and so was each restart.
+Found by a model testing at scale. The job was stopped after 90 s as "cannot reach".
 
 **Cause.** Every plane dialled every node at once. The dials shared each gateway's one event loop, so all reached their limit of 10 s together and began again. A stream that was stuck
 for a second also asked for another lane.
