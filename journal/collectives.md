@@ -132,6 +132,8 @@ between the same ranks, and a block that is taken out of a bundle is delivered a
 On 4 x 6, small alltoallv, gatherv and scatterv went from stock's time to 0.3 or 0.4 of it. A sparse alltoallv would pay for empty bundles, 70
 messages a rank on 8 nodes of 64. All hear from all in a bundled call, so one bit tells them that no rank gained, and the next 100 go directly.
 
+These bundles made ranks wait for neighbours, and [relays](relays.md) have replaced them.
+
 ## Communicators that only reduce or gather
 
 | Option | Verdict |

@@ -75,9 +75,12 @@ On a loaded machine, one run each, on `shm` with libfabric 1.17 unless it says o
 | `FI_SHM_DISABLE_CMA`: 16 KB; 4 MB | 12 µs; 3.3 GB/s | 4.4 µs; 6.9 GB/s | It tunes only the stand-in. I had expected the single copy to win |
 | Refuse `/proc/kallsyms`, which libfabric reads twice to learn of GPU support: back after a move | 0.50 s | 0.25 s | Nothing, since no GPU memory is sent |
 | `FI_OFI_RXM_BUFFER_SIZE=4096`: the half's memory on verbs | 39 MB | 14 MB | A 16 KB packet goes in four parts. What that costs on an adapter is not known |
+| Load the two PSM libraries without their constructors: back after a move, on a quiet host | 0.227 s | 0.026 s | 0.8 MB of `/dev/shm` for each incarnation. Nothing is gained where that is mounted `noexec` |
 
-**Missed:** 0.1 s until the network is back after a move. Debian's libfabric links two PSM libraries whose constructors nap 578 times, and a pair is introduced only after its first messages have
-passed the routers, which are Python processes that start anew. Next I would open the port while the ranks wait for their checkpoint to count, and introduce the pairs that had links at the cut.
+Debian's libfabric links those libraries, and each times the processor for 0.1 s as it loads. I had planned to open the port while the ranks wait for their checkpoint to count, and to introduce the pairs that had links at the cut.
+Neither is needed. A first try gained nothing, for two reasons: the half sees another directory as `/dev/shm`, and one constructor is in `libinfinipath`, not in `libpsm_infinipath`.
+
+A cut's pause had seemed to miss its 0.1 s. That was the host's load: unchanged, it is 0.04 s on a quiet one.
 
 ## What has been run
 
@@ -85,6 +88,8 @@ passed the routers, which are Python processes that start anew. Next I would ope
 |---|---|
 | `tests.network.campaign`, seed 0, before the changes for speed | 1,000 cuts and 513 moves, with every message right and nothing left. 299 cuts had traffic on `shm`, 286 on `tcp;ofi_rxm`, and the rest only on TCP or one node |
 | The same after them, seed 1 | 1,000 cuts and 510 moves, likewise |
+| The same with the quick start and reductions in parts, seed 2 | 1,000 cuts and 515 moves, likewise |
+| `--heavy`: one-sided calls and random collectives, seeds 0 and 1 | 521 cuts, 331 of them with traffic on a provider, and 230 moves. All printed what they print on one node |
 | Five campaigns of `tests/promises`, with every site on `shm` | No breach. At first the checker took an incarnation whose measured `network` had changed for a second one of that epoch. A value fixed at placement would please it, but would say `shm` of ranks that had all stayed on TCP |
 | The same with libfabric 2.6 from conda-forge, seed 7 | 120 cuts and 59 moves, likewise |
 | Verbs on Soft-RoCE | Cuts, a move to TCP and back, and a stale sender, with a soft limit of 64 KB on locked memory. No campaign has run on it |

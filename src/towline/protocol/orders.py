@@ -191,7 +191,7 @@ class Profile(Message):
     sent_bytes_s: float = 0.0  # by all ranks together, also per second of computing
     cross_site_bytes_s: float = 0.0
     state_bytes: int = 0
-    pairs: list[tuple[int, int, int]] = []  # the heaviest (rank, rank, bytes)
+    pairs: list[tuple[int, int, int]] = []  # the heaviest (rank, rank, weight), by their waits and bytes
 
 
 class NodePace(NamedTuple):
