@@ -12,8 +12,8 @@ It now has legs and delivery, for the rivals and the limit too. Two things in it
 A delivery is charged as a read and a write by a store host. A restore reads only the state, and no output.
 
 **Store hosts.** A trace's `store_hosts` cap all of a site's storage, at 1.25 GB/s each. Real nodes that can see the storage write and read it themselves, and
-`nodes_bypass_store_hosts` models that. It is off unless a trace sets it, so that the traces mean what they did. It charges the hosts nothing for a restore, where real nodes
-have been seen to get up to a quarter of their bytes through a server.
+`nodes_bypass_store_hosts` models that. It was off while real nodes got up to a quarter of a restore through a server, as in the first table below. That share is now under 0.5%, so it is the default.
+Hosts are still charged for both ends of every copy, although waiting nodes really fetch 0.6 to 0.99 of one themselves. Their restore is spared 0.8 of it.
 
 **Time.** A run took 95 s of CPU, with a flat profile. Looking at most every 150 s where all moves are slow gave 54 s. Keeping off the pool, whose 7,000 workers each cost a
 pass, and hearing less often from roomy stores gave 25 to 45 s, depending on the machine's load.
@@ -56,10 +56,55 @@ Wall times were not spread over a pilot's life. With one gang a pilot, the first
 - A copy to a site that had held an older checkpoint was timed as a whole one, so links of 3 GB/s were believed to carry 8.
 - One job with terabytes of undelivered output stood for all at its site, which was then capped beside idle slots.
 
+## Once the hosts were off the data path
+
+`heavy` then took 163 h. The mean member took 153: 12.0 h in links' queues, 8.9 in copies, 6.4 waiting for slots, 2.4 in slower steps and 3.4 in the rest.
+
+The links' roofline: with even deadlines, the moves of a full Kestrel and a full Petrel take 55% of each one's uplink, and the ten members that are left take about all of Marlin's. So 47 of the 50 could run, and the mean member could end
+at about 140 h. Two accounts found what kept it from that. One was each idle slot by what it waited for, and the other the history of the last members.
+
+Hours on tuning seeds. Each row adds to those above it. Seeds differ by 10 h, so compare only rows with the same ones. Changes that share a row were not measured apart.
+
+| Change | Seeds | Makespan | Mean member |
+|---|---|---|---|
+| None | 1 to 3 | 163.1 | 153.2 |
+| Storage that is under 30% busy does not count against a target. Copies had shunned Kestrel for Petrel's half-speed link. A restart's copy starts with 0.3 of its link, not 0.5. A job far back in a link's queue claims no slots, which alone gave nothing that two seeds could show. A new leader no longer takes a blocked request's age for the queue's wait | 1 to 3 | 162.7 | 147.8 |
+| No move to a successor unless the link is free. A request counts as ripe by the last one's age: one early wait of 21 h had stood for ever | 2 to 5 | 154.1 | 144.7 |
+| With much uncopied work a job stops only once its cut counts. Wall times are not staggered | 1 to 6 | 154.5 | 145.7 |
+| A pilot must have 85% of its life left, not 65% | 1 to 6 | 151.1 | 144.7 |
+| A trade that displaces nobody is no trade. It had sent laggards to Marlin's free slots. Another site must halve the loss | 1 to 6 | 152.7 | 143.4 |
+| A last write over a link is a rescue, and a job with much uncopied work gives no turn | 1 to 6 | 150.1 | 143.6 |
+
+The mean was easy, and the makespan was not. It is set by whoever is leaving Petrel when its storage is lost, with 18 to 22 h of work that has not been copied. Petrel's link has only a quarter of its time for periodic copies, and few of those finish.
+
+| Against that | Result |
+|---|---|
+| Keep the ranks until the cut counts. They run on, since that needs no new order, and that work is done again | Kept. It costs the mean member about 1 h. |
+| Leave in time for three copies, not two | 153.7 against 150.1: shorter stays load the link further. |
+| Put off new cuts so that a paused copy can finish, and copy jobs in the middle of their stay ([patch](alternatives/resume-paused-copies.patch)) | 154.7 against 152.7, together with the row above. |
+
+Deadlines need no plan of their own. Jobs leave as the link falls free, so the first round spreads them over the pilots' life.
+
+## `cycles`
+
+It ends with a hindcast of 75 h that is submitted after five. With slower steps, six moves and its output, that takes 83 h if it never waits.
+
+| Change | Seeds | Makespan |
+|---|---|---|
+| None | 1 to 3 | 91.7 |
+| The hosts bypassed, and the first five rows above | 1 to 3 | 88.6 |
+| A long job asks for the safer site before its first start, and aged idle pilots there are given up | 1 to 6 | 87.2 |
+| A dear job gets a turn from one that is three moves ahead, not fifteen, also on a pilot that is not fresh | 1 to 6 | 87.2 |
+| One and a half moves | 1 to 6 | 86.3 |
+| Not kept: it changes pilots ahead of other users' jobs. Its reservation already wins the slots back | 1 to 6 | 86.2 |
+
 ## What is left
 
-`heavy` misses 155 h by far. Kestrel's hosts are busy all the time, and a write under notice takes all of Marlin's for six minutes, which stalls its link. Only fewer bytes or
-fewer passes can mend that. With the hosts bypassed the mean member takes 151 h, and the last one 3 to 20 h more. In the runs that were traced, the worst losses were 18 to 21 h of
-uncopied work at Petrel, when its storage is lost while a cut waits for the link.
+The mean member of `heavy` loses 7 h to copies, which promise 4 requires, and 5 in their queues, mostly at Marlin. A crash at Petrel while its storage is down still costs up to 20 h, in about one tuning run of four.
 
-`cycles` ends with a hindcast of 75 h that is submitted after five, starts after eight, and moves ten times. `modest_io` and `login_node` need keepers.
+In `cycles`, Marlin holds five of the nine hindcasts, and Kestrel's first pilots take 5 to 12 h. The four that come last wait 1 to 4 h, and then make more moves at Marlin.
+
+`modest_io` and `login_node` are bound by their storage: see [keepers.md](keepers.md). On `login_node`, sending a copy away from overworked storage even when the job has slots at home gave 58.3 h against 59.8. More members at the
+capped sites gave 59.9 to 63.7, and later departures changed nothing.
+
+The simulator's profile is flat. Recounting roomy stores less often, and not retrying blocked periodic copies, took about a fifth off `heavy`. `mixed` still takes 11 minutes.

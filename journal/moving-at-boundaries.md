@@ -39,8 +39,16 @@ Trading places, which levels an ensemble of images, almost never fires here: bot
 
 ## What is left
 
-[The figures on other seeds](../docs/performance/scheduling.md#heavy-members) miss 136 h narrowly, and a goodput of 0.92. The mean member loses 6.8 h waiting for slots, most of
-it before the first pilots start, 2.4 h to slower steps, and 3.3 h to copies, restores and redone work, mostly after notices inside legs. About 4% of the granted slots stand idle.
+That missed 136 h narrowly, and a goodput of 0.92. Three more steps met both:
+
+| Change, on seeds 1 to 3 | Makespan | Goodput |
+|---|---|---|
+| None | 137.5 | 0.901 |
+| Nodes bypass the store hosts, and [copies choose better links](heavy-gangs.md#once-the-hosts-were-off-the-data-path) | 136.0 | 0.916 |
+| Only the freshest spare pilot is kept. A periodic image is priced by its pause and write, not by a copy that it does not need, and the last members' losses count four times | 136.0 | 0.919 on six seeds |
+| Such an image no longer makes the next move an image too, which was a fault of the row above | 135.0 | 0.922 on six seeds |
+
+The mean member now loses 6.5 h waiting for slots, nearly all before the last site's first pilots start, 2.4 h to slower steps, and 3.4 h to cuts, copies and redone work, mostly after notices inside legs.
 
 With real processes (`ensemble.py --legs 15 --sleep`, on a machine that others loaded), every move was at a boundary, and 0.3 GB crossed between sites, against 4.4 for images.
 One run lost 11.6 s: about 4.5 to start, and 2 for each of three moves, of which the copy is 0.2 and the wait for a successor 1. Another showed 3.8 s, but only because the load had
