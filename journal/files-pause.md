@@ -34,3 +34,13 @@ ranks' memory. Timing only the files' `settle` had misled us: the backlog was go
 
 The work is moved, not saved: a cut starts later by the backlog and a round trip to the farthest node. Changes made after the
 request still fall in the pause. A cut that waits for a restart marker skips the step, as it must not miss its moment.
+
+## The pause against the first release
+
+| Directory | `069d785`, ms | `e28670a`, ms |
+|---|---|---|
+| Empty | 26.5 (25.2 to 27.6) | 22.0 (17.4 to 25.3) |
+| 20,000 files | 23.9 (22.5 to 26.8) | 17.8 (16.8 to 21.1) |
+| 1 GiB in one file | 23.5 (23.3 to 26.1) | 24.0 (22.5 to 24.5) |
+
+Over all nine cuts the median is 3 ms **longer than at `e28670a`**. A file of 10 GiB, last measured before that commit, added nothing.

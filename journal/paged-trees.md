@@ -16,7 +16,7 @@ The new ones are from three runs at loads of 35 to 85. They were not alternated,
 | The last checkpoint and the output | 38 core-s | 10, 12, 13 | |
 
 **The first four rows no longer hold.** The audit in turns, described below, gave a silent wrong result and was taken out again ([the bug](bugs/audit-in-turns-lost-a-change.md)). With every file looked at, one run
-at a load of about 40 gave 9.9 core-s for a checkpoint with no change, and 11 s for a hold.
+at a load of about 40 gave 9.9 core-s for a checkpoint with no change, and 11 s for a hold. [Watches](audit-by-watches.md) have since brought that down safely.
 
 ## Design
 

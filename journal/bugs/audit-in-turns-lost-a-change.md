@@ -20,4 +20,6 @@ and 16 before pages. The target of 0.2 is missed. The ranks run on meanwhile, bu
 | The same pass in C, or on the change time alone | The kernel's 1 to 2 µs for each `lstat` is about 1 core-s, so it would gain up to tenfold and still miss. |
 | `inotify` on each directory, as a list of the files to look at | The only one that can reach the target. It needs the whole pass after an overflow, past the limit on watches and on a shared file system, and always for mapped files. It taxes every write, which must be measured first. |
 
+The last of these [was built later](../audit-by-watches.md).
+
 **Test.** `test_an_unseen_change_to_one_of_many_old_files_stops_the_very_next_cut` in `tests/files/test_incremental_cuts.py`.

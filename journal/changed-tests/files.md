@@ -13,3 +13,9 @@ A model that wrote none of the changes read each line that these tests lost or c
 | `store/test_trees.py` | The unknown version is 4 | As strict. |
 | `fuzz/decoders.py` | `saved_files` reads the former parts, and `pages_of_files` is new | As strict. |
 | `files/test_incremental_cuts.py`, an unseen change | It was new, and allowed 22 cuts | It held a [bug](../bugs/audit-in-turns-lost-a-change.md) in place. Its replacement allows one cut. |
+
+## With the tree of relays
+
+- `test_the_hub_never_grants_clashing_tokens_and_leaves_nobody_waiting` moved to `test_relay.py`. It has the same assertions, over trees of random shapes, and also checks drops.
+- `test_so_is_one_of_a_log_that_another_node_writes_without_notice` hung once. A claimed write was still unsent, and applying it found the raw read and failed the job before the test's cut had settled.
+  The test now flushes each write, and asserts that the claim exists.

@@ -404,6 +404,7 @@ class Workspace:
         had_many_files = len(self._replica.slots) > _MANY_FILES
         self._replica.close()
         if had_many_files:
+            self._replica.file_table.free_entries()
             release_unused_memory()
         (self._context.run_dir / "files.board").unlink(missing_ok=True)
         await asyncio.to_thread(remove_tree, self._replica.root)

@@ -16,6 +16,7 @@ from ctypes import c_char, c_char_p, c_int16, c_int32, c_int64, c_uint8, c_uint6
 from pathlib import Path
 from typing import Final
 
+from towline.host.holes import punch_holes
 from towline.host.native import NATIVE_DIR
 from towline.store.times import mtime_of
 from towline.store.tree import SOUGHT_NAME_BYTES
@@ -239,6 +240,10 @@ class FileTable:
         for place, (flags, code) in zip(self.header.filters, filters, strict=False):
             place.flags, place.length = flags, len(code) // 8
             place.code[: place.length] = memoryview(code).cast("Q")
+
+    def free_entries(self) -> None:
+        """When the incarnation has ended. The mapping itself lasts until the garbage collector comes to it."""
+        punch_holes(self._fd, [(_ENTRIES_AT, _TRAILER_AT), (_MORE_AT, _MORE_AT + ctypes.sizeof(_MoreFiles))])
 
     def stamp(self) -> int:
         """A number that no process of the job has seen on this file table, or on one of an earlier epoch."""
