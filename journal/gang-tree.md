@@ -43,3 +43,29 @@ Ranks as ranges take a launch of 30,000 from about 150 to 65 KB, by arithmetic. 
 the limit has a number of nodes too. The limit counts the nodes that a job needs on the largest nodes of its sites. The scheduler may still place it on more, smaller ones.
 
 The price of small records in the node's manifest: a node that takes over a few ranks of another reads the records of all of them, up to 128 KiB each.
+
+## Results
+
+`benchmarks.wide_gang` on 32 cores, with 64 ranks a node. A move is the job's first cut, a stop and a restore. Times are in seconds.
+
+| Ranks | Servers a site | Commit | Host | Launch | Move (cut, restore) | Next cut | Core-s in the move: a proxy; all stores |
+|---|---|---|---|---|---|---|---|
+| 2,048, MPICH | 1 | `ce3bd2c` | Quiet, three runs | 10.0, 3.5, 3.4 | 18.8, 14.8, 14.5 (8.9, 4.5) | 10.3, 9.6 | 4.0; 22 |
+| 2,048, MPICH | 4 | `1518061` | Starved | 6.0 | 48.6 (21.1, 21.7) | | 8.9; 98 |
+| 1,024, Open MPI | 2 | Soon after `1518061` | Loaded | 2.1 | 8.2 (4.3, 3.5) | 3.8 | 3.8; 18 |
+| 10,240 stubs | 4 | The same | Loaded | 1.9 | 6.7 (2.8, 3.8) | 1.3 | 0.31; 24 |
+| 30,000 stubs | 4 | `1518061` | Starved | 32.6 | 37.1 (14.1, 22.7) | 5.3 | 0.81; 127 |
+
+The starved machine's processors waited 800 to 900 s for their host's, in runs of 77 and 113 s, and both runs were broken off before the job's end. So they show that 30,000 stub ranks launch, move and are cut with no
+restart, but not how long that takes. No target but the launch of 2,048 is shown to be met. The runs at `ce3bd2c` came before the changes in the table above.
+
+5,120 real ranks have not been run. With MPICH they would need about 155 GB, and with Open MPI about 45. The 1,024 ranks of Open MPI came rightly through a move and a lost node, and their proxies cost no more than
+with 128 ranks (3.8 against 4.5 core-s in the move).
+
+**The next wall** is probably the stores. A restore of stub ranks, which has almost no bytes, costs them about twice as much as a cut. Their time at a launch grows with their number: 3.2 core-s for two servers and
+10.8 for eight, at 128 nodes. The profile shows TLS handshakes, since each node opens several connections to each server.
+
+## Earlier figures
+
+From an idle machine before `e28670a`. With `benchmarks.wide_move`, 512 ranks on 16 nodes at three sites ran again 6.1 s after all their pilots were killed, and stdout and all 1,537 files were right. It needs about 25 GB
+of memory and up to 15 GB of disk. With eight ranks and 1 GiB on one node, `benchmarks.move kill` cost 1.12 to 1.22 s, and a notice at 500 MB/s cost 3.41 to 3.54 s, of which the transfer needs 2.15 s.
