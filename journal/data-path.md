@@ -57,3 +57,12 @@ On a 32-core virtual machine without AVX-512, whose host was crowded. The core-s
 | Stand-still; the link needs 6.0 s | 16.0, 10.5, 13.0 s | 12.3, 10.8, 9.2 s |
 
 With 24 ranks at 500 MB/s it was 3.02 passes and 5.9 core-s/GB: 2.6 for the source's stores, 2.4 for the gateways and 0.9 for the target's stores. **The target of 1.2 is missed.**
+
+With the fixes, only smaller moves were run: four ranks of 340 MB on two nodes, at a load of 40 to 70. The 24 ranks have not been run again, so their target is not shown to be met.
+
+| Link | Passes | Stand-still over the link's time | Hosts' core-s/GB |
+|---|---|---|---|
+| 100 MB/s | 3.18, 3.17, 3.12 | 1.16, 1.06, 1.06 | 12.6, 11.6, 12.2 |
+| 200 MB/s | 3.20 | 1.19 | 10.4 |
+
+The old code's hosts spent 11.2 core-s/GB on a like move at 200 MB/s, so carrying saves them little at this size. The likely causes, which were not traced, are some 170 new connections, and two messages to the server for each request of one chunk.
