@@ -90,6 +90,7 @@ A cut's pause had seemed to miss its 0.1 s. That was the host's load: unchanged,
 | The same after them, seed 1 | 1,000 cuts and 510 moves, likewise |
 | The same with the quick start and reductions in parts, seed 2 | 1,000 cuts and 515 moves, likewise |
 | `--heavy`: one-sided calls and random collectives, seeds 0 and 1 | 521 cuts, 331 of them with traffic on a provider, and 230 moves. All printed what they print on one node |
+| ROMS's benchmark and MITgcm's gyre, on 2 nodes of 3 ranks, at loads of 50 to 100 | In 12 runs each on `shm` and TCP, they printed the figures of stock's OFI device. One run of stock's UCX device printed others, which I did not look into. The times were too noisy to judge |
 | Five campaigns of `tests/promises`, with every site on `shm` | No breach. At first the checker took an incarnation whose measured `network` had changed for a second one of that epoch. A value fixed at placement would please it, but would say `shm` of ranks that had all stayed on TCP |
 | The same with libfabric 2.6 from conda-forge, seed 7 | 120 cuts and 59 moves, likewise |
 | Verbs on Soft-RoCE | Cuts, a move to TCP and back, and a stale sender, with a soft limit of 64 KB on locked memory. No campaign has run on it |

@@ -25,6 +25,9 @@ A rank that comes early sends directly, which delays nobody. Ranks with cores of
 
 ## What it gains
 
+The sweep over TCP has not been repeated on a quiet host: the one try met a busy one, where even stock took 4 ms for a barrier.
+On `shm`, against stock on TCP, its mean went from 0.22 to 0.17 and its worst case from 1.47 to 1.09. That is one run each, and the second had a busy host too, which flatters it.
+
 On a host with a load of 65, over loopback, 2 nodes of 4 ranks, 8 bytes, in µs. Two runs each, in turn. The rooted calls include a barrier of 13.
 
 | | Direct | With relays | The fixed form |

@@ -21,7 +21,7 @@ Now a rank counts, for each peer, in how many of its exchanges it has waited for
 | Messages | Fifty fields in one burst cross the link once |
 | **Exchanges** | Chosen. Collectives count too, so a global sum in every step ties the components together |
 
-**Missed with large fields:** split well, and with 320 KB for each pair, the job took 1.07 and 1.13 times its step at one site, against a target of 1.05. The roofline is 1.013: 10 ms in every 800. A coupling took about 55 ms.
+**Missed with large fields:** split well, and with 320 KB for each pair, the job took 1.07 and 1.13 times its step at one site, against a target of 1.05. The roofline is 1.013: 10 ms in every 800. A coupling took about 55 ms. With 8 KB, one run on a loaded host gave 0.97, which is noise around 1.
 Most likely TCP starts slowly again after 0.8 s of silence; I have not shown that. Only root can turn it off. Next I would have the gateways keep their window open with a trickle of packets.
 
 Ranks of different sizes are left to the packing. A site's cost was tested on the scheduler alone.
