@@ -232,7 +232,7 @@ class _Job:
         for each in self.seen:
             if audit.what != "output" and each.status["state"] in ENDED:
                 return each.unchanged_until_s
-            is_slimmed = _is_delivering(shown[-1].status) and each.at_s > shown[-1].at_s
+            is_slimmed = shown and _is_delivering(shown[-1].status) and each.at_s > shown[-1].at_s
             if is_slimmed and _root(each.status) != audit.root:  # an output, replaced before the job is shown as ended
                 return each.unchanged_until_s
             if audit.what == "checkpoint" and _newest(each.status) >= _newest(shown[0].status) + kept:
