@@ -57,3 +57,17 @@ With one gateway frozen just before it, a first call on 24 nodes took 1.35 s, an
 death, freezing or vanishing.
 
 Emptying `pilot/fabric/__init__.py` took a router's imports from 0.15 to 0.115 core-seconds, and 5 MB off it.
+
+## Narrow jobs are as before
+
+Their routers were reorganised, so `benchmarks/messages.py halo-wan throughput --rtt-ms 40` ran at both commits in turn, on 32 virtual cores.
+
+| | `6cf606c` | `fc88fe9` |
+|---|---|---|
+| Core-seconds that the host withheld | 4, 102, 78 | 69, 75, 73 |
+| Exchange of 130 KB halos, ms | 11.6, 14.5, 13.5 | 13.8, 12.8, 13.3 |
+| GB/s across 40 ms | 2.00, 1.23, 1.52 | 1.60, 1.44, 1.50 |
+| Routers' cores for each GB/s | 4.2, 3.7, 3.6 | 3.6, 3.8, 3.7 |
+
+The two are level where the host is, but the new code never had a quiet host, so 2 GB/s was not shown again. An earlier, noisier sitting gave 0.47 to 1.6 GB/s before and 0.49 to 1.2 after.
+On ten nodes, where the streams begin on trunks, a loaded machine gave 0.76 to 1.5 before and 0.61 to 1.6 after.
