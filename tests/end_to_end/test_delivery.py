@@ -307,3 +307,23 @@ def test_run_removes_a_delivered_file_only_once_no_leg_can_need_it(lab, client, 
         (tmp_path / "go").touch()
         client.put(last, tmp_path / "go")
     assert {path.name: path.read_text() for path in here.glob("[hp]*")} == {"previous": "first\n", "hist.3": "first\n"}
+
+
+REMAKING_LEG = """#!/bin/bash
+#SBATCH -n 1 -o /dev/null
+echo leg >> legs
+case $(wc -l < legs) in
+  1) mkdir old again; echo first | tee hist.1 old/hist.2 again/hist.3 notes;;
+  2) mv hist.1 hist.aside; rm -r old again;;
+  3) mv hist.aside hist.1; mkdir again;;
+  4) exit;;
+esac
+sbatch leg.sh
+"""
+
+
+def test_run_clears_up_only_what_the_legs_have_removed_and_not_made_again(lab, client, tmp_path):
+    with chain_delivering_to_its_own_directory(lab, here := tmp_path / "in", REMAKING_LEG):
+        pass
+    assert sorted(path.name for path in here.glob("[!.]*")) == ["again", "hist.1", "leg.sh", "legs", "notes"]
+    assert (here / "hist.1").read_text() == "first\n" and not os.listdir(here / "again")

@@ -40,7 +40,7 @@ from towline.cli.stdin import (
 )
 from towline.client import Client, Job
 from towline.client.batch_jobs import read_batch_script, slots_of
-from towline.client.fetching.following import Stage
+from towline.client.fetching.following import Chain, Stage
 from towline.client.following import Following
 from towline.client.members import Member, expand
 from towline.client.placeholders import fill
@@ -83,7 +83,7 @@ def run(output: str | None, **options: Any) -> None:
         with custody.submitting(), progress_bar("Sending") as progress:
             ids = client.submit_members(members, job.key, progress, note)
         by_id, places = dict(zip(ids, members, strict=True)), dict(zip(ids, destinations, strict=True))
-        jobs, is_whole, earlier_legs = list[JobStatus](), True, dict[JobId, Path]()
+        jobs, is_whole, earlier_legs, chain = list[JobStatus](), True, dict[JobId, Path](), Chain()
         while ids:  # then those that these have submitted, and so on
             following = Following(places, note, mirrors=not output, with_outputs=False, postpones_delivered=True)
             attendant = Attendant(client, {id: member.directory for id, member in by_id.items()}, following)
@@ -95,11 +95,13 @@ def run(output: str | None, **options: Any) -> None:
                 _name_killed_processes(client, ended)
                 may_submit = job.batch or job.before or job.after
                 legs_follow = job.deliver and may_submit and _submitted_by(client, ids)
-                _bring_back(client, places, bool(output), Stage.LEGS_FOLLOW if legs_follow else Stage.LAST_LEG)
+                chain.stage = Stage.LEGS_FOLLOW if legs_follow else Stage.LAST_LEG
+                _bring_back(client, places, bool(output), chain)
                 if legs_follow:
                     earlier_legs |= places
-                elif earlier_legs and not output:
-                    _bring_back(client, earlier_legs, False, Stage.CLEARING_UP)
+                elif chain.spared and not output:
+                    chain.stage = Stage.CLEARING_UP
+                    _bring_back(client, earlier_legs, False, chain)
                 callers = _submitted_by(client, ids) if may_submit else {}
             jobs, is_whole = jobs + ended, is_whole and output_was_shown and not has_missed_input
             by_id, places = (
@@ -247,12 +249,12 @@ def _name_killed_processes(client: Client, jobs: Sequence[JobStatus]) -> None:
                 note(f"job {job.id}: {line.text}")
 
 
-def _bring_back(client: Client, destinations: dict[JobId, Path], whole: bool, stage: Stage) -> None:
+def _bring_back(client: Client, destinations: dict[JobId, Path], whole: bool, chain: Chain) -> None:
     with progress_bar("Fetching") as progress:
         if whole and len(set(destinations.values())) == len(destinations):
-            return note_fetched(client.fetch_all(destinations, progress, stage=stage))
+            return note_fetched(client.fetch_all(destinations, progress, chain=chain))
         for job, directory in destinations.items():
             if whole:
-                note_fetched(client.fetch_all({job: directory}, progress, stage=stage))
+                note_fetched(client.fetch_all({job: directory}, progress, chain=chain))
             else:
-                note_set_aside(client.update_inputs(job, directory, progress, note, stage))
+                note_set_aside(client.update_inputs(job, directory, progress, note, chain))

@@ -12,7 +12,7 @@ from typing import Any, Literal, TypeVar
 from towline.client import download, late_inputs, looking, output, putting, rescue, upload
 from towline.client.batch_jobs import with_own_directives
 from towline.client.connection import Connection
-from towline.client.fetching.following import Stage
+from towline.client.fetching.following import Chain
 from towline.client.fetching.merging import OnConflict
 from towline.client.following import Following
 from towline.client.job import Job
@@ -185,14 +185,14 @@ class Client:
         exclude: Sequence[str] = (),
         append: bool = False,
         replace: bool = False,
-        stage: Stage = Stage.LAST_LEG,
+        chain: Chain | None = None,
     ) -> download.Fetched:
         """Fetches each job to its directory. A file that they share is sent once."""
         on_conflict = _on_conflict(append, replace)
         patterns = Patterns(listed(include), listed(exclude))
         jobs = self._run(find_jobs(self._session, listed(directories)))
         places = [(jobs[str(name)], Path(directory)) for name, directory in directories.items()]
-        return self._run(download.fetch(self._session, places, patterns, progress, on_conflict, stage))
+        return self._run(download.fetch(self._session, places, patterns, progress, on_conflict, chain))
 
     def follow_files(
         self,
@@ -247,14 +247,14 @@ class Client:
         directory: Path | str,
         progress: Progress | None = None,
         on_note: looking.Tell = lambda _: None,
-        stage: Stage = Stage.LAST_LEG,
+        chain: Chain | None = None,
     ) -> list[Path]:
         """Applies the job's changes to the directory that was submitted.
 
         A file that the user has also changed meanwhile is first renamed to NAME.yours. Those new names are returned.
         """
         return self._run(
-            download.update_inputs(self._session, self.status(job), Path(directory), progress, on_note, stage)
+            download.update_inputs(self._session, self.status(job), Path(directory), progress, on_note, chain)
         )
 
     def cancel(

@@ -13,7 +13,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from towline.client.fetching.destination import Fetch, Part, write_job
-from towline.client.fetching.following import Stage
+from towline.client.fetching.following import Chain, Stage
 from towline.client.fetching.merging import OnConflict
 from towline.client.fetching.receipts import deployment_of
 from towline.client.fetching.record import Holder, Owner, count_if_whole, prune_records
@@ -87,12 +87,14 @@ async def fetch(
     patterns: Patterns,
     progress: Progress | None,
     on_conflict: OnConflict = "ask",
-    stage: Stage = Stage.LAST_LEG,
+    chain: Chain | None = None,
 ) -> Fetched:
     """Writes each job's files to its directory."""
     results = folders_of_results([directory for _, directory in places])
     return await write_all(
-        session, places, Fetch(progress, on_conflict=on_conflict, results=results, patterns=patterns, stage=stage)
+        session,
+        places,
+        Fetch(progress, on_conflict=on_conflict, results=results, patterns=patterns, chain=chain or Chain()),
     )
 
 
@@ -126,12 +128,12 @@ async def update_inputs(
     directory: Path,
     progress: Progress | None,
     tell: Callable[[str], object],
-    stage: Stage = Stage.LAST_LEG,
+    chain: Chain | None = None,
 ) -> list[Path]:
     """Applies the job's changes to the input directory. Returns the new names of the files that were set aside."""
     if not job.snapshot:
         return []
-    shared = Fetch(progress, mirrors=True, may_go_on=job.checkpoint is not None, stage=stage)
+    shared = Fetch(progress, mirrors=True, may_go_on=job.checkpoint is not None, chain=chain or Chain())
     _, set_aside = await at_newest(session, job, lambda job: _write(session, shared, job, directory))
     for note in shared.notes:
         tell(note)
@@ -184,7 +186,7 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
         goes_on = job.state not in ENDED
         written = written_directories(inputs.paths, root) if inputs.paths else []
         part = Part(shared.follows and goes_on, delivered=delivered, postponed=_postponed(shared, job, root))
-        is_all = not written and shared.stage is Stage.LAST_LEG
+        is_all = not written and shared.chain.stage is Stage.LAST_LEG
         set_aside = await write(directory, version if is_all else "", reader, owner, holder, part)
         for top in written:
             part = Part(is_interim=goes_on, is_written_directory=True)

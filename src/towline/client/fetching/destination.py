@@ -15,7 +15,7 @@ from towline.client.fetching.choice import narrowed
 from towline.client.fetching.commit import Commit
 from towline.client.fetching.contents import Contents
 from towline.client.fetching.folders import close_opened
-from towline.client.fetching.following import Stage
+from towline.client.fetching.following import Chain, Stage
 from towline.client.fetching.merging import OnConflict, settle_conflicts
 from towline.client.fetching.plan import Plan, Planner, Way
 from towline.client.fetching.record import (
@@ -41,7 +41,7 @@ from towline.host.tasks import uninterrupted
 from towline.protocol.base import JobId, Refusal
 from towline.store.api import Reader
 from towline.store.times import mtime_of
-from towline.store.tree import Directory, Progress, Symlink, Tree, is_within, parents_of
+from towline.store.tree import Directory, Progress, Symlink, Tree, is_within
 from towline.store.tree_patterns import Patterns
 
 _ATTEMPTS = 5
@@ -56,7 +56,7 @@ class Fetch:
     mirrors: bool = False
     follows: bool = False  # the directories follow the jobs from checkpoint to checkpoint: see `following.py`
     postpones_delivered: bool = False  # the files of `--deliver` wait for the output, wherever they are delivered
-    stage: Stage = Stage.LAST_LEG
+    chain: Chain = field(default_factory=Chain)
     on_conflict: OnConflict = "ask"  # for a file that the job appended to, and that others have changed
     may_go_on: bool = False  # the job can be resumed, so even after mirroring another fetch of it may follow
     own_jobs: set[str] = field(default_factory=set)  # those that the person who fetches has submitted
@@ -163,7 +163,7 @@ def _plan(
         planner = Planner(root, wanted, sent, record, job, updates, mirrors, edited, diverged)
         planner.rerun_of, planner.replaced, planner.deployment = rerun_of, replaced, fetch.deployment
         planner.is_run, planner.is_interim, planner.outdated = fetch.mirrors, part.is_interim, outdated
-        if updates and fetch.stage is not Stage.CLEARING_UP:
+        if updates and fetch.chain.stage is not Stage.CLEARING_UP:
             planner.root_modes, planner.nameless = view.root_modes, () if fetch.patterns else view.nameless
         # The bit would lend this user's group to a program that is, or may be a copy of, somebody else's.
         if job in fetch.own_jobs and not view.has_set_id_input:
@@ -183,13 +183,14 @@ def _plan(
                 sent = following.without(narrowed(sent, sent, record, fetch.patterns), left_out.__contains__)
         sent = dict(sorted((sent | outdated).items())) if outdated else sent
         spared = following.delivered(sent.keys() - wanted.keys(), root, part.delivered)  # each may be an only copy
-        if fetch.stage is Stage.CLEARING_UP:
-            going = spared.union(*map(parents_of, spared)) - wanted.keys()
-            return planned(sent, following.without(sent, going.__contains__))
+        if fetch.chain.stage is Stage.CLEARING_UP:
+            return planned(*fetch.chain.to_clear_up(sent, wanted))
+        if not part.is_interim:
+            fetch.chain.note_leg(sent, wanted, spared)
         (planner, plan), later = planned(sent, wanted), set[bytes]()
         if part.is_interim:
             later = spared | following.contested(planner, plan) | following.delivered(wanted, root, part.postponed)
-        elif fetch.stage is Stage.LEGS_FOLLOW:
+        elif fetch.chain.stage is Stage.LEGS_FOLLOW:
             later = spared | following.delivered(following.changed_by_others(planner, plan), root, part.delivered)
         if later:
             return planned(*(following.without(items, later.__contains__) for items in (sent, wanted)))

@@ -7,6 +7,7 @@ whatever could set a file of the user's aside waits for the output.
 import enum
 import os
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
 
 from towline.client.fetching.contents import Contents, fingerprint
 from towline.client.fetching.plan import Plan, Planner
@@ -23,6 +24,30 @@ class Stage(enum.Enum):
     LAST_LEG = enum.auto()
     LEGS_FOLLOW = enum.auto()  # they may be delivering to this very directory, and reading what was delivered there
     CLEARING_UP = enum.auto()  # they have ended, so the files that were spared for their sake are removed
+
+
+@dataclass
+class Chain:
+    """`run` writes the outputs of all its legs with one of these, in their order."""
+
+    stage: Stage = Stage.LAST_LEG
+    spared: set[bytes] = field(default_factory=set)  # what a leg has removed, and no later one has made again
+
+    def note_leg(self, sent: Items, wanted: Items, spared: set[bytes]) -> None:
+        self.spared -= {
+            real for real in self.spared & wanted.keys() if real not in sent or not wanted[real].is_same(sent[real])
+        }
+        self.spared |= _with_parents(spared) & (sent.keys() - wanted.keys())
+
+    def to_clear_up(self, sent: Items, wanted: Items) -> tuple[Items, Items]:
+        """Narrows a leg's change to the removals that are still due."""
+        going = self.spared & (sent.keys() - wanted.keys())
+        sent = {real: sent[real] for real in sorted(_with_parents(going) & sent.keys())}
+        return sent, {real: item for real, item in sent.items() if real not in going}
+
+
+def _with_parents(paths: set[bytes]) -> set[bytes]:
+    return paths.union(*map(parents_of, paths))
 
 
 def outdated(record: Record, job: str, sent: Items, wanted: Items) -> Items:
