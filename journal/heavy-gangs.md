@@ -108,3 +108,5 @@ In `cycles`, Marlin holds five of the nine hindcasts, and Kestrel's first pilots
 capped sites gave 59.9 to 63.7, and later departures changed nothing.
 
 The simulator's profile is flat. Recounting roomy stores less often, and not retrying blocked periodic copies, took about a fifth off `heavy`. `mixed` still takes 11 minutes.
+
+`fragmented` may have lost a little: 101.0 h against 99.3 before these changes on seeds 11 to 15, a difference of 1.7 with a standard error of 1.0. Seeds 1 to 3 give 99.2. No cause was looked for.
