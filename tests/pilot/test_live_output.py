@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from towline.host.tasks import Tasks, Wakeup
-from towline.pilot.lead import live_output
+from towline.pilot.lead import live_output, position
 from towline.protocol.base import Incarnation
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.snapshot import Follow, Printed
@@ -69,3 +69,21 @@ async def test_full_replies_take_the_nodes_in_turn_and_pass_over_a_silent_one(no
         [node] = await nodes.follow(seen)
         nodes.print(node, b"0123456789")
     assert seen == dict.fromkeys(range(3), (10, 0))
+
+
+async def test_the_widest_jobs_lines_are_held_back_for_two_seconds_at_most(monkeypatch):
+    waits, reports = [], []
+
+    async def sleep(wait_s):
+        waits.append(wait_s)
+
+    monkeypatch.setattr(position, "asyncio", SimpleNamespace(sleep=sleep))
+    monkeypatch.setattr(position, "now_s", lambda: 0.0)
+    own, launch = SimpleNamespace(sights=[], steps_begun=1), SimpleNamespace(incarnation=Incarnation("1", 1))
+    reporter = position.PositionReporter(SimpleNamespace(own=own, launch=launch), reports.append, lambda: False)
+    for lines in (1, 2, 3):
+        await reporter.before_showing(
+            [Printed(rank=rank, stderr=False, offset=0, data=b"", lines=lines) for rank in range(32_768)]
+        )
+        assert reports[-1].position.lines[32_767] == (lines, 0)
+    assert waits[2] - waits[1] == pytest.approx(2)

@@ -16,7 +16,7 @@ from towline.protocol.spawned import is_spawned
 from towline.protocol.user_events import Position, Sight, newest_sights
 
 # Followers get new lines in batches, so that a job which prints all the time does not flood the coordinator.
-_GAP_S, _GAP_PER_PROCESS_S = 0.1, 0.001
+_GAP_S, _GAP_PER_PROCESS_S, _LONGEST_GAP_S = 0.1, 0.001, 2.0
 _LONG_POLL_S, _FILE_POLL_S = 30.0, 0.1
 
 
@@ -60,7 +60,7 @@ class PositionReporter:
 
     async def _await_turn(self) -> None:
         turn_s = max(self._next_turn_s, now_s())
-        self._next_turn_s = turn_s + _GAP_S + _GAP_PER_PROCESS_S * len(self._lines)
+        self._next_turn_s = turn_s + min(_GAP_S + _GAP_PER_PROCESS_S * len(self._lines), _LONGEST_GAP_S)
         await asyncio.sleep(turn_s - now_s())
 
     def _unreported(self, pieces: Sequence[Printed]) -> dict[int, tuple[int, int]]:
