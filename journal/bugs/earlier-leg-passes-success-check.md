@@ -15,4 +15,6 @@ If there are such steps, and the command of each was started again later, the jo
 
 **Limits.** Legs are not recognised if their commands differ by more than numbers, as with `run_1.in` and `run_2.in`, since `step1.py` and `step2.py` look the same. Nor are they without MPI, or in files that are written while two steps run.
 
+One command with two tasks fails the job, as with `./run` in two folders, or with another stdin. Telling these apart would let `cd spinup; srun ./model; cd ../main; srun ./model` pass after a fatal error, so the message gives a remedy.
+
 **Test.** `tests/pilot/test_success_after_mpi_init.py`.

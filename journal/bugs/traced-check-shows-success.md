@@ -5,7 +5,7 @@
 **The first fix was a guess:** a line that began with plus signs and one of eight commands. Another `PS4`, `set -v`, the trace of `csh` and any ninth command still passed, and a model's `++ test PASSED` failed.
 
 **Fix.** A trace can hold the text only where a script hands it to a command, directly or through a variable or an argument, and it shows that command first. So `pilot/lead/traces.py` takes those commands from the
-shell scripts that the job has read, and the text does not count after one of them on the same line. Unless a script names another way of tracing, the line must also begin with plus signs. A job whose scripts lack the text has nothing left out.
+shell scripts that the job has read, and the text does not count after one of them on the same line. Unless a script traces with no prompt, the line must also begin with [a prompt](printed-words-taken-for-a-trace.md). A job whose scripts lack the text has nothing left out.
 
 | Rejected | Why |
 |---|---|

@@ -181,3 +181,11 @@ async def test_a_move_does_not_forget_which_leg_wrote_the_text(rig, inputs, tmp_
     await run.stop()
     (tmp_path / "go").touch()
     assert "is from an earlier leg" in (await rig.launch(spec, nodes, checkpoint).report(Exited)).failure
+
+
+async def test_what_a_steps_model_prints_is_never_taken_for_a_trace(rig, inputs):
+    scripts = [
+        """set -v; test -z "$1"; srun ./model "test 1: "WORDS | tee log; grep -q 'NORMAL END' log || :""",
+        "set -x; srun ./model WORDS > log; grep -q 'NORMAL END' log || :",
+    ]
+    await assert_only_the_model_decides(rig, inputs, PRINTED, scripts, batch=True)

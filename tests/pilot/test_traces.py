@@ -40,7 +40,13 @@ PRINTING = [
     "cat <<EOF\nRun: NORMAL END\nEOF",
 ]
 SH_TRACES = ["set -x", "set -v", "set -xv", "PS4='[$0:${LINENO}] '; set -x", "PS4=; set -o xtrace"]
+SH_TRACES += [
+    "set -a -o verbose",
+    "PS4='$LINENO + '; set -x",
+    r"PS4='\033[33m+(${X:+$X: })\033[0m'; set -x",
+]
 STARTS = [f"#!/bin/{shell}\n{trace}" for shell in ("sh", "bash") for trace in SH_TRACES]
+STARTS += ["#!/bin/bash\nPS4+='at $SECONDS: '; set -x", "#!/bin/bash\nset -ao pipefail -o verbose"]
 STARTS += ["#!/bin/bash -v", "#!/bin/tcsh -fx", "#!/bin/tcsh -f\nset echo", "#!/bin/tcsh -f\nset verbose"]
 
 
@@ -62,3 +68,9 @@ def test_a_trace_does_not_count_and_what_is_printed_does(tmp_path, start):
 
 def test_what_only_looks_like_a_trace_counts():
     assert holds_words([b"++ test PASSED\n"], "PASSED", trace_pattern("PASSED", ["set -x; ./model | grep PASSED"], {}))
+
+
+@pytest.mark.parametrize("first", ["srun --verbose ./model", "./run.sh -v", "# no zsh", "PS4='$LINENO + '; set -x"])
+def test_a_commands_name_among_printed_words_makes_no_trace(first):
+    traced = trace_pattern(TEXT, [f'{first}\nfor year in "$@"; do echo "run for $year: {TEXT}"; done'], {})
+    assert holds_words([b"run for 2001: NORMAL END\n"], TEXT, traced)

@@ -19,7 +19,9 @@ from towline.pilot.files.cuts.saved_files import in_job
 from towline.pilot.files.replica.model import Inode
 from towline.pilot.lead.archives import CannotUnpack, holds_log_with
 from towline.pilot.lead.gang import Gang
+from towline.pilot.lead.traces import trace_pattern
 from towline.protocol.gang import ListReads
+from towline.protocol.levels import Since
 from towline.protocol.software import COPIES
 from towline.store.tree import File, read_tree
 from towline.store.tree_content import StoredContent
@@ -77,6 +79,7 @@ class OldLogs:
     def __init__(self, nodes: Gang, text: str) -> None:
         self._nodes, self._text, self._reader = nodes, text, nodes.own.context.reader
         self._content, self._loop = StoredContent([self._reader]), asyncio.get_running_loop()
+        self._traced: str | None = None
         self._given: list[Given] | None = None
         self._doubts: dict[Given, str] = {}
 
@@ -89,10 +92,16 @@ class OldLogs:
                 if self._doubts[given]:
                     yield given, self._doubts[given]
 
-    async def shell_scripts(self) -> list[str]:
-        """The texts of those that the job has read."""
-        given = await self._all_given()
-        return await asyncio.to_thread(lambda: list(filter(None, map(_shell_code, given))))
+    async def traced(self) -> str:
+        """The `trace_pattern` of the scripts that the job has read. Empty once a step's model has printed the text."""
+        launch = self._nodes.launch
+        if launch.level < Since.SUCCESS_AFTER_START or self._nodes.own.files.counted.printed_text:
+            return ""
+        if self._traced is None:
+            scripts = await asyncio.to_thread(list, filter(None, map(_shell_code, await self._all_given())))
+            words = [word for program in launch.spec.programs for word in (" ".join(program.argv), *program.argv)]
+            self._traced = await asyncio.to_thread(trace_pattern, self._text, words + scripts, launch.spec.env)
+        return self._traced
 
     async def _all_given(self) -> list[Given]:
         if self._given is None:

@@ -12,7 +12,6 @@ called MPI_Init. The log of an earlier run is often among the inputs, and a scri
 
 import asyncio
 import os
-import shlex
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -21,7 +20,6 @@ from towline.pilot.files.replica.model import InChunk, Inode
 from towline.pilot.lead.copies import copied_ranges
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.old_logs import OldLogs
-from towline.pilot.lead.traces import trace_pattern
 from towline.pilot.node.words import holds_words
 from towline.protocol.gang import Failure, Printer, Search, SearchBeforeStart
 from towline.protocol.jobs import SuccessCheck
@@ -34,28 +32,28 @@ _READ_BYTES = 1 << 20
 _START = "MPI_Init, or a batch script's first step"
 _IF_EARLY = "If the model runs earlier, and only a later tool has MPI, run that tool in --after"
 _ONLY_TRACED = "is only in a shell's trace of the script's own commands"
-_EARLIER_LEG = "is from an earlier leg: the script ran that step's command again, and its last run lacks the text"
+_EARLIER_LEG = (
+    "is from an earlier leg: the script ran that step's command again, and its last run lacks the text. If that run has"
+    " another task, name its program by another path"
+)
 
 
 async def check_success(check: SuccessCheck, nodes: Gang) -> Failure | None:
     old_logs = OldLogs(nodes, check.text)
-    spec, traced = nodes.launch.spec, ""
-    if nodes.launch.level >= Since.SUCCESS_AFTER_START:
-        commands = [text for program in spec.programs for text in (shlex.join(program.argv), *program.argv)]
-        traced = await asyncio.to_thread(trace_pattern, check.text, commands + await old_logs.shell_scripts(), spec.env)
     if check.file is not None:
-        problem = await _search_files(check.text, traced, check.file, nodes, old_logs)
+        problem = await _search_files(check.text, check.file, nodes, old_logs)
     else:
-        problem = await _search_output(check.text, traced, nodes, old_logs)
+        problem = await _search_output(check.text, nodes, old_logs)
     return Failure(text=f"every rank exited with status 0, but {problem}") if problem else None
 
 
-async def _search_output(text: str, traced: str, nodes: Gang, old_logs: OldLogs) -> str | None:
+async def _search_output(text: str, nodes: Gang, old_logs: OldLogs) -> str | None:
     """Returns what is wrong, if the text is not found."""
+    traced = await old_logs.traced()
     if any(await nodes.ask_all(Search(text=text, traced=traced), set[Printer])):
         if await _only_earlier_legs_gave(text, [], nodes):
             return f"{text!r} in its output {_EARLIER_LEG}"
-        doubt = await _may_be_copied(text, traced, None, nodes, old_logs)
+        doubt = await _may_be_copied(text, None, nodes, old_logs)
         return doubt and f"{text!r} in its output {doubt}"
     if traced and any(await nodes.ask_all(Search(text=text), set[Printer])):
         return f"{text!r} in its output {_ONLY_TRACED}"
@@ -85,11 +83,12 @@ def _steps_that_wrote(text: str, path: Path, written: list[tuple[int, int, int]]
         }
 
 
-async def _may_be_copied(text: str, traced: str, inode: Inode | None, nodes: Gang, old_logs: OldLogs) -> str | None:
+async def _may_be_copied(text: str, inode: Inode | None, nodes: Gang, old_logs: OldLogs) -> str | None:
     """Says why the text may be an old log's, where the model has not written it to the file itself."""
     if nodes.launch.level < Since.SUCCESS_AFTER_START or nodes.own.files.counted.printed_text:
         return None
-    if any("the model" in each for each in await nodes.ask_all(Search(text=text, traced=traced), set[Printer])):
+    search = Search(text=text, traced=await old_logs.traced())
+    if any("the model" in each for each in await nodes.ask_all(search, set[Printer])):
         return None
     async for _, old_log in old_logs.read_before(inode):
         return (
@@ -99,7 +98,7 @@ async def _may_be_copied(text: str, traced: str, inode: Inode | None, nodes: Gan
     return None
 
 
-async def _search_files(text: str, traced: str, pattern: str, nodes: Gang, old_logs: OldLogs) -> str | None:
+async def _search_files(text: str, pattern: str, nodes: Gang, old_logs: OldLogs) -> str | None:
     """Returns what is wrong, if the text is not found."""
     files, reader = nodes.own.files, nodes.own.context.reader
     matches = (files.cwd / name for name in sorted(await files.glob(pattern)))
@@ -121,7 +120,7 @@ async def _search_files(text: str, traced: str, pattern: str, nodes: Gang, old_l
         is_written |= not old or sum(end - start for start, end in old) < size_bytes
         if not await asyncio.to_thread(_holds, path, old, text):
             continue
-        if not (doubt := await _doubt_about(text, traced, path, old, nodes, old_logs)):
+        if not (doubt := await _doubt_about(text, path, old, nodes, old_logs)):
             return None
         problem = f"{text!r} in {pattern} {doubt}"
     if problem:
@@ -131,9 +130,7 @@ async def _search_files(text: str, traced: str, pattern: str, nodes: Gang, old_l
     return f"{text!r} is not in {pattern}, as whole words that the job wrote"
 
 
-async def _doubt_about(
-    text: str, traced: str, path: Path, old: list[tuple[int, int]], nodes: Gang, old_logs: OldLogs
-) -> str | None:
+async def _doubt_about(text: str, path: Path, old: list[tuple[int, int]], nodes: Gang, old_logs: OldLogs) -> str | None:
     """For a file that holds the text outside the `old` ranges. None if that counts."""
     files = nodes.own.files
     counted, inode = files.counted, files.inode_at(path)
@@ -144,13 +141,14 @@ async def _doubt_about(
 
     async def is_written_since(period: int) -> bool:
         earlier = counted.earlier_than(period, inode.counted, inode.size) if inode else []
-        return await asyncio.to_thread(_holds, path, old + earlier, text, traced if period < OF_THE_MODEL else "")
+        traced = await old_logs.traced() if period < OF_THE_MODEL else ""
+        return await asyncio.to_thread(_holds, path, old + earlier, text, traced)
 
     if inode and counted.period and await is_written_since(OF_THE_MODEL):
         return None
     if await is_written_since(counted.period):
-        return await _may_be_copied(text, traced, inode, nodes, old_logs)
-    if not await asyncio.to_thread(_holds, path, old, text, traced):
+        return await _may_be_copied(text, inode, nodes, old_logs)
+    if not await asyncio.to_thread(_holds, path, old, text, await old_logs.traced()):
         return _ONLY_TRACED
     if nodes.launch.spec.before and not await is_written_since(1):
         return "was written only by the `before` step"

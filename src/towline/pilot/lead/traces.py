@@ -16,9 +16,12 @@ _OPENING = re.compile(r"(?:\s+|[({!]|(?:then|else|elif|do|until|time|function \w
 _ASSIGNMENT = re.compile(rf"(\w+) ?= ?((?:{_QUOTED}|\S)*+)\s*", re.S)
 _NAMED = re.compile(r"\b(\w+) ?=|\b(?:for|foreach|setenv) (\w+)")
 _CONDITION = re.compile(r"(if|while)\b")
-# With any of these a trace need not begin with plus signs.
-_OTHER_PROMPT = re.compile(
-    r"\b(PS4|verbose|set +echo|(set|\w*sh)( +-\w+)* +-\w*[vV]\w*|t?csh( +-\w+)* +-\w*[xX]\w*|zsh)\b"
+_USUAL_PROMPT = r"\++(\S+:\d+>)? "  # zsh adds the script and the line
+_SETS_PROMPT = re.compile(rf"(?:\bPS4([+:]?)=|\bsetenv PS4 +)((?:{_QUOTED}|[^\s;&|)])*+)", re.S)
+# With any of these a trace has no prompt.
+_WITHOUT_PROMPT = re.compile(
+    r"(?<![\w.])((set|(ba|da|k|z|t?c)?sh)( +-\w+| +-\w*o +\w+)* +(-\w*[vV]\w*|verbose|echo)"
+    r"|t?csh( +-\w+)* +-\w*[xX]\w*)\b"
 )
 
 
@@ -28,11 +31,20 @@ def trace_pattern(text: str, scripts: Collection[str], env: Mapping[str, str]) -
     commands = [command for each in code for command in _commands(each)]
     carriers = _carriers(text, commands, {name for name, value in env.items() if text in value})
     starts = "|".join(sorted({start for command in carriers for start in _starts(command, text)}))
-    if "PS4" not in env and not any(map(_OTHER_PROMPT.search, scripts)):
-        return starts and rf"^\++ (\w+=\S* )*({starts})"
+    if not any(map(_WITHOUT_PROMPT.search, scripts)):
+        values = {"$PS4" * bool(adds) + value for each in scripts for adds, value in _SETS_PROMPT.findall(each)}
+        prompts = "|".join([_USUAL_PROMPT, *map(_prompt, sorted(values | ({env["PS4"]} if "PS4" in env else set())))])
+        return starts and rf"^({prompts})(\w+=\S* )*({starts})"
     sources = (line.partition(text)[0].lstrip() for each in code for line in each.split("\n") if text in line)
     verbatim = [rf"^\s*{re.escape(source)}$" for source in sources if re.search("['\"#]", source)]
     return "|".join([rf"(?<![A-Za-z_])({starts})"] * bool(starts) + verbatim)
+
+
+def _prompt(value: str) -> str:
+    """A pattern for what that value of PS4 gives. Only a plain first character and the last signs are certain."""
+    value = re.sub("['\"]", "", value)
+    first = "" if re.match(r"[$`\\%!]|.*(\n|\\n)", value) else value[:1]
+    return value and rf"(?={re.escape(first)}).*{re.escape(value.removeprefix(value.rstrip(' :+>|=')))}"
 
 
 def _commands(code: str) -> Iterator[str]:
