@@ -32,8 +32,9 @@ const char *link_on_disk(const char *text, char room[PATH_MAX]);
 int needs_no_mapping(struct call *call);
 /* After a look for a path that does not exist. */
 void note_sought(const char *path);
-/* After ENOENT: asks for a deferred file at the call's paths. `layings` is the file table's, from before the call. */
-int may_have_appeared(const struct call *call, int64_t layings);
+/* After ENOENT, has any deferred file at the call's paths laid out. Returns AGAIN, or the call's error. `layings` is
+ * from before the call, and so perhaps from the file table of the node that the process has since left. */
+long judge_miss(const struct call *call, int64_t layings);
 /* Whether the kernel's result for the path stands if it lies in a mount. */
 int may_try_unmapped(int at, const char *path);
 /* Maps the call's paths, if it has any, and makes it with `make`. */

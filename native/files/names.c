@@ -155,7 +155,8 @@ static long open_at(struct call *call, const char *path, int depth) {
     if (!place.status.st_mode) {
         if (verdict || !(flags & O_CREAT)) return verdict ?: -ENOENT;
         if (!place.parent) return change_name_outside(call, place.at, place.path);
-        return require_name(call, place.parent, place.name, 0) ?: hold_token(call, exclusive ? EXCLUSIVE_TOKEN : SHARED_TOKEN) ?: create(call, &place, id_for(&place), "");
+        if ((verdict = require_name(call, place.parent, place.name, 0))) return verdict;
+        return hold_token(call, exclusive ? EXCLUSIVE_TOKEN : SHARED_TOKEN) ?: create(call, &place, id_for(&place), "");
     }
     if (exclusive) return -EEXIST;
     file_table->token_uses++; /* if this call asked for the token, it has no more need of it */
@@ -270,13 +271,14 @@ __attribute__((noinline)) static struct entry *last_directory(int at, const char
     return 0;
 }
 
-/* Logs that a path was to be removed or renamed, from the last directory of it that exists. Returns -ENOENT. */
+/* Logs that a path was to be removed or renamed, from the last directory of it that exists, unless it is deferred. */
 __attribute__((noinline)) static long not_found(struct call *call, int at, const char *path) {
     struct stat status;
     if (shim_level() < SINCE_LOGGED_MISSES || !SYS(newfstatat, at, path, &status, AT_SYMLINK_NOFOLLOW)) return -ENOENT;
     struct entry *directory = last_directory(at, path, &path);
-    if (directory) record(call, directory, (struct record){NOT_FOUND, .second_bytes = strlen(path)}, "", path);
-    return -ENOENT;
+    long verdict = directory ? require_name(call, directory, path, 0) : -ENOENT;
+    if (!verdict) record(call, directory, (struct record){NOT_FOUND, .second_bytes = strlen(path)}, "", path);
+    return verdict ?: -ENOENT;
 }
 
 /* The arguments are a directory's descriptor and a path from there, at which a call has found nothing. */

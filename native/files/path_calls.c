@@ -80,12 +80,13 @@ static int start_of(const struct call *call, struct path_argument argument) {
     return argument.directory == NO_DIRECTORY ? AT_FDCWD : call->arg[argument.directory];
 }
 
-int may_have_appeared(const struct call *call, int64_t layings) {
+long judge_miss(const struct call *call, int64_t layings) {
     struct path_argument arguments[2];
-    int count = file_table->layings ? find_path_arguments(call, arguments) : 0;
-    for (int i = 0; i < count; i++)
-        run(&(struct call){.arg = {start_of(call, arguments[i]), call->arg[arguments[i].path]}}, on_missing);
-    return count && layings != file_table->layings;
+    int count = layings || file_table->layings ? find_path_arguments(call, arguments) : 0;
+    long error = 0;
+    for (int i = 0; i < count && !error; i++)
+        error = run(&(struct call){.arg = {start_of(call, arguments[i]), call->arg[arguments[i].path]}}, on_missing);
+    return count && layings != file_table->layings ? AGAIN : error ?: -ENOENT;
 }
 
 /* The program is opened through this library, which brings the content. */
@@ -107,6 +108,8 @@ __attribute__((noinline)) static long map_socket(struct call *call, long (*make)
     if (bytes > sizeof address) return make(call);
     memcpy(given, ((struct sockaddr_un *)call->arg[1])->sun_path, bytes - offsetof(struct sockaddr_un, sun_path));
     int mapped = map_path(AT_FDCWD, given, call->number == SYS_bind ? NAMES : FOLLOWS, real, sizeof real);
+    if (mapped > 0 && mapped & IN_MOUNT)
+        run(&(struct call){.arg = {AT_FDCWD, (long)(mapped & REWRITTEN ? real : given)}}, on_missing);
     if (mapped <= 0 || !(mapped & REWRITTEN)) return make(call);
     address.sun_family = AF_UNIX;
     call->arg[1] = (long)&address;

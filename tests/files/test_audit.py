@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from tests.files.test_wide import RAW_CALL
 from towline.pilot.contracts import CannotCut
 from towline.pilot.files.replica import audit, watches
 
@@ -131,3 +132,26 @@ async def test_a_change_from_one_mapping_to_another(job, process):
         outsiders[:4] = b"junk"
         assert await process("view[:4]") == b"junk"
         await expect_failure(job)
+
+
+async def test_a_stranger_that_comes_just_after_its_directory_was_listed(job, process, monkeypatch):
+    await process.shell("mkdir new")
+    check_names = audit._check_names
+
+    async def check_and_intrude(replica, directory):
+        await check_names(replica, directory)
+        if replica.model.path(directory) == b"work/new":
+            (job.spaces[0].cwd / "new/x").touch()
+
+    monkeypatch.setattr(audit, "_check_names", check_and_intrude)
+    await job.cut()
+    await expect_failure(job, "x was created")
+
+
+async def test_a_read_of_content_that_is_not_here_by_a_call_that_passes_for_the_loaders(job, process):
+    await process.shell("head -c 17M /dev/urandom > d/large")
+    (moved,) = await job.start(1, await job.cut())
+    await moved(RAW_CALL + "fd = os.open('d/large', os.O_RDONLY)")
+    await job.cut()
+    assert await moved("raw_call(fd, names, 832, 0), any(names.raw)") == (832, False)
+    await expect_failure(job, "large was read")

@@ -14,6 +14,7 @@ from tests.files.test_unobserved import new_kernel
 from tests.support.lab import wait_until
 from tests.support.rig import Rig
 from towline.pilot.contracts import CannotCut
+from towline.pilot.files.cuts.layout import MOST_LAID_AT_START
 from towline.pilot.files.owner.sights import inode_at
 from towline.pilot.files.replica.file_table import MAX_FILES
 from towline.protocol.delivery import DeliveredFile, DropFiles, FindDroppable
@@ -80,6 +81,22 @@ async def test_a_stranger_in_a_deferred_files_place_stops_the_cut(job):
     job.failures.pop()
 
 
+async def test_laying_the_file_out_does_not_hide_the_stranger(job):
+    a, b = await job.start(2)
+    await a.shell("echo content > f")
+    await job.cut()
+    (job.spaces[1].cwd / "f").write_text("garbage")
+    await b.attempt("os.listdir()")
+    assert "f was created" in job.failures.pop()
+
+
+async def test_it_takes_the_place_of_a_socket_that_its_maker_could_not_see(job):
+    a, b = await job.start(2)
+    await b("import socket; [socket.socket(socket.AF_UNIX).bind(name) for name in 'fg']")
+    await a.shell("echo one > f; echo two > draft; mv draft g")
+    assert await b.shell("cat f g") == "one\ntwo\n"
+
+
 async def test_the_proxy_finds_such_files_too(job):
     _, b = await job.start(2)
     await b.shell("mkdir -p d/e x; for f in f d/é d/e/log.1 x/y; do echo content > $f; done; ln -s f link")
@@ -115,6 +132,9 @@ async def test_nothing_is_deferred_for_the_processes_of_an_earlier_release(job, 
 async def test_a_moved_job_finds_its_open_files_its_input_a_plugin_and_its_log(tmp_path):
     (gates := tmp_path / "gates").mkdir()
     (inputs := tmp_path / "inputs").mkdir()
+    (inputs / "a").mkdir()
+    for number in range(MOST_LAID_AT_START):  # the fixture does not reach a rig's proxies
+        (inputs / f"a/{number}").touch()
     (inputs / "given").write_text("first\nsecond\n")
     source = b'int puts(); __attribute__((constructor)) void greet() { puts("plugin"); }'
     subprocess.run(["cc", "-w", "-shared", "-fPIC", "-xc", "-", "-o", inputs / "plugin"], input=source, check=True)

@@ -17,6 +17,7 @@ assert libc.inotify_add_watch(events, b'.', 0x100) >= 0
 
 async def test_each_kind_of_call_finds_a_file_that_another_node_has_made(job):
     maker, *_, user = await job.start(NODES)
+    await user("import socket")
     uses = {
         "Path('{}/f').read_text()": "new\n",
         "Path('{}/link').read_text()": "new\n",
@@ -43,6 +44,8 @@ async def test_each_kind_of_call_finds_a_file_that_another_node_has_made(job):
         "os.utime('{}/f')": None,
         "os.truncate('{}/f', 1)": None,
         "subprocess.run('{}/f')": errno.EACCES,
+        "socket.socket(socket.AF_UNIX).bind('{}/f')": errno.EADDRINUSE,
+        "socket.socket(socket.AF_UNIX).connect('{}/f')": errno.ECONNREFUSED,
         "os.stat('{}/absent')": errno.ENOENT,
     }
     for folder, (code, expected) in enumerate(uses.items()):
@@ -100,6 +103,10 @@ async def test_raw_system_calls_find_another_nodes_file(job):
     looks = [
         "raw_call(b'fresh', 0, 0, 21) == 0",
         "raw_call(b'fresh', 0o644, 0, 90) == 0",
+        "raw_call(b'fresh', -1, -1, 92) == 0",
+        "raw_call(b'fresh', 0, 0, 194) >= 0",
+        "raw_call(b'fresh', 0, 0, 132) == 0",
+        "raw_call(b'fresh', 0, 0, 76) == 0",
         "raw_call(os.open('.', os.O_RDONLY), names, 4096, 217) and b'fresh' in names.raw",
         "ctypes.CDLL(None).syscall(78, os.open('.', os.O_RDONLY), names, 4096) and b'fresh' in names.raw",
     ]

@@ -79,6 +79,7 @@ class Audit:
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
             is_explained = directory in events and await self._check_named(directory, events[directory])
+            file_ids = [] if is_explained else await self._watch_and_list(directory, watches)  # before any look at it
             path, listed = self._listed.get(directory, (b"", None))
             version = listed and self._version_at(path)
             is_known = version and listed and version[0] == listed[0] and (is_explained or version == listed)
@@ -87,8 +88,7 @@ class Audit:
                 await _check_names(self._replica, directory)
                 self._note_listed(directory, path, version, now_ns)
                 await asyncio.sleep(0)
-            if not is_explained:
-                await self._check_files(await self._watch_and_list(directory, watches))
+            await self._check_files(file_ids)
 
     async def _check_named(self, directory: int, names: set[bytes]) -> bool:
         """False if one of the names leads elsewhere on the disk than in the model."""

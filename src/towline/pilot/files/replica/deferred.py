@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterable
 from towline.host.clock import now_s
 from towline.host.tasks import batches
 from towline.pilot.access_times import unread_ns
+from towline.pilot.files.errors import Unseen
 from towline.pilot.files.replica.empty_files import LAID, EmptyFiles
 from towline.pilot.files.replica.file_table import FOREIGN, INCOMPLETE, NO_SLOT, OUTSIDE, FileTable
 from towline.pilot.files.replica.idle_files import IdleFiles
@@ -50,7 +51,11 @@ class Deferred:
             if now_s() < self._listed_until_s[parent]:
                 return False
             del self._listed_until_s[parent]
-        return self.is_allowed and may_wait(mode, parent, name)
+        return self.is_allowed and may_wait(mode, parent, name) and not self._is_taken(self._model.path(parent, name))
+
+    def _is_taken(self, path: bytes) -> bool:
+        """By a socket, or by a file that the model lacks. No process would then miss the name."""
+        return os.access(path, os.F_OK, dir_fd=self._root_fd, follow_symlinks=False)
 
     def add(self, parent: int, name: bytes) -> None:
         """For a new file, which counts towards the job's limit like any other."""
@@ -81,17 +86,21 @@ class Deferred:
         files = [file for each in file_ids if slots.get(each) == NO_SLOT and (file := self._idle.peek(each))]
         if not files:
             return
+        paths = [self._model.path(*file.links[0]) for file in files]
+        for path in filter(self._is_taken, paths):
+            if not stat.S_ISSOCK(os.lstat(path, dir_fd=at).st_mode):
+                raise Unseen(path, "created")
         drafts = [b"%b/%d" % (_DRAFTS, number) for number in range(len(files))]
         made = EmptyFiles([self._packed(file) for file in files], drafts)
         os.utime(at)
         made.make(at, unread_ns(os.fstat(at).st_ctime_ns))
         table.header.files -= len(files)  # entering counts them again
         with self._modes.way_to(*{file.links[0][0] for file in files}):
-            for file, draft, slot in zip(files, drafts, made.enter(table), strict=True):
+            for file, draft, path, slot in zip(files, drafts, paths, made.enter(table), strict=True):
                 self._idle.set_slot(file.id, slot)
                 if self.is_foreign(file.id):
                     table.entry(slot).flags |= FOREIGN
-                os.rename(draft, self._model.path(*file.links[0]), src_dir_fd=at, dst_dir_fd=at)
+                os.rename(draft, path, src_dir_fd=at, dst_dir_fd=at)
         table.trailer.layings = table.stamp()
 
     def _packed(self, file: Inode) -> bytes:

@@ -1,4 +1,4 @@
-"""Has the kernel say which names in the job's directories have changed, or had their files changed.
+"""Has the kernel say which names in the job's directories have changed, or had their files changed or read.
 
 It reports every system call, whoever makes it. It does not report a write through a mapping, a call that reaches the
 file by a name in another directory, or anything that another machine does. `audit.py` covers those.
@@ -15,9 +15,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 _EVENT = struct.Struct("iIII")
-_MODIFY, _ATTRIB, _CLOSE_WRITE, _MOVED, _CREATE, _DELETE = 0x2, 0x4, 0x8, 0xC0, 0x100, 0x200
+_ACCESS, _MODIFY, _ATTRIB, _CLOSE_WRITE, _MOVED, _CREATE, _DELETE = 0x1, 0x2, 0x4, 0x8, 0xC0, 0x100, 0x200
 _OVERFLOW, _IGNORED, _ONLY_DIRECTORY = 0x4000, 0x8000, 0x1000000
-_WANTED = _MODIFY | _ATTRIB | _CLOSE_WRITE | _MOVED | _CREATE | _DELETE | _ONLY_DIRECTORY
+_WANTED = _ACCESS | _MODIFY | _ATTRIB | _CLOSE_WRITE | _MOVED | _CREATE | _DELETE | _ONLY_DIRECTORY
 _LOCAL_FILE_SYSTEMS = {0xEF53, 0x58465342, 0x9123683E, 0x01021994}  # ext4, XFS, Btrfs and tmpfs
 _READ_EVERY_S = 0.01
 _SHARE_OF_WATCHES = 4  # the job's own programs draw on the same limit

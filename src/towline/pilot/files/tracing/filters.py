@@ -61,8 +61,14 @@ LOOKS: dict[int, PathArguments] = {
     **dict.fromkeys((262, 267, 269, 332, 439), (0, 1)),  # newfstatat, readlinkat, faccessat, statx, faccessat2
 }
 PATH_CALLS: dict[int, PathArguments] = LOOKS | {Call.OPEN: (None, 0), Call.OPENAT: (0, 1)}
-# Other calls that would miss a deferred file: getdents and getdents64, and then chmod, fchmodat and utimensat
-NEED_NAMES: dict[int, PathArguments | None] = {78: None, 217: None, 90: (None, 0), 268: (0, 1), 280: (0, 1)}
+# Other calls that would miss a deferred file
+NEED_NAMES: dict[int, PathArguments | None] = {
+    **dict.fromkeys((78, 217), None),  # getdents, getdents64
+    **dict.fromkeys((90, 92, 94, 132, 235), (None, 0)),  # chmod, chown, lchown, utime, utimes
+    **dict.fromkeys((188, 189, 191, 192, 194, 195, 197, 198), (None, 0)),  # those of extended attributes
+    **dict.fromkeys((260, 261, 268, 280), (0, 1)),  # fchownat, futimesat, fchmodat, utimensat
+    254: (None, 1),  # inotify_add_watch
+}
 CHANGES_DIRECTORY = (80, 81)  # chdir and fchdir
 ASKS_FOR_ACCOUNT = {102: "getuid", 107: "geteuid", 104: "getgid", 108: "getegid", 118: "getresuid", 120: "getresgid"}
 # Which arguments of a call name a process, a thread or a group. The filter looks at the last of them.
@@ -166,12 +172,23 @@ def _unless_made_at(sites: Sequence[CallSite] | None) -> list[_Step]:
 def _by_number(cases: dict[int, list[_Step]]) -> list[_Step]:
     """Calls with the same steps share them, since the file table has room for each case only once."""
     numbers_of: dict[tuple[_Step, ...], list[int]] = defaultdict(list)
-    for number in sorted(cases, key=lambda number: number not in _COMMONEST):
+    for number in sorted(cases, key=lambda number: (number not in _COMMONEST, number)):
         numbers_of[tuple(cases[number])].append(number)
     steps: list[_Step] = []
     for shared, numbers in numbers_of.items():
-        steps += [(_IF_EQUAL, len(numbers) - index, 0, number) for index, number in enumerate(numbers)]
-        steps += [(_JUMP, 0, 0, len(shared)), *shared]
+        steps += [*_skip_one_if_among(numbers), (_JUMP, 0, 0, len(shared)), *shared]
+    return steps
+
+
+def _skip_one_if_among(numbers: Sequence[int]) -> list[_Step]:
+    """A run of consecutive numbers takes two steps, however long it is."""
+    runs = itertools.groupby(enumerate(numbers), lambda each: each[1] - each[0])
+    steps: list[_Step] = []
+    for first, *others in reversed([[number for _, number in run] for _, run in runs]):
+        if others:
+            steps[:0] = [(_IF_AT_LEAST, 0, 1, first), (_IF_AT_LEAST, 0, len(steps) + 1, others[-1] + 1)]
+        else:
+            steps[:0] = [(_IF_EQUAL, len(steps) + 1, 0, first)]
     return steps
 
 

@@ -120,11 +120,7 @@ class Guard:
                 error = 0
                 return
             if number in NEED_NAMES:
-                where = NEED_NAMES[number]
-                path = (
-                    path_given(thread, where, arguments) if where else b"/proc/self/fd/%d" % c_int(arguments[0]).value
-                )
-                if self._outside.is_inside(resolve(thread, path, True) + b"/"):
+                if self._may_be_inside(thread, NEED_NAMES[number], arguments):
                     await self._replica.expect_raw_users()
                 error = 0
                 return
@@ -138,6 +134,14 @@ class Guard:
         finally:
             if listener in self._listeners:
                 _respond(listener, _RESPONSE.pack(notice, 0, -error, 0 if error else _GO_ON))
+
+    def _may_be_inside(self, thread: int, where: PathArguments | None, arguments: Sequence[int]) -> bool:
+        """With no `where`, the first argument is a descriptor."""
+        try:
+            path = path_given(thread, where, arguments) if where else b"/proc/self/fd/%d" % c_int(arguments[0]).value
+            return self._outside.is_inside(resolve(thread, path, True) + b"/")
+        except PermissionError:  # the process cannot be read
+            return True
 
     async def _judge_path(self, thread: int, address: int, number: int, arguments: Sequence[int]) -> int:
         """Raises Unmapped if the path leads to another file than it would through the C library."""
@@ -154,7 +158,7 @@ class Guard:
             await self._judge_transfer(thread, call, arguments)
             return 0
         mounts = self._replica.mounts
-        if call not in _OPENS:  # any of these may give one of the job's files a name elsewhere
+        if call not in PATH_CALLS:  # any of these may miss a deferred file, or give one of the job's a name elsewhere
             await self._replica.expect_raw_users()
         for where in filter(None, (each.get(call) for each in (_OPENS, _REMOVES, _REPLACES, _MAKES))):
             if is_shared_memory(path := resolve(thread, path_given(thread, where, arguments), False)):
