@@ -1,6 +1,8 @@
 /* Runs every rank's plan in one process, with a fold that neither commutes nor associates. Build it with the planner.
  *   plans TRIALS   random calls on random layouts
- *   plans          prints how many messages pass between nodes for 512 ranks on 8: in an allreduce, and in a small alltoall */
+ *   plans          prints how many messages pass between nodes for 512 ranks on 8: in an allreduce, and in a small
+ *                  alltoall. Then how many pairs of ranks on different nodes talk in a small alltoallv, gatherv and
+ *                  scatterv whose relays are all there, and the most ranks that one rank sends to in that scatterv */
 #include "fabric/collectives/plan.h"
 #include <assert.h>
 #include <stdio.h>
@@ -13,13 +15,15 @@ struct value { uint64_t word; uint8_t mode; };
 static struct message *queues[MOST][MOST];
 static int node[MOST], site[MOST];
 static struct rank { struct plan plan; char *bases[BASES]; int at, received, crossings; bool is_varied; } ranks[MOST];
-static struct tally { long between_nodes, site_bytes; int crossings; } tally;
+static struct tally { long between_nodes, site_bytes; int crossings, pairs, receivers[MOST]; bool talks[MOST][MOST]; } tally;
+static bool fills_blocks;
 static struct tuning tuning = {8, 8, 4, 256, 4, 4, 8 << 10, 64 << 10, 16 << 10, 512 << 10};
 
 void *pool_alloc(size_t size) { return malloc(size); }
 void pool_free(void *block, size_t size) { free(block); }
-void *fresh_pages(size_t size) { return calloc(1, size); }
-void pages_free(void *start, size_t size) { free(start); }
+static long paged_bytes;
+void *fresh_pages(size_t size) { return paged_bytes += size, calloc(1, size); }
+void pages_free(void *start, size_t size) { paged_bytes -= size, free(start); }
 
 static uint64_t word(int rank, long i) { return (rank * 0x9e3779b97f4a7c15 >> 7) + (i + 77) * 0xbf58476d1ce4e5b9; }
 static uint8_t mode_of(int rank) { return word(rank, 0) % 251; }
@@ -60,6 +64,8 @@ static void send_step(int me, const struct step *step) {
     message->crossings = r->crossings + far;
     if (step->from_mode_at != NO_MODE) message->mode = r->bases[SCRATCH][step->from_mode_at];
     tally.between_nodes += node[me] != node[step->rank], tally.site_bytes += far * size;
+    if (node[me] == node[step->rank] || tally.talks[step->relay][step->rank]) return;
+    tally.talks[step->relay][step->rank] = true, tally.pairs++, tally.receivers[step->relay]++;
 }
 
 static bool receive_step(int me, const struct step *step) {
@@ -98,6 +104,7 @@ static bool advance(int me) {
 /* In a varied call. A receiver gives room for a whole block wherever it gets anything. */
 static long bytes_sent(const struct call *call, int from, int to) {
     if ((call->collective == GATHERV && to != call->root) || (call->collective == SCATTERV && from != call->root)) return 0;
+    if (fills_blocks) return call->count;
     return 8 * ((word(from * MOST + to, call->count) >> 20) % (call->count / 8 + 1));
 }
 
@@ -181,7 +188,19 @@ static void try_at_random(int size) {
     assert(collective != BROADCAST || tally.site_bytes == call.count * (sites - 1));
 }
 
+/* Above 512 ranks the planner takes pages of its own, which must not end up in the pool. */
+static void plan_for_many(enum collective collective) {
+    enum { MANY = 576 };
+    int nodes[MANY], sites[MANY] = {0};
+    for (int rank = 0; rank < MANY; rank++) nodes[rank] = rank / 64 * 64;
+    struct call call = {collective, .extent = collective > REDUCE ? 1 : 8, .count = 4000000, .may_go_in_parts = true};
+    struct plan plan = plan_for(&(struct layout){MANY, 0, nodes, sites, &tuning}, &call);
+    assert(plan.count && !paged_bytes);
+    plan_free(&plan);
+}
+
 int main(int argc, char **argv) {
+    for (int collective = ALLREDUCE; argc > 1 && !is_varied(collective); collective++) plan_for_many(collective);
     for (int trial = 0; argc > 1 && trial < atoi(argv[1]); trial++) try_at_random(2 + rand() % (trial % 50 ? 40 : 200));
     if (argc > 1) return 0;
     for (int rank = 0; rank < MOST; rank++) node[rank] = rank / 64 * 64;
@@ -189,4 +208,10 @@ int main(int argc, char **argv) {
     printf("%ld", tally.between_nodes);
     tuning.bundled_block_bytes = 64, tuning.node_pair_bytes = 64 << 10;
     run(MOST, (struct call){ALLTOALL, .extent = 1, .count = 8}), printf(" %ld", tally.between_nodes);
+    tuning.relayed_bytes = 1 << 20, fills_blocks = true;
+    for (int collective = ALLTOALLV; collective <= SCATTERV; collective++)
+        run(MOST, (struct call){collective, .extent = 1, .count = 64, .may_relay = true}), printf(" %d", tally.pairs);
+    int most = 0;
+    for (int rank = 0; rank < MOST; rank++) most = MAX(most, tally.receivers[rank]);
+    printf(" %d", most);
 }

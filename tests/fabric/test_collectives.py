@@ -35,7 +35,7 @@ def test_any_layout_folds_one_tree_and_crosses_between_sites_once(plans):
 
 def test_small_calls_on_eight_nodes_send_few_messages_between_them(plans):
     counts = subprocess.check_output([plans], text=True, env={"ASAN_OPTIONS": "detect_leaks=0"}).split()
-    assert list(map(int, counts)) == [8 * 7, 8 * 7]  # allreduce, alltoall
+    assert list(map(int, counts)) == [8 * 7, 8 * 7, 512 * 7, 7, 64 * 7, 7]  # see plans.c
 
 
 def test_a_full_pool_keeps_the_block_that_was_freed_last(tmp_path):

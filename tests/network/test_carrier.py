@@ -93,14 +93,19 @@ async def test_nothing_of_a_provider_reaches_the_program_its_image_or_its_memory
         await until_carried(mesh)
         saved, pid = await mesh.cut(), mesh.rank_processes[0].pids()[0]
         assert 0 < await use_above(1, [pid], mesh.contexts[0]) < 64 << 20
-        for fd in range(3, 900):
-            with contextlib.suppress(FileNotFoundError):
-                assert os.readlink(f"/proc/{pid}/fd/{fd}") != "/dev/null"
+        assert min(set(descriptors_for("/dev/null", pid)) - {0, 1, 2}) >= 900  # the provider's is open, but hidden
         assert b"device state 42" in memory_of(pid)
     async with on_shm("unruly", "signals", store=store, saved=saved, network="tcp") as mesh:
         await mesh.rounds(2)
         assert b"device state 42" not in memory_of(mesh.rank_processes[0].pids()[0])
         await mesh.finish()
+
+
+def descriptors_for(path, pid):
+    for fd in os.listdir(f"/proc/{pid}/fd"):
+        with contextlib.suppress(FileNotFoundError):  # it has been closed meanwhile
+            if os.readlink(f"/proc/{pid}/fd/{fd}") == path:
+                yield int(fd)
 
 
 def memory_of(pid):

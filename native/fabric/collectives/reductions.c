@@ -184,18 +184,20 @@ static void reduce_part(struct planner *p, size_t at) {
 /* The parts of a long vector use the same scratch memory, which so stays in the caches. Each would cross between sites. */
 void plan_reduction(struct planner *p) {
     enum { MOST_PARTS = 64, LEAST_SLICES = 32 };
-    struct call whole = *p->call, part = whole;
-    long parts = bytes_of(p, whole.count) / (MAX(p->ranks, LEAST_SLICES) * p->tuning->slice_bytes);
-    if (parts < 2 || p->spans_sites || !whole.may_go_in_parts) return reduce_part(p, 0);
+    const struct call *whole = p->call;
+    struct call part = *whole;
+    long parts = bytes_of(p, whole->count) / (MAX(p->ranks, LEAST_SLICES) * p->tuning->slice_bytes);
+    if (parts < 2 || p->spans_sites || !whole->may_go_in_parts) return reduce_part(p, 0);
     size_t first_scratch = p->plan.scratch_bytes, most_scratch = 0;
     p->call = &part;
-    for (long done = 0; done < whole.count; done += part.count) {
-        part.count = MIN((whole.count / MIN(parts, MOST_PARTS) + SLICE_UNIT) & -SLICE_UNIT, whole.count - done);
+    for (long done = 0; done < whole->count; done += part.count) {
+        part.count = MIN((whole->count / MIN(parts, MOST_PARTS) + SLICE_UNIT) & -SLICE_UNIT, whole->count - done);
         p->plan.scratch_bytes = first_scratch;
         reduce_part(p, bytes_of(p, done));
         wait_for_all(p);
         most_scratch = MAX(most_scratch, p->plan.scratch_bytes);
     }
+    p->call = whole;
     p->plan.scratch_bytes = most_scratch;
     p->plan.is_large = false; /* so no receive is posted while an earlier part has its room */
 }
