@@ -38,8 +38,8 @@ On a host with a load of 65, over loopback, 2 nodes of 4 ranks, 8 bytes, in µs.
 
 ## The old bundles are gone
 
-They took about 200 lines of C, and served one case: a job of level 1 in which a rank starts MPI after the upgrade. Ranks have always voted in `MPI_Init` on whether to keep the library's collectives, so today's C now votes for that in such a job, and the old C follows.
-That job has made no MPI call yet. It gets slower collectives with the same bits, unless its ranks take up different rounding modes after `MPI_Init`; it then gets MPICH's own bits.
+They took about 200 lines of C, and served one case: a job of level 1 in which a rank starts MPI after the upgrade. At first today's C voted in `MPI_Init` for the library's collectives in such a job, but that [changed its sums](bugs/late-start-changes-sums.md).
+Now the job is shown all its ranks on one node, where the old C sends no bundles.
 
 ## Other changes
 

@@ -61,7 +61,7 @@ static void send_step(struct run *run, const struct step *step) {
     note.sender_mode = run->mode;
     note.modes_differ = run->modes_differ;
     note.generation = run->heard_generation;
-    note.was_truncated = run->too_long && !is_varied(run->call.collective);
+    note.was_truncated = run->too_long && !is_varied(run->call.collective) && shim_level() >= SINCE_TRUNCATION_NOTES;
     struct parcel parcel = parcel_of(run, run->next_step);
     parcel.size -= run->missing_bytes;
     parcel.relay = run->communicator->peers[step->relay];

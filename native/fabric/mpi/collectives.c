@@ -42,7 +42,7 @@ static int broadcast(struct data data, int root, handle comm, handle *request) {
     if (root == layout->me || pending.may_be_short) buffer_pack_all(&pending.out, comm);
     pending.unpacks = root != layout->me;
     pending.run.output = pending.out.bytes;
-    call->has_fixed_shape = pending.may_be_short;
+    call->has_fixed_shape = pending.may_be_short && shim_level() >= SINCE_BROADCASTS_OF_ANY_LENGTH;
     if (call->has_fixed_shape && !request) return pending_broadcast_any_length(&pending);
     call->stays_whole = call->has_fixed_shape; /* a request has only one plan */
     return pending_carry_out(&pending);

@@ -82,7 +82,8 @@ static struct communicator *describe(handle comm) {
     int *world_ranks = is_inter || ranks == 1 ? NULL : world_ranks_of(comm, ranks);
     if (!world_ranks) return NULL;
     uint64_t context = context_in(matched_word_of(comm, !me));
-    struct communicator *state = context < CLOSING_CONTEXT ? new_state(ranks, me, world_ranks, context) : NULL;
+    bool fits = context < (shim_level() < SINCE_IMMEDIATE_CONTEXTS ? CONTEXTS : CLOSING_CONTEXT);
+    struct communicator *state = fits ? new_state(ranks, me, world_ranks, context) : NULL;
     free(world_ranks);
     return state;
 }
@@ -92,7 +93,7 @@ static struct communicator *describe(handle comm) {
 static void release(struct known *known) {
     if (--known->users) return;
     fabric_enter();
-    if (known->immediate) communicator_free(known->immediate);
+    if (known->immediate && known->immediate != known->blocking) communicator_free(known->immediate);
     if (known->blocking) communicator_free(known->blocking);
     fabric_leave();
     free(known);
@@ -158,6 +159,7 @@ struct communicator *state_of(struct known *known, bool blocks) {
     known->is_described = true;
     if (blocks || !known->blocking) return known->blocking;
     const struct communicator *like = known->blocking;
+    if (shim_level() < SINCE_IMMEDIATE_CONTEXTS) known->immediate = known->blocking;
     uint32_t context = like->context | IMMEDIATE_CONTEXT;
     if (!known->immediate) known->immediate = new_state(like->layout.ranks, like->layout.me, like->peers, context);
     known->immediate->modes_differ = known->blocking->modes_differ;
@@ -215,11 +217,13 @@ static void end_freeing(struct known *known) {
 }
 
 /* The library must not give the context out again while a request of ours is left. So MPICH frees the communicator
- * only afterwards, and Open MPI, whose callbacks must run now, gets a request of its own on it. */
+ * only afterwards, and Open MPI, whose callbacks must run now, gets a request of its own on it.
+ *
+ * Below SINCE_LATE_CLOSING a rank may run older C, which numbers its calls from 0 again once the attribute has gone. */
 static int free_with(int (*function)(), handle *comm, bool waits) {
     struct known *known = comm && *comm != MPI_COMM_SELF ? known_of(*comm) : NULL;
-    if (known && waits) finish_calls_on(known->immediate);
-    bool is_kept = known && known != &world && !known->is_freed;
+    if (known && (waits || shim_level() < SINCE_LATE_CLOSING)) finish_calls_on(known->immediate);
+    bool is_kept = known && known != &world && !known->is_freed && shim_level() >= SINCE_LATE_CLOSING;
     bool is_in_use = is_kept && !waits && known->requests > 1;
     if (is_in_use && CALLBACKS_AWAIT_REQUESTS) {
         *comm = MPI_COMM_NULL;
@@ -281,7 +285,6 @@ void collectives_start(void) {
     struct {
         uint64_t epoch, keeps_librarys;
     } ours = {placement->epoch, chooses_librarys_algorithms() || !shows_contexts()}, highest;
-    ours.keeps_librarys |= shim_level() < SINCE_TODAYS_COLLECTIVES; /* older C does as this vote says */
     LIBRARY(MPI_Allreduce, &ours, &highest, 2, MPI_UINT64_T, MPI_MAX, MPI_COMM_WORLD);
     fabric_enter();
     count_generations_from(highest.epoch);
@@ -309,7 +312,7 @@ bool collectives_meet_last(bool library_runs) {
 void collectives_end(bool library_runs) {
     if (!is_started) return;
     is_started = false;
-    abandon_requests();
+    if (shim_level() >= SINCE_LATE_CLOSING) abandon_requests(); /* otherwise the delete callbacks are yet to come */
     if (library_runs) LIBRARY(MPI_Comm_free, &quiet_self);
 }
 

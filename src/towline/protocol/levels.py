@@ -32,7 +32,10 @@ class Since:
     KEPT_THREAD_IDS = 1  # a restored thread has the id that it had, so timers can be tied to it
 
     # Level 4 is that of `eda2cb8`. No release had level 2 or 3.
-    TODAYS_COLLECTIVES = 4  # below it, a rank that starts MPI on today's C has all ranks use the library's collectives
+    TRUNCATION_NOTES = 4  # a collective's parcel says if an earlier one was too long for its buffer
+    DIRECT_VARIED_COLLECTIVES = 4  # calls such as MPI_Alltoallv send no bundles between nodes
+    BROADCASTS_OF_ANY_LENGTH = 4  # a broadcast's receivers may offer more room than its root sends
+    IMMEDIATE_CONTEXTS = 4  # collectives that do not block have a context of their own
     LATE_CLOSING = 4  # a communicator, or the world, is closed only after the program's delete callbacks
     WINDOW_BOUNDS = 4  # ranks exchange the sizes of their windows, so that accesses can be checked
     LINKS_FOR_MPI_READS = 4  # MPI_File_open reads an outside file through a link in the scratch directory

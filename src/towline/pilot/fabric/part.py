@@ -210,9 +210,8 @@ class Fabric:
             self._mailboxes[rank].plane = index % sending_planes
 
     def _prepare_collectives(self, free_bytes: int) -> None:
-        launch, run_dir = self._context.launch, self._context.run_dir
-        sites = [node.endpoint.site for node in launch.nodes]
-        placement.write(run_dir, launch.incarnation.epoch, self._node_of, sites, placement.tuning_for(launch))
+        run_dir = self._context.run_dir
+        placement.write(run_dir, self._context.launch, self._node_of)
         if len(self._local) > 1 and parcel_rings.file_bytes(len(self._local)) <= free_bytes // _PARCELS_SHARE:
             self._parcels = parcel_rings.ParcelRings(run_dir, self._local, self._file.salt)
 

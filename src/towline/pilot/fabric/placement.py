@@ -44,13 +44,16 @@ TUNING = Tuning()
 _ON_A_PROVIDER = {"relayed_bytes": 0, "bundled_block_bytes": 2 << 10, "node_pair_bytes": 8 << 10}
 
 
-def tuning_for(launch: Launch) -> Tuning:
+def _tuning_for(launch: Launch) -> Tuning:
     has_provider = launch.level >= Since.RELAYED_PARCELS and all(node.network != TCP for node in launch.nodes)
     return TUNING._replace(**_ON_A_PROVIDER) if has_provider else TUNING
 
 
-def write(run_dir: Path, epoch: int, node_of: Sequence[int], sites: Sequence[str], tuning: Tuning) -> None:
-    """`sites` is by node."""
+def write(run_dir: Path, launch: Launch, node_of: Sequence[int]) -> None:
+    if launch.level < Since.DIRECT_VARIED_COLLECTIVES:
+        # Between nodes its old C would send bundles, which a rank that starts MPI on today's C cannot read.
+        node_of = [0] * len(node_of)
+    sites, tuning = [node.endpoint.site for node in launch.nodes], _tuning_for(launch)
     site_of = [sites.index(site) for site in sites]
-    header = struct.pack(f"<{2 + len(tuning)}Q", epoch, len(sites), *tuning)
+    header = struct.pack(f"<{2 + len(tuning)}Q", launch.incarnation.epoch, len(sites), *tuning)
     (run_dir / NAME).write_bytes(header + b"".join(struct.pack("<ii", node, site_of[node]) for node in node_of))
