@@ -90,6 +90,12 @@ def test_a_job_sees_it_at_each_sites_path_and_through_links_and_none_of_it_comes
     assert os.readlink(there / "forcing") == str(era.west)
 
 
+def test_each_sites_path_is_a_directory_that_tools_enter(make):
+    era = make()
+    script = f"for top in {era.east} {era.west}; do find $top -type f | sort; tar cP $top | tar tP | sort; done"
+    assert era.output_of(era.submit(script)) == subprocess.check_output(["bash", "-ec", script], text=True)
+
+
 def test_a_changed_or_purged_file_comes_from_another_site_also_after_a_move(make):
     era = make()
     script = f"exec 3<{era.east}/1990/winds; head -c 10 <&3 >start.$PMI_RANK; {AWAIT_GO}"

@@ -120,6 +120,15 @@ async def test_a_site_that_is_down_is_waited_for_and_never_taken_to_lack_a_file(
         assert raised.value.code == "unreachable"
 
 
+async def test_a_name_counts_at_each_path(data, tmp_path, monkeypatch):
+    stores = Stores(tmp_path / "home", servers=1)
+    stores.home.deployment.datasets = {"era": {"a": str(data), "b": str(tmp_path / "elsewhere")}}
+    monkeypatch.setattr("towline.client.datasets.MAX_ENTRIES", 3)
+    async with stores:
+        with pytest.raises(Refusal, match="2 names at each of 2 paths"):
+            await survey_dataset(stores.client("a"), stores.home.deployment, "era", None)
+
+
 @pytest.mark.parametrize(
     ("table", "problem"),
     [

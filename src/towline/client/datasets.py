@@ -20,13 +20,18 @@ from towline.store.datasets.surveys import SiteSurvey
 from towline.store.in_place import PIECE_BYTES
 from towline.store.manifest import unpack_digests
 from towline.store.tree import Progress, is_within
+from towline.store.tree_scan import MAX_ENTRIES
 
 _BATCH_BYTES, _BATCH_NAME_BYTES = 1 << 30, 400_000
 _INDEXES_AT_ONCE = 16
 
 
+def _real_paths(by_site: dict[str, str]) -> list[str]:
+    return sorted(set(map(os.path.realpath, by_site.values())))
+
+
 def dataset_uses(names: Sequence[str], deployment: Deployment | None, root: Digest) -> list[DatasetUse]:
-    """`root` stands in for their versions. A path that this machine has comes first, so that it is no link."""
+    """`root` stands in for their versions."""
     known, uses = deployment.datasets if deployment else {}, list[DatasetUse]()
     for name in dict.fromkeys(names):
         if name not in known:
@@ -35,8 +40,7 @@ def dataset_uses(names: Sequence[str], deployment: Deployment | None, root: Dige
                 f"deployment.toml has no dataset called {name[:80]!r}: {choice}. An admin adds one as [datasets.NAME],"
                 " with a path for each site that holds it"
             )
-        paths = dict.fromkeys(map(os.path.realpath, known[name].values()))
-        uses.append(DatasetUse(name=name, root=root, paths=sorted(paths, key=lambda path: not os.path.isdir(path))))
+        uses.append(DatasetUse(name=name, root=root, paths=_real_paths(known[name])))
     places = [(use.name, path) for use in uses for path in use.paths]
     for name, path in places:
         for other, top in (each for each in places if each != (name, path) and is_within(path, each[1])):
@@ -113,6 +117,11 @@ async def survey_dataset(
         raise Refusal(f"the dataset {name} cannot be checked just now: {error}. Try again", "storage") from None
     dataset = Dataset(name, deployment.copies, surveys)
     await asyncio.to_thread(_join, dataset, dict(zip(map(tuple, alike.values()), lists, strict=True)), paths)
+    if (count := len(dataset.names)) * (times := len(_real_paths(paths))) > MAX_ENTRIES:
+        raise Refusal(
+            f"the dataset {name} has {count:,} names at each of {times} path{'s' * (times > 1)}, and a job can have"
+            f" {MAX_ENTRIES:,} in all. Divide it into several datasets"
+        )
     return dataset
 
 

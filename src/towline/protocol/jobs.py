@@ -77,7 +77,7 @@ class DatasetUse(Record):
     """The version of a dataset that a job reads. See datasets.py."""
 
     name: str
-    paths: list[str]  # where the job sees it. All but the first are links
+    paths: list[str]  # where the job sees it
     root: Digest = ""  # a manifest with its list of names
     content_id: str = ""  # the same for versions that differ only in their times, modes and copies
 

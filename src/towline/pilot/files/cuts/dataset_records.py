@@ -24,7 +24,11 @@ class DatasetRecords:
         self._ids = itertools.count(DATASET_IDS.start)
 
     def add(self, use: DatasetUse, listing: bytes) -> None:
-        top, *others = map(os.fsencode, use.paths)
+        """Each path gets all the names, since `find`, `tar` and `cp -r` would not enter a link to another."""
+        for top in use.paths:
+            self._add_at(os.fsencode(top), use, listing)
+
+    def _add_at(self, top: bytes, use: DatasetUse, listing: bytes) -> None:
         directories: dict[bytes, int] = {}
         for each in decode_listing(listing):
             parent, _, name = each.path.rpartition(b"/")
@@ -37,8 +41,6 @@ class DatasetRecords:
                 number = ALL_PIECES if each.size_bytes > PIECE_BYTES else ONLY_PIECE
                 address = Address(use.name, each.content.hex(), number, each.path)
                 record.size, record.pieces = each.size_bytes, [Piece(0, each.size_bytes, str(address))]
-        for path in others:
-            self._make(self._free_place(use, path), Listed(path, stat.S_IFLNK | 0o777, content=top))
 
     def _make(self, link: tuple[int, bytes], listed: Listed) -> Record:
         mode = listed.mode & ~(stat.S_ISUID | stat.S_ISGID)
