@@ -15,10 +15,11 @@ from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
 from towline.store.api import digest_of
 from towline.store.in_place import extents_in_place
 from towline.store.paged.names import ROOT, TOPS, WORK
-from towline.store.paged.records import Piece, Record, Share, encode_page
+from towline.store.paged.records import Piece, Record, Share, encode_page, entry_of
 from towline.store.paged.tree import PagedTree, StoredPage
 from towline.store.server.delivery.memory import Memory
 from towline.store.tree import TREE_VERSION
+from towline.store.tree_content import StoredContent
 
 DEEDS = ("file", "file", "file", "append", "rename", "hard", "remove", "link", "retarget", "folder", "move", "alias")
 
@@ -71,9 +72,27 @@ class PagedJob(Site):
         self.roots = [Stored(root=await self.put_manifest(msgspec.msgpack.encode(snapshot)), sites=[]), *self.roots[:1]]
         return await self.round(self.roots, self.memory)
 
+    def paths(self, id):
+        return [self.path(id, link) for link in range(len(self.records[id].links))]
+
+    def stored_paths(self):
+        """Only for these does it matter that they must stay."""
+        ids = [id for id, record in self.records.items() if any(":" not in piece.chunk for piece in record.pieces)]
+        return {path for id in ids for path in self.paths(id)}
+
+    async def due(self):
+        """The digest of each closed file whose own name matches."""
+        content, digests = StoredContent([self]), {}
+        for id, record in self.records.items():
+            if record.size and set(self.paths(id)).isdisjoint(self.in_use):
+                for path in (path for path in self.paths(id) if path.endswith(b".nc")):
+                    if path in self.stored_paths():
+                        digests[path.decode()] = digest_of(await content.read(entry_of(record, path), 0, record.size))
+        return digests
+
     def drop(self, copy):
         for id, record in self.records.items():
-            if record.size and copy.path in [self.path(id, link) for link in range(len(record.links))]:
+            if record.size and copy.path in self.paths(id):
                 extents = extents_in_place(copy, [(0, record.size)])
                 self.change(id, pieces=[Piece(*msgspec.structs.astuple(each)) for each in extents])
 
@@ -123,7 +142,9 @@ async def history(job, seed, *, remembers):
         offer = sorted((each for each in offer if each[1].path not in staying), key=lambda each: each[0])
         arrived = {name: digest_of(data) for name, data in files_of(job.there).items() if not name.endswith("ledger")}
         offered = [(path, copy.path, copy.pieces, copy.links) for path, copy in offer]
-        seen.append((result.written_files, bool(result.problem), arrived, offered))
+        seen.append((result.written_files, bool(result.problem), arrived, offered, staying & job.stored_paths()))
+        if not result.problem:
+            assert (await job.due()).items() <= arrived.items()
         for _, copy in offer:
             if draw.random() < 0.3:
                 job.drop(copy)
