@@ -28,6 +28,7 @@ from towline.store.server.delivery.round import DeliveryRound
 from towline.store.server.in_place_reads import read_checked
 from towline.store.tree import Directory, Extent, File, Symlink, Tree, put_tree
 from towline.store.tree_content import StoredContent
+from towline.store.tree_scan import Scanner
 
 
 class Site(MemoryStore):
@@ -187,6 +188,19 @@ async def test_one_heir_replaces_a_file_that_it_was_given_and_the_old_one_stays_
     assert site.arrived() == {"a.nc": b"last"} and await StoredContent([site]).read(in_place, 0, 99) == b"first"
 
 
+@pytest.mark.parametrize("is_dropped", [False, True])
+async def test_a_slow_heir_need_not_deliver_what_it_left_alone_and_another_has_replaced(site, is_dropped):
+    old = await site.file("a.nc", b"first")
+    in_place = dropped(old, (await site.deliver([old]))[1])
+    old = in_place if is_dropped else old
+    await site.deliver([await site.file("a.nc", b"second")], owner="next-leg", given=[old])
+    assert (await site.deliver([old], owner="plots", given=[old]))[0].problem is None
+    assert await StoredContent([site]).read(in_place, 0, 99) == b"first"
+    disguised = msgspec.structs.replace(await site.file("a.nc", b"fifth"), mtime_ns=old.mtime_ns)
+    assert "in the way" in (await site.deliver([disguised], owner="plots", given=[old]))[0].problem
+    assert site.arrived() == {"a.nc": b"second"}
+
+
 async def test_an_heir_leaves_an_edited_file_alone_and_does_not_miss_a_sparse_one(site):
     files = [await site.file("edited.nc", b"one"), await site.file("sparse.nc", b"end", at=9_000_000)]
     offer = (await site.deliver(files))[1]
@@ -195,6 +209,11 @@ async def test_an_heir_leaves_an_edited_file_alone_and_does_not_miss_a_sparse_on
     assert (await site.deliver(given, owner="heir", given=given))[0].problem is None
     assert (await site.deliver([await site.file("edited.nc", b"new")], owner="heir", given=given))[0].problem
     assert site.arrived() == {"edited.nc": b"two"}
+
+
+async def test_the_list_of_delivered_files_is_no_input_of_a_later_job(site):
+    await site.deliver([await site.file("a.nc", b"a")])
+    assert list(Scanner().scan(site.there).inside) == [bytes(site.there / "a.nc")]
 
 
 async def test_a_file_is_offered_with_the_links_that_gave_it_its_place(site):

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 
 from towline.client.placeholders import Values, fill
 from towline.protocol.base import Refusal
+from towline.protocol.delivery import STATE_NAME
 from towline.protocol.jobs import Delivery
 from towline.store.tree_patterns import Patterns
 
@@ -30,7 +31,8 @@ def may_be_delivered(path: str, deliveries: Iterable[Delivery]) -> bool:
     real = os.path.realpath(os.fsencode(path))
     for each in deliveries:
         below = real.removeprefix(os.path.realpath(os.fsencode(each.directory)) + b"/")
-        if below != real and (os.path.isdir(real) or Patterns([each.pattern]).choose(below)):
+        is_towlines = below.startswith(STATE_NAME + b"/")
+        if below != real and (is_towlines or os.path.isdir(real) or Patterns([each.pattern]).choose(below)):
             return True
     return False
 

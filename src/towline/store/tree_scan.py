@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from towline.protocol.base import Refusal
+from towline.protocol.delivery import STATE_NAME
 from towline.store.tree import MAX_LINKS, SubmitterPaths, is_within, parents_of
 
 MAX_ENTRIES = 2_000_000
@@ -193,7 +194,7 @@ class Scanner:
 
     def _children(self, directory: bytes) -> Iterator[bytes]:
         for name in os.listdir(directory):
-            is_towlines = name == STAMP_NAME or DRAFT_NAME.fullmatch(name)
+            is_towlines = name in (STAMP_NAME, STATE_NAME) or DRAFT_NAME.fullmatch(name)
             if (path := directory + b"/" + name) not in self._exclude and not is_towlines:
                 yield path
 

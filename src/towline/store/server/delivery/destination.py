@@ -37,6 +37,10 @@ def draft_name(path: bytes, mark: bytes) -> bytes:
     return blake3(path + b"\0" + mark).hexdigest(16).encode()
 
 
+def _claim_name(path: bytes, stamp: Stamp) -> bytes:
+    return draft_name(path, repr(stamp).encode())
+
+
 def _digests_in(pieces: bytes) -> Iterable[str]:
     return itertools.takewhile(bool, (digest_at(pieces, number) for number in itertools.count()))
 
@@ -100,7 +104,7 @@ class Destination:
     def take_over(self, path: bytes, stamp: Stamp) -> None:
         """Lets this job, and no other, replace that version. `install` then keeps it readable for all others."""
         with closing(open_directory(self._all_states, _TAKEN_OVER, made_with=0o777)) as at:
-            claim = draft_name(path, repr(stamp).encode())
+            claim = _claim_name(path, stamp)
             with contextlib.suppress(FileExistsError):
                 os.symlink(self._owner, claim, dir_fd=at)  # made in one step with its text
             if os.readlink(claim, dir_fd=at) != self._owner:
@@ -108,6 +112,24 @@ class Destination:
             sync_names(at)
         with contextlib.suppress(FileNotFoundError), closing(open_directory(self._all_states, _SHARED)) as at:
             os.unlink(draft_name(path, b""), dir_fd=at)
+
+    def was_taken_over(self, path: bytes, stamp: Stamp) -> bool:
+        """Whether another job has been let replace that version. Some file systems keep only whole seconds."""
+        size_bytes, mtime_ns = stamp
+        for each in (stamp, (size_bytes, mtime_ns - mtime_ns % 10**9)):
+            with contextlib.suppress(FileNotFoundError), closing(open_directory(self._all_states, _TAKEN_OVER)) as at:
+                return os.readlink(_claim_name(path, each), dir_fd=at) != self._owner
+        return False
+
+    def keeps_readable(self, path: bytes, pieces: bytes) -> bool:
+        """Whether each of these is still at its place, or among what was kept for earlier jobs."""
+        kept = b"/".join([STATE_NAME, _TAKEN_OVER, KEPT_PIECES, b""])
+        with contextlib.suppress(FileNotFoundError):
+            return all(
+                self.digest_of_piece(path, number) == each or self.digest_of_piece(kept + each.encode(), 0) == each
+                for number, each in enumerate(_digests_in(pieces))
+            )
+        return False
 
     def digest_of_piece(self, path: bytes, number: int) -> str:
         with closing(open_file(self._top, path)) as fd:

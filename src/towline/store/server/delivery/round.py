@@ -211,6 +211,8 @@ class DeliveryRound:
             return None, self._entry(match, pieces, False, None)
         if status and not earlier:
             if (equal := await self._pieces_if_equal(path, match.file, status)) is None:
+                if (kept := await self._pieces_if_superseded(match)) is not None:
+                    return None, self._entry(match, kept, False, None)
                 return await self._take_over(path, status), None
             await in_thread(destination.share, path)
             now = await in_thread(destination.status_of, path)
@@ -234,6 +236,17 @@ class DeliveryRound:
         """By number: the digests of the pieces that the file takes from its own place."""
         pieces = (Piece.at(each.chunk) for each in match.file.extents if is_in_place(each.chunk))
         return {each.number: bytes.fromhex(each.digest) for each in pieces if each.path == self._place_of(match.path)}
+
+    async def _pieces_if_superseded(self, match: _Match) -> bytes | None:
+        """For a file that the job got from another and left alone, and that a third has since replaced there."""
+        destination, inputs = self._destination, self._order.inputs
+        given = await self._counted.given_at(inputs, match.path) if inputs else None
+        if not given or (given.size_bytes, given.mtime_ns) != match.stamp:
+            return None
+        if not await in_thread(destination.was_taken_over, match.path, match.stamp):
+            return None
+        pieces = await self._copy(match)
+        return pieces if await in_thread(destination.keeps_readable, match.path, pieces) else None
 
     async def _take_over(self, path: bytes, status: os.stat_result) -> Stamp:
         """Gives the stamp of what lies there, if the job goes on from others and started with that very file."""
