@@ -12,7 +12,9 @@ again, and can set back a variable that the job has changed.
   Halving finds the variables that the profile only reads.
 - The profile's other variables can be changed only by a tool such as `module`. They are tried in one run, since a centre's profile has a hundred and takes a second.
 - If the profile decides or computes something from a marked value, a call that has changed that variable is refused.
-- One case is neither learnt nor refused: a tool has taken away what the profile gives only on a condition, and the new script runs such a tool itself. That is every chain with `module purge`, so it keeps the job's values.
+- A marked value takes the same branch as none in `case $COMPILER in intel)`, `[ -d "$WORK" ]` or `[ -n "$A" ] && [ -n "$B" ]`, so at first these silently gave the wrong variables. The profile now also runs under `set -x`,
+  which shows the variables in its conditions. A call that has changed one of them to an untried value is refused.
+- That alone would refuse `export LC_ALL=C` wherever a profile compares it with `LANG`. So the values that the scripts spell out are tried as they are, and count if one more run with all of them gives the sum of their effects.
 
 | Option, by reasoning | Why not |
 |---|---|
@@ -21,6 +23,6 @@ again, and can set back a variable that the job has changed.
 | Run the profile only twice, with all variables marked in the second run | A marked guard such as `PROFILE_DONE` changes what the profile does to all the others. |
 | Run the profile on the node | It would read that site's `/etc/profile`, and its secrets would have to travel. |
 
-**Limits.** Trials cannot see a branch that only one untried value takes, or that needs two changes at once. The profile runs about ten times for such a submission, with any side effects that it has.
+**Limits.** [Some cases are still open](next-leg-misses-a-branch-of-the-profile.md). The profile runs ten times or more for such a submission, with any side effects that it has.
 
 **Tests.** `tests/programs/test_profile_trials.py` compares the result with the profile's own. `tests/end_to_end/test_as_under_a_queue.py` runs a chain of three legs.

@@ -78,3 +78,35 @@ def test_what_a_tool_has_changed_is_set_back_or_left_to_a_script_that_runs_one(s
 def test_a_login_script_that_was_not_seen_is_refused(start, tmp_path):
     with pytest.raises(Refusal, match="no such script"):
         after_profile(learnt(start, tmp_path, "#!/bin/bash\n"), None, {}, "")
+
+
+def test_a_change_that_may_take_an_untried_branch_is_refused(tmp_path):
+    (tmp_path / "in").mkdir()
+    (tmp_path / ".profile").write_text("""
+        [ "$SEA" = red ] && [[ $MODE == fast ]] && export LEVEL=3
+        case $COMPILER in intel) export FC=ifx;; *) export FC=gfortran;; esac
+        test -d "$WORK" && export DATA=$WORK/data
+        [ -n "$ONE" ] && [ -n "$TWO" ] && export BOTH=1
+    """)
+    start = {"HOME": str(tmp_path), "PATH": os.defpath, "SEA": "red"}
+    profile = learnt(start, tmp_path / "in", "#!/bin/bash -l\nexport SEA MODE COMPILER WORK ONE TWO YEAR")
+    assert "YEAR" not in after_profile(profile, None, {"YEAR": "2001"}, "")
+    for passed in ({"MODE": "fast"}, {"COMPILER": "intel"}, {"WORK": "/"}, {"ONE": "1", "TWO": "1"}):
+        with pytest.raises(Refusal, match=f"would now make of {min(passed)}"):
+            after_profile(profile, None, passed, "")
+
+
+def test_values_that_the_scripts_spell_out_are_tried_unless_they_act_together(tmp_path):
+    (tmp_path / "in").mkdir()
+    (tmp_path / ".profile").write_text("""
+        export MODE=${MODE:-slow}; [ $MODE = fast ] && export LEVEL=3
+        [ "$LC_ALL" = "$LANG" ] && unset LC_ALL
+        [ -n "$ONE" ] && [ -n "$TWO" ] && export BOTH=1
+    """)
+    start = {"HOME": str(tmp_path), "PATH": os.defpath}
+    profile = learnt(start, tmp_path / "in", "#!/bin/bash -l\nexport LC_ALL=C; sbatch --export=ALL,MODE='fast' next")
+    passed = {"MODE": "fast", "LC_ALL": "C"}
+    assert (passed | after_profile(profile, None, passed, "")).items() >= (passed | {"LEVEL": "3"}).items()
+    profile = learnt(start, tmp_path / "in", "#!/bin/bash -l\nexport ONE=1 TWO=1")
+    with pytest.raises(Refusal, match="would now make of ONE"):
+        after_profile(profile, None, {"ONE": "1", "TWO": "1"}, "")

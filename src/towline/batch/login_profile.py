@@ -60,6 +60,8 @@ def _outcome(trials: Trials, name: bytes, first: bytes | None, value: bytes | No
         return trials.extended
     if value is None:
         return trials.unset
+    if value in trials.exact:
+        return trials.exact[value]
     outcome, fills = trials.replaced if first else trials.extended, {WHOLE: value}
     for old in (first, b":".join(dict.fromkeys(first.split(b":")))) if first else ():  # a job's PATH has no repeats
         if (at := (b":%b:" % value).find(b":%b:" % old)) >= 0:

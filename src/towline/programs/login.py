@@ -1,5 +1,6 @@
 """The variables that a login shell has on this machine. On a node it would read that site's profile instead."""
 
+import contextlib
 import os
 import re
 import shlex
@@ -34,6 +35,19 @@ def after_login(shell: str, env: Mapping[str, str]) -> dict[str, str]:
         if not (variables := variables_in(file.read())):
             raise Refusal(f"the script needs a login's variables, and your profile ends `{shell} -l` before it runs")
         return {name: value for name, value in variables.items() if name in env or not _OF_THE_SHELL.fullmatch(name)}
+
+
+def trace_of_login(shell: str, env: Mapping[str, str]) -> str:
+    """The commands that the profile runs, as `set -x` shows them. csh takes no option beside -l, so it shows none."""
+    if shell.endswith("csh"):
+        return ""
+    with tempfile.TemporaryFile() as file:  # a daemon that the profile starts would keep a pipe open
+        with contextlib.suppress(OSError, subprocess.TimeoutExpired):
+            command, quiet = [shell, "-l", "-x", "-c", ":"], subprocess.DEVNULL
+            env = {**env, "PS4": "+ "}
+            subprocess.run(command, env=env, stdin=quiet, stdout=quiet, stderr=file, timeout=_PATIENCE_S, check=False)
+        file.seek(0)
+        return os.fsdecode(file.read())
 
 
 def of_a_new_login(shell: str) -> dict[str, str]:

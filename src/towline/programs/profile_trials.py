@@ -8,8 +8,10 @@ import re
 from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 
+from msgspec.structs import replace
+
 from towline.batch.shells import interpreter_of, is_login, shell_among
-from towline.programs.login import after_login, of_a_new_login
+from towline.programs.login import after_login, of_a_new_login, trace_of_login
 from towline.protocol.base import Refusal
 from towline.protocol.login_profile import BACK, FRONT, WHOLE, Outcome, Profile, Trials, Variables
 
@@ -17,6 +19,8 @@ _FRONT, _BACK = "/towline-front:", ":/towline-back"
 _PART_OF_A_MARK = re.compile(rb"towline.(front|back)", re.IGNORECASE)
 _FIRST_LINE = re.compile(r"#! ?/[\w./+-]+ +-[\w-]+")  # it may be in a here-document
 _ASSIGNMENT = re.compile(r"\b(\w+)\+?=|\b(?:unset|unsetenv|setenv|export|read|for)((?: +[\w-]+)+)")
+_PLAIN_VALUE = re.compile(r"""\b(?:(\w+)=|setenv +(\w+) +)(['"]?)([\w./:@+-]+)\3(?![^\s,;])""")
+_TRACED_TEST = re.compile(r"^\++ (?:'?\[|test |case ).*", re.MULTILINE)
 _MOST_TRIED_ALONE, _AT_ONCE = 32, 4
 
 _Values = Mapping[str, str | None]
@@ -28,15 +32,20 @@ def login_shells_in(text: str) -> dict[str, str]:
     return {shell_among(each): each[0] for each in interpreters}
 
 
-def assigned_in(text: str) -> set[str]:
-    return {name for found in _ASSIGNMENT.findall(text) for name in " ".join(found).split() if name.isidentifier()}
+def assigned_in(text: str) -> dict[str, list[str]]:
+    """Each name, with those of its values that are spelt out."""
+    names = (name for found in _ASSIGNMENT.findall(text) for name in " ".join(found).split() if name.isidentifier())
+    values = {name: set[str]() for name in names}
+    for name, in_csh, _, value in _PLAIN_VALUE.findall(text):
+        values.get(name or in_csh, set()).add(value)
+    return {name: sorted(each) for name, each in values.items()}
 
 
 def learn_profile(
     shell: str,
     start: Mapping[str, str],
     login: Mapping[str, str],
-    assigned: Collection[str],
+    assigned: Mapping[str, list[str]],
     sent: Callable[[Mapping[str, str]], Variables],
 ) -> Profile:
     """`sent` picks the variables that may go with a job. Raises Refusal if the profile fails."""
@@ -46,8 +55,13 @@ def learn_profile(
         bench = _Bench(shell, start, usual, _differing(usual, again), sent)
         own = fresh.result().keys() | _differing(start, usual)
         alone = [*sorted(own.intersection(assigned)), *bench.read_among(sorted(set(assigned) - own))]
-        trials = bench.try_together(own.difference(assigned)) | dict.fromkeys(alone, Trials(is_assigned=True))
+        unknown = [*alone, *sorted(bench.tested_among(set(assigned).difference(alone)))]
+        trials = bench.try_together(own.difference(assigned)) | dict.fromkeys(unknown, Trials(is_assigned=True))
         trials |= zip(alone, pool.map(bench.try_alone, alone[:_MOST_TRIED_ALONE]), strict=False)
+        spelt_out = [(name, value) for name in unknown for value in assigned[name]][:_MOST_TRIED_ALONE]
+        outcomes = dict(zip(spelt_out, pool.map(bench.try_values, [dict([each]) for each in spelt_out]), strict=True))
+        for (name, value), outcome in outcomes.items() if bench.are_independent(outcomes) else ():
+            trials[name] = replace(trials[name], exact=trials[name].exact | {os.fsencode(value): outcome})
     names = sent(dict.fromkeys(trials, "-"))
     return Profile(
         start=sent(start),
@@ -98,6 +112,24 @@ class _Bench:
             return []
         half = len(names) // 2
         return self.read_among(names[:half]) + self.read_among(names[half:]) if half else names
+
+    def tested_among(self, names: set[str]) -> set[str]:
+        """Those in the profile's conditions. A value other than the marked one may take another branch."""
+        marked = {name: _marked(f"/towline-of-{name}:{self._start.get(name) or os.defpath}") for name in names}
+        tests = "\n".join(_TRACED_TEST.findall(trace_of_login(self._shell, {**self._start, **marked})))
+        found = names.intersection(re.findall(r"(?:/towline-of-|\$\{?)(\w+)", tests))  # `case` is shown unexpanded
+        return found and found | self.tested_among(names - found)  # their marks may have hidden further conditions
+
+    def try_values(self, values: Mapping[str, str]) -> Outcome:
+        """Empty if the profile fails."""
+        got = self._run(values)
+        return self._outcome(None, got, _differing(got, self._usual) - self._unsteady | values.keys()) or {}
+
+    def are_independent(self, outcomes: Mapping[tuple[str, str], Outcome]) -> bool:
+        """Whether the last value of each name, all given at once, lead to the sum of their outcomes."""
+        last = dict(outcomes.keys())
+        summed = {item for each in last.items() for item in outcomes[each].items()}
+        return all(outcomes.values()) and (len(last) < 2 or self.try_values(last).items() == summed)
 
     def try_together(self, names: Collection[str]) -> dict[str, Trials]:
         got = self._run(given := {name: _marked(self._start.get(name)) for name in names if name != "HOME"})

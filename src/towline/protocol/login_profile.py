@@ -15,6 +15,7 @@ class Trials(Record, omit_defaults=True):
     extended: Outcome | None = None
     replaced: Outcome | None = None
     unset: Outcome | None = None
+    exact: dict[bytes, Outcome] = {}  # for the values that the job's scripts spell out
     is_assigned: bool = False  # by one of the job's scripts. Otherwise only a tool such as `module` can change it
 
 
