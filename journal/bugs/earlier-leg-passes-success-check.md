@@ -3,7 +3,7 @@
 **How it showed.** In `for year in 1 2 3; do srun ./model; done` the third leg had a fatal error and exited 0. The job completed on the first leg's `NORMAL END`.
 The manual said to choose a text that only the last leg prints, but a model prints the same after each.
 
-**Fix.** The lead keeps a checksum of each step's command, without the arguments that are numbers or dates. It also knows in which steps an MPI program printed the text, or wrote it to a file that the check names.
+**Fix.** The lead keeps a checksum of each step's command, without the numbers and dates in its arguments. An argument that is named like a program keeps its digits, since `step1.py` and `step2.py` are not legs. It also knows in which steps an MPI program printed the text, or wrote it to a file that the check names.
 If there are such steps, and the command of each was started again later, the job fails. A tool that never gave the text may run as often as it likes.
 
 | Rejected | Why |
@@ -13,7 +13,7 @@ If there are such steps, and the command of each was started again later, the jo
 | Every run of the command must give the text | Scripts retry a failed leg with a shorter time step. |
 | Legs are the runs of one executable | `python model.py` and `python plot.py` are not. |
 
-**Limits.** Legs are not recognised if their commands differ by more than numbers, as with `run_1.in` and `run_2.in`, since `step1.py` and `step2.py` look the same. Nor are they without MPI, or in files that are written while two steps run.
+**Limits.** [Some legs are not recognised](unlike-last-leg-passes-success-check.md).
 
 One command with two tasks fails the job, as with `./run` in two folders, or with another stdin. Telling these apart would let `cd spinup; srun ./model; cd ../main; srun ./model` pass after a fatal error, so the message gives a remedy.
 

@@ -1,6 +1,7 @@
 """What a job's later legs miss."""
 
 import os
+import subprocess
 
 import pytest
 
@@ -26,3 +27,11 @@ def test_a_login_script_that_a_job_submits_gets_what_the_profile_gives(tmp_path,
     profile = learnt(start, tmp_path / "in", f"#!/bin/bash -l\n{script}")
     real = after_login("/bin/bash", {name: value for name, value in (start | passed).items() if value is not None})
     return (start | passed | after_profile(profile, None, passed, script)).get("OUT") == real["OUT"]
+
+
+@known_issue("unlike-last-leg-passes-success-check")
+def test_a_failed_last_leg_without_mpi_fails_the_job(towline):
+    towline.script("model", '[ $1 = 1 ] && echo "NORMAL END" || echo FATAL')
+    towline.script("job.slurm", "#SBATCH -n 1\nsrun ./model 1; srun ./model 2")
+    command = [towline.program, "run", "--success-text", "NORMAL END", "job.slurm"]
+    return subprocess.run(command, cwd=towline.cwd, env=towline.env, capture_output=True).returncode != 0

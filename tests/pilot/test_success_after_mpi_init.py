@@ -189,3 +189,10 @@ async def test_what_a_steps_model_prints_is_never_taken_for_a_trace(rig, inputs)
         "set -x; srun ./model WORDS > log; grep -q 'NORMAL END' log || :",
     ]
     await assert_only_the_model_decides(rig, inputs, PRINTED, scripts, batch=True)
+
+
+async def test_numbered_inputs_are_legs_and_numbered_programs_are_not(rig, inputs):
+    for name in ("step1.sh", "step2.sh"):
+        (inputs / name).write_text('exec ./model "$SAYS"\n')
+    legs = "SAYS='NORMAL END' srun sh step1.sh run_9.in; SAYS=WORDS srun sh step1.sh run_10.in"
+    await assert_only_the_model_decides(rig, inputs, PRINTED, [f"{legs}; srun sh step2.sh run_10.in"], batch=True)

@@ -22,7 +22,14 @@ from towline.pilot.node.step_table import StepTable
 from towline.protocol.steps import MAIN, StepRequest
 
 _NUMBER = re.compile(rb"([-\w]+=)?[-\d.:_T]+")  # or a date: what differs between the commands of a model's legs
+_PROGRAM = re.compile(rb".*\.(py|\w*sh|pl|jl|R|x|exe)|\./[^.]*")  # as the argument of an interpreter or a wrapper
 _NEWS = struct.Struct("<2i")  # the process; 1 if it begins MPI, or 0 if a child of its script has ended
+
+
+def _without_numbers(argv: list[bytes]) -> list[bytes]:
+    """`run_1.in` and `run_2.in` are legs of one model, but `step1.py` and `step2.py` are two programs."""
+    arguments = (word for word in argv[1:] if not _NUMBER.fullmatch(word))
+    return [argv[0], *(word if _PROGRAM.fullmatch(word) else re.sub(rb"\d", b"", word) for word in arguments)]
 
 
 class ModelMarks:
@@ -44,7 +51,7 @@ class ModelMarks:
     async def note_launch(self, step: int, request: StepRequest) -> None:
         """A step of the batch script starts. Its first one counts as the model's start, with or without MPI."""
         counted = self._files.counted
-        words = (word for program in request.programs for word in program.argv if not _NUMBER.fullmatch(word))
+        words = (word for program in request.programs for word in _without_numbers(program.argv))
         counted.note_launch(step, zlib.crc32(b"\0".join(words)))
         if len(counted.launches) == 1:
             self._output.count_anew(self._steps.by_number[MAIN].step.first_id, is_model=False)
