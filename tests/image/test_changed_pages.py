@@ -51,8 +51,10 @@ def chunks_of(job, checkpoint):
     return [job.store.chunks[use.chunk] for use in image_of(job, checkpoint)[1].processes[0].state.memory.chunks]
 
 
-async def test_every_cut_of_a_chain_restores_by_itself(job):
+@pytest.mark.parametrize("small_bytes", [0, 100 * MB], ids=["its own manifest", "in the node's manifest"])
+async def test_every_cut_of_a_chain_restores_by_itself(job, monkeypatch, small_bytes):
     """Pages are changed, zeroed and discarded, also over a file. A discarded page must not come back as it was."""
+    monkeypatch.setattr("towline.pilot.image.frozen._SMALL_IMAGE_BYTES", small_bytes)
     await start(job, "scribble")
     cuts = []
     for number in range(16):
