@@ -45,6 +45,7 @@ class _Chores:
     failing_since_s: float | None = None  # of its collections
     doubt_since_s: float | None = None
     incomplete: dict[Digest, None] = field(default_factory=dict)  # roots of archived jobs, yet to be struck off
+    suspects: set[Digest] = field(default_factory=set)  # roots that a replaced disk may have held, until its audit
     told: StorageChanged | None = None
 
 
@@ -140,7 +141,18 @@ class StoreMaintenance:
             storage.replaced_at_s = self._context.now_s
             storage.notices["disk"] = f"store {replaced[0]} has an empty or an older disk, which is being checked"
             self._context.instruct(Log("storage", f"at {site}, {storage.notices['disk']}"))
+            self._repair_before_audit(site)
         return bool(replaced)
+
+    def _repair_before_audit(self, site: str) -> None:
+        """The audit must read the manifests of the whole archive again, and other jobs' data cannot wait so long.
+
+        It need not, since a repair finds out by itself what is missing.
+        """
+        replication, chores = self._replication, self._chores[site]
+        chores.suspects = {root for root in self._needed_roots() if site in replication.holders(root)}
+        replication.storage[site].lost_copies |= bool(chores.suspects)
+        self._survey_at_s = self._context.now_s
 
     def _stored_disks(self, site: str) -> dict[int, DiskAge]:
         """The records follow a replaced disk only after its audit, so a term that begins sooner notices it again."""
@@ -176,6 +188,7 @@ class StoreMaintenance:
             chores.audit_at_s = min(chores.audit_at_s, context.now_s + context.timing.doubt_audit_s)
         elif chores.auditing and storage.replaced_at_s is not None and storage.replaced_at_s <= began_s:
             storage.replaced_at_s = None
+            chores.suspects.clear()
             del storage.notices["disk"]
         self._take_verdicts(site, result)
         self._note_doubts(site, result)
@@ -286,6 +299,8 @@ class StoreMaintenance:
                 self._replication.storage[site].doubtful.discard(root)
             if copying.lost or copying.durable:
                 self._replication.end(self._repairs.pop(root))
+                for chores in self._chores.values():
+                    chores.suspects.discard(root)
                 self._survey_at_s = min(self._survey_at_s, context.now_s)
 
     def tick(self, incarnations: Incarnations) -> None:
@@ -328,6 +343,7 @@ class StoreMaintenance:
         short = {root for root, copies in self._archived.others.items() if lacks_a_copy(copies.sites, copies.lost)}
         groups = [group for group in self._archived.groups() if lacks_a_copy(group.sites, group.is_lost)]
         for site, chores in self._chores.items():
+            short.update(root for root in chores.suspects if not replication.is_lost(root))
             if chores.doubt_since_s is not None and chores.doubt_since_s < context.now_s - context.timing.patience_s:
                 short.update(root for root in replication.storage[site].doubtful if not replication.is_lost(root))
         for storage in replication.storage.values():
@@ -365,8 +381,9 @@ class StoreMaintenance:
         return dict.fromkeys([*begun, *index.fresh_inputs, *ended])
 
     def _begin_repair(self, root: Digest, urgency: Urgency) -> None:
-        holders = self._replication.stored(root).sites
-        self._repairs[root] = self._replication.begin(root, holders, holders, self._note_change, urgency=urgency)
+        sources = self._replication.stored(root).sites
+        prefer = [*sources, *self._replication.holders(root)]  # a site with one new disk still has most of it
+        self._repairs[root] = self._replication.begin(root, sources, prefer, self._note_change, urgency=urgency)
 
     def _note_change(self) -> None:
         self._repairs_changed = True
