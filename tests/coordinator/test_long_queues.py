@@ -65,6 +65,23 @@ def test_leases_and_statuses_come_before_the_queue_and_plans_after_it(past, monk
     assert isinstance(newest, JobBlocked) and "held" in newest.reason
 
 
+def test_running_jobs_are_checkpointed_while_a_new_leader_reads_the_queue(monkeypatch):
+    scene = Scene("ab", compute="b")
+    scene.until_checkpoints(job := scene.submit(steps=1000), 1)
+    scene.kernel.sizes = {"jobs_per_turn": 0}
+    scene.ask(api.Submit(key="queue", specs=[replace(scene.users[0].specs[0], needs=[job])], uploaded_to="a"))
+
+    def get_no_further(lifecycle):
+        lifecycle._context.due[job] = None
+        return False
+
+    monkeypatch.setattr(Lifecycle, "take_turn", get_no_further)
+    scene.faults.strike("coordinator_crash", "a", 1)
+    scene.wait(15)
+    scene.until_checkpoints(job, len(scene.record(job).checkpoints) + 2)
+    assert scene.find_leader(None).state.context.unintroduced
+
+
 def test_a_job_cannot_be_removed_while_one_that_the_new_leader_has_yet_to_look_at_needs_it(past):
     state = take_over(past)
     with pytest.raises(Refusal, match=f"job {LAST} must first start from it"):

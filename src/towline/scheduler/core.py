@@ -60,7 +60,7 @@ class Scheduler:
         self.placement = self.placement_type(self.state)
         self.provisioning = self.provisioning_type(self.state, pilot_prefix)
         self._placed_s = self._provisioned_s = self._ticked_s = -math.inf
-        self._provisioning_is_stale = self._is_placing = False
+        self._provisioning_is_stale = self._is_placing = self._has_planned_cuts = False
 
     def tell(self, now_s: float, event: Event) -> None:
         """Takes note of an event. It is cheap: tell a whole batch, then call `decide`."""
@@ -79,6 +79,19 @@ class Scheduler:
         if state.now_s >= self._provisioning_due_s:
             self._provisioned_s, self._provisioning_is_stale = state.now_s, False
             self.provisioning.provision()
+        instructions, state.instructions = state.instructions, []
+        return instructions
+
+    def decide_cuts(self, now_s: float) -> list[Instruction]:
+        """The part of `decide` that saves running jobs' work, for a new leader that has yet to tell the whole queue."""
+        state, transfers = self.state, self._transfers
+        state.advance(now_s)
+        if not self._has_planned_cuts:
+            transfers.review()
+        if not self._has_planned_cuts or state.now_s >= state.next_departure_s:
+            transfers.departures.plan()
+        self._has_planned_cuts = True
+        transfers.plan(has_placed=False)
         instructions, state.instructions = state.instructions, []
         return instructions
 

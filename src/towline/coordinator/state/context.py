@@ -48,7 +48,7 @@ class Context:
         # These are looked at a few in each batch, since there may be very many. `due_soon` goes first.
         self.due_soon: dict[JobId, None] = {}
         self.due_later: dict[JobId, None] = {}
-        self.unintroduced: dict[JobId, None] = {}  # the scheduler has yet to be told of them, and plans nothing
+        self.unintroduced: dict[JobId, None] = {}  # the scheduler has yet to be told of them, and places no job
         self.before_change: Callable[[Job], None] = lambda job: None  # call it before the job's rows change
         # They keep what only this leader knows in step with the records, and apply no events themselves.
         self.observers: list[Callable[[Job, Transition], None]] = []

@@ -256,21 +256,29 @@ class Coordinator:
             if self.tables.meta.behind is None:
                 batch.instructions.append(Resign(above=self.tables.meta.skipped_terms))
             return batch
-        if context.now_s >= self._ticked_s + self._tick_s:
+        if is_tick := context.now_s >= self._ticked_s + self._tick_s:
             self._tick()
         self._maintenance.settle()
         self._unfinished = self._submissions.settle() | self._lifecycle.take_turn()
         self._lifecycle.settle()
         self._unfinished |= self._archiving.take_turn() | self._maintenance.has_verdicts_left
         self._rollback.settle()
-        wake_at_s = context.scheduler.wake_at_s
-        due = context.scheduler_has_news or (wake_at_s is not None and wake_at_s <= context.now_s)
-        if due and context.now_s >= self._plan_from_s and self._may_plan:
-            context.scheduler_has_news = False
-            for plan in context.scheduler.decide(context.now_s):
-                self._follow(plan)
-            self._lifecycle.settle()
+        for plan in self._decide(is_tick=is_tick):
+            self._follow(plan)
+        self._lifecycle.settle()
         return context.seal()
+
+    def _decide(self, *, is_tick: bool) -> list[plans.Instruction]:
+        context, scheduler = self.context, self.context.scheduler
+        if context.now_s < self._plan_from_s or self.tables.meta.outlast_leases:
+            return []
+        if context.unintroduced:
+            return scheduler.decide_cuts(context.now_s) if is_tick else []
+        wake_at_s = scheduler.wake_at_s
+        if not context.scheduler_has_news and (wake_at_s is None or wake_at_s > context.now_s):
+            return []
+        context.scheduler_has_news = False
+        return scheduler.decide(context.now_s)
 
     def _tick(self) -> None:
         elapsed_s, self._ticked_s = self.context.now_s - self._ticked_s, self.context.now_s
