@@ -12,7 +12,7 @@ import pytest
 from tests.support.stores import Stores
 from towline.coordinator.control import mirrored
 from towline.coordinator.control.api import Deposed
-from towline.coordinator.control.mirror import ask_claim
+from towline.coordinator.control.mirror import MAX_BACKLOG_BYTES, Mirror, ask_claim
 from towline.coordinator.control.mirrored import MirroredStore
 from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.state.records import Meta
@@ -212,6 +212,39 @@ async def test_commits_go_on_while_the_records_are_read_for_a_mirror_and_it_gets
         await term.replicated()
     await term.resign()
     assert await (await with_empty_disk(stores, "second").campaign()).load() == changes(2, changed=b"new")
+
+
+@pytest.mark.parametrize("missed", [1, 2])
+async def test_mirrors_that_missed_only_the_last_commit_before_a_crash_are_not_refilled(stores, monkeypatch, missed):
+    term = await first_term(store := with_empty_disk(stores, "first"))
+    await term.commit(changes(1, kept=b"old", changed=b"old", deleted=b"old"))
+
+    async def stop_once_all_have_it():
+        async with asyncio.timeout(60):
+            while any(mirror.revision < term._lineage.revision for mirror in term._mirrors):
+                await asyncio.sleep(0.01)
+        await term.resign()
+
+    await stop_once_all_have_it()
+    await term._write(changes(2, changed=b"new", deleted=None))
+    for _ in range(missed - 1):
+        await term._write({})
+    refilled, refill = set(), Mirror.refill
+    monkeypatch.setattr(Mirror, "refill", lambda mirror, *args: refilled.add(mirror) or refill(mirror, *args))
+    term = await store.campaign()
+    await term.replicated()
+    await stop_once_all_have_it()
+    assert len(refilled) == (0 if missed == 1 else 4)
+    assert await (await with_empty_disk(stores, "second").campaign()).load() == changes(2, kept=b"old", changed=b"new")
+
+
+def test_a_record_that_changes_often_does_not_use_up_a_mirrors_backlog():
+    mirror, half = Mirror(None, 7), bytes(MAX_BACKLOG_BYTES // 2)
+    for _ in range(5):
+        mirror.add({"busy": half})
+    assert mirror.base == 7
+    mirror.add({"another": half})
+    assert mirror.base is None
 
 
 async def test_records_larger_than_a_message_reach_a_mirror_and_come_back(stores):

@@ -10,6 +10,7 @@ from towline.coordinator.control.slices import in_slices
 from towline.protocol.mirror import MirrorMark
 
 LINEAGE_KEY = "~lineage"  # after every other key, so that it can be read alone
+LAST_COMMIT_KEY = "~last"
 
 
 class Lineage(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -31,6 +32,21 @@ class Lineage(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def with_checksum(self, checksum: RunningChecksum) -> "Lineage":
         return msgspec.structs.replace(self, checksum=checksum.at((self.term, self.revision, self.proven)))
+
+
+class LastCommit(msgspec.Struct, frozen=True):
+    """A crash usually leaves the mirrors one commit behind. With this, the next term sends them only that commit."""
+
+    before: Lineage
+    keys: list[str]
+
+
+def read_last_commit(records: Mapping[str, bytes]) -> LastCommit | None:
+    """None if an earlier release made the newest commit, and so noted nothing."""
+    if LAST_COMMIT_KEY not in records:
+        return None
+    last = msgspec.msgpack.decode(records[LAST_COMMIT_KEY], type=LastCommit)
+    return last if last.before.revision + 1 == read_lineage(records).revision else None
 
 
 class CheckedRecords(NamedTuple):

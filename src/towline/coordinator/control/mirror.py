@@ -61,23 +61,30 @@ class Mirror:
         self._backlog_bytes = 0
 
     def add(self, changes: Changes) -> None:
+        """A record counts once however often it changes, or a long refill would always be followed by another."""
+        replaced = {key: self._backlog[key] for key in changes if key in self._backlog}
         self._backlog.update(changes)
-        self._backlog_bytes += sum(len(key) + len(value or b"") for key, value in changes.items())
+        self._backlog_bytes += _size_bytes(changes) - _size_bytes(replaced)
         if self._backlog_bytes > MAX_BACKLOG_BYTES:
             self.restart(None)
+
+    def go_back(self, base: int, changes: Changes) -> None:
+        """The mirror also lacks these earlier changes, which lead on from the revision `base`."""
+        if self.base is not None:
+            later = self._backlog
+            self.restart(base)
+            self.add({**changes, **later})
 
     def restart(self, base: int | None) -> None:
         self.base, self._backlog, self._backlog_bytes = base, {}, 0
 
     async def update(self, base: int, mark: MirrorMark) -> None:
-        changes, size_bytes = self._backlog, self._backlog_bytes
+        changes = self._backlog
         self.restart(mark.revision)
         try:
             applied = await self.server.call(UpdateMirror(mark=mark, base=base, changes=changes), bool)
         except StoreError:
-            if self.base is not None:
-                self.base, self._backlog = base, changes | self._backlog
-                self._backlog_bytes += size_bytes
+            self.go_back(base, changes)
             raise
         if applied:
             self.revision = mark.revision
@@ -94,6 +101,10 @@ class Mirror:
             self.restart(None)
             raise
         self.revision = mark.revision
+
+
+def _size_bytes(changes: Changes) -> int:
+    return sum(len(key) + len(value or b"") for key, value in changes.items())
 
 
 def _pages(records: Mapping[str, bytes]) -> Iterator[dict[str, bytes]]:

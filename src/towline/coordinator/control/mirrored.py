@@ -35,7 +35,15 @@ import msgspec
 
 from towline.coordinator.control.api import Changes, ControlStore, Deposed, Follower, Term
 from towline.coordinator.control.checksum import Damaged
-from towline.coordinator.control.lineage import LINEAGE_KEY, CheckedRecords, Lineage, check_in_slices
+from towline.coordinator.control.lineage import (
+    LAST_COMMIT_KEY,
+    LINEAGE_KEY,
+    CheckedRecords,
+    LastCommit,
+    Lineage,
+    check_in_slices,
+    read_last_commit,
+)
 from towline.coordinator.control.mirror import Claim, Mirror, ask_claim, read_all
 from towline.coordinator.control.standing import Standing
 from towline.coordinator.state.tables import META_KEY, read_meta
@@ -51,6 +59,7 @@ log = logging.getLogger(__name__)
 MAX_SITES, SERVERS_PER_SITE = 3, 2
 REWRITE_ONE_MIRROR_EVERY_S = 3600.0
 _SITE_KEY = "~at"  # of the coordinator that last proved the records. Earlier releases stored none
+_OWN_KEYS = LINEAGE_KEY, LAST_COMMIT_KEY, _SITE_KEY
 
 
 def _lasting_id(records: Changes) -> str:
@@ -170,7 +179,7 @@ class MirroredStore:
         distrust.own_id = _lasting_id(current.records)
         if follower is not None:
             await follower.absorb(current.records)
-            await follower.absorb({LINEAGE_KEY: None, _SITE_KEY: None})
+            await follower.absorb(dict.fromkeys(_OWN_KEYS))
         self._term = MirroredTerm(term, current, self._servers, self._witnesses, distrust, self._wait_s, self._site)
         await self._term.begin()
         return self._term
@@ -275,6 +284,10 @@ class MirroredTerm:
         self._local, self._wait_s = local, wait_s
         self._first = self._lineage = first = current.lineage
         self._checksum, self._distrust = current.checksum, distrust
+        # What a mirror lacks of the records that the term began with, by the lineage that it may have.
+        self._lacking: dict[Lineage, Changes] = {first: {}}
+        if last := read_last_commit(current.records):
+            self._lacking[last.before] = {key: current.records.get(key) for key in last.keys}
         self._standing = Standing.of(current.records)
         self._is_proven = False
         self._first_proven = math.inf  # the revision of the term's first commit after it was proven
@@ -303,8 +316,8 @@ class MirroredTerm:
 
     async def load(self) -> dict[str, bytes]:
         records, _ = await self._load_checked()
-        del records[LINEAGE_KEY]
-        records.pop(_SITE_KEY, None)
+        for key in _OWN_KEYS:
+            records.pop(key, None)
         return records
 
     async def _load_checked(self, mirror: Mirror | None = None) -> tuple[dict[str, bytes], Lineage]:
@@ -361,6 +374,7 @@ class MirroredTerm:
             proven = (self.number, revision) if self._is_proven else self._lineage.proven
             if self._is_proven and self._first_proven == math.inf:
                 changes = {**changes, **self._with_proof}
+            changes = {**changes, LAST_COMMIT_KEY: msgspec.msgpack.encode(LastCommit(self._lineage, list(changes)))}
             self._checksum.apply(changes)
             lineage = Lineage(self.number, revision, proven).with_checksum(self._checksum)
             changes = {**changes, LINEAGE_KEY: msgspec.msgpack.encode(lineage)}
@@ -451,7 +465,9 @@ class MirroredTerm:
             if await _holds_more(mirror.server, held, self._standing):
                 raise StoreError("it holds records that have got further than these halted ones", "fenced")
             # Two unproven terms may share a number, so equal marks do not always mean equal records.
-            if held != self._first or not 0 < held.proven[0] == held.term:
+            if held in self._lacking and 0 < held.proven[0] == held.term:
+                mirror.go_back(held.revision, self._lacking[held])
+            else:
                 mirror.restart(None)
             mirror.heard = True
         if mirror.base is not None:
