@@ -13,6 +13,7 @@ from towline.coordinator.control.checksum import Damaged
 from towline.coordinator.metrics import exposition
 from towline.coordinator.page_file import PageFile
 from towline.coordinator.state import submissions
+from towline.coordinator.state.archive import Archive
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.tables import Tables
 from towline.protocol import api
@@ -97,6 +98,21 @@ def test_keys_and_names_find_archived_jobs():
     assert [job.id for job in scene.ask(api.GetJobs(ids=["gyre:0"]), owner)] == older
     assert int(scene.again("1", name="eddy")[0]) > int(member[0])  # its key is free again
     scene.settle()
+
+
+def test_a_list_of_some_jobs_reads_no_others_from_the_archive(monkeypatch):
+    scene = Past()
+    named, _ = scene.again("own", name="gyre"), scene.again("another's", user=2, name="gyre")
+    scene.settle()
+    scene.archive(per_page=1)
+    running, read, real = scene.again("long", programs=Wish(2, 1000).spec("").programs), set(), Archive._read
+    monkeypatch.setattr(Archive, "_read", lambda self, number, part: read.add(str(number)) or real(self, number, part))
+
+    def listed(**how):
+        return [job.id for job in scene.ask(api.GetJobs(after=0, **how), scene.users[0].identity)]
+
+    assert listed(unended=True) == running and not read
+    assert listed(groups=["gyre", "eddy"]) == named and read == set(named)
 
 
 def test_an_archived_job_can_be_needed_run_again_and_pinned():

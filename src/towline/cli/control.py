@@ -35,7 +35,7 @@ def hold(ids: list[JobId], takes_all: bool) -> None:
     """Save jobs and free their slots, until they are released."""
     _require_either(ids, takes_all)
     with connect() as client:
-        _exit_if_ended(client.hold(ids or [job.id for job in client.jobs() if job.state not in ENDED], _note_trouble))
+        _exit_if_ended(client.hold(ids or [job.id for job in client.jobs(unended=True)], _note_trouble))
 
 
 @click.command()
@@ -45,7 +45,7 @@ def release(ids: list[JobId], takes_all: bool) -> None:
     """Let held jobs go on."""
     _require_either(ids, takes_all)
     with connect() as client:
-        _exit_if_ended(client.release(ids or [job.id for job in client.jobs() if job.held and job.state not in ENDED]))
+        _exit_if_ended(client.release(ids or [job.id for job in client.jobs(unended=True) if job.held]))
 
 
 def _require_either(ids: Sequence[JobId], takes_all: bool) -> None:

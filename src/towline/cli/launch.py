@@ -237,7 +237,8 @@ def _output_of(member: Member, output: str) -> Path:
 
 def _submitted_by(client: Client, ids: Sequence[JobId]) -> dict[JobId, JobId]:
     """The jobs that these have submitted with `sbatch` or `qsub`, each with its caller."""
-    callers, wanted = {job.id: caller_of(job.alias) for job in client.jobs() if job.alias}, set(ids)
+    later = client.jobs(after=min(ids, key=int))
+    callers, wanted = {job.id: caller_of(job.alias) for job in later if job.alias}, set(ids)
     return {job: caller for job, caller in callers.items() if caller in wanted}
 
 

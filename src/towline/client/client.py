@@ -120,11 +120,14 @@ class Client:
     def status(self, job: JobId) -> JobStatus:
         return self._run(self._session.job(job))
 
-    def jobs(self, ids: Sequence[JobId] = ()) -> list[JobStatus]:
-        """Returns the jobs' statuses. With no ids, it returns every job that the caller may see."""
+    def jobs(self, ids: Sequence[JobId] = (), *, after: JobId = "0", unended: bool = False) -> list[JobStatus]:
+        """Returns the jobs' statuses. With no ids, it returns every job that the caller may see.
+
+        `after` limits those to the jobs submitted after that one, and `unended` to those that have not ended.
+        """
         if named := listed(ids):
             return self._call(api.GetJobs(ids=named), list[JobStatus])
-        return self._run(all_jobs(self._session))
+        return self._run(all_jobs(self._session, int(after), unended=unended))
 
     def watch(self, ids: Sequence[JobId]) -> Iterator[list[JobStatus]]:
         """Yields the jobs now and after each change, until all have ended."""

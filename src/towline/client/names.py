@@ -78,12 +78,22 @@ async def find_jobs(session: Session, names: Sequence[str], *, missing_ok: bool 
     return {name: found[name] for name in unique if name in found}
 
 
-async def all_jobs(session: Session) -> list[JobStatus]:
-    """Those that the caller may see."""
-    jobs, after = list[JobStatus](), 0
-    while page := await session.leader.call(GetJobs(after=after), list[JobStatus]):
-        jobs, after = jobs + page, max(int(job.id) for job in page)
+async def all_jobs(
+    session: Session, after: int = 0, *, unended: bool = False, groups: list[str] | None = None
+) -> list[JobStatus]:
+    """Those that the caller may see, narrowed as in `GetJobs`."""
+    jobs = list[JobStatus]()
+    while page := await session.leader.call(GetJobs(after=after, unended=unended, groups=groups), list[JobStatus]):
+        jobs += page
+        after = max(int(job.id) for job in page)
     return jobs
+
+
+async def jobs_of_groups(session: Session, groups: set[str]) -> list[JobStatus]:
+    """The caller's own jobs that have one of these names or array ids, and the other members of their arrays."""
+    jobs = await all_jobs(session, groups=sorted(groups)) if groups else []
+    arrays = {job.array_id for job in jobs if job.array_id}
+    return jobs if arrays <= groups else await all_jobs(session, groups=sorted(groups | arrays))
 
 
 async def find_ids(session: Session, names: Sequence[str]) -> list[JobId]:

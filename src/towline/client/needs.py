@@ -54,6 +54,10 @@ class Needs:
     def has_dependency(self) -> bool:
         return self.is_singleton or bool(self._follows)
 
+    def groups(self, spec: JobSpec) -> list[str]:
+        """The names and the array ids of the jobs that the script's dependencies may mean."""
+        return [*self._follows, *[spec.name] * self.is_singleton]
+
     def _read(self, text: str) -> _Taken:
         hidden = _FROM.sub(lambda found: f"\0{(found[1] or '').replace(':', '')}\0", text)  # it is filled in later
         if not (found := _INPUT_FROM.fullmatch(fill(hidden, self._values))):
@@ -66,7 +70,7 @@ class Needs:
         return _Taken(found["jobs"], found["pattern"], found["to"] or ".")
 
     def put_into(self, spec: JobSpec, jobs: dict[str, list[JobStatus]], own: Sequence[JobStatus] = ()) -> None:
-        """`jobs` has those of each of `words`. `own` are all of the user's, if the script `has_dependency`."""
+        """`jobs` has those of each of `words`. `own` are the user's jobs of the `groups`."""
         if spec.queue:
             spec.queue.follows = {
                 each.id: ending for word, ending in self._follows.items() for each in _meant(word, jobs[word], own)

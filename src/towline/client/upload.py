@@ -17,7 +17,7 @@ from towline.client.datasets import Dataset, store_files, survey_dataset
 from towline.client.fetching.receipts import deployment_of, write_receipts
 from towline.client.known_digests import KnownDigests
 from towline.client.members import Member
-from towline.client.names import all_jobs, find_jobs, read_words
+from towline.client.names import find_jobs, jobs_of_groups, read_words
 from towline.client.repeats import require_same_files, require_same_if_overtaken
 from towline.client.sending import upload_to_any_site
 from towline.client.session import Session
@@ -156,8 +156,7 @@ class Submission:
                 raise
             found, missing = await find_jobs(self._session, names, missing_ok=True), refusal
         jobs = {word: [found[name] for name in names if name in found] for word, names in meanings.items()}
-        visible = await all_jobs(self._session) if any(needs.has_dependency for _, needs in needing) else []
-        own = [job for job in visible if job.user == self._session.network.identity.name]
+        own = await jobs_of_groups(self._session, {group for spec, needs in needing for group in needs.groups(spec)})
         for spec, needs in needing:
             needs.put_into(spec, jobs, own)
         return missing

@@ -59,6 +59,8 @@ class GetJobs(Message):
     missing_ok: bool = False  # leave out what matches no job, and do not refuse it
     as_names: bool = False  # every word is a name, even a number or `last`; implies `missing_ok`
     after: int | None = None  # with no ids: only a page of the jobs above this number, in order; the last is empty
+    unended: bool = False  # with `after`: only those that have not ended
+    groups: list[str] | None = None  # with `after`: only the caller's own that have one of these names or array ids
 
 
 class AwaitChange(Message):

@@ -96,6 +96,14 @@ class Catalog:
             numbers.add(int(word))
         return [str(number) for number in sorted(numbers)]
 
+    def groups(self, user: str, words: Iterable[str]) -> Numbers:
+        """The user's jobs that have one of the words as their name, or as their array's id."""
+        numbers = Numbers()
+        for word in set(words):
+            for number in [*self._with(user, "name", word), *self._with(user, "array_id", word)]:
+                numbers.add(number)
+        return numbers
+
     def newest_by_name(self, user: str, words: Iterable[str]) -> dict[str, JobId]:
         """A name means the user's newest job that has it, so a member that was run again is found.
 

@@ -29,12 +29,13 @@ from towline.protocol import api
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.job_names import is_given_id
-from towline.protocol.jobs import JobStatus
+from towline.protocol.jobs import ENDED, JobStatus
 from towline.protocol.waits import Withheld
 
 READ_LEASE_S = 0.5  # about as long as a large state takes to build, which it overlaps
 FIRST_SILENCE_S = READ_LEASE_S * CLOCK_DRIFT
 PAGE_JOBS, PAGE_BYTES = 2000, 1 << 20
+_SKIPS_PER_STATUS = 50  # passing over so many archived jobs takes about as long as describing one
 WITHHELD = Withheld()
 
 
@@ -172,15 +173,20 @@ class CommittedStatuses:
         job = context.tables.jobs.get(name) if status is None or self.is_settled(name) else None
         return self._views.jobs.status(job) if job else status
 
-    def page(self, who: Identity, after: int) -> Turns[list[JobStatus]]:
+    def page(self, who: Identity, request: api.GetJobs) -> Turns[list[JobStatus]]:
         """All of a user's statuses may be more than a message holds."""
-        page, size_bytes = list[JobStatus](), 0
-        for status in filter(None, map(self._status, self.visible_to(who).above(after))):
-            page.append(status)
-            size_bytes += len(msgpack.encode(status))
+        page, size_bytes, work = list[JobStatus](), 0, 0
+        numbers = self.visible_to(who) if request.groups is None else self._catalog.groups(who.name, request.groups)
+        for name in numbers.above(request.after or 0):
+            is_skipped = request.unended and name in self._context.tables.archive
+            if not is_skipped and (status := self._status(name)) and not (request.unended and status.state in ENDED):
+                page.append(status)
+                size_bytes += len(msgpack.encode(status))
             if size_bytes > PAGE_BYTES or len(page) >= PAGE_JOBS:
                 break
-            if not len(page) % SIZES.statuses_per_turn:
+            work += 1 if is_skipped else _SKIPS_PER_STATUS
+            if work >= SIZES.statuses_per_turn * _SKIPS_PER_STATUS:
+                work = 0
                 yield
         return page
 

@@ -81,8 +81,8 @@ class UserRequests:
             case api.GetJobs() if request.missing_ok or request.as_names:
                 found = self.committed_statuses.find_any(who, request.ids, as_names=request.as_names)
                 return take_turn(self.committed_statuses.statuses(found))
-            case api.GetJobs(ids=[], after=int(after)):
-                return take_turn(self.committed_statuses.page(who, after))
+            case api.GetJobs(ids=[], after=int()):
+                return take_turn(self.committed_statuses.page(who, request))
             case api.GetJobs():
                 return take_turn(self.committed_statuses.statuses_of_all(who, request.ids))
             case api.AwaitChange():
