@@ -30,7 +30,7 @@ def test_a_wiped_store_is_not_named_as_a_holder_until_it_is_repaired():
             said.add(text.split()[0])
         scene.wait(0.2)
     while text := problem(scene, "b"):
-        said.add(text.split()[0])
+        said.update(notice.split()[0] for notice in text.split("; "))
         for status in map(scene.status, jobs):
             assert "b" not in status.snapshot.sites or scene.stores.is_whole(status.snapshot.root, "b")
         scene.wait(0.2)
