@@ -139,6 +139,16 @@ def test_a_change_fails_the_job(make, change):
     assert files_of(era.east) == files_of(era.west)
 
 
+def test_a_put_into_it_is_refused_and_the_job_goes_on(make):
+    era = make()
+    era.here = era.east.parent
+    job = era.submit(f"{AWAIT_GO}; cat era/1990/rain")
+    with pytest.raises(Refusal, match="in the place of a dataset"):
+        era.client.put(job, era.west)
+    era.go(job)
+    assert era.output_of(job) == era.rain
+
+
 def test_a_key_stands_for_the_content_and_not_for_the_copies(make):
     era = make()
     job = era.submit("true", key=era.name)

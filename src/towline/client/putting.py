@@ -181,7 +181,9 @@ async def _foresee(session: Session, waiting: _Waiting, job: JobStatus, event: U
                 return
             raise
         reader = session.store.reader((job.snapshot or job.inputs).sites)
-        destination = await read_destination(reader, job.snapshot.root if job.snapshot else None, job.inputs.root)
+        destination = await read_destination(
+            reader, job.snapshot.root if job.snapshot else None, job.inputs.root, job.datasets
+        )
         for each in job.events[: job.events.index(event) + 1]:
             if each.files and each.state != "missed" and each.checkpoint == event.checkpoint:
                 entries = await read_put(reader, each.files)

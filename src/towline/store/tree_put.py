@@ -8,6 +8,7 @@ import os
 from collections.abc import Iterable
 
 from towline.protocol.base import Digest, Refusal
+from towline.protocol.jobs import DatasetUse
 from towline.protocol.snapshot import decode_snapshot
 from towline.store.api import Reader
 from towline.store.tree import Directory, Entry, File, HardLink, Symlink, Tree, is_within, read_tree
@@ -15,9 +16,10 @@ from towline.store.tree_namespace import Named, Namespace
 
 
 class Destination:
-    def __init__(self, tree: Tree, in_use: Iterable[bytes] | None) -> None:
+    def __init__(self, tree: Tree, in_use: Iterable[bytes] | None, datasets: Iterable[DatasetUse]) -> None:
         """`in_use` is as in `Snapshot`."""
         self._files = files = Namespace(tree)
+        self._datasets = [os.fsencode(path) for each in datasets for path in each.paths]
         self._in_use = None if in_use is None else {files.resolve(self._absolute(path)) for path in in_use}
 
     def _absolute(self, path: bytes) -> bytes:
@@ -42,6 +44,9 @@ class Destination:
         parent, name = os.path.split(self._absolute(entry.path))
         place = os.path.join(files.resolve(parent), name)
         there, target = files.entries.get(place), files.resolve(place)
+        is_new = not there and place != files.directory
+        if any(is_within(place, top) or (is_new and is_within(top, place)) for top in self._datasets):
+            raise Refusal(f"{shown} would be in the place of a dataset, which cannot change")
         if isinstance(entry, Directory):
             if files.travels(target) and (
                 target == files.directory or isinstance(files.entries.get(target), Directory)
@@ -64,12 +69,14 @@ class Destination:
         return place
 
 
-async def read_destination(reader: Reader, checkpoint: Digest | None, inputs: Digest) -> Destination:
+async def read_destination(
+    reader: Reader, checkpoint: Digest | None, inputs: Digest, datasets: Iterable[DatasetUse]
+) -> Destination:
     """Of a job at that checkpoint, or else at its start."""
     if checkpoint is None:
-        return Destination(await read_tree(reader, inputs), [])
+        return Destination(await read_tree(reader, inputs), [], datasets)
     snapshot = decode_snapshot("the checkpoint", await reader.get_manifest(checkpoint))
-    return Destination(await read_tree(reader, snapshot.files), snapshot.in_use)
+    return Destination(await read_tree(reader, snapshot.files), snapshot.in_use, datasets)
 
 
 async def read_put(reader: Reader, files: Digest) -> list[Named]:

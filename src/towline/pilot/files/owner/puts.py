@@ -33,7 +33,8 @@ class Puts:
     async def plan(self, events: Sequence[UserEvent], checkpoint: Digest | None) -> list[PlaceFiles | Refusal]:
         """On the lead's node, for the puts that are tied to the checkpoint."""
         reader, plans = self._context.reader, list[PlaceFiles | Refusal]()
-        destination = await read_destination(reader, checkpoint, self._context.launch.spec.inputs)
+        spec = self._context.launch.spec
+        destination = await read_destination(reader, checkpoint, spec.inputs, spec.datasets)
         time_ns = max(time.time_ns(), self._replica.model.latest_ns + 1)  # the newest, as `make` must find them
         for event in events:
             assert event.files
