@@ -8,4 +8,5 @@ afterwards, until `uses_pool` began to, and only above 512 ranks. The planner's 
 
 **Fix.** The planner gets its call back.
 
-**Test.** `plan_for_many` in `tests/fabric/plans.c` plans each fixed collective for 576 ranks, and counts the pages.
+**Test.** `plan_for_many` in `tests/fabric/plans.c` plans each fixed collective for 576 ranks, and counts the pages. Under the sanitizer the dead copy
+happened to stay whole, so the count alone passed without the fix. The test fails only with `detect_stack_use_after_return`.

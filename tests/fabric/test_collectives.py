@@ -29,7 +29,8 @@ def plans(tmp_path_factory):
 
 
 def test_any_layout_folds_one_tree_and_crosses_between_sites_once(plans):
-    run = subprocess.run([plans, "2000"], capture_output=True, text=True, env={"ASAN_OPTIONS": "detect_leaks=0"})
+    env = {"ASAN_OPTIONS": "detect_leaks=0:detect_stack_use_after_return=1"}
+    run = subprocess.run([plans, "2000"], capture_output=True, text=True, env=env)
     assert run.returncode == 0, run.stderr
 
 

@@ -14,7 +14,7 @@ import pytest
 from tests.fuzz.test_decoders import mutated
 
 HERE = Path(__file__).parent
-EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP, WRITE, READ = range(10)
+EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP, WRITE, READ, NETWORK_FOLLOWS, RELAYED = range(12)
 KINDS = [EAGER, UNTAGGED, OFFER, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP, EAGER, DATA, DATA, DATA]
 SIZES = [100, 0, 900, 3000, 0, 600, 0, 0, 0, 700, 4000, 4000, 4000]
 FRAMES = b"".join(struct.pack("<4QI2H", i, 1, size, 0, size // 2, KINDS[i], 0) for i, size in enumerate(SIZES))
@@ -28,11 +28,12 @@ ACCESSES = b"".join(
         (CREDIT, 0, 1, 0),
     ]
 )
+RELAYS = b"".join(struct.pack("<4QI2H", 7, 0, 300, 2 << 32 | to, 300, RELAYED, 0) for to in (0, 1, 3, 0))
 SOCKETS = b"".join(bytes([rank, 0]) for rank in range(2, 48))  # more than a rank has room for
 EXAMPLES = {
     "frames": [
         *(bytes([carrier, *rest]) + FRAMES for carrier in range(3) for rest in ([255, 255, 7], [30, 40, 0])),
-        *(bytes([carrier, 100, 40, 0]) + ACCESSES for carrier in range(3)),
+        *(bytes([carrier, 100, 40, 0]) + frames for carrier in range(3) for frames in (ACCESSES, RELAYS)),
         SOCKETS,
         bytes([0, 100, 40, 0]) + struct.pack("<QII2Q", 1, 1, 116, 0, 7) + bytes(160),  # a parcel, as a record
     ],
