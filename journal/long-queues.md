@@ -8,7 +8,7 @@
 | Look only at each user's first N, as Slurm's backfill does | N jobs that cannot start hide those that can, and no N suits both a user who fills 20,000 nodes and 50 who share them. Not built. |
 | **Keep the far end as bare submissions, in a line for each user, priority and shape** | Chosen. No pass changes, and nothing changes below 2,000 waiting jobs. |
 
-A line is admitted from while it has under ten jobs waiting, or two if there are very many lines, or while its sites have room that no waiting job has asked for. Ten is what one pass may place, so fair share sees what it saw before.
+A line is admitted from while it has under ten jobs waiting, or two if there are very many lines, or while its sites have room that no waiting job has asked for. A pass that has placed all of those starts again, so priorities and fair share see what they saw before: see [the bugs](bugs/long-queue-hides-jobs.md).
 
 **Result.** Simulated: 20,000 nodes, 2,400 members that fit and 100,000 more of 50 users, over three hours, on a loaded machine. One run: p99 56 ms, p99.9 84 ms, and 0.8% of a core. Three decisions took 0.5 to 0.8 s. They were not
 traced; garbage collection over the simulator's objects is the guess. `python -m benchmarks.scheduling scale` has the same case over four hours.

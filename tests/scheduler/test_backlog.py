@@ -79,3 +79,52 @@ def test_a_long_queue_outlives_a_leader_and_takes_no_longer(monkeypatch):
     outcome = simulate(trace)
     monkeypatch.setattr(backlog, "LONG_QUEUE", 1000)
     assert not outcome.ended_wrongly and outcome.summary.makespan_s < 1.07 * simulate(trace).summary.makespan_s
+
+
+def many_places_fall_free(*batches, shares=None):
+    """Returns the jobs that get the 60 places of one wide job. Each batch has 200 jobs, from a multiple of 1000."""
+    bench = Bench(a=site(slots_per_node=4, node_limit=60, max_nodes_per_pilot=60), shares=shares)
+    bench.tell(bench.running("a", "p", nodes=60))
+    bench.submit("wide", 240, user="zoe")
+    for index, batch in enumerate(batches):
+        submit(bench, range(1000 * index, 1000 * index + 200), **batch)
+    bench.wait(30)
+    orders = bench.tell(events.JobEnded(job="wide"), events.JobVacated(job="wide")) + bench.wait(5)
+    return [int(each.job) for each in only(PlaceJob, orders)]
+
+
+def test_no_job_of_a_lower_priority_starts_before_those_far_back():
+    assert many_places_fall_free({"priority": 1}, {}) == list(range(60))
+
+
+def test_many_places_at_once_are_shared_by_weight():
+    placed = many_places_fall_free({"user": "ada"}, {"user": "bob"}, shares={"ada": 9.0})
+    assert (len(placed), sum(job < 1000 for job in placed)) == (60, 54)
+
+
+def test_why_promises_no_start_that_leaves_out_the_jobs_far_back():
+    bench = one_place_for(0)
+    submit(bench, range(101), priority=1, time_s=3600)
+    submit(bench, [999], time_s=3600)
+    lines = bench.scheduler.why(bench.now_s, "999")
+    assert any("priority: at least" in line for line in lines)
+    assert not any("should start" in line for line in lines)
+
+
+def test_repeats_of_one_command_stay_set_aside_and_in_order_once_it_has_a_baseline():
+    bench = Bench(a=site(slots_per_node=4, node_limit=1))
+    bench.grant(submit(bench, range(200), command="model"), cpu_flags=["avx2"])
+    submit(bench, [200], command="model", earlier_cpu_flags=only(PlaceJob, bench.orders)[0].cpu_flags)
+    bench.wait(300)
+    assert len(bench.scheduler.state.jobs) < 30
+    assert run_all(bench) == list(range(201))
+
+
+def test_jobs_that_have_run_and_now_lack_a_site_hold_up_no_new_ones():
+    bench = Bench(a=site(slots_per_node=4, node_limit=1), b=site(slots_per_node=4, node_limit=1))
+    bench.tell(bench.running("b", "p", cpu_flags=["avx2"]), events.SiteChanged(site="a", reachable=True, drained=True))
+    submit(bench, range(12), cpu_flags=["avx2", "avx512f"], ran_on={"a": 0})
+    bench.wait(30)
+    submit(bench, [99])
+    bench.wait(30)
+    assert [each.job for each in only(PlaceJob, bench.orders)] == ["99"]

@@ -3,12 +3,13 @@
 Once very many jobs wait, each further one that has never run is kept as its bare submission. It stands in a line with
 its user's other jobs of the same priority and needs, and is admitted when it is near the front of that line, or when
 the sites have room for it. So the cost of a pass follows the jobs that could start, and not the length of the queue.
+A pass that has placed the whole front of a line starts again, so that the line loses no turn.
 """
 
 import heapq
 import math
-from collections import Counter, deque
-from collections.abc import Iterable, Iterator
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
 from towline.protocol.base import JobId
@@ -32,9 +33,14 @@ class Entry:
 
 
 def _kind(spec: JobSubmitted) -> Kind:
+    """It begins with the sites and ends with the baseline."""
     sizes = spec.ranks, spec.cores_per_rank, spec.memory_per_rank_bytes, tuple(spec.sizes)
     processors = spec.any_vendor, tuple(spec.compiled_for), tuple(spec.earlier_cpu_flags)
     return (tuple(spec.sites), spec.user, spec.priority, spec.uncut_s, spec.max_slowdown, *sizes, *processors)
+
+
+def _is_new(spec: JobSubmitted) -> bool:
+    return not (spec.ran_on or spec.checkpoint_sites or spec.cpu_flags)
 
 
 class Backlog:
@@ -46,11 +52,10 @@ class Backlog:
         self._lines: dict[Kind, list[tuple[int, JobId]]] = {}
         self._repeats = Counter[tuple[str, str]]()  # by user and command
         self._baselines: dict[tuple[str, str], list[str]] = {}
+        self._fronts: dict[str, list[list[JobId]]] = {}  # by user, for each line, as of the last admission
 
     def takes(self, spec: JobSubmitted, waiting: int) -> bool:
-        if waiting < LONG_QUEUE and not (self._lines and _kind(spec) in self._lines):
-            return False
-        return not (spec.ran_on or spec.checkpoint_sites or spec.cpu_flags)
+        return _is_new(spec) and (waiting + len(self.entries) >= LONG_QUEUE or _kind(spec) in self._lines)
 
     def add(self, entry: Entry) -> None:
         spec = entry.spec
@@ -62,13 +67,14 @@ class Backlog:
     def remove(self, job: JobId) -> Entry:
         entry = self.entries.pop(job)
         spec, repeats = entry.spec, (entry.spec.user, entry.spec.command)
-        spec.earlier_cpu_flags = self._baselines.get(repeats, spec.earlier_cpu_flags)
+        spec.earlier_cpu_flags = self._baseline(spec)
         self._count(spec, -1)
         if not self._repeats[repeats]:
             del self._repeats[repeats]
             self._baselines.pop(repeats, None)
         if not self.slots[spec.user]:
             del self.slots[spec.user], self.work_slot_s[spec.user]
+            self._fronts.pop(spec.user, None)
         return entry
 
     def _count(self, spec: JobSubmitted, sign: int) -> None:
@@ -84,26 +90,39 @@ class Backlog:
 
     def due(self, seekers: Iterable[Job], sites: dict[str, Site]) -> Iterator[Entry]:
         """Removes and yields the jobs to admit, from each line in turn."""
-        waiting, without_room, asked_slots = Counter[Kind](), Counter[Kind](), Counter[object]()
+        fronts, without_room, asked_slots = defaultdict[Kind, list[JobId]](list), Counter[Kind](), Counter[object]()
         for job in seekers:
-            waiting[kind := _kind(job.spec)] += 1
-            if job.wait.slots_due_s == math.inf:
-                without_room[kind] += 1
-            else:
-                asked_slots[kind[0]] += job.slots
+            kind, has_room = _kind(job.spec), job.wait.slots_due_s < math.inf
+            asked_slots[kind[0]] += job.slots * has_room
+            if (
+                _is_new(job.spec) and not job.cpu_flags_fixed
+            ):  # one that has run may be unable to go where a new one can
+                fronts[kind].append(job.id)
+                without_room[kind] += not has_room
         in_front = min(max(LONG_QUEUE // max(len(self._lines), 1), LEAST_IN_FRONT), MOST_IN_FRONT)
         room = {
             name: site.open * (site.slot_limit - site.running_slots + site.free_slots) for name, site in sites.items()
         }
-        turns = deque(kind for kind in self._lines if without_room[kind] < in_front)
+        self._fronts = {}
+        turns = deque(sorted(self._lines, key=lambda line: self._lines[line][0]))
         while turns:
-            if spec := self._first(kind := turns.popleft()):
+            if spec := self._first(line := turns.popleft()):
+                front = fronts[kind := (*line[:-1], tuple(self._baseline(spec)))]
                 has_room = asked_slots[kind[0]] < sum(room.get(name, 0) for name in spec.sites or room)
-                if has_room or waiting[kind] < in_front:
-                    waiting[kind] += 1
+                if len(front) < in_front or (has_room and without_room[kind] < in_front):
+                    front.append(spec.job)
                     asked_slots[kind[0]] += spec.ranks * spec.cores_per_rank
-                    turns.append(kind)
+                    turns.append(line)
                     yield self.remove(spec.job)
+                else:
+                    self._fronts.setdefault(spec.user, []).append(front)
+
+    def has_more_behind(self, user: str, is_gone: Callable[[JobId], bool]) -> bool:
+        """Whether one of the user's lines would have no admitted job left in front of it."""
+        return any(all(map(is_gone, reversed(front))) for front in self._fronts.get(user, ()))
+
+    def _baseline(self, spec: JobSubmitted) -> list[str]:
+        return self._baselines.get((spec.user, spec.command), spec.earlier_cpu_flags)
 
     def _first(self, kind: Kind) -> JobSubmitted | None:
         line = self._lines[kind]

@@ -115,9 +115,7 @@ class Scheduler:
         excess.shed(state)
         sick.review(state)
         state.changed = state.has_slots_to_refill = False
-        claims = len(state.claiming)
         self._is_placing = not self.placement.place()
-        state.changed |= bool(state.backlog.entries) and len(state.claiming) > claims  # the next in line may fit too
         if self._is_placing:
             return
         if is_tick or len(state.jobs) <= FEW_JOBS or self._transfers.boundaries.waiting:
@@ -184,7 +182,7 @@ class Scheduler:
         """Sentences on what the job is doing or waiting for, and when it should start."""
         self.state.advance(now_s)
         if job in self.state.backlog.entries:
-            return ["The queue is so long that its start is estimated only once it is near the front."]
+            return [explain.FAR_BACK]
         known = self.state.jobs.get(job)
         return explain.why(self.state, known) if known else []
 

@@ -14,6 +14,8 @@ from towline.scheduler.spanning import holders, least_slowdown, limits, must_spa
 from towline.scheduler.state import State
 from towline.scheduler.wording import duration
 
+FAR_BACK = "The queue is so long that its start is estimated only once it is near the front."
+
 
 def reason(state: State, job: Job) -> str | None:
     """Cheap enough to be asked of every job in a listing."""
@@ -108,12 +110,16 @@ def _why_waiting(state: State, job: Job) -> list[str]:
     room = Room(state, job)
     lines += [_site_line(state, job, site, room) for site in job.per_node]
     ahead = _jobs_ahead(state, job)
+    is_ahead = {other.id for other in ahead}.__contains__
+    is_far_back = any(state.backlog.has_more_behind(user, is_ahead) for user in state.users)
     if ahead:
-        lines.append(f"Jobs ahead of it, by fair share and priority: {len(ahead)}.")
+        lines.append(f"Jobs ahead of it, by fair share and priority: {'at least ' * is_far_back}{len(ahead)}.")
     if len(state.users) > 1 and not sharing.is_within_share(state, job.user):
         lines.append(f"Its user is due {job.user.due_slots:.0f} slots and has been using as many, so others go first.")
     if job.wait.reserved_s is not None:
         lines.append(_reservation_line(state, job))
+    if is_far_back:
+        return [*lines, FAR_BACK]
     start_s = _expected_start_s(state, job, ahead, room)
     if (
         not must_span(job)

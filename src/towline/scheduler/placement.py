@@ -116,7 +116,9 @@ class Placement:
             if served == CLAIMS_PER_PASS:
                 return False
             _, order, jobs = heapq.heappop(next_up)
-            if self._serve(jobs[0].user, jobs, passed_over):
+            if self._serve(user := jobs[0].user, jobs, passed_over):
+                if state.backlog.has_more_behind(user.name, lambda job: state.jobs.get(job) in state.claiming):
+                    return False
                 served += 1
                 if jobs:
                     heapq.heappush(next_up, (sharing.share_rank(state, jobs[0]), order, jobs))
