@@ -23,7 +23,7 @@ CPU seconds in one process, with 20,032 nodes and 100,000 queued jobs, on a load
 
 | Step | Cost | What was done |
 |---|---|---|
-| Telling the scheduler of the queue, and looking at each job | 4 to 4.6 s | Moved after the first leases, in 500 turns. Nothing is planned meanwhile, not even a cut, or jobs would start out of order. |
+| Telling the scheduler of the queue, and looking at each job | 4 to 4.6 s | Moved after the first leases, in 500 turns. [Only cuts](bugs/new-leader-plans-no-cuts.md) are planned meanwhile, or jobs would start out of order. |
 | Building the state for the running jobs | 1.16 s | 0.94 s, once a node's memory was no longer summed rank by rank |
 | The first commit, which rewrites every pilot | 12.8 MB | 1.4 MB with compressed rows |
 | A full collection of cycles, which happened to fall here | 0.8 s | The heap is frozen when a term begins. |
@@ -35,8 +35,8 @@ The floor is the election, about 1.8 s with no records at all. At full size a st
 It has no standby, so a restart loads everything. If a mirror is a commit behind, as is usual after a crash under load, the mirror is written afresh before users are answered.
 At full size (1.3 GB) that failed: all agents were dropped 20 s into the term, and no user had an answer 70 s into it. The likely cause is that each mirror's refill held the commit lock while it read all records. Now the read
 takes no lock, and the commits made meanwhile are laid over it. That was not measured again at full size. With 125,000 ended and 25,000 queued jobs on 2,048 nodes,
-on a loaded machine, no job then paused, but users waited 32 s, and the leader grew from 394 to 1,245 MiB, since each refill loads its own copy. Sending a mirror only what it lacks would be the real cure.
+on a loaded machine, no job then paused, but users waited 32 s, and the leader grew from 394 to 1,245 MiB, since each refill loads its own copy. A mirror is now [sent only what it lacks](bugs/crash-refills-every-mirror.md).
 
 ## A replica's return
 
-It reads its old disk out, is sent a snapshot, checks it and follows. That took 73 s at half size on a loaded machine. At full size the run's time was up after 90 s, before it had voted.
+It reads its old disk out, is sent a snapshot, checks it and follows. That took 73 s at half size on a loaded machine. At full size the run's time was up after 90 s, before it had voted. It [might never have](bugs/joining-outlasts-etcds-history.md).

@@ -11,4 +11,7 @@ once in the backlog. The cost is that a commit holds its keys twice.
 
 A log of many commits was not built. A commit waits for one witness, so while any is in reach, one is at most a commit behind. Others are refilled as before, and users do not wait for them.
 
+With 125,000 ended jobs, 10,000 queued and 512 nodes, on a loaded machine, a status came 6.1 s after the kill, no job paused, and the leader took 430 MiB. The run that took 32 s and 1,245 MiB had
+as many ended jobs, but 25,000 queued and 2,048 nodes. Each is one run, and the full size was not run again.
+
 Both have a test in `tests/coordinator/test_mirrors.py`.

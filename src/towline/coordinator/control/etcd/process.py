@@ -26,6 +26,9 @@ _ONLY_IN_COORDINATOR_CERTIFICATES = "127.0.0.1"
 _MEMBER_LOG, _SOLO_LOG = "etcd.log", "salvage.log"
 _MAX_LOG_BYTES = 16 << 20
 _QUOTA_BYTES = 8 << 30
+# A replica joins only if all records can be checked at one revision before etcd drops that revision. On a busy host
+# the largest records that fit the quota take about three minutes.
+_HISTORY = "10m"
 _DIE_WITH_PARENT = """
 import ctypes, os, signal, sys
 ctypes.CDLL(None).prctl(1, signal.SIGKILL)  # PR_SET_PDEATHSIG
@@ -113,7 +116,7 @@ async def running_etcd(directory: Path, data: str, peering: Peering | None) -> A
         "quota-backend-bytes": quota_bytes(),
         "snapshot-count": 5000,
         "auto-compaction-mode": "periodic",
-        "auto-compaction-retention": "1m",
+        "auto-compaction-retention": _HISTORY,
         "enable-grpc-gateway": "false",
         "logger": "zap",
         "log-level": "warn",
