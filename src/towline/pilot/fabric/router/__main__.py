@@ -17,6 +17,7 @@ import msgspec
 from msgspec.msgpack import Decoder
 
 from towline.pilot.fabric.router import control
+from towline.pilot.fabric.router.congestion import Congestion
 from towline.pilot.fabric.router.inbound import Inbound
 from towline.pilot.fabric.router.outbound import Outbound, TrunkedOutbound
 from towline.pilot.fabric.router.switch import Switch
@@ -35,14 +36,16 @@ def _joined_ends() -> list[int]:
     return [end.detach() for end in ends]
 
 
-def _make(index: int, routes: control.Routes, fds: list[int]) -> Inbound | Outbound | Switch:
+def _make(index: int, routes: control.Routes, congestion: Congestion, fds: list[int]) -> Inbound | Outbound | Switch:
     plane, receives = divmod(index, 2)
     if plane == routes.planes:
-        return Switch(_proxy(fds[0], control.NewLane), _proxy(fds[1], control.NewLane), routes, fds[2:])
+        return Switch(_proxy(fds[0], control.NewLane), _proxy(fds[1], control.NewLane), routes, congestion, fds[2:])
     if receives:
         return Inbound(_proxy(fds[0], control.ToInbound), routes, plane, *fds[1:])
     proxy = _proxy(fds[0], control.ToOutbound)
-    return TrunkedOutbound(proxy, routes, plane, fds[1]) if routes.trunks else Outbound(proxy, routes, plane)
+    if routes.trunks:
+        return TrunkedOutbound(proxy, routes, congestion, plane, fds[1])
+    return Outbound(proxy, routes, congestion, plane)
 
 
 def main() -> None:
@@ -58,13 +61,14 @@ def main() -> None:
             of_half.append(one)
             of_switch.append(other)
         fds.append(of_switch)
+    congestion = Congestion(routes.sites)
     gc.freeze()
     index = next((index for index in range(1, len(fds)) if not os.fork()), 0)
     own = fds.pop(index)
     for fd in (fd for others in fds for fd in others):
         os.close(fd)
     with contextlib.suppress(EOFError, ConnectionError):  # the proxy has hung up
-        _make(index, routes, own).run()
+        _make(index, routes, congestion, own).run()
     for _ in () if index else fds:
         os.wait()
     os._exit(0)

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from time import monotonic
 
 from towline.pilot.fabric.router import control
+from towline.pilot.fabric.router.congestion import Congestion
 from towline.pilot.fabric.router.loop import Loop
 from towline.pilot.fabric.router.ordered_stream import Lane, Sender
 from towline.pilot.fabric.router.packets import NUMBER
@@ -14,6 +15,7 @@ from towline.pilot.fabric.router.wire import Wire
 
 TICK_S = 0.02
 _STUCK_S = 1.0
+_LONGEST_QUEUE_S = 30.0
 _RENEW_EVERY_S = 5.0  # at most, since the lane's packets go twice
 _SPREAD_AFTER_PACKETS = 32  # a stream that is used this much gets a lane through a second gateway...
 _SPREAD_FULLY_BYTES = 2 << 20  # ...and one with this much in flight through all, so that it can avoid a slow one
@@ -22,8 +24,10 @@ _MAX_LANES = 16
 
 
 class LanesOut:
-    def __init__(self, loop: Loop, dial: Callable[[control.Dial], None], routes: control.Routes) -> None:
-        self._loop, self._ask_proxy = loop, dial
+    def __init__(
+        self, loop: Loop, dial: Callable[[control.Dial], None], routes: control.Routes, congestion: Congestion
+    ) -> None:
+        self._loop, self._ask_proxy, self._congestion = loop, dial, congestion
         self._far, self._gateways = routes.far(), routes.gateways
         self.senders: dict[int, Sender] = defaultdict(Sender)
         self.busy: set[int] = set()  # nodes to which packets were pending at the last tick, or have been sent since
@@ -81,18 +85,27 @@ class LanesOut:
     def tick(self, now_s: float) -> list[int]:
         """Goes round slow and silent lanes. Returns the nodes that have acknowledged nothing for too long."""
         self._tick_at_s = now_s + TICK_S
+        for node in self.busy:
+            self._congestion.note_acknowledgement(node, self.senders[node].take_longest_delay_s(), now_s)
         self.busy = {node for node in self.busy if self.senders[node].pending}
         for wire, (lane, opened) in list(self._lanes.items()):
-            if lane.flight and now_s - lane.active_at_s > opened.silence_s:
+            if lane.flight and self._has_waited(opened.node, lane.active_at_s, opened.silence_s, now_s):
                 self._loop.close(wire)
         for node in self.busy:
             if len((sender := self.senders[node]).lanes) > 1:
-                sender.reroute_overdue(now_s)
-        stuck = sorted(node for node in self.busy if now_s - self.senders[node].progress_at_s > _STUCK_S)
+                sender.reroute_overdue(now_s, is_link_full=self._congestion.is_full(node, now_s))
+        stuck = sorted(node for node in self.busy if self._is_stuck(node, now_s))
         for node in self._lane_counts.keys() & stuck:
             self._widen(node, min(2, self._gateways))
             self._renew_a_lane(node, now_s)
         return stuck
+
+    def _is_stuck(self, node: int, now_s: float) -> bool:
+        return self._has_waited(node, self.senders[node].progress_at_s, _STUCK_S, now_s)
+
+    def _has_waited(self, node: int, since_s: float, limit_s: float, now_s: float) -> bool:
+        """Whether for longer than `limit_s`, and than a full link can explain."""
+        return now_s - since_s > max(limit_s, _LONGEST_QUEUE_S if self._congestion.is_full(node, now_s) else 0.0)
 
     def _renew_a_lane(self, node: int, now_s: float) -> None:
         """A dial avoids a gateway that is away, so all lanes can come to share another. If that hangs, one must go."""

@@ -62,6 +62,7 @@ class Sender:
         self.pending = 0  # packets that have not arrived
         self.pending_bytes = 0
         self.progress_at_s = 0.0
+        self._longest_delay_s = 0.0
         self._unassigned: list[_Packet] = []
         self._warm_lane: Lane | None = None
         self._warm_until_s = 0.0
@@ -127,9 +128,15 @@ class Sender:
         sample_s = now_s - sent_at_s
         lane.delay_s = sample_s if sample_s < lane.delay_s or not lane.delay_s else (lane.delay_s + sample_s) / 2
         lane.active_at_s = now_s
+        self._longest_delay_s = max(self._longest_delay_s, sample_s)
 
-    def reroute_overdue(self, now_s: float) -> None:
-        """Call often while packets are pending."""
+    def take_longest_delay_s(self) -> float:
+        """Of the acknowledgements that have come since the last call."""
+        delay_s, self._longest_delay_s = self._longest_delay_s, 0.0
+        return delay_s
+
+    def reroute_overdue(self, now_s: float, *, is_link_full: bool = False) -> None:
+        """Call often while packets are pending. On a full link, sound lanes fall silent too."""
         delays_s = sorted(lane.delay_s for lane in self.lanes if lane.delay_s) or [_UNMEASURED_S]
         overdue_s = _OVERDUE_FACTOR * delays_s[(len(delays_s) - 1) // 3] + _OVERDUE_MARGIN_S
         late = [lane for lane in self.lanes if lane.flight and now_s - lane.flight[0][1] > overdue_s]
@@ -137,7 +144,7 @@ class Sender:
         for lane in late:
             age_s = now_s - lane.flight[0][1]
             lane.delay_s = max(lane.delay_s, age_s)
-            silent = now_s - lane.active_at_s > _SILENT_S
+            silent = not is_link_full and now_s - lane.active_at_s > _SILENT_S
             for packet, _ in lane.flight if timely else ():
                 if self._copy_bytes <= 0 and not silent:
                     break

@@ -7,6 +7,7 @@ from time import monotonic
 
 from towline.pilot.fabric.router import control
 from towline.pilot.fabric.router.busy_streams import BusyStreams
+from towline.pilot.fabric.router.congestion import Congestion
 from towline.pilot.fabric.router.envelopes import Batch
 from towline.pilot.fabric.router.lanes_out import TICK_S, LanesOut
 from towline.pilot.fabric.router.loop import Loop
@@ -23,14 +24,14 @@ _Proxy = control.Control[control.ToOutbound]
 class Outbound:
     """Of a narrow job, in which every stream has lanes of its own."""
 
-    def __init__(self, proxy: _Proxy, routes: control.Routes, plane: int) -> None:
+    def __init__(self, proxy: _Proxy, routes: control.Routes, congestion: Congestion, plane: int) -> None:
         self._proxy, self._plane, self._loop = proxy, plane, Loop()
         self._loop.make_doorbell(f"bell.outbound.{plane}")
         self._loop.watch(proxy.sock, lambda _: self._obey(*proxy.receive()))
         self._node_of, self._far = routes.node_of, routes.far()
         self._file = NodeFile(Path())
         self._known_rings: list[tuple[int, Ring]] = []
-        self._lanes = LanesOut(self._loop, proxy.send, routes)
+        self._lanes = LanesOut(self._loop, proxy.send, routes, congestion)
         self._senders = self._lanes.senders
         self._warm_ups = WarmUps()
         self._last_pairs: dict[int, tuple[int, int]] = {}  # of ranks, by node
@@ -119,8 +120,10 @@ class Outbound:
 class TrunkedOutbound(Outbound):
     """Of a wide job. Only busy streams get lanes of their own, and a stream that has none takes the trunks."""
 
-    def __init__(self, proxy: _Proxy, routes: control.Routes, plane: int, switch_fd: int) -> None:
-        super().__init__(proxy, routes, plane)
+    def __init__(
+        self, proxy: _Proxy, routes: control.Routes, congestion: Congestion, plane: int, switch_fd: int
+    ) -> None:
+        super().__init__(proxy, routes, congestion, plane)
         switch = self._loop.open(switch_fd, None, self._read_switch)
         self._to_switch = Batch(functools.partial(self._loop.queue, switch))
         self._trunks = TrunkLanes(self._to_switch, self._senders, routes, plane)

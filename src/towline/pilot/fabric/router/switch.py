@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from time import monotonic
 
 from towline.pilot.fabric.router import control
+from towline.pilot.fabric.router.congestion import Congestion
 from towline.pilot.fabric.router.envelopes import Batch, envelopes_in
 from towline.pilot.fabric.router.lanes_in import LanesIn
 from towline.pilot.fabric.router.lanes_out import TICK_S, LanesOut
@@ -22,7 +23,9 @@ _Proxy = control.Control[control.NewLane]
 
 
 class Switch:
-    def __init__(self, dials: _Proxy, calls: _Proxy, routes: control.Routes, half_fds: Sequence[int]) -> None:
+    def __init__(
+        self, dials: _Proxy, calls: _Proxy, routes: control.Routes, congestion: Congestion, half_fds: Sequence[int]
+    ) -> None:
         """The proxy hands over the lanes that it has dialled on `dials`, and those that others have on `calls`.
 
         `half_fds` lead to the planes: for each, to its sending half and then to its receiving half.
@@ -31,7 +34,7 @@ class Switch:
         self._loop, trunk_map = loop, TrunkMap(routes.sites, routes.trunks)
         self._next_hop = functools.cache(functools.partial(trunk_map.next_hop, routes.node))
         self._detour = functools.cache(functools.partial(trunk_map.detour, routes.node))
-        self._out = LanesOut(loop, dials.send, routes)
+        self._out = LanesOut(loop, dials.send, routes, congestion)
         self._in = LanesIn(loop, self._pass_on, patient=set(routes.node_of))
         wires = [loop.open(fd, None, self._read_half) for fd in half_fds]
         self._halves = [Batch(functools.partial(loop.queue, wire)) for wire in wires]
