@@ -14,7 +14,7 @@ A probe on Linux 7.3 and ext4, with an `inotify` watch on the directory:
 | Through a writable mapping | None until it is unmapped |
 | A hard link made in another directory, and a write through it | None at all |
 
-A watch makes a write of 4 KiB cost 2.85 µs in place of 1.5.
+A watch makes a write of 4 KiB cost 2.85 µs in place of 1.5. Reads [must be watched too](bugs/watched-audit-misses-a-read-and-a-stranger.md).
 
 ## Options
 

@@ -58,10 +58,9 @@ So a script that runs `find` over 700,000 files after each move takes about a mi
   and only a profile showed it. The tests now assert that the file is absent before they look.
 - *A restored proxy has a small table.* It measured 466 MB, since the last incarnation's table stayed mapped until the garbage collector ran. Closing now frees those pages.
 
-## What differs from before
+## Bugs
 
-- `bind` of a Unix socket to the name of a deferred file succeeds, where it gave `EADDRINUSE`. The file replaces the socket when it is laid out.
-- A raw `chown`, `utime` or call on extended attributes gets `ENOENT` for a deferred file, if it is a dynamic program's first raw call on the job's directory. The filter has no room for them all.
+It brought [a wrong `ENOENT`](bugs/deferred-file-is-called-missing.md) and [a name that was taken twice](bugs/deferred-name-is-taken-twice.md).
 
 **Tests.** `test_wide.py` was written first, and passed before the change. `test_deferred.py` runs the random operations with all thresholds at zero, and `TOWLINE_AS_IF_LARGE=1` does so for any test in `tests/files`. The
 tests of puts, looking, delivery, scripts, datasets, libraries, steps and the success check were also run once so. Those that failed look at a node's disk from outside, but for one that had a race of its own.

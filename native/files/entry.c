@@ -256,7 +256,7 @@ __attribute__((always_inline)) static inline long make_mapped_call(struct call *
                               number == SYS_dup3 || (number == SYS_fcntl && (int)call->arg[1] == F_SETFL);
     if (changes_descriptors) forget_descriptors();
 again:;
-    int64_t layings = file_table->layings;
+    uint64_t stamp = names_stamp();
     long result = dispatch(call);
     if (result == PASS && number == SYS_execve) {
         result = shim_execute((char *)call->arg[0], (char *)call->arg[3], (char **)call->arg[1], (char **)call->arg[2]);
@@ -267,7 +267,7 @@ again:;
             result = SYS(close, result) ?: -EACCES;
         if (may_be_outside && result >= 0) run(call, on_opened);
     }
-    if (result == -ENOENT && (result = judge_miss(call, layings)) == AGAIN) goto again;
+    if (result == -ENOENT && (result = judge_miss(call, stamp)) == AGAIN) goto again;
     if (changes_descriptors) forget_descriptors(); /* again, as another thread may have begun a run meanwhile */
     return result;
 }
@@ -429,9 +429,9 @@ __attribute__((used)) IN_ONE_FRAME static long stat_from_libc(long a, long b, lo
     int is_known = needs_no_mapping(&call);
     call.is_unmapped = !is_known && *path != '/' && may_try_unmapped(call.arg[0], path);
     int may_try = call.is_unmapped || (is_known && (call.is_in_mount || !may_lead_to_proc(path)));
-    int64_t layings = file_table->layings;
+    uint64_t stamp = names_stamp();
     long result = may_try ? run_stat(&call) : NEEDS_MAPPING;
-    if (result == -ENOENT && (layings || file_table->layings)) result = NEEDS_MAPPING; /* and so `judge_miss` */
+    if (result == -ENOENT && (stamp || names_stamp())) result = NEEDS_MAPPING; /* and so `judge_miss` */
     if (result == -ENOENT) note_sought(path);
     if (result != NEEDS_MAPPING) return with_errno(result);
     return from_libc(a, b, c, d, 0, 0, code | (call.is_unmapped ? TRIED_UNMAPPED : 0), 0, 0);

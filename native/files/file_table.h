@@ -130,7 +130,7 @@ struct file_table {
     _Atomic uint64_t widenings; /* odd while the proxy has widened some modes, to reach a file that they forbid */
     _Atomic int64_t early_bytes, caught_up; /* stamps of pilot/files/replica/early_bytes.py */
     /* For shortcuts.c. */
-    _Atomic uint64_t directory_moves; /* grows after a directory is renamed; no value recurs within a job */
+    _Atomic uint64_t directory_moves; /* grows as a directory is renamed or a link replaced; no value recurs in a job */
     _Atomic uint64_t has_raw_chdir; /* some process has changed its directory without this library */
     _Atomic uint64_t has_outward_links; /* one of the job's symbolic links may lead out of the job's directory */
     char changeable[4048]; /* the directories outside in which the job may change names; each ends in "/\0" */

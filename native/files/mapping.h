@@ -32,9 +32,13 @@ const char *link_on_disk(const char *text, char room[PATH_MAX]);
 int needs_no_mapping(struct call *call);
 /* After a look for a path that does not exist. */
 void note_sought(const char *path);
-/* After ENOENT, has any deferred file at the call's paths laid out. Returns AGAIN, or the call's error. `layings` is
- * from before the call, and so perhaps from the file table of the node that the process has since left. */
-long judge_miss(const struct call *call, int64_t layings);
+/* Changes whenever a path that led to a deferred file may lead to one on the disk. 0 if no file was ever deferred. */
+static inline uint64_t names_stamp(void) {
+    return file_table->layings ? file_table->layings + file_table->directory_moves : 0;
+}
+/* After ENOENT, has any deferred file at the call's paths laid out. Returns AGAIN, or the call's error. `stamp` is
+ * from before the call, and so perhaps from a node that the process has since left. */
+long judge_miss(const struct call *call, uint64_t stamp);
 /* Whether the kernel's result for the path stands if it lies in a mount. */
 int may_try_unmapped(int at, const char *path);
 /* Maps the call's paths, if it has any, and makes it with `make`. */

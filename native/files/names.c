@@ -320,8 +320,9 @@ long on_rename(struct call *call) {
     struct record what = {RENAMED, .id = old.entry->id, .a = old.parent->id, .b = new.parent->id};
     what.time_ns = time_of_change();
     intend_naming(what, old.name, new.name);
+    if (S_ISLNK(new.status.st_mode)) file_table->directory_moves++; /* also before, as `judge_miss` takes no lock */
     if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: displace(call, &new, what.time_ns))) return result;
-    if (S_ISDIR(old.status.st_mode)) file_table->directory_moves++;
+    if (S_ISDIR(old.status.st_mode) || S_ISLNK(new.status.st_mode)) file_table->directory_moves++;
     note_modified(new.parent, what.time_ns);
     record_naming(call, old.entry, what, &old, new.name);
     return 0;

@@ -80,13 +80,13 @@ static int start_of(const struct call *call, struct path_argument argument) {
     return argument.directory == NO_DIRECTORY ? AT_FDCWD : call->arg[argument.directory];
 }
 
-long judge_miss(const struct call *call, int64_t layings) {
+long judge_miss(const struct call *call, uint64_t stamp) {
     struct path_argument arguments[2];
-    int count = layings || file_table->layings ? find_path_arguments(call, arguments) : 0;
+    int count = stamp || names_stamp() ? find_path_arguments(call, arguments) : 0;
     long error = 0;
     for (int i = 0; i < count && !error; i++)
         error = run(&(struct call){.arg = {start_of(call, arguments[i]), call->arg[arguments[i].path]}}, on_missing);
-    return count && layings != file_table->layings ? AGAIN : error ?: -ENOENT;
+    return count && stamp != names_stamp() ? AGAIN : error ?: -ENOENT;
 }
 
 /* The program is opened through this library, which brings the content. */

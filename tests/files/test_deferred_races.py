@@ -24,7 +24,7 @@ ptrace = ctypes.CFUNCTYPE(*[ctypes.c_long] * 5)(("ptrace", ctypes.CDLL(None)))
 
 
 async def attempt_with_pause(puppet, code, meanwhile):
-    """The pause comes as soon as a system call has returned ENOENT."""
+    """The pause comes as soon as a system call has returned ENOENT. That call must hold no lock."""
     pid = await puppet("os.wait() if os.fork() else os.getpid()")  # asyncio would take its own child's stop for its end
     try:
         assert ptrace(SEIZE, pid, 0, 0) == ptrace(INTERRUPT, pid, 0, 0) == 0
@@ -67,6 +67,20 @@ async def test_a_put_that_replaces_the_file(job, tmp_path, look):
             await space.puts.place(PlaceFiles(key="k", files=files, paths=paths, time_ns=time.time_ns()))
 
     assert await attempt_with_pause(b, look, put) == 6
+
+
+@pytest.mark.parametrize("node", [0, 1])
+async def test_a_link_on_the_way_is_replaced(job, node):
+    a, b = await job.start(2)
+    await a.shell("mkdir old new; echo one > old/f; ln -s old current")
+    await b.shell("echo two > new/f")
+    other = await job.process(node)
+
+    async def replace():
+        await other("os.symlink('new', 'draft'), os.rename('draft', 'current')")
+        await job.spaces[node].flush()
+
+    assert await attempt_with_pause(b, "os.access('current/f', os.F_OK)", replace) is True
 
 
 async def test_a_process_that_has_no_descriptor_left_to_ask_with(job):

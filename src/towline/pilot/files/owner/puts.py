@@ -64,7 +64,7 @@ class Puts:
         for directory in directories:
             parent = model.inodes[parent].children[directory]
         if old_id := model.inodes[parent].children.get(name):
-            replica.deferred.lay_out([old_id])  # a parked process that has just missed it then tries again
+            replica.file_table.trailer.directory_moves += 1  # a call that has just missed a deferred file is repeated
             replica.remove_files([Removed(old_id, parent, name, put.time_ns)])
         created = Created(_file_id(put.key, path), parent, name, _mode_of(entry), put.time_ns, is_afresh=True)
         created.target = entry.target if isinstance(entry, Symlink) else b""

@@ -329,8 +329,10 @@ class Replica:
             past_sockets(lambda: self.link(model.path(change.id), path), at, path)
         elif isinstance(change, Renamed):
             new_path = model.path(change.new_parent, change.new_name)
+            replaces_link = displaced is not None and stat.S_ISLNK(displaced.mode)
+            self.file_table.trailer.directory_moves += replaces_link  # as `on_rename` in native/files/names.c
             past_sockets(lambda: os.rename(path, new_path, src_dir_fd=at, dst_dir_fd=at), at, new_path)
-            self.file_table.trailer.directory_moves += self.is_directory(change.id)
+            self.file_table.trailer.directory_moves += replaces_link or self.is_directory(change.id)
         else:
             past_sockets(lambda: os.rmdir(path, dir_fd=at), at, path)
         if displaced and is_directory:
