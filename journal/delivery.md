@@ -81,6 +81,16 @@ remember nothing, through renames, links, drops and rollbacks. It passed for 400
 The first row is the gain from remembering. The second comes from drafting and naming 64 small files in one trip to a thread. On ext4 that took 5,000 files from 15 s to 8, and the rest is the kernel's.
 Calling `malloc_trim` after a long round made no clear difference to the server's 400 to 600 MB, and was taken out again.
 
+The server's memory also crept up in later rounds that did almost nothing. By `tracemalloc` there is no leak: a round holds about 1.6 kB for each file that it looks at, and 0.5 kB stays until the job drops the file.
+`smaps` put the growth in the C library's heaps for threads, 62 of them, which went from 63 to 153 MB. Each keeps what its thread has freed. A store server's threads now share four.
+
+| The server's memory in MB, after the first round and after the last | A heap for each thread | Four heaps |
+|---|---|---|
+| 60,000 files | 354 and 442; 355 and 447 | 300 and 315 |
+
+That was at a load of 50 to 90 on 32 cores. The first round took 41 and 42 core-s before, and 55 after. With 10,000 files it took 11 and 17 before, and 18 and 14 after. Taking in a gigabyte cost a server
+1.5 and 1.7 core-s before, and 1.9 and 1.8 after. So a cost in CPU time is not ruled out, and needs a quiet machine to measure.
+
 ## Not done
 
 - The first round after a server's restart reads the whole tree, and holds it in memory. So does the coordinator when it stores the output again.

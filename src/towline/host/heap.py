@@ -9,13 +9,18 @@ _M_ARENA_MAX = -8
 _SMALL_STACK_BYTES = 1 << 20
 
 
+def share_heaps(count: int) -> None:
+    """Makes later threads share so many. By default each gets its own, which keeps what that thread has freed."""
+    ctypes.CDLL(None).mallopt(_M_ARENA_MAX, count)
+
+
 def fit_address_space_limit() -> None:
     """Makes threads reserve less address space if that is limited.
 
     Login nodes may allow only 2 GB, and by default each thread reserves 72 MB for its stack and its heap.
     """
     if resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY:
-        ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 2)
+        share_heaps(2)
         threading.stack_size(_SMALL_STACK_BYTES)
 
 
