@@ -225,6 +225,7 @@ def test_a_job_is_not_shown_complete_while_a_file_of_the_users_is_in_the_way(lab
 
 def test_a_rerun_delivers_again_what_the_user_has_cleared_away(client, tmp_path):
     job = Puppet(client, tmp_path)
+    wait_until(lambda: job.status().state == "running", 200)  # a rerun would inherit an earlier put
     job.begin("cat data > hist.1; exit 1")
     assert client.wait(job.id, 60)[0].state == "failed"
     (job.there / "hist.1").unlink()
