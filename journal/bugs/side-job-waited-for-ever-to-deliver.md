@@ -8,5 +8,3 @@ a newer `hist.all` in the way of its own unchanged one. It stayed `paused`, so `
 **Fix.** A file counts as delivered if the job got it from another and left it alone, a third job has claimed that very version in `earlier-jobs`, and each of its pieces can still be read there. Nothing is written.
 
 Two smaller faults came to light with it. `run` named the files in `.towline-delivery` as inputs that came too late, and a later submission from that directory took them along. Both now pass over that folder.
-
-**Left as it is.** If one leg removes a delivered file, and a later leg makes that name again with other content, the old file is in its way. That leg did not start with it, so nothing shows that it may go. The job pauses and names it.

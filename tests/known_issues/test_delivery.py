@@ -1,0 +1,25 @@
+"""Deliveries that wait for the user."""
+
+from tests.known_issues.runner import known_issue
+from tests.support.lab import running_lab, site, trace, wait_until
+from towline.client import Client
+
+LEG = """#!/bin/bash
+#SBATCH -n 1
+echo leg >> legs
+case $(wc -l < legs) in
+  1) echo first > hist; sbatch leg.sh;;
+  2) rm hist; sbatch leg.sh;;
+  3) echo again > hist;;
+esac
+"""
+
+
+@known_issue("remade-file-waits-to-be-delivered")
+def test_a_leg_delivers_a_name_that_an_earlier_one_has_removed(tmp_path):
+    (here := tmp_path / "in").mkdir(), (here / "leg.sh").write_text(LEG)
+    with running_lab(tmp_path / "lab", trace(site("east"), site("west")), stores=1) as lab, Client(lab.home) as client:
+        lab.towline("submit", "--deliver", f"hist:west:{tmp_path}/there", "leg.sh", cwd=here)
+        wait_until(lambda: len(client.jobs()) == 3, 200)
+        wait_until(lambda: (job := client.status("3")).state == "completed" or "in the way" in (job.reason or ""), 200)
+    return (tmp_path / "there/hist").read_text() == "again\n"
