@@ -25,7 +25,12 @@ So the old node hashes each chunk, the source server reads, hashes and seals it,
 its own mount, and compares it with the node's. The first site's copy is still read back and hashed by a server, so one sick node cannot spoil both.
 
 **Faults.** A node that fails, leaves, or takes half a lease over an errand is dropped, and at most two seconds of its fetches are repeated (`tests/store/test_carrying.py`). The deterministic simulation's cuts are too small
-to be carried. In a trial in which every simulated node offered to carry everything, 154 seeds had nodes finish 1,109 packs, with 16 more broken off at that step, and broke no promise.
+to be carried, so with `--carry` its nodes offer to fetch every copy. In 300 such seeds they finished 1,255 packs, and no promise was broken. With nodes that wrote zeros instead, the checker complained in 6 of 12 seeds, and the other six carried nothing.
+That also shows the limit: a write that is silently wrong at the second site is found only when the chunk is next read or hashed, as it always was with a server's own.
+
+In a lab, two ranks of 200 MB moved at 25 MB/s under the promise checker, and one fault struck 0.7 s after the next node had begun to fetch. Each of these was tried once, and none broke a promise:
+that node frozen, crashed, full or cut off from the stores; a server of its site killed, frozen, wiped or unplugged; that site's storage full; a source server killed; and a cold start of everything.
+With 120 MB a rank nothing was carried, so no committed campaign with real processes reaches this path.
 
 ## Wrong guesses
 

@@ -1,6 +1,7 @@
 """Random faults over the real daemons. `test_broken_simulated_builds.py` shows that the checker would notice."""
 
 import os
+import re
 import subprocess
 import sys
 
@@ -19,6 +20,12 @@ def simulate(*arguments, **environment):
 @pytest.mark.parametrize("first", range(0, 200, 20))
 def test_no_seed_breaks_a_promise(first):
     assert simulate("--first", first, "--seeds", 20).startswith("20 passed")
+
+
+@pytest.mark.parametrize("first", [200, 220])
+def test_no_seed_breaks_a_promise_while_nodes_carry_the_copies(first):
+    result = simulate("--first", first, "--seeds", 20, "--carry")
+    assert result.startswith("20 passed") and re.search(r" [1-9][0-9,]* carried_packs", result)
 
 
 @pytest.mark.parametrize("seed", [5, 7, 12])

@@ -22,11 +22,11 @@ def _give_up(*_: object) -> None:
     raise SystemExit(f"it has not ended in {SEED_LIMIT_S} s")  # which no task swallows
 
 
-def run_seed(seed: int, events: int = 0) -> Summary | str:
+def run_seed(seed: int, events: int = 0, *, nodes_carry: bool = False) -> Summary | str:
     signal.signal(signal.SIGVTALRM, _give_up)
     signal.setitimer(signal.ITIMER_VIRTUAL, SEED_LIMIT_S)
     try:
-        return World(seed).run(events)
+        return World(seed).run(events, nodes_carry=nodes_carry)
     except (Exception, SystemExit) as error:
         place = traceback.extract_tb(error.__traceback__)[-1]
         return f"seed {seed}: {error!r}" + ("" if isinstance(error, Breach) else f" in {place.name}")
@@ -40,6 +40,7 @@ def main() -> int:
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--events", type=int, default=0, help="signals and puts for each job")
+    parser.add_argument("--carry", action="store_true", help="nodes offer to fetch every copy to their site")
     parser.add_argument("--replay", type=int, metavar="SEED")
     args = parser.parse_args()
     if "PYTHONHASHSEED" not in os.environ:  # the order of a set of strings must be the same in a replay
@@ -47,12 +48,13 @@ def main() -> int:
     gc.freeze()
     gc.set_threshold(200_000)
     if args.replay is not None:
-        print(World(args.replay, trace=print).run(args.events))
+        print(World(args.replay, trace=print).run(args.events, nodes_carry=args.carry))
         return 0
     began_s, totals = time.monotonic(), Counter[str]()
     with multiprocessing.Pool(args.processes) as pool:
         seeds = range(args.first, args.first + args.seeds)
-        for result in pool.imap_unordered(functools.partial(run_seed, events=args.events), seeds, chunksize=2):
+        run = functools.partial(run_seed, events=args.events, nodes_carry=args.carry)
+        for result in pool.imap_unordered(run, seeds, chunksize=2):
             if isinstance(result, str):
                 print(result, flush=True)
             totals.update({"failed": 1} if isinstance(result, str) else {"passed": 1, **dataclasses.asdict(result)})

@@ -90,6 +90,8 @@ class Loop:
         self.ready.append(call := Call(callback, args))
         return call
 
+    call_soon_threadsafe = call_soon
+
     def call_later(self, delay_s: float, callback: Callable[..., object], *args: Any, context: object = None) -> Call:
         call = Call(callback, args)
         if not self._closed:

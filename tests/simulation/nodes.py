@@ -18,9 +18,10 @@ from towline.pilot.node.peer_connections import PeerConnections
 from towline.pilot.node.prefetch import RestorePrefetch
 from towline.pilot.node.resources import NodeResources
 from towline.pilot.proxy.proxy import Proxy
-from towline.protocol.base import Endpoint
+from towline.protocol.base import Digest, Endpoint
 from towline.protocol.identity import Identity
 from towline.protocol.site import Ailment, NodeInfo
+from towline.store.carrying import Cargo
 from towline.store.client import StoreClient
 
 if TYPE_CHECKING:
@@ -75,12 +76,15 @@ class Node:
         self.host = Host(world.kernel, f"{pilot}/{index}", endpoint.site)
         self.programs = Host(world.kernel, f"{pilot}/{index}/ranks", endpoint.site, beside=self.host)
         self.hosted_launches: dict[Gang, HostedLaunch] = {}  # those that are alive
+        self._store: StoreClient | None = None
+        self._cargo: Cargo | None = None
         self.host.start(self._serve)
         self.programs.start()
 
     async def _serve(self) -> None:
         network = Network(self._world, self.host, Identity("proxy", "node", self.host.site))
         store, path = StoreClient(network), network.home.path
+        self._store = store
         prefetch = RestorePrefetch(store, 1 << 30)
         peer_connections = PeerConnections(network, prefetch.serve)
         health = Health(self.machine, store, network.deployment.timing)
@@ -93,6 +97,15 @@ class Node:
         network.serve(self.info.endpoint.address, self._proxy.answer)
         await self._proxy.run(self.info)
         self._world.kernel.nature.after(0.0, self.die)
+
+    def offer_to_carry(self, chunks: list[Digest]) -> None:
+        """As if it were to fill ranks from them. Now and then it breaks off, as for another launch."""
+        if self._cargo and self._world.kernel.chance(0.1):
+            self._cargo.stop()
+            self._cargo = None
+        if self._store:
+            self._cargo = self._cargo or self._store.cargo(0)
+            self._cargo.expect(chunks)
 
     def die(self, *, power_off: bool = False) -> None:
         for hosted in list(self.hosted_launches.values()):

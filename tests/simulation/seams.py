@@ -27,7 +27,7 @@ from towline.host.threads import ThreadPool
 from towline.net import lifeline
 from towline.pilot.fabric import addresses
 from towline.protocol.store import BULK_BYTES
-from towline.store import fleet, pack, wire, writer
+from towline.store import carrying, fleet, pack, wire, writer
 from towline.store.server import daemon, index, requests
 
 _kernels: list[Kernel] = []  # the one that runs
@@ -129,9 +129,12 @@ def simulated(kernel: Kernel) -> Iterator[None]:
     _kernels.append(kernel)
     for module, name, _, stand_in in _uses():
         setattr(module, name, stand_in)
+    least_carried = carrying.LEAST_CARRIED_CHUNKS
+    carrying.LEAST_CARRIED_CHUNKS = 1 if kernel.nodes_carry else least_carried
     try:
         yield
     finally:
+        carrying.LEAST_CARRIED_CHUNKS = least_carried
         for module, name, real, _ in _uses():
             setattr(module, name, real)
         _kernels.clear()

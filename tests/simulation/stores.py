@@ -11,9 +11,10 @@ from tests.simulation.fencing import Fencing
 from tests.simulation.kernel import MAX_DRIFT, Host
 from tests.simulation.links import Network, Place, pause
 from towline.protocol.base import Digest
+from towline.protocol.carrying import Carried
 from towline.protocol.deployment import StoreConfig
 from towline.protocol.identity import Identity
-from towline.protocol.store import CheckRoots, HandOver, MakeDurable, MarkRoots, OpenPacks, Put, Request, Sweep
+from towline.protocol.store import CheckRoots, HandOver, MakeDurable, MarkRoots, Offer, OpenPacks, Pull, Put, Request, Sweep
 from towline.store.fleet import Fleet
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.daemon import keep_serving
@@ -53,10 +54,24 @@ class WatchedRequests(Requests):
             await pause(server.host, draw.expovariate(draw.choice(world.marking_rates)))
         if isinstance(request, MakeDurable | Put | OpenPacks | HandOver | MarkRoots | Sweep | CheckRoots):
             world.faults.tempt(server.host, 0.3)
+        elif isinstance(request, Offer | Pull) and world.kernel.nodes_carry:
+            await self._find_carriers(list(request.sizes) if isinstance(request, Offer) else request.digests)
+        elif isinstance(request, Carried):
+            world.carried_packs += sum(bool(done.table_hash) for done in request.done)
+            world.faults.tempt(server.host)
         staleness = server.fencing.arrived(request)
         answer = await super()._answer(peer, request, chunks)
         world.kernel.watch(server.fencing.served, request, staleness)
         return answer
+
+    async def _find_carriers(self, chunks: list[Digest]) -> None:
+        """No simulated restore is large enough for its node to offer by itself."""
+        world, host = self._world, self._server.host
+        nodes = [node for node in world.queues[host.site].nodes.values() if node.host.up]
+        for index, node in enumerate(nodes):
+            node.host.soon(node.offer_to_carry, chunks[index :: len(nodes)])
+            world.faults.tempt(node.host)
+        await pause(host, 0.05)
 
 
 class StoreServer:

@@ -52,6 +52,7 @@ class Summary:
     checkpoints: int
     terms: int
     events: int
+    carried_packs: int
 
 
 def store_configs(count: int, *, direct: bool = False) -> list[StoreConfig]:
@@ -108,7 +109,7 @@ class World:
         self.lost_a_disk = False
         self.ports: dict[Endpoint, Port] = {}
         self.stormy = False
-        self.terms = 0
+        self.terms = self.carried_packs = 0
         self.control = ControlStore()
         self.stores = Stores(self)
         self.checker, self.events = Checker(self), EventChecker(self)
@@ -130,8 +131,9 @@ class World:
         for agents in self.agents.values():
             agents[0].start(agents[0].saved[-1])
 
-    def run(self, events: int = 0) -> Summary:
+    def run(self, events: int = 0, *, nodes_carry: bool = False) -> Summary:
         """Raises Breach, or whatever the code under test raises. Each job is sent so many signals and puts."""
+        self.kernel.nodes_carry = nodes_carry
         try:
             return self._run(events)
         finally:
@@ -152,7 +154,7 @@ class World:
         jobs = self.checker.jobs.values()
         incarnations, checkpoints = len(self.gangs), sum(len(job.checkpoints) for job in jobs)
         counts = self.faults.count, len(jobs), incarnations, checkpoints, self.terms, self.events.count
-        return Summary(kernel.steps, kernel.now_s, *counts)
+        return Summary(kernel.steps, kernel.now_s, *counts, self.carried_packs)
 
     def settle(self) -> None:
         until_s = self.kernel.now_s + CALM_S

@@ -99,7 +99,9 @@ class _Errands:
         return servers[way.server]
 
     async def _fetch(self, work: FetchInto, top: Path) -> list[Digest]:
-        pack = self._packs.setdefault(work.pack, GrowingPack(work.pack, functools.partial(PackFile, top / work.pack)))
+        if not (pack := self._packs.get(work.pack)):
+            log.info("fetching a part of the copy for %s, into %s", self._server, work.pack)
+            pack = self._packs[work.pack] = GrowingPack(work.pack, functools.partial(PackFile, top / work.pack))
         loop, arrived = asyncio.get_running_loop(), dict[Digest, int]()
 
         def take(chunks: Chunks) -> None:
