@@ -206,8 +206,9 @@ class GrowingPack:
                     return
                 self._file, offset = self._file or self._create(), self._end
                 places, self._end = lay_out(self._name, offset, chunks)
-                self.places += places
             self._file.write(offset, [chunks[place.digest] for place in places])
+            with self._lock:  # only now, so that the table never names a chunk that is not in the file
+                self.places += places
         except OSError as error:
             self.failure = error
 

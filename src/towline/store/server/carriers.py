@@ -4,13 +4,15 @@ Such a chunk then passes no store host at this site, and is not read back from t
 
 1. The server still decides what is fetched, from whom and when, and reserves the room. A node only runs errands.
 2. The node hashes each chunk as it arrives, writes it to a pack in the server's directory, and syncs that, just as the
-   server would. The server indexes the pack only once it has itself found that file's table as the node described it.
+   server would. The server indexes the pack only once it has itself found that file's table as the node described it,
+   and has synced the file too.
 3. A node that fails, hangs or leaves is dropped. Its unfinished packs are deleted, and the server fetches the rest.
 """
 
 import asyncio
 import contextlib
 import itertools
+import secrets
 from collections.abc import Awaitable, Callable
 
 from towline.host.tasks import Tasks, Wakeup
@@ -27,7 +29,8 @@ class Carrier:
         self._limit_s, self._background, self._on_drop = limit_s, background, on_drop
         self.is_dropped = False
         self.wanted: set[Digest] = set()
-        self._numbers = itertools.count()
+        # The node may yet answer errands from before this server restarted, or before it forgot the node's name.
+        self._numbers = itertools.count(int(secrets.token_hex(7), 16))
         self._unsent: list[Errand] = []
         self._under_way: dict[int, asyncio.Future[Done | None]] = {}
         self._connecting: dict[tuple[str, int], asyncio.Task[None]] = {}

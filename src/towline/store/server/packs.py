@@ -97,7 +97,16 @@ class Packs:
         return *read_table(pack, size_bytes, functools.partial(self._files.read_part, pack)), size_bytes, stamp
 
     async def read_new_table(self, pack: str) -> tuple[list[Place], bytes, int, str]:
-        """The same, for a file that a node has just written."""
+        """The same, for a file that a node has just written.
+
+        It is synced here too: the node's sync may have reached only this host's memory, as with NFS's `async` exports.
+        """
+        table = await self._await_table(pack)
+        with self._store.medium.writing():  # only once, since a second sync would hide the first one's error
+            await self._off_loop(self._files.adopt, [pack])
+        return table
+
+    async def _await_table(self, pack: str) -> tuple[list[Place], bytes, int, str]:
         for delay_s in _LOOK_AGAIN_S:
             with contextlib.suppress(StoreError):
                 return await self._off_loop(self._read_table, pack)
