@@ -14,7 +14,18 @@ from towline.protocol.base import Digest
 from towline.protocol.carrying import Carried
 from towline.protocol.deployment import StoreConfig
 from towline.protocol.identity import Identity
-from towline.protocol.store import CheckRoots, HandOver, MakeDurable, MarkRoots, Offer, OpenPacks, Pull, Put, Request, Sweep
+from towline.protocol.store import (
+    CheckRoots,
+    HandOver,
+    MakeDurable,
+    MarkRoots,
+    Offer,
+    OpenPacks,
+    Pull,
+    Put,
+    Request,
+    Sweep,
+)
 from towline.store.fleet import Fleet
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.daemon import keep_serving
