@@ -136,10 +136,15 @@ def start(pool, args, trace, policy="towline", **told):
     return [pool.submit(measure, trace, seed, policy, args.only, **told) for seed in seeds]
 
 
+def _load(name, through_store_hosts):
+    trace = load_trace(TRACES / f"{name}.json")
+    for site in trace.sites:
+        site.nodes_bypass_store_hosts &= not through_store_hosts
+    return trace
+
+
 def traces(pool, args):
-    loaded = {name: load_trace(TRACES / f"{name}.json") for name in args.names or USUAL}
-    for site in (site for trace in loaded.values() for site in trace.sites):
-        site.nodes_bypass_store_hosts &= not args.through_store_hosts
+    loaded = {name: _load(name, args.through_store_hosts) for name in args.names or USUAL}
     started = {
         (name, policy): start(pool, args, trace, policy, **({"max_queued_pilots": args.queued} if args.queued else {}))
         for name, trace in loaded.items()
@@ -161,8 +166,8 @@ def traces(pool, args):
             )
 
 
-def _row(name, seed, policy, only):
-    trace = load_trace(TRACES / f"{name}.json")
+def _row(name, seed, policy, only, through_store_hosts):
+    trace = _load(name, through_store_hosts)
     began_s = time.process_time()
     outcome = simulate(trace, seed, policy, sites=_told_sites(trace, only))
     is_idle = policy == "towline" and outcome.first_needless_wait
@@ -173,7 +178,7 @@ def _row(name, seed, policy, only):
 def table(pool, args):
     seeds = range(args.first_seed, args.first_seed + args.seeds)
     started = {
-        (name, policy): [pool.submit(_row, name, seed, policy, args.only) for seed in seeds]
+        (name, policy): [pool.submit(_row, name, seed, policy, args.only, args.through_store_hosts) for seed in seeds]
         for name in args.names or USUAL
         for policy in args.policies
     }

@@ -14,6 +14,7 @@ A delivery is charged as a read and a write by a store host. A restore reads onl
 **Store hosts.** A trace's `store_hosts` cap all of a site's storage, at 1.25 GB/s each. Real nodes that can see the storage write and read it themselves, and
 `nodes_bypass_store_hosts` models that. It was off while real nodes got up to a quarter of a restore through a server, as in the first table below. That share is now under 0.5%, so it is the default.
 Hosts are still charged for both ends of every copy, although waiting nodes really fetch 0.6 to 0.99 of one themselves. Their restore is spared 0.8 of it.
+At `8a3de96`, on seeds 11 to 15, `heavy` takes 146.4 h with the bypass, the same with it at batch sites alone, and 187.7 h (171.7 to 194.7) without. Until then the benchmark's `table` ignored `--through-store-hosts`.
 
 **Time.** A run took 95 s of CPU, with a flat profile. Looking at most every 150 s where all moves are slow gave 54 s. Keeping off the pool, whose 7,000 workers each cost a
 pass, and hearing less often from roomy stores gave 25 to 45 s, depending on the machine's load.
