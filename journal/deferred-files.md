@@ -52,6 +52,9 @@ On the node that makes the files, 200 MB are the file table. Unmapping its pages
 
 So a script that runs `find` over 700,000 files after each move takes about a minute for it, where the threads at the start took a few seconds.
 
+**A job that defers nothing pays nothing that shows.** `benchmarks/files.py calls` ran six times each at `6cf606c8` and `83ddac4c`, in turn, at a load of 70. Relative to stock, its 18 calls took 0.89 to 1.06 times their earlier
+processor time.
+
 ## Wrong guesses
 
 - *The library marks all of its own calls.* It marks only those that the filter looks at. With `getdents64` added to the filter, the library's own first listing counted as raw, and switched deferring off. No test noticed,
