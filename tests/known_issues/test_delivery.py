@@ -23,3 +23,13 @@ def test_a_leg_delivers_a_name_that_an_earlier_one_has_removed(tmp_path):
         wait_until(lambda: len(client.jobs()) == 3, 200)
         wait_until(lambda: (job := client.status("3")).state == "completed" or "in the way" in (job.reason or ""), 200)
     return (tmp_path / "there/hist").read_text() == "again\n"
+
+
+@known_issue("delivered-link-gets-needless-copy")
+def test_run_knows_a_link_that_was_delivered_into_its_directory(tmp_path):
+    (here := tmp_path / "in").mkdir()
+    script = "mkdir out; echo rain > out/hist; ln -s hist out/latest"
+    with running_lab(tmp_path / "lab", trace(site("east"), site("west")), stores=1) as lab:
+        lab.towline("run", "-n", 1, "--deliver", f"out:west:{here}", "--", "bash", "-ec", script, cwd=here)
+    assert (here / "out/latest").read_text() == "rain\n"
+    return not list(here.rglob("*.yours*"))

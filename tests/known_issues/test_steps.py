@@ -2,14 +2,38 @@
 
 import subprocess
 
+import pytest
+
 from tests.known_issues.runner import known_issue
+from tests.pilot.test_success_after_mpi_init import MODEL
+
+
+def passes_the_check(towline, words, complaint):
+    command = [towline.program, "run", "--success-text", "NORMAL END", *words]
+    done = subprocess.run(command, cwd=towline.cwd, env=towline.env, input="", capture_output=True, text=True)
+    assert done.returncode == 0 or complaint in done.stderr, done.stderr
+    return done.returncode == 0
 
 
 @known_issue("success-check-doubts-serial-model")
 def test_a_model_without_mpi_may_read_its_last_log(towline):
     (towline.cwd / "last").write_text("NORMAL END\n")
     towline.script("model.sh", "grep -q END last && echo NORMAL END")
-    command = [towline.program, "run", "-n", "1", "--success-text", "NORMAL END", "./model.sh"]
-    done = subprocess.run(command, cwd=towline.cwd, env=towline.env, input="", capture_output=True, text=True)
-    assert done.returncode == 0 or "may be a copy" in done.stderr
-    return done.returncode == 0
+    return passes_the_check(towline, ["-n", "1", "./model.sh"], "may be a copy")
+
+
+@known_issue("reused-command-fails-success-check")
+def test_a_steps_command_may_run_again_for_another_task(towline):
+    subprocess.run(["mpicc.mpich", "-xc", "-", "-o", towline.cwd / "model"], input=MODEL, text=True, check=True)
+    for folder, words in (("main", "NORMAL END"), ("post", "merged")):
+        (towline.cwd / folder).mkdir(), towline.script(f"{folder}/run", f"../model '{words}'")
+    towline.script("job.slurm", "#SBATCH -n 1\ncd main; srun ./run; cd ../post; srun ./run")
+    return passes_the_check(towline, ["job.slurm"], "is from an earlier leg")
+
+
+@pytest.mark.parametrize("start", ["#!/bin/sh\nset -v", "#!/bin/tcsh -f\nset echo"], ids=["sh", "tcsh"])
+@known_issue("echo-is-taken-for-a-trace")
+def test_a_script_that_traces_with_no_prompt_may_echo_the_text(towline, start):
+    (script := towline.cwd / "model").write_text(f'{start}\ntest -n "$1" && echo "test $1 NORMAL END"\n')
+    script.chmod(0o755)
+    return passes_the_check(towline, ["-n", "1", "./model", "1"], "only in a shell's trace")

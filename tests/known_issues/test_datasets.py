@@ -1,0 +1,51 @@
+"""A dataset that lies inside the input directory, as `data/era`."""
+
+import pytest
+
+from tests.known_issues.runner import known_issue
+from tests.support.lab import running_lab, site, trace
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory):
+    with running_lab(tmp_path_factory.mktemp("datasets") / "lab", trace(site("east"), site("west")), stores=1) as lab:
+        yield lab
+
+
+@pytest.fixture
+def here(tmp_path):
+    for copy in (tmp_path / "in/data/era", tmp_path / "west/era"):
+        copy.mkdir(parents=True), (copy / "rain").write_text("rain\n")
+    return tmp_path / "in"
+
+
+@pytest.fixture
+def run(lab, here, tmp_path):
+    with open(lab.home / "deployment.toml", "a") as file:
+        file.write(f'\n[datasets.{tmp_path.name}]\neast = "{here}/data/era"\nwest = "{tmp_path}/west/era"\n')
+    words = "run", "-n", 1, "--dataset", tmp_path.name, "--", "bash", "-ec"
+    return lambda script: lab.towline(*words, script, cwd=here, check=False)
+
+
+@known_issue("link-into-inner-dataset-dangles")
+def test_a_relative_link_leads_into_it_wherever_the_job_is_fetched(lab, here, run, tmp_path):
+    done = run("ln -s data/era/rain forcing; cat forcing")
+    assert (done.returncode, done.stdout) == (0, "rain\n"), done.stderr
+    lab.towline("fetch", "last", there := tmp_path / "far/away")
+    assert (there / "forcing").is_symlink()
+    return (there / "forcing").exists()
+
+
+@known_issue("run-moves-inner-dataset-aside")
+def test_it_stays_in_place_when_a_job_replaces_its_parent(here, run):
+    done = run("mv data old; echo text > data")
+    assert [path.read_text() for path in here.glob("*/era/rain")] == ["rain\n"], done.stderr
+    return (here / "data/era/rain").exists()
+
+
+@known_issue("inner-datasets-parent-is-read-only")
+def test_a_job_writes_in_a_parent_that_the_submitter_lacks(here, run, tmp_path):
+    (here / "data").rename(tmp_path / "away")
+    done = run("mkdir -p data; cat data/era/rain > data/copy")
+    assert done.returncode == 0 or "part of a dataset" in done.stderr, done.stderr
+    return done.returncode == 0 and (here / "data/copy").read_text() == "rain\n"
