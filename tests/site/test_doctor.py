@@ -2,6 +2,7 @@ import json
 import os
 import resource
 import tempfile
+import time
 
 import pytest
 
@@ -111,6 +112,8 @@ def wait_for_agent(home):
 
 def test_a_submission_that_fails_once_is_no_refusal(describe, start_daemons, monkeypatch, tmp_path):
     monkeypatch.setattr("towline.doctor.host.IN_MEMORY", ())
+    sites = Client.sites
+    monkeypatch.setattr(Client, "sites", lambda client: (sites(client), time.sleep(2))[0])  # it is refused meanwhile
     submit = f"mkdir {tmp_path}/tried 2> /dev/null && exit 1; sleep 1; echo no such account >&2; exit 2"
     home = describe(CommandConfig(submit=submit, list="true", cancel="true", poll_s=0.2), max_queued_pilots=1)
     start_daemons(home)

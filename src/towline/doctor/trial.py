@@ -49,6 +49,7 @@ def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Find
             jobs = dict(zip(sites, ids, strict=True))
             while jobs:
                 time.sleep(0.25)
+                failing = _sites_that_failed_a_pilot(client, old_pilots)  # first, so that `problems` say why
                 problems = {status.name: status.problem for status in client.sites()}
                 for site, status in zip(list(jobs), client.jobs(list(jobs.values())), strict=True):
                     if status.incarnations and site not in started:
@@ -59,11 +60,7 @@ def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Find
                         well_at_s[site] = time.monotonic()
                     else:
                         is_lasting = time.monotonic() > well_at_s[site] + lasting_s
-                        is_refused = (
-                            is_lasting
-                            or FENCE_REMEDY in str(problems[site])
-                            or _has_failed_a_pilot(client, site, old_pilots)
-                        )
+                        is_refused = is_lasting or FENCE_REMEDY in str(problems[site]) or site in failing
                     if status.state in ENDED or is_refused or time.monotonic() > limits_s[site]:
                         del jobs[site]
                         if status.state == "completed":
@@ -77,10 +74,10 @@ def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Find
                 client.remove([job.id for job in client.wait(ids, _RUN_WITHIN_S)], by_id=True)
 
 
-def _has_failed_a_pilot(client: Client, site: str, old_pilots: set[str]) -> bool:
-    pilots = (pilot for pilot in client.pilots(include_ended=True) if pilot.site == site and pilot.id not in old_pilots)
+def _sites_that_failed_a_pilot(client: Client, old_pilots: set[str]) -> set[str]:
+    pilots = (pilot for pilot in client.pilots(include_ended=True) if pilot.id not in old_pilots)
     ended = (pilot for pilot in pilots if pilot.state == "ended" and pilot.started_at is None)
-    return any(pilot.end in ("refused", "lost") for pilot in ended)
+    return {pilot.site for pilot in ended if pilot.end in ("refused", "lost")}
 
 
 def _submit(client: Client, site: str) -> str:
