@@ -10,4 +10,4 @@ Judged against `6cf606c8` by a model that had not written the changes, except fo
 | `coordinator/test_statuses.py` | Real tables, and an answer in turns | As strict. |
 | `simulation/commits.py` | A job's row may be deleted | As strict: the job must then be in the archive, equal and with its story, unless the test removed it. |
 | `simulation/replicas.py`, `world.py`, `seams.py` | Standbys follow commits, and two seeds in three archive at once | Stricter. Faults and limits are unchanged. |
-| `coordinator/test_storage_upkeep.py`, a wiped store | "repairing" may be any of the site's notices, and need not be the first | As strict: both notices are still required. The repair now runs beside the audit. Judged by its own author. |
+| `coordinator/test_storage_upkeep.py`, a wiped store | "repairing" may be any of the site's notices, and need not be the first | As strict: both notices are still required. The repair now runs beside the audit. Also judged so apart from its author. |
