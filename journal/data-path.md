@@ -63,7 +63,7 @@ On a 32-core virtual machine without AVX-512, whose host was crowded. The core-s
 
 With 24 ranks at 500 MB/s it was 3.02 passes and 5.9 core-s/GB: 2.6 for the source's stores, 2.4 for the gateways and 0.9 for the target's stores. **The target of 1.2 is missed.**
 
-With the fixes, only smaller moves were run: four ranks of 340 MB on two nodes, at a load of 40 to 70. The 24 ranks have not been run again, so their target is not shown to be met.
+With the fixes, smaller moves were run first: four ranks of 340 MB on two nodes, at a load of 40 to 70.
 
 | Link | Passes | Stand-still over the link's time | Hosts' core-s/GB |
 |---|---|---|---|
@@ -71,3 +71,11 @@ With the fixes, only smaller moves were run: four ranks of 340 MB on two nodes, 
 | 200 MB/s | 3.20 | 1.19 | 10.4 |
 
 The old code's hosts spent 11.2 core-s/GB on a like move at 200 MB/s, so carrying saves them little at this size. The likely causes, which were not traced, are some 170 new connections, and two messages to the server for each request of one chunk.
+
+At `1a91917` the 24 ranks ran three times on an idle machine with a quiet host. The link needs 36.1 s. **All three targets are missed.**
+
+| Stand-still | Half the disk, MB/s | Passes; of them, the new nodes' reads | Core-s/GB: source's stores; gateways; target's stores |
+|---|---|---|---|
+| 45.8 s | 2,294 | 3.22; 0.21 | 2.00; 2.16; 0.77 |
+| 54.7 s | 1,398 | 3.23; 0.20 | 1.89; 2.13; 0.81 |
+| 54.3 s | 1,427 | 3.21; 0.19 | 1.81; 1.93; 0.68 |

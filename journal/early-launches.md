@@ -113,6 +113,7 @@ The order of the two matters: a launch that is older than the lease may have bee
 |---|---|---|---|---|
 | No cut ahead | 0.28 | 0.62 | 0.12 to 0.15 | 1.00, 1.03 |
 | A cut ahead | 0.10 to 0.14 | 0.33 to 0.77 | 0.13 to 0.16 | 0.59, 0.63, 1.02 |
+| The same at `1a91917`, on 32 idle cores | | | | 0.60, 0.43, 0.41 |
 
 The cut ahead needed ten times its own length to be left, which a notice of 5 s does not give. It is broken off after twice its length anyway, so four times is enough.
 What remains is eight round trips: the offer and the fetch, the report and its commit, the request to confirm and its answer, the count's commit, and the launch.

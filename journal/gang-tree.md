@@ -57,10 +57,33 @@ The price of small records in the node's manifest: a node that takes over a few 
 | 30,000 stubs | 4 | `1518061` | Starved | 32.6 | 37.1 (14.1, 22.7) | 5.3 | 0.81; 127 |
 
 The starved machine's processors waited 800 to 900 s for their host's, in runs of 77 and 113 s, and both runs were broken off before the job's end. So they show that 30,000 stub ranks launch, move and are cut with no
-restart, but not how long that takes. No target but the launch of 2,048 is shown to be met. The runs at `ce3bd2c` came before the changes in the table above.
+restart, but not how long that takes. The runs at `ce3bd2c` came before the changes in the table above.
 
-5,120 real ranks have not been run. With MPICH they would need about 155 GB, and with Open MPI about 45. The 1,024 ranks of Open MPI came rightly through a move and a lost node, and their proxies cost no more than
+With MPICH, 5,120 real ranks would need about 155 GB, and with Open MPI about 45. The 1,024 ranks of Open MPI came rightly through a move and a lost node, and their proxies cost no more than
 with 128 ranks (3.8 against 4.5 core-s in the move).
+
+At `1a91917`, with four servers a site, each case ran three times. The host withheld under 0.5% of the processors' time.
+
+| Ranks | Launch | First step | Move | Its cut | Its restore | Next cut | Core-s in the move: a proxy; all stores |
+|---|---|---|---|---|---|---|---|
+| 2,048, MPICH | 4.4, 3.8, 4.0 | 5.9, 4.7, 4.8 | 15.0, 12.0, 12.2 | 8.8, 6.0, 6.0 | 5.1, 5.0, 5.2 | 11.3, 6.0, 6.4 | 3.7 to 4.4; 55 to 59 |
+| 30,000 stubs | 8.0, 7.0, 7.9 | 8.2, 7.3, 8.1 | 22.7, 17.5, 24.0 | 6.2, 5.6, 6.4 | 16.4, 11.7, 17.4 | 5.5, 4.0, 5.0 | 0.39 to 0.46; 86 to 118 |
+| 512, Open MPI | 1.4, 1.3, 1.5 | 3.6, 3.4, 4.0 | 6.3, 7.3, 7.4 | 2.5, 3.5, 3.3 | 3.5, 3.5, 3.9 | 1.8, 2.4, 2.4 | 5.5 to 6.2; 25 to 30 |
+| 5,120, Open MPI | 7.1, 6.9, 7.5 | 132, 138, 135 | 28.4, 32.5, 31.0 | 11.8, 13.1, 13.3 | 15.2, 17.5, 16.3 | 19.6, 13.2, 11.9 | 3.8 to 4.0; 129 to 141 |
+
+The first three cases ended rightly every time, and the 512 ranks ran again 21.4, 19.9 and 19.1 s after a lost node. The runs of 5,120 reached the measurement's own time limit soon after their node was killed.
+
+| A node's cost, which should at most double | 512 ranks | 5,120 ranks |
+|---|---|---|
+| The proxy until the first step, core-s | 3.19, 2.95, 3.39 | 6.10, 6.13, 6.21 |
+| **The ranks until the first step** | 2.2, 2.1, 2.4 | **45.5, 47.9, 46.7** |
+| The ranks in the move | 0.60, 0.60, 0.62 | 0.60, 0.64, 0.61 |
+| The proxy in the next cut | 1.43, 1.60, 1.84 | 2.48, 1.80, 1.63 |
+| **The ranks during that cut,** which lasts longer | 0.04, 0.07, 0.24 | **0.48, 0.47, 0.39** |
+| The proxy's MiB | 366, 406, 424 | 393, 390, 388 |
+| Its descriptors | 462, 465, 471 | 480, 482, 484 |
+
+So the ranks' start misses that target by far. It has not been profiled, and may be Open MPI's own work or ranks that poll while 160 share a core.
 
 **The next wall** is probably the stores. A restore of stub ranks, which has almost no bytes, costs them about twice as much as a cut. Their time at a launch grows with their number: 3.2 core-s for two servers and
 10.8 for eight, at 128 nodes. The profile shows TLS handshakes, since each node opens several connections to each server.

@@ -58,3 +58,16 @@ Tried in one sitting, and not kept:
 | On a provider, a node's leader sends to all other nodes itself. I had expected two hops less to win. Allreduce of 8 B | 4.5 | 7.1 |
 | Do not poll the port while only a neighbour is awaited. The same call | 7.1 | 7.2 |
 | 8 slots in place of 32, to stay in the caches. Alltoall; gatherv of 160 KB | 6,100; 680 | 5,000; 780 |
+
+## Every collective on TCP
+
+`benchmarks/collectives.py 1x4x6 --all --timed-s 0.02`, in single runs on one idle machine, over stock. The host withheld 21 core-seconds around the old commit's run, and about 3 around each other.
+
+| Commit | Mean | The two worst cases |
+|---|---|---|
+| `6cf606c` | 0.61 | Scatterv of 8 B, 1.60; of 160 KB, 1.22 |
+| `1cf128f` | 0.58 | Ibcast of 1 KB on halves, 1.21; scatterv of 160 KB, 1.14 |
+| `1cf128f` | 0.57 | Gatherv of 160 KB on halves, 1.07; scatterv of 160 KB, 0.99 |
+| `1cf128f` | 0.59 | Broadcast of 1 KB on halves, 1.03; of 8 B, 1.01 |
+
+In the same sitting, `benchmarks/network.py steps --shapes 4x6 --seconds 1` on `shm` took 1.01, 1.05 and 1.02 times stock for ROMS, 1.03, 1.04 and 1.06 for MITgcm, and 1.00, 1.02 and 1.00 for small tiles.

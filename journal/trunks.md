@@ -69,5 +69,5 @@ Their routers were reorganised, so `benchmarks/messages.py halo-wan throughput -
 | GB/s across 40 ms | 2.00, 1.23, 1.52 | 1.60, 1.44, 1.50 |
 | Routers' cores for each GB/s | 4.2, 3.7, 3.6 | 3.6, 3.8, 3.7 |
 
-The two are level where the host is, but the new code never had a quiet host, so 2 GB/s was not shown again. An earlier, noisier sitting gave 0.47 to 1.6 GB/s before and 0.49 to 1.2 after.
+The two are level where the host is, and a quiet host later showed 2 GB/s again: 2.17, 2.32 and 2.36 at `1cf128f`, with 3.5 to 3.7 cores of routers for each. One run of `6cf606c` there gave 2.13, with 3.9. An earlier, noisier sitting gave 0.47 to 1.6 GB/s before and 0.49 to 1.2 after.
 On ten nodes, where the streams begin on trunks, a loaded machine gave 0.76 to 1.5 before and 0.61 to 1.6 after.
