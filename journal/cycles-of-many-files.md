@@ -17,3 +17,5 @@ The stores' own code changed meanwhile too. The profile had put full collections
 cycle, the last member got its inputs after 18 s and had its output counted after 23. Joining 300 outputs for the analysis took 9 s, starting it 3, running it 4 and ending it 2.
 
 Next would be to write and confirm the inputs of all members that become ready together in one request, and to join each member's output as it arrives.
+
+On 32 idle cores at `4d4a820`, a first cycle took 29.9 s with its programs, and 45 core-s of proxies, 6 of the coordinator and 17 of stores. The measurement's own time limit ended the run in the second cycle.

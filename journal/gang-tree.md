@@ -72,6 +72,8 @@ At `1a91917`, with four servers a site, each case ran three times. The host with
 | 5,120, Open MPI | 7.1, 6.9, 7.5 | 132, 138, 135 | 28.4, 32.5, 31.0 | 11.8, 13.1, 13.3 | 15.2, 17.5, 16.3 | 19.6, 13.2, 11.9 | 3.8 to 4.0; 129 to 141 |
 
 The first three cases ended rightly every time, and the 512 ranks ran again 21.4, 19.9 and 19.1 s after a lost node. The runs of 5,120 reached the measurement's own time limit soon after their node was killed.
+One more, at `4d4a820`, had time enough, and **ended rightly**. It launched in 9.8 s, made its first step after 150, moved in 38.3 (cut 20.8, restore 16.1), was cut in 21.4, ran again 46.1 s after the lost node,
+and took 46.3 s to end. Until the first step, a proxy used 8.2 core-s and a node's ranks 50.
 
 | A node's cost, which should at most double | 512 ranks | 5,120 ranks |
 |---|---|---|

@@ -106,3 +106,15 @@ Afterwards all idle stores together use 0.015 to 0.030 cores, and 0.017 with no 
 
 Before `e28670a`, on 16 idle cores, 300 gangs ran after 6.3 to 6.6 s, status had a p99 of 20 to 34 ms during launches, and the leader used 0.2 cores. At `9c2ae3c`, on 8 cores
 of a busy host, those are 9.4 to 13.9 s, 110 to 249 ms and 0.32. The two commits were not run in turn, so how much of that is the machine is not known.
+
+## The small ensemble and a short job at `4d4a820`
+
+In turn with `eda2cb8`, on 32 idle cores of a quiet host. The ensemble ran only once at each commit.
+
+| Seconds | `eda2cb8` | `4d4a820` | Target |
+|---|---|---|---|
+| `benchmarks/ensemble.py --stock-steps 150`: the makespan less `mpiexec`'s | 23.4 | 23.0 | 16, missed |
+| What each member lost | 22.3, 24.1, 22.3, 22.8, 17.0 | 15.9, 20.8, 23.3, 14.9, 21.1 | |
+| `benchmarks.short_jobs hello` | 0.86, 0.90, 0.89 | 1.06, 1.11, 0.97 | 1, missed |
+
+Members start about 1.8 s sooner, but three of them still move three times. The short job was slower in every pair, and the cause has not been profiled.
