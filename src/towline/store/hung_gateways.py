@@ -16,6 +16,7 @@ from towline.store.wire import STILL_WORKING_EVERY_S, Wire
 
 _SILENT_S = 2 * STILL_WORKING_EVERY_S
 _LOOK_EVERY_S = 0.25
+_DIAL_S = 5.0  # the gateway may hang in the middle of the new connection too
 
 # A caller has one `Tasks` for all its servers.
 _watches_of: "weakref.WeakKeyDictionary[Tasks, weakref.WeakSet[HungGatewayWatch]]" = weakref.WeakKeyDictionary()
@@ -57,7 +58,8 @@ class HungGatewayWatch:
 
     async def _answers(self) -> bool:
         try:
-            (await self._dial()).close()
+            async with asyncio.timeout(_DIAL_S):
+                (await self._dial()).close()
         except OSError:
             return False
         return True
