@@ -20,6 +20,7 @@ asking. A process of the first release asks only at exec, in four words.
 import asyncio
 import contextlib
 import errno
+import logging
 import os
 import re
 import socket
@@ -57,6 +58,9 @@ from towline.protocol.software import (
     Software,
 )
 
+log = logging.getLogger(__name__)
+
+_WARN_AFTER_S = 30.0
 _SOCKET_NAME, _ANSWERS, _ALL_PATHS, _DATES = "software.sock", "answers", "all-paths", "dates"
 # The modules of Python that list a directory only to find modules and distributions.
 _IMPORTS = re.compile(
@@ -204,6 +208,7 @@ class JobSoftware:
             self._tasks.start(self._answer(os.fsdecode(question).split("\0")[:-1], sender, pid))
 
     async def _answer(self, question: list[str], sender: bytes, pid: int) -> None:
+        slow = asyncio.get_running_loop().call_later(_WARN_AFTER_S, self._warn, question)
         try:
             answer = await self._decide(question, pid)
         except CannotShow as error:
@@ -213,8 +218,14 @@ class JobSoftware:
             if error.errno not in _PROGRAMS_ERRORS:
                 raise
             answer = f"{_ERROR}{error.errno}"
+        slow.cancel()
         with contextlib.suppress(OSError):  # the process may have been killed meanwhile
             self._socket.sendto(os.fsencode(answer + "\0"), sender)
+
+    def _warn(self, question: list[str]) -> None:
+        if self._socket.fileno() >= 0:
+            facts = {"job": self._context.launch.incarnation.job, "question": question[:1]}
+            log.warning("a process has waited %.0f s for an answer about its software", _WARN_AFTER_S, extra=facts)
 
     async def _decide(self, question: list[str], pid: int | None) -> str:
         match question:
