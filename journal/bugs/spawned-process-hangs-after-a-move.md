@@ -14,7 +14,8 @@ One second after the restore a cut began, and failed with "sh did not stop withi
 | A late `remove_reader` takes the reader of a reused descriptor | Read every call | None found |
 
 The likeliest wait that is left is the question that `exec` asks about the software. It has no time limit, the process cannot be parked meanwhile, and a task that is cancelled by mistake leaves no trace.
-The proxy now logs a question that has had no answer for 30 s, so the next case will confirm that or rule it out.
+The proxy now logs a question that has had no answer for 30 s, which would confirm that. Silence would not rule it out, since the question may be unread, or the answer's `sendto` may have failed.
+Nor do the logs say which node had the shell. The next step is to log its node, system call and blocked signals where `parking.py` gives up.
 A limit that restarts the job was not added, since a sound answer may wait long for a large file or for a site that is cut off.
 
 **Test.** `tests/known_issues/test_spawning.py` repeats the move, and has not shown the hang yet. The test that did show it is unchanged.

@@ -112,8 +112,13 @@ def wait_for_agent(home):
 
 def test_a_submission_that_fails_once_is_no_refusal(describe, start_daemons, monkeypatch, tmp_path):
     monkeypatch.setattr("towline.doctor.host.IN_MEMORY", ())
-    sites = Client.sites
-    monkeypatch.setattr(Client, "sites", lambda client: (sites(client), time.sleep(2))[0])  # it is refused meanwhile
+
+    def slow_sites(client, ask=Client.sites):
+        if (sites := ask(client))[0].problem:
+            time.sleep(2)  # the pilot is refused meanwhile
+        return sites
+
+    monkeypatch.setattr(Client, "sites", slow_sites)
     submit = f"mkdir {tmp_path}/tried 2> /dev/null && exit 1; sleep 1; echo no such account >&2; exit 2"
     home = describe(CommandConfig(submit=submit, list="true", cancel="true", poll_s=0.2), max_queued_pilots=1)
     start_daemons(home)
