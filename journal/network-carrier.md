@@ -100,3 +100,18 @@ before I could see how that job had ended. Ranks now bind themselves, and the sa
 
 **Not tried:** `cxi`, `efa`, `opx` and `psm3`, and so `FI_MR_ENDPOINT`. One of them may need a system call that is not on the list. It would then fail the proxy's check, which runs in a half too, and the site
 would stay on TCP. A node with several adapters uses the first.
+
+## The real models
+
+One run of each at `e283b74`, on an otherwise idle machine of 32 cores. Steps are times those of stock MPICH on shared memory.
+
+| | Stock, ms | On `shm` | On TCP | Printed results |
+|---|---|---|---|---|
+| ROMS, 2 x 3 | 27.8 | 1.01 | 1.24 | Equal |
+| MITgcm, 2 x 3 | 9.9 | 1.01 | 1.78 | Equal |
+| ROMS with small tiles, 2 x 3 | 12.6 | 0.96 | 1.56 | See below |
+| ROMS, 4 x 6 | 37.4 | 0.99 | 1.51 | See below |
+| MITgcm, 4 x 6 | 16.3 | 1.16, against a target of 1.05 | 2.67 | Equal |
+| ROMS with small tiles, 4 x 6 | 15.0 | 0.97 | 2.12 | Equal |
+
+In two cases Towline's two runs agreed with each other but not with stock, whose UCX and OFI devices also disagreed with each other. That suggests the order of reductions, but the differing lines were not looked at.
