@@ -86,6 +86,8 @@ class SiteConfig(Config):
     agents: list[AgentConfig] = []
     gateways: list[GatewayConfig] = []
     stores: list[StoreConfig] = []
+    via: str | None = None  # "ssh HOST": other sites and clients reach its gateways through that connection
+    daemons: Literal["login", "batch"] = "login"  # "batch": they run in overlapping batch jobs
     node_path: str = "/tmp"  # on each compute node: where a proxy keeps working directories
     # For fenced jobs: what they may read though it lies in a hidden place, what they may write, and what else to hide.
     readable: list[str] = []

@@ -122,6 +122,7 @@ class JobSpec(Record):
     standard_external32: bool = False  # it wants the standard's layout, though its own MPI has another
     project: str = ""
     needs: list[JobId] = []  # the jobs that it waits for, including those in `input_from`
+    needs_at_least: int | None = None  # it runs once all of those have ended, if this many completed
     input_from: list[InputFrom] = []
     deliveries: list[Delivery] = []
     datasets: list[DatasetUse] = []
