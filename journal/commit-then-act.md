@@ -29,7 +29,7 @@ checkpoints made eight stores and three etcd members fsync on one disk.
 | The same, under a read lease (chosen) | A read costs no round trip. A new leader must stay silent for one read lease. |
 
 A read lease of 1 s took a failover at full scale from 2.8 to 3.7 s. Loading 10,000 records takes 0.5 s anyway, so the lease is
-0.5 s, and overlaps with that. `docs/performance/coordinator.md` has the current figures.
+0.5 s, and overlaps with that. `journal/figures/coordinator.md` has the current figures.
 
 ## What a story costs
 

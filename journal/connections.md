@@ -47,7 +47,7 @@ endpoint, each with its full time limit.
 The study's fastest relay (5 GB/s) used two blocking threads and two pipes for each connection. At full scale a gateway has
 thousands of mostly idle connections, and an ordinary account may hold only 64 pipes of 1 MiB (`pipe-user-pages-soft`); beyond
 that the kernel hands out 8 KiB ones. So a few epoll threads serve all connections. The figures are in
-`docs/performance/gateway.md`.
+`journal/figures/gateway.md`.
 
 At first a direction borrowed a pipe while bytes were on their way, and each thread kept four spare. That still ran out: a
 connection under back-pressure keeps its pipe, and a tiny pipe that got into the spares stayed there. I noticed only because

@@ -2,7 +2,7 @@
 
 Two targets were missed: 4 MB halos over 20 ms took 0.82 of stock's time against 0.5, and one job carried 1.96 GB/s over 40 ms
 against 2. Figures here are single runs on 16 cores of a 32-core machine whose other half was overloaded, so only large
-differences mean anything. The current figures are in `docs/performance/messages.md`.
+differences mean anything. The current figures are in `journal/figures/messages.md`.
 
 ## The floor for 4 MB halos
 

@@ -2,7 +2,7 @@
 
 **Problem.** Mapping the submitter's paths (`submitters-paths.md`) had made `stat` of a missing file, a directory, a path with `..` or a path
 outside about three times as slow as at `e28670a`. Opening a file cost a third more, and 2,000 small files 6 to 11% more. The figures here are from
-real processes on an idle machine of 8 cores, unless they say busy. The current ones are in `docs/performance/files.md`.
+real processes on an idle machine of 8 cores, unless they say busy. The current ones are in `journal/figures/files.md`.
 
 ## The extra system calls
 

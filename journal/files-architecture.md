@@ -2,7 +2,7 @@
 
 The prototype sent every open, close and scattered write to the Python proxy, at about 120 us a call: 2,000 small files took
 0.51 to 0.70 s against 0.07 s. The target is three times native, so no common call may wait for the proxy. Figures below are
-from real processes; the current ones are in `docs/performance/files.md`.
+from real processes; the current ones are in `journal/figures/files.md`.
 
 ## Choices
 

@@ -1,7 +1,7 @@
 # Small writes and small files
 
 Two rows missed: 4 KiB writes at 2.0 times native, and 2,000 small files on two nodes at 2.8 to 3.4. Figures are from real processes
-on 16 cores of a shared machine, with ext4 and no journal. The current ones are in `docs/performance/files.md`.
+on 16 cores of a shared machine, with ext4 and no journal. The current ones are in `journal/figures/files.md`.
 
 ## Small writes
 

@@ -1,7 +1,7 @@
 # Measuring again on an idle machine
 
 Many figures were first taken at a load of 25 to 75, or before the changes since `e28670a`. They were taken again on an idle 32-core AMD EPYC
-virtual machine, three runs each: `c62c6b7` and then `069d785`, each alternately with `e28670a`. docs/performance/ has the results.
+virtual machine, three runs each: `c62c6b7` and then `069d785`, each alternately with `e28670a`. journal/figures/ has the results.
 
 ## What it showed
 

@@ -94,4 +94,4 @@ Wrong guess: that the rule "do as the other policy does unless a move is expecte
 were plain bugs, and what is left is not about moves at all.
 
 On fresh traces (40000 to 40599; the counts before are from 20000 to 20599, with the older costs), one seed each: worse on 74 of 495 where it had been 103 of 500, by over 2% on
-7 against 15, and by 10% at worst against 15%. The means are in `docs/performance/scheduling.md`.
+7 against 15, and by 10% at worst against 15%. The means are in `journal/figures/scheduling.md`.

@@ -56,7 +56,7 @@ waiting for it in MPI, the step is killed: the rank aborted, left MPI unfinished
 
 ## Measured
 
-With `benchmarks/steps.py`. `docs/performance/steps.md` has the figures. One early run of the 1,000 steps ended before its last step, and its cause was not kept. The source tree that it ran from was updated meanwhile, and
+With `benchmarks/steps.py`. `journal/figures/steps.md` has the figures. One early run of the 1,000 steps ended before its last step, and its cause was not kept. The source tree that it ran from was updated meanwhile, and
 each step starts routers from there, which may be why. The next two runs completed.
 
 `tests/pilot/test_random_scripts.py` compares random scripts with a real Slurm, through a restart on other nodes about every half second. Slurm runs the MPICH build also where Towline runs Open MPI's, since the results are whole numbers.

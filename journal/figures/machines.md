@@ -1,6 +1,6 @@
 # On separate machines
 
-Tier: real processes. [testing.md](../testing.md#on-separate-machines) describes the set-up. Each of three sites had four virtual machines of 2 cores
+Tier: real processes. [testing.md](../../docs/testing.md#on-separate-machines) describes the set-up. Each of three sites had four virtual machines of 2 cores
 (AMD EPYC): a host, a host that was also a node, and two nodes. Nodes had 4 slots and started their own pilots, so no real queue took part. Round trips
 were 16, 24 and 30 ms, through software tunnels that use the machines' own cores. The lease was 5 s. Each case ran once.
 
@@ -21,4 +21,4 @@ once with empty ones; it was the lone coordinator's. The other nodes lost power 
 | Report | Cause | State |
 |---|---|---|
 | In each case at `9c2ae3c`, an Open MPI job failed in `MPI_Init` after a restore. That breaks promise 1. | `dlopen` took a plug-in for a library that had had the same inode number on the old node. | Fixed in `6871acb`. |
-| With seed 9104, a person was still served 56 s after `revoke`. | It ran while all hosts had no power. It named every daemon as not told, and exited with 1. No daemon had the list, so none could pass it on. | As [security.md](../security.md#revoking-a-credential) says, the admin must then run `towline revoke` with no name. That came in `a1efd9e`, and no campaign has used it. |
+| With seed 9104, a person was still served 56 s after `revoke`. | It ran while all hosts had no power. It named every daemon as not told, and exited with 1. No daemon had the list, so none could pass it on. | As [security.md](../../docs/security.md#revoking-a-credential) says, the admin must then run `towline revoke` with no name. That came in `a1efd9e`, and no campaign has used it. |
