@@ -78,6 +78,7 @@ from towline.store.server.mirror import MirrorFile
 from towline.store.server.own_packs import OwnPacks
 from towline.store.server.pacing import Pacer
 from towline.store.server.precedence import FirstSeen, RightOfWay, Window
+from towline.store.server.puts import Puts
 from towline.store.server.reconcile import reconcile, retry_unreadable
 from towline.store.server.roots import Roots
 from towline.store.server.sending import Sender, Sending
@@ -127,9 +128,10 @@ class Requests:
         self._fence = Fence(store.index, fleet.network.authority_mark, _bucket_asker(store))
         self.mirror = MirrorFile(store.index)
         self._pacer = Pacer(fleet, self._site)
-        self._own_packs = OwnPacks(store, fleet.background)
+        own_packs = OwnPacks(store, fleet.background)
+        self._puts = Puts(store, own_packs)
         self._arrivals = Arrivals(fleet.network.deployment.timing.lease_s)
-        fetcher = Fetcher(fleet, store, self._own_packs, self._pacer)
+        fetcher = Fetcher(fleet, store, own_packs, self._pacer)
         self._carriers = fetcher.carriers
         self._puller = Puller(fleet, store, self._site, fetcher, self._arrivals)
         self._deliveries = DeliveryService(fleet)
@@ -255,7 +257,7 @@ class Requests:
                 return await self._store.hash_ages_s(request.digests)
             case Put():
                 with self._noting_growth(request.hold):
-                    await self._own_packs.write(chunks, request.hold)
+                    await self._puts.take(chunks, request.hold)
                 if request.copy_to:
                     self.sender.fresh.keep(chunks)
                 self._forward({digest: len(data) for digest, data in chunks.items()}, request)
