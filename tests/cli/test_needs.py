@@ -52,6 +52,25 @@ def test_no_job_starts_from_the_files_of_one_that_failed(user):
     assert "which failed" in user("wait", *submit(user, "cat a", "--input-from", f"{failed}:a"), status=1).stderr
 
 
+def test_an_analysis_does_without_a_member_that_blew_up(user):
+    members = submit(user, "echo {member} > state; test {member} != 2", "--array", "1-3")
+    taken = f"{members[0]}-{members[2]}:state:m{{from}}"
+    (user.cwd / "job.sh").write_text("#!/bin/sh\n#SBATCH -n 1\n#TOWLINE --needs-at-least 2\ncat m*/state\n")
+    job = user("submit", "--input-from", taken, "job.sh").stdout.strip()
+    user("wait", job)
+    assert user("logs", job).stdout == "1\n3\n"
+    assert f"it does without job {members[1]}, which did not complete" in user("history", job).stdout
+
+    def why_not(least):
+        return user("wait", *submit(user, "true", "--input-from", taken, "--needs-at-least", least), status=1).stderr
+
+    assert f"to complete, and job {members[1]} did not" in why_not(3)
+    (user.cwd / "m2").mkdir(), (user.cwd / "m2/state").write_text("of the last cycle")
+    assert "the input m2/state would pass for its output" in why_not(2)
+    for options, text in (([], "there are none"), (["--needs", members[0]], "waits for only 1")):
+        assert text in user("submit", "-n", 1, *options, "--needs-at-least", 2, "--", "true", status=1).stderr
+
+
 def test_jobs_that_are_run_again_together_wait_for_each_other(user, tmp_path):
     [first] = submit(user, f"test -e {tmp_path}/mended; echo whole > a", "--env", f"TOWLINE_WRITABLE={tmp_path}")
     [second] = submit(user, "cat a", "--input-from", f"{first}:a")

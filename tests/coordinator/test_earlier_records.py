@@ -123,7 +123,7 @@ def test_the_names_under_which_states_and_causes_are_stored_stay():
         Recorded NodeUnavailable NodeFault FileLacking NetworkFault DataUnreadable PilotEnded RanksMissing EpochOver
         Displaced StoppedForHold SiteHasNoRanks LaunchUnanswered StoodStill RecordsLost ProgramEnded OutputMissing
         WholeCutDestroyed WholeCutStranded Failure Cancelled TimeUp CannotCheckpoint NeverFits RepeatedFault StepTooLong
-        DataDestroyed TieLost NeededJobEnded NeededOutputDestroyed InputsRefused
+        DataDestroyed TieLost NeededJobEnded TooFewCompleted NeededOutputDestroyed InputsRefused
         NodeSilent NoLease PeerUnreachable OutputNotStored SiteSilent PilotMissing StorageTrouble FilesNotStored
         FilesDestroyed NothingStored BeingRemoved
     """

@@ -27,6 +27,22 @@ def test_a_job_waits_through_failovers_and_holds_no_slots(fails_at):
     assert (scene.status(second).state, scene.status(second).reason) == expected
 
 
+@pytest.mark.parametrize("least", [0, 1, 2])
+def test_enough_completed_jobs_will_do_once_all_have_ended(least):
+    scene = Scene(replicas=3)
+    failing, cancelled, good = scene.submit(steps=10, fails_at=5), scene.submit(steps=10**6), scene.submit(steps=10)
+    job = scene.submit(steps=10, needs=(failing, cancelled, good), needs_at_least=least)
+    scene.until(lambda: scene.record(good).outcome and scene.record(failing).outcome)
+    scene.elect(force=True)
+    scene.wait(10)
+    assert scene.status(job).reason == f"it waits for jobs 1-3 to end, with at least {least} completed"
+    scene.users[1].cancel(cancelled)
+    scene.until(lambda: scene.record(job).outcome)
+    scene.wait(3)
+    too_few = "failed", "it needs at least 2 of jobs 1-3 to complete, and jobs 1-2 did not"
+    assert (scene.status(job).state, scene.status(job).reason) == (too_few if least == 2 else ("completed", None))
+
+
 def test_nobody_waits_for_the_job_of_another():
     scene = Scene()
     spec = Wish(1, 1).spec("0" * 64)

@@ -179,6 +179,11 @@ class Commits:
                 require(not gang.leased, f"epoch {job.epoch} was stored while {gang.launch.incarnation} had a lease")
         ranks = sorted(rank for node in job.incarnation.nodes for rank in node.ranks)
         require(ranks == list(range(self.history.specs[job.id].ranks)), f"job {job.id} was placed in part")
+        spec = self.history.specs[job.id]
+        ends = [self.history.jobs[name].outcome for name in spec.needs if name in self.history.jobs]
+        least = len(spec.needs) if spec.needs_at_least is None else spec.needs_at_least
+        has_enough = len(spec.needs) - sum(end != "completed" for end in ends) >= least
+        require(all(ends) and has_enough, f"job {job.id} was placed when those that it needs had the ends {ends}")
         counted = self.history.counted[job.id]
         skipped = counted[counted.index(job.incarnation.resume) + 1 :] if job.incarnation.resume else counted
         for root in skipped:

@@ -43,6 +43,7 @@ class Wish:
     own_restarts: bool = False
     max_time_s: float | None = None
     needs: tuple[JobId, ...] = ()
+    needs_at_least: int | None = None
     events: int = 0  # signals and puts
 
     def spec(self, inputs: Digest) -> JobSpec:
@@ -50,6 +51,7 @@ class Wish:
             programs=[Program(ranks=self.ranks, argv=["ring", str(self.steps), str(self.fails_at)], executable="ring")],
             inputs=inputs,
             needs=list(self.needs),
+            needs_at_least=self.needs_at_least,
             checkpoint_every_s=self.checkpoint_every_s,
             retries=self.retries,
             max_time_s=self.max_time_s,

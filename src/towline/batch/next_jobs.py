@@ -101,6 +101,7 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
         time_s=request.time_s,
         cores_per_rank=1,
         needs=[],
+        needs_at_least=None,
         input_from=[],
         former_content_ids=[],
         **dict.fromkeys(("content_id", "needs_id"), ""),

@@ -209,6 +209,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     key: str | None = None
     templates: list[str] = []
     needs: list[str | int] = []
+    needs_at_least: int | None = None
     input_from: list[str] = []
     deliver: list[str] = []
     datasets: list[str] = []
@@ -243,6 +244,8 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             parse_delivery(delivery)
         if self.retries < 0:
             raise ValueError("`retries` cannot be negative")
+        if (self.needs_at_least or 0) < 0:
+            raise ValueError("`needs_at_least` cannot be negative")
         if self.project and not PROJECT_NAME.fullmatch(self.project):
             raise ValueError(
                 "`project` takes up to 80 letters, digits, spaces and . : / @ + - _, from a letter or digit"

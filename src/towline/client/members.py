@@ -215,6 +215,7 @@ def _member(
         name=fill(job.name, values) or os.path.basename(fill_command(job.commands[0].argv, values)[0]),
         member=number,
         project=job.project,
+        needs_at_least=job.needs_at_least,
         deliveries=[delivery_for(text, values) for text in job.deliver],
         members_at_once=_members_at_once(job.array),
         env=env,

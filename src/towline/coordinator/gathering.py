@@ -79,6 +79,8 @@ class Gathering:
             for source, output in zip(sources, outputs, strict=True):
                 await asyncio.to_thread(join.add, f"job {source.job}", output, source.pattern, source.directory)
                 await join.compare(content)
+        for each in order.absent:
+            await asyncio.to_thread(join.refuse_stale, f"job {each.jobs[0]}", each.pattern, each.directory)
         site = (await store.answering_first(order.sites))[0]
         writer = store.writer(site, Hold.of_upload(order.hold))
         root = await put_tree(writer, await asyncio.to_thread(join.tree))

@@ -82,6 +82,14 @@ class DatasetUse(Record):
     content_id: str = ""  # the same for versions that differ only in their times, modes and copies
 
 
+class Branching(Record):
+    """How a job was made from another's checkpoint. See `coordinator/state/branches.py`."""
+
+    parent: JobId
+    name: str  # tells it from all other branches
+    files: Digest | None = None  # those that it changes, as in `UserEvent`
+
+
 class JobSpec(Record):
     programs: list[Program]
     inputs: Digest  # a tree: the working directory at the start
@@ -124,6 +132,7 @@ class JobSpec(Record):
     needs: list[JobId] = []  # the jobs that it waits for, including those in `input_from`
     needs_at_least: int | None = None  # it runs once all of those have ended, if this many completed
     input_from: list[InputFrom] = []
+    branchings: list[Branching] = []  # that lead to this job, oldest first. A script's later legs keep them
     deliveries: list[Delivery] = []
     datasets: list[DatasetUse] = []
     submitted_inputs: Digest | None = None  # set once `needs` are met, when `inputs` gains the files that it takes
@@ -244,6 +253,7 @@ class JobStatus(Record):
     starting_lead: Endpoint | None = None  # the proxy that is to be `lead`, until the job is known to run
     # If it resumes another job's checkpoint: the id of the first job in that line, and when that was submitted.
     goes_on_from: tuple[JobId, float] | None = None
+    branched_from: JobId = ""  # the parent of this job, or of the first leg of its chain
     rerun_of: list[JobId] = []  # the last few jobs of which it is a rerun, directly or not
     input_path: str = ""  # this and the next two are as in `JobSpec`
     deliveries: list[Delivery] = []

@@ -152,6 +152,13 @@ class NeededJobEnded(Cause, frozen=True):
         return f"it needs job {self.job}{' to fail' * (how == 'completed')}, which {how}"
 
 
+class TooFewCompleted(Cause, frozen=True):
+    words = "it needs at least {least} of {needed} to complete, and {missing} did not"
+    least: int
+    needed: str  # this and the next are such as "jobs 1-300"
+    missing: str
+
+
 class NeededOutputDestroyed(Cause, frozen=True):
     words = "every copy of the output of job {job} is destroyed"
     job: JobId
@@ -187,6 +194,7 @@ StopCause = (
     | DataDestroyed
     | TieLost
     | NeededJobEnded
+    | TooFewCompleted
     | NeededOutputDestroyed
     | InputsRefused
 )

@@ -12,8 +12,12 @@ class Held(Cause, frozen=True):
 
 
 class AwaitsJobs(Cause, frozen=True):
-    words = "it waits for {jobs} to complete"
     jobs: str  # such as "jobs 1-300"
+    at_least: int | None = None
+
+    def __str__(self) -> str:
+        how = "complete" if self.at_least is None else f"end, with at least {self.at_least} completed"
+        return f"it waits for {self.jobs} to {how}"
 
 
 class GatheringInputs(Cause, frozen=True):

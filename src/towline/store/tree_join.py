@@ -113,7 +113,7 @@ class Join:
         A file takes the place of the job's own of that path, unless that is a filled template.
         """
         patterns, has_matched = Patterns([pattern or "."]), not pattern
-        top = b"" if directory == "." else os.fsencode(directory) + b"/"
+        top = _top_of(directory)
         start = fixed_start(pattern or ".")  # each member of an ensemble may take a little of one large output
         walk = output.files.walk(patterns.choose, lambda path: self._has_room_for_link(giver, top + path), start)
         for count, (path, entry) in enumerate(walk):
@@ -147,12 +147,25 @@ class Join:
         return own.mtime_ns > entry.mtime_ns and not any(_looks_the_same(own, each) for each in output.given_at(path))
 
     def _refuse_if_perhaps_removed(self, giver: str, patterns: Patterns, top: bytes) -> None:
-        for path in self._joined.all_paths():
+        if path := self._own_match(patterns, top):
+            raise Refusal(
+                f"the inputs of {giver} are destroyed, so nothing shows whether it removed {_shown(path)}. Fetch"
+                " its output, and submit from there"
+            )
+
+    def refuse_stale(self, giver: str, pattern: str, directory: str) -> None:
+        """For a job that gives nothing. Its file would have replaced one from an earlier cycle."""
+        if path := self._own_match(Patterns([pattern]), _top_of(directory)):
+            raise Refusal(
+                f"{giver} did not complete, and the input {_shown(path)} would pass for its output. Submit this job"
+                " again without that file"
+            )
+
+    def _own_match(self, patterns: Patterns, top: bytes) -> bytes | None:
+        for path in self._joined.all_paths(top.split(b"/")[:-1]):
             if path.startswith(top) and patterns.choose(path[len(top) :]) and self._is_own(self._joined.place_of(path)):
-                raise Refusal(
-                    f"the inputs of {giver} are destroyed, so nothing shows whether it removed {_shown(path)}. Fetch"
-                    " its output, and submit from there"
-                )
+                return path
+        return None
 
     def _is_own(self, real: bytes) -> bool:
         """Whether a file or link lies there as it was submitted."""
@@ -273,6 +286,10 @@ class Join:
                 if not there and each != joined.directory and joined.travels(each):
                     joined.put(each, like)
         return real
+
+
+def _top_of(directory: str) -> bytes:
+    return b"" if directory == "." else os.fsencode(directory) + b"/"
 
 
 def _looks_the_same(one: Named, other: Named) -> bool:

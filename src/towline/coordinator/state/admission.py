@@ -96,6 +96,9 @@ def _check_spec(spec: JobSpec) -> None:
     _require(spec.submitted_inputs is None or bool(_DIGEST.fullmatch(spec.submitted_inputs)), "not a digest")
     needed = set(spec.needs)
     _require(len(needed) == len(spec.needs) and all(map(_JOB_ID.fullmatch, needed)), "`needs` must list ids, each once")
+    if (least := spec.needs_at_least) is not None:
+        _require(bool(needed), "--needs-at-least counts the jobs of --needs and --input-from, and there are none")
+        _require(0 <= least <= len(needed), f"--needs-at-least is {least}, but the job waits for only {len(needed)}")
     for taken in spec.input_from:
         _require(needed.issuperset(taken.jobs), "a job needs those that it takes files from")
         is_plain = taken.directory == "." or not {"", ".", ".."}.intersection(taken.directory.split("/"))

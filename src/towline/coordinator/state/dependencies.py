@@ -2,6 +2,8 @@
 
 - A job waits while its spec has `needs` and no `submitted_inputs`. It fails as soon as one of those jobs has ended
   in any way but completed, so it never starts from partial files. Only a batch script can ask for other endings.
+- With `needs_at_least` it waits until all have ended, and fails as soon as too few are left to complete. Those that
+  have not completed give it nothing.
 - Once all have completed, a new tree is stored: its own inputs, with the files that it takes. One commit, made when
   that tree is durable at two sites, puts it in the place of the inputs. From then on the job needs no other.
 - Until that commit, the jobs that it needs cannot be removed, so the chunks that the tree names are kept.
@@ -9,7 +11,7 @@
 """
 
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -24,7 +26,7 @@ from towline.protocol import stops, waits
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.job_names import as_ranges
-from towline.protocol.jobs import JobSpec, Stored
+from towline.protocol.jobs import InputFrom, JobSpec, Stored
 from towline.store.api import StoreError
 
 _MOST_REASON_CHARS = 200
@@ -36,6 +38,7 @@ Gathered = Stored | StoreError | Refusal
 class _Waiting:
     unfinished: set[JobId]
     obstacle: waits.Obstacle
+    missing: set[JobId] = field(default_factory=set)  # that have not completed, if it has `needs_at_least`
     failure: stops.StopCause | None = None
     ticket: int | None = None  # of the GatherInputs that is under way
     retry_at_s: float = 0.0
@@ -117,11 +120,12 @@ class Dependencies:
 
     def _track(self, job: Job) -> _Waiting:
         if (waiting := self._waiting.get(job.id)) is None:
-            needs = self._context.tables.specs[job.id].needs
-            waiting = self._waiting[job.id] = _Waiting(set(needs), waits.AwaitsJobs(_jobs(needs)))
-            if problem := why_not_followed(self._context, self._context.tables.specs[job.id]):
+            spec = self._context.tables.specs[job.id]
+            obstacle = waits.AwaitsJobs(_jobs(spec.needs), spec.needs_at_least)
+            waiting = self._waiting[job.id] = _Waiting(set(spec.needs), obstacle)
+            if problem := why_not_followed(self._context, spec):
                 waiting.failure = stops.InputsRefused(problem)
-            for name in needs:
+            for name in spec.needs:
                 self._needed_by[name][job.id] = None
                 self._note(job.id, name)
         return waiting
@@ -138,9 +142,15 @@ class Dependencies:
         waiting, needed = self._waiting[waiter], self._context.tables.jobs.get(name)
         if needed and needed.awaits_delivery(self._context.tables.specs[name]):
             return
-        if needed and self._is_met(waiter, needed):
+        spec, has_ended = self._context.tables.specs[waiter], needed is None or needed.outcome is not None
+        if (least := spec.needs_at_least) is not None and has_ended and not (needed and needed.outcome == "completed"):
             waiting.unfinished.discard(name)
-        elif needed is None or needed.outcome:
+            waiting.missing.add(name)
+            if len(spec.needs) - len(waiting.missing) < least and not waiting.failure:
+                waiting.failure = stops.TooFewCompleted(least, _jobs(spec.needs), _jobs(list(waiting.missing)))
+        elif needed and self._is_met(waiter, needed):
+            waiting.unfinished.discard(name)
+        elif has_ended:
             waiting.failure = waiting.failure or stops.NeededJobEnded(name, needed.outcome if needed else None)
 
     def _tell_those_waiting(self, ended: Job) -> None:
@@ -153,7 +163,7 @@ class Dependencies:
     def _sites_with_parts(self, name: JobId) -> list[str]:
         """The sites that hold most of the data come first, so that the least is copied."""
         tables, held = self._context.tables, defaultdict[str, int](int)
-        spec = tables.specs[name]
+        spec = _without(tables.specs[name], self._waiting[name].missing)
         outputs = [tables.jobs[giver].output for taken in spec.input_from for giver in taken.jobs]
         outputs += [tables.jobs[giver].output for giver in spec.queue.follows] if spec.queue else []
         outputs += [tables.jobs[each.job].output for each in changes_followed(self._context, spec)]
@@ -163,7 +173,8 @@ class Dependencies:
         return sorted(held, key=lambda site: (not self._replication.storage[site].reachable, -held[site]))
 
     def _gather(self, job: Job, waiting: _Waiting) -> None:
-        context, replication, spec = self._context, self._replication, self._context.tables.specs[job.id]
+        context, replication, asked = self._context, self._replication, self._context.tables.specs[job.id]
+        spec = _without(asked, waiting.missing)
         sources, submitter = [], spec.queue.submitter if spec.queue else ""
         start = context.tables.jobs[submitter].output if submitter else spec.inputs
         if start is None or (submitter and replication.is_lost(start)):
@@ -191,7 +202,9 @@ class Dependencies:
         if not waiting.retry_at_s:
             waiting.obstacle = waits.GatheringInputs(_jobs(spec.needs))
         stored = replication.stored(start)
-        context.instruct(GatherInputs(waiting.ticket, job.id, _hold_of(job), stored, sources, sites, bool(submitter)))
+        order = GatherInputs(waiting.ticket, job.id, _hold_of(job), stored, sources, sites, bool(submitter))
+        order.absent = _left_empty(asked, spec)
+        context.instruct(order)
 
     def _follow_copy(self, job: Job, waiting: _Waiting, copying: Copying) -> None:
         if copying.durable:
@@ -214,9 +227,12 @@ class Dependencies:
         context.tables.specs.put(job.id, replace(spec, inputs=inputs, submitted_inputs=spec.inputs))
         context.garbage_marks += 1
         context.promise(job.id)
+        spec = _without(spec, missing := self._waiting[job.id].missing)
         verb = "completed" if all(context.tables.jobs[name].outcome == "completed" for name in spec.needs) else "ended"
         gave = bool(spec.input_from) or inputs != spec.inputs
-        context.narrate(job, "ready", f"{_jobs(spec.needs)} {verb}" + ", and gave it files" * gave)
+        texts = [f"{_jobs(spec.needs)} {verb}" + ", and gave it files" * gave] if spec.needs else []
+        texts += [f"it does without {_jobs(list(missing))}, which did not complete"] if missing else []
+        context.narrate(job, "ready", "; ".join(texts))
         self._forget(job)
 
     def _forget(self, job: Job) -> None:
@@ -231,6 +247,24 @@ class Dependencies:
             self._needed_by[name].pop(job.id, None)
             if not self._needed_by[name]:
                 del self._needed_by[name]
+
+
+def _without(spec: JobSpec, missing: set[JobId]) -> JobSpec:
+    """The spec as if it had never named these jobs."""
+    if not missing:
+        return spec
+    taken = (replace(each, jobs=[job for job in each.jobs if job not in missing]) for each in spec.input_from)
+    spec = replace(spec, needs=[job for job in spec.needs if job not in missing])
+    spec.input_from = [each for each in taken if each.jobs]
+    if queue := spec.queue:
+        spec.queue = replace(queue, follows={job: end for job, end in queue.follows.items() if job not in missing})
+    return spec
+
+
+def _left_empty(asked: JobSpec, given: JobSpec) -> list[InputFrom]:
+    """Those of the job's `input_from` for whose pattern and directory no job gives files."""
+    filled = {(each.pattern, each.directory) for each in given.input_from}
+    return [each for each in asked.input_from if each.jobs and (each.pattern, each.directory) not in filled]
 
 
 def _hold_of(job: Job) -> str:

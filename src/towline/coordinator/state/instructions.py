@@ -4,12 +4,12 @@ One rule carries every promise: an instruction is carried out, and a reply is se
 it are committed and the term is confirmed. So nobody ever sees the effect of something that could still be lost.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.delivery import Round, Target
-from towline.protocol.jobs import JobStatus, Stored
+from towline.protocol.jobs import InputFrom, JobStatus, Stored
 from towline.protocol.orders import Order
 from towline.protocol.site import ReleasePilot, RequestPilot
 from towline.protocol.store import Halt
@@ -90,6 +90,7 @@ class GatherInputs:
     sources: list[Source]
     sites: list[str]  # to write to, best first
     is_an_output: bool = False  # `inputs` is another job's output, and no tree
+    absent: Sequence[InputFrom] = ()  # what it would have taken from jobs that did not complete
 
 
 @dataclass(slots=True)
