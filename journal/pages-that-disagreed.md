@@ -43,6 +43,6 @@ only a new feature. No promise was reworded to fit.
 | 42 | `--checkpoint files` needs a marker | Limit. With no marker a torn set could count. |
 | 43, 44 | Keys end with their jobs; 1,000 checkpoints are listed | Stated limits. `remove` forgets a job wholly. |
 | 45 | `node_limit` | [Known issue](bugs/pilot-starts-beyond-node-limit.md). |
-| 48 | Open MPI 3 and 4.0 | See `docs/other-mpis.md`. |
+| 48 | Open MPI 3 and 4.0 | See `docs/mpi.md`. |
 | 49 | What a rank can do | [Known issue](bugs/job-reads-other-users-output.md). The table now points there. |
 | 50 | Encryption and revoking | Messages inside a site are a limit, in the README. A daemon that was not reached is [now told](bugs/revoked-person-is-still-served.md). |

@@ -455,7 +455,7 @@ What limits it there:
 
 ### The deterministic simulation
 
-Tier: simulated. [simulation.md](../docs/simulation.md) says what is real in it.
+Tier: simulated. [simulation.md](mechanisms/simulation.md) says what is real in it.
 The figures were last measured before `e28670a`.
 
 ```sh

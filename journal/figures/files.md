@@ -91,7 +91,7 @@ Two to four runs each, on a **busy** machine (a load of 35 to 100). The job has 
 
 | Measure | Result | Target |
 |---|---|---|
-| A checkpoint with no change | 0.07 to 0.10 core-s of a proxy; about 10 where it must [look at all files](../../docs/files.md#how-it-works) | 0.2 |
+| A checkpoint with no change | 0.07 to 0.10 core-s of a proxy; about 10 where it must [look at all files](../mechanisms/files.md#how-it-works) | 0.2 |
 | A checkpoint with all files new | 23 to 26 core-s | |
 | A restore | 5.7 to 7.2 s | 5 s: missed |
 | A proxy's memory | 380 to 440 MB; after a restore, 220 to 270 | 300 MB: missed |

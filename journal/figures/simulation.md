@@ -1,6 +1,6 @@
 # The deterministic simulation
 
-Tier: simulated. [simulation.md](../../docs/simulation.md) says what is real in it.
+Tier: simulated. [simulation.md](../mechanisms/simulation.md) says what is real in it.
 
 ```sh
 python -m tests.simulation --first 3000000 --seeds 7000 --processes 8   # ranges can run on separate machines

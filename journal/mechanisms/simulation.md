@@ -13,7 +13,7 @@ python -m tests.simulation --replay 17                 # one seed's faults and l
 ```
 
 A seed belongs to one version of the code, since any change moves the draws that follow it. The test suite runs 200 seeds.
-[performance/faults.md](performance/faults.md) has the long run.
+[The page of its figures](../figures/simulation.md) has the long run.
 
 ## What is real
 

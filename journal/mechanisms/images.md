@@ -2,7 +2,7 @@
 
 An image is a rank's processes at a cut: memory, threads, descriptors and their kernel-side state. Taking and restoring one needs no
 privileges, namespaces or `ptrace`. [unchanged.md](unchanged.md) lists what an image can hold, and
-[performance/images.md](performance/images.md) has the timings.
+[performance/images.md](../../docs/performance/images.md) has the timings.
 
 | A compute node needs | For |
 |---|---|

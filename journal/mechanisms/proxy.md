@@ -32,7 +32,7 @@ A cut names the file data, libraries and output that earlier cuts stored, withou
 lost, failed or at another site, the next one stores everything, so a store server that stays down costs no restart. The final output, a cut that
 stays at its site and one after which the ranks stop first ask the stores for what they would name, and are taken again whole if any of it is out of reach.
 
-On a [cancel](promises.md#cancelling), each node parks its processes for at most 2 s, kills them, and stores the files and output
+On a [cancel](../../docs/promises.md#cancelling), each node parks its processes for at most 2 s, kills them, and stores the files and output
 as it would after an exit. A cut for a move breaks off a periodic one that is still being written.
 
 At 10, 45, 90 and 240 s after a step starts, the lead takes a trial cut that stores nothing. A job that cannot be cut fails
@@ -41,7 +41,7 @@ there, with the cause and the remedy. An obstacle that may pass, such as an open
 ## Steps
 
 The incarnation owns the slots, the lease and the directory. A *step* owns its command, placement, MPI world, stdin, output and exit status
-(`protocol/steps.py`). The lead runs the *planned* steps in turn, and any that [a script launches](batch-scripts.md) meanwhile.
+(`protocol/steps.py`). The lead runs the *planned* steps in turn, and any that [a script launches](../../docs/batch-scripts.md) meanwhile.
 
 | Planned step | Runs |
 |---|---|
@@ -55,7 +55,7 @@ byte of input and output, either in the stand-in's image or in the lead's record
 
 The lead reports each *boundary*, where a step is about to start and no slot is in use, with the memory that a cut would then hold. An order for a cut may ask to
 wait for one, and then holds that step's start. A boundary that comes at least a second, and 50 round trips, after the last such one waits up to a lease for the
-[scheduler's answer](scheduling.md#scripts-of-legs). With [`--checkpoint files`](legs.md) every order does, each boundary waits up to a lease for an order, and there are no trial cuts.
+[scheduler's answer](scheduling.md#scripts-of-legs). With [`--checkpoint files`](../../docs/legs.md) every order does, each boundary waits up to a lease for an order, and there are no trial cuts.
 
 ## A move
 

@@ -1,8 +1,8 @@
-# Messages
+# How messages travel
 
 Every rank runs the MPICH of the `mpich` wheel, whatever MPICH it was built with or its `RPATH` names. Towline replaces the layer that
-moves bytes, and the common [collectives](#collectives). [performance/messages.md](performance/messages.md) and
-[performance/collectives.md](performance/collectives.md) have the timings.
+moves bytes, and the common [collectives](#collectives). [performance/messages.md](../../docs/performance/messages.md) and
+[performance/collectives.md](../../docs/performance/collectives.md) have the timings.
 
 ## Paths
 
@@ -125,7 +125,7 @@ between polls.
 | `MPI_Wtime` | Starts as in MPICH, with the seconds since the full hour, and leaves out the time between a checkpoint and its restore |
 | `MPI_Comm_connect`, `MPI_Publish_name` | Work inside one job. A connect gives up after 180 s, or as its info or MPICH's setting says, not counting the time of a move |
 | `MPI_Comm_join` | Works if the two nodes can reach each other, which those of two real sites cannot: the program's `connect` then fails, and stderr says to give one `--site`. No checkpoint is taken while the program's socket is open |
-| `MPI_Comm_spawn` | The new processes share their parent's node: see [spawn.md](spawn.md) |
+| `MPI_Comm_spawn` | The new processes share their parent's node: see [spawn.md](../../docs/mpi.md#spawned-processes) |
 | MPI in `--before` or `--after` | Each program is a world of one, as when it is started without `mpiexec` |
 | `MPIR_CVAR_*` | Passed on, except the few in `pilot/fabric/environment.py` |
 
@@ -147,6 +147,6 @@ built with must be found at submission.
 - `MPI_Get_version` gives the version that its own MPI gives.
 - `MPI_Cart_sub` that keeps no dimension gives `MPI_COMM_NULL` on all ranks but one.
 - In a neighbourhood all-to-all, the blocks of a rank that is a neighbour twice over arrive in its own MPI's order, which may not be the standard's.
-- With Intel MPI, a broadcast's root may send less than the others have room for, [as with Open MPI](other-mpis.md#open-mpi). A collective's input may be its output.
+- With Intel MPI, a broadcast's root may send less than the others have room for, [as with Open MPI](../../docs/mpi.md#open-mpi). A collective's input may be its output.
 
 It sees an `MPI_TAG_UB` of 1,073,741,823, where Debian 12's MPICH 4.0.2 has 268,435,455.
