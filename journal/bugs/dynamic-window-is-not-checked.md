@@ -1,6 +1,7 @@
 # dynamic-window-is-not-checked
 
-**Open.** Found by the model that fixed [strided-put-writes-outside-window](strided-put-writes-outside-window.md). A faulty program's access outside
+**No bug,** since `mpiexec` does the same. It is [a stated limit](../../docs/mpi.md#one-sided-calls).
+Found by the model that fixed [strided-put-writes-outside-window](strided-put-writes-outside-window.md). A faulty program's access outside
 the memory that its target has attached overwrites other memory, and the job completes. Under MPICH any address passes, and under Open MPI any in
 a page of an attached region. Their own launchers check no more.
 
@@ -12,4 +13,4 @@ its attached regions, so nothing waited for a round trip. In 16 lines this ended
 of a coarray. OpenCoarrays 2.10 reaches such memory through a dynamic window to which it never attaches it. That program is right under MPICH's launcher
 and under Towline today. Its accesses look just like a faulty program's, so no check can keep the one and stop the other.
 
-**Test.** `tests/known_issues/test_programs.py`.
+**Test.** None. It could only assert that a faulty program corrupts its own memory.

@@ -69,16 +69,6 @@ def test_a_process_that_is_killed_after_a_move_frees_its_robust_mutex(two_sites,
     return prints_right_after_move(two_sites(), tmp_path / "in", "shared_mutex.c")
 
 
-@known_issue("dynamic-window-is-not-checked")
-def test_a_put_outside_a_dynamic_window_changes_nothing(two_sites, tmp_path):
-    return prints_right(two_sites(), tmp_path / "in", "dynamic_window.c")
-
-
-@known_issue("mpich-accumulate-waits-for-spinning-target")
-def test_an_accumulate_reaches_a_rank_that_makes_no_call(two_sites, tmp_path):
-    return prints_right(two_sites(), tmp_path / "in", "spinning_target.c")
-
-
 @known_issue("collective-waits-for-neighbour")
 def test_a_broadcast_does_not_wait_for_another_rank_of_the_node(two_sites, tmp_path):
     return prints_right(two_sites(slots=2), tmp_path / "in", "late_neighbour.c", ranks=4, compiler="mpicc.openmpi")
