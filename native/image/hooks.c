@@ -13,9 +13,18 @@ static int next_slot(_Atomic int *count) {
     return slot;
 }
 
-void shim_on_restore(void (*hook)(void)) { restore_hooks[next_slot(&restore_count)] = hook; }
+/* In both, no cut may come while the slot is counted and still empty. */
+void shim_on_restore(void (*hook)(void)) {
+    shim_enter();
+    restore_hooks[next_slot(&restore_count)] = hook;
+    shim_leave();
+}
 
-void shim_on_cut(const struct cut_hooks *hooks) { cut_hooks[next_slot(&cut_count)] = hooks; }
+void shim_on_cut(const struct cut_hooks *hooks) {
+    shim_enter();
+    cut_hooks[next_slot(&cut_count)] = hooks;
+    shim_leave();
+}
 
 void run_hooks(void) {
     for (int i = 0; i < restore_count; i++) restore_hooks[i]();

@@ -161,7 +161,9 @@ __attribute__((constructor)) static void set_up(int argc, char **argv, char **en
     set_up_signals();
     set_up_cpuid(variable(env, "TOWLINE_CPUID_MASK="));
     set_up_crashes();
-    set_up_parking();
     if (files_start) files_start(argc, argv, env);
     set_up_software(argc, argv, env);
+    /* Last: each layer above first joins this node, and only then says how to join the next one. A process that was
+     * saved in between would never do that. Until now the proxy's signal is ignored, and the proxy repeats it. */
+    set_up_parking();
 }

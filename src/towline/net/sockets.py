@@ -10,6 +10,7 @@ from pathlib import Path
 
 UNIX = "unix:"
 _BACKLOG = 4096
+_SEND_AGAIN_S = 0.002
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -133,6 +134,18 @@ def short_path(path: Path) -> Iterator[str]:
         yield f"/proc/self/fd/{directory}/{path.name}"
     finally:
         os.close(directory)
+
+
+def answer_datagram(sock: socket.socket, answer: bytes, asker: bytes) -> None:
+    """Sends on a Unix datagram socket that does not block. The answer is dropped only if either end has gone.
+
+    Answers count against the sender's buffer until they are read, so many askers that wait for a core can fill it.
+    """
+    try:
+        sock.sendto(answer, asker)
+    except OSError as error:
+        if error.errno in (errno.EAGAIN, errno.ENOBUFS, errno.ENOMEM):
+            asyncio.get_running_loop().call_later(_SEND_AGAIN_S, answer_datagram, sock, answer, asker)
 
 
 async def receive_exactly(sock: socket.socket, size_bytes: int) -> bytes:

@@ -20,7 +20,7 @@ from pathlib import Path
 from towline.host.clock import now_s
 from towline.pilot.contracts import CannotCut
 from towline.pilot.image import layout, procfs
-from towline.pilot.image.refusals import StandsStill
+from towline.pilot.image.refusals import DidNotStop, StandsStill
 from towline.pilot.image.remote_process import RemoteProcess
 from towline.pilot.image.suspended import is_suspended_rank
 
@@ -29,6 +29,7 @@ _LIMIT_S = 20.0  # a no-cut section may be waiting for a file from another site
 _LIMIT_WITHOUT_SHIM_S = 2.0
 _FIRST_LOOK_S = 0.5  # at why a process has not stopped
 _CALL_BITS = 16
+_MOST_THREADS_LOGGED = 32
 _sigqueue = ctypes.CDLL(None).sigqueue
 
 
@@ -172,14 +173,28 @@ def _give_up_on(running: list[int], parked: Parked, waited_s: float) -> None:
                     " statically, or is setuid. Link it dynamically"
                 )
             if waited_s > _LIMIT_S and (why := _why_still(pid, status[b"State"].strip()[:1])):
-                raise StandsStill(f"{procfs.name(pid)} did not stop for a checkpoint within {_LIMIT_S:.0f} s: {why}")
+                text = f"{procfs.name(pid)} did not stop for a checkpoint within {_LIMIT_S:.0f} s: {why}"
+                raise StandsStill(text, pid, _where_threads_stand(pid))
             if waited_s > _LIMIT_S:
-                raise CannotCut(
+                text = (
                     f"{procfs.name(pid)} did not stop within {_LIMIT_S:.0f} s: it is suspended, waits for a file"
                     " system, or has a thread that blocks all signals without going through libc"
                 )
+                raise DidNotStop(text, pid, _where_threads_stand(pid))
     if waited_s > 2 * _LIMIT_S:
         raise CannotCut("the job's processes did not come to rest")
+
+
+def _where_threads_stand(pid: int) -> list[str]:
+    lines = []
+    for thread in map(int, os.listdir(f"/proc/{pid}/task")[:_MOST_THREADS_LOGGED]):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            status, call = procfs.table(thread, "status"), b"hidden"
+            with contextlib.suppress(PermissionError):
+                call = procfs.read(thread, "syscall").strip()
+            words = thread, status[b"State"], status[b"SigBlk"], call
+            lines.append(os.fsdecode(b"thread %d: %b, blocked signals %b, system call %b" % words))
+    return lines
 
 
 def _why_still(pid: int, state: bytes) -> str:

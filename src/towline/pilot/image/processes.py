@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 import os
 import re
 import select
 import signal
+import socket
 import stat
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -47,7 +49,7 @@ from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
 from towline.pilot.image.pids import PidTable, Window, first_generation, generations_of, next_generation, rank_of
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage
-from towline.pilot.image.refusals import RESTARTS_IN_VAIN, Patience, StandsStill
+from towline.pilot.image.refusals import RESTARTS_IN_VAIN, DidNotStop, Patience, StandsStill
 from towline.pilot.image.restore import Restoration, SavedNodes, read_images, read_nodes
 from towline.pilot.image.shared_memory import SharedMemoryNames
 from towline.pilot.image.standard_tools import is_copier
@@ -61,6 +63,8 @@ from towline.protocol.levels import Since
 from towline.protocol.settings import ProcessSettings
 from towline.protocol.spawned import is_spawned
 from towline.protocol.steps import Step, planned_steps
+
+log = logging.getLogger(__name__)
 
 _THREADS = 64  # they mostly wait for a rank
 _BEFORE_LINGERS_PATIENCES = 4  # what `before` leaves behind may prepare the ranks' files, or may wait for the ranks
@@ -475,12 +479,18 @@ class Processes:
 
         try:
             self._parked = await park_all(self._context.run_dir, self._rank_parent.pid, accounted_for)
-        except StandsStill as error:
-            if self._patience.is_worn_out_by_standstill():
+        except DidNotStop as error:
+            incarnation = self._context.launch.incarnation
+            facts = {"job": incarnation.job, "epoch": incarnation.epoch, "threads": error.threads}
+            log.warning("on %s, %s", socket.gethostname(), error, extra=facts)
+            if is_worn_out := self._patience.is_worn_out_by(error):
                 self._context.break_off(str(error))
-            raise
+            if is_worn_out or isinstance(error, StandsStill):
+                raise
+            raise self._judge(error) from None
         except CannotCut as error:
             raise self._judge(error) from None
+        self._patience.all_have_parked()
         if self._lazy_files and (ended := [rank for rank, entry in self._ranks.items() if entry.ending.done()]):
             families = self.families()  # an image without processes brings back no file in /dev/shm
             self._lazy_files.forget_ranks({rank for rank in ended if not families.get(rank)})

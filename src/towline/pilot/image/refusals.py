@@ -11,6 +11,7 @@ _PROBING_S = 2.0
 _TRIAL_S = 300.0
 RESTARTS_IN_VAIN = 2
 _STANDSTILLS_IN_A_ROW = 2
+UNPARKED_LIMIT_S = 300.0  # long, since a sound process may be waiting for a large library from another site
 _SHARE_OF_A_PILOT, _UNTIL_FIRST_CUT_S = 0.8, 15.0
 
 
@@ -34,7 +35,15 @@ class WillStay(CannotCut):
     """An obstacle that programs keep for as long as they run, so that waiting for it to pass is of no use."""
 
 
-class StandsStill(CannotCut):
+class DidNotStop(CannotCut):
+    """A process has not parked in time. `threads` says where each of its threads stood, for the log."""
+
+    def __init__(self, text: str, pid: int, threads: list[str]) -> None:
+        super().__init__(text)
+        self.pid, self.threads = pid, threads
+
+
+class StandsStill(DidNotStop):
     """A process gets no time from the kernel, so it cannot park. That says nothing of the program."""
 
 
@@ -51,6 +60,7 @@ class Patience:
         self._is_in_step = False
         self._failures = self._standstills = 0
         self._since_s = 0.0
+        self._unparked_since_s: dict[int, float] = {}  # by process id
         self._on_trial_until_s = math.inf if repeats >= RESTARTS_IN_VAIN else -math.inf
 
     def step_started(self) -> None:
@@ -62,6 +72,15 @@ class Patience:
 
     def succeeded(self) -> None:
         self._failures = self._standstills = 0
+
+    def all_have_parked(self) -> None:
+        self._unparked_since_s.clear()
+
+    def is_worn_out_by(self, error: DidNotStop) -> bool:
+        """Whatever keeps a process from parking, the job restarts in the end."""
+        since_s = self._unparked_since_s.setdefault(error.pid, now_s())
+        is_still = isinstance(error, StandsStill) and self.is_worn_out_by_standstill()
+        return is_still or now_s() - since_s > UNPARKED_LIMIT_S
 
     def is_worn_out_by_standstill(self) -> bool:
         """Counts one. The job then restarts, as its work can no longer be saved here."""

@@ -29,7 +29,7 @@ from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 
 from towline.host.tasks import Tasks, for_each
-from towline.net.sockets import short_path
+from towline.net.sockets import answer_datagram, short_path
 from towline.pilot.contracts import NodeContext
 from towline.pilot.image.pids import rank_of
 from towline.pilot.software.bundles import BundleFiles, read_settings, read_software, read_submitter
@@ -219,8 +219,7 @@ class JobSoftware:
                 raise
             answer = f"{_ERROR}{error.errno}"
         slow.cancel()
-        with contextlib.suppress(OSError):  # the process may have been killed meanwhile
-            self._socket.sendto(os.fsencode(answer + "\0"), sender)
+        answer_datagram(self._socket, os.fsencode(answer + "\0"), sender)
 
     def _warn(self, question: list[str]) -> None:
         if self._socket.fileno() >= 0:

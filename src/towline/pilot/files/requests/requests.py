@@ -6,7 +6,6 @@ waits, so it is answered soon in any case, while the work goes on for its next r
 """
 
 import asyncio
-import contextlib
 import enum
 import errno
 import logging
@@ -20,6 +19,7 @@ from typing import NamedTuple
 import msgspec
 
 from towline.host.tasks import Tasks
+from towline.net.sockets import answer_datagram
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.errors import readable
@@ -131,8 +131,7 @@ class Requests:
     def _answer(self, request: bytes, answer: int) -> None:
         if waiting := self._waiting.pop(request, None):
             waiting[1].cancel()
-            with contextlib.suppress(OSError):  # it has died
-                self._socket.sendto(_ANSWER.pack(answer), waiting[0])
+            answer_datagram(self._socket, _ANSWER.pack(answer), waiting[0])
 
     async def _decide(self, data: bytes) -> int:
         request = Request.decode(data)
