@@ -16,6 +16,6 @@ async def test_every_asker_gets_its_answer_though_none_reads_until_all_are_sent(
         gone.close()
         for name in names:
             answer_datagram(proxy, name * 300, name)
-        async with asyncio.timeout(100):
-            for asker in askers:
-                assert await asyncio.get_running_loop().sock_recv(asker, 4096) == asker.getsockname() * 300
+        async with asyncio.timeout(100):  # all at once, since the answers that had to wait come in any order
+            answers = await asyncio.gather(*(asyncio.get_running_loop().sock_recv(each, 4096) for each in askers))
+        assert answers == [name * 300 for name in names[1:]]
