@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 
 from towline.batch.directives import (
-    Directive,
+    OPTIONS,
     directives_in,
     queue_of,
     read_directives,
@@ -18,7 +18,7 @@ from towline.batch.directives import (
     refuse_other_queues,
 )
 from towline.batch.plan import programs_for, queue_job, widest_step
-from towline.batch.request import Request
+from towline.batch.request import Request, take_options
 from towline.batch.shells import interpreter_of, is_login
 from towline.client.job import REMOVED_SETTINGS, Job
 from towline.client.units import parse_size
@@ -30,6 +30,13 @@ from towline.protocol.jobs import Program
 from towline.protocol.queue_job import QueueJob
 
 _NOT_IN_A_SCRIPT = ("command", "programs", "batch", "input", "stdin_from", "given", *REMOVED_SETTINGS)
+
+
+class SbatchJob(Job, kw_only=True):
+    """A script that was given to the stand-in for `sbatch`. It is Slurm's even if it has no directives."""
+
+    sbatch_options: list[str] = []  # which override the directives
+    own_options: list[str] = []  # those of `towline submit`, which #TOWLINE lines override
 
 
 @dataclass
@@ -91,22 +98,25 @@ def with_own_directives(job: Job) -> Job:
         job.cores_per_rank = only.cores_per_rank or job.cores_per_rank
         job.memory_per_rank = only.memory_per_rank or job.memory_per_rank
     fields, blank = msgspec.structs.asdict(job), Job(command="true", batch=True)
-    for directive in own:
+    lines = [(each, each.words(job.commands[0].argv[0])) for each in own]
+    for directive, words in [(None, job.own_options), *lines] if isinstance(job, SbatchJob) else [*lines]:
         try:
-            for name, value in _settings_in(directive, job.commands[0].argv[0]):
+            for name, value in _settings_in(words):
                 if name == "env":
                     fields[name] = {**fields[name], **value, **job.env}
                 elif name not in job.given and getattr(job, name) == getattr(blank, name):
                     fields[name] = [*fields[name], value] if isinstance(fields[name], list) else value
-            Job(**fields)
+            type(job)(**fields)
         except ValueError as error:
+            if not directive:
+                raise Refusal(f"the stand-ins take the options of a #TOWLINE line, and {error}") from None
             raise directive.refusal(job.commands[0].argv[0], f"{directive.text}, but {error}") from None
-    return Job(**fields)
+    return type(job)(**fields)
 
 
-def _settings_in(directive: Directive, script: str) -> Iterator[tuple[str, Any]]:
-    """Its options are those of `towline submit`."""
-    words = iter(directive.words(script))
+def _settings_in(options: Sequence[str]) -> Iterator[tuple[str, Any]]:
+    """They are those of `towline submit`."""
+    words = iter(options)
     for word in words:
         option, equals, value = word.partition("=")
         name = "ranks" if option in ("-n", "-np") else option.removeprefix("--").replace("-", "_")
@@ -133,16 +143,18 @@ def read_batch_script(job: Job) -> tuple[Job, BatchScript | None]:
         job.command = [name := os.path.abspath(path), *job.commands[0].argv[1:]]
     directives = list(directives_in(text := read_script(path) if path else ""))
     refuse_misspelt(name, text)
-    if not (queue := queue_of(directives)):
+    if not (queue := "slurm" if isinstance(job, SbatchJob) else queue_of(directives)):
         refuse_other_queues(name, directives)
         return job, BatchScript(name, text, None)
     if queue == "slurm" and not text.startswith("#!"):
         raise Refusal(f"{name} does not start with a line such as #!/bin/sh")
     request = read_directives(name, directives, queue, os.environ)
+    if isinstance(job, SbatchJob):
+        take_options(request, OPTIONS[queue], [*job.sbatch_options])
     _override_sizes(request, job)
     exported = {each: os.environ.get(each) if value is None else value for each, value in request.exports.items()}
-    job.env = {each: _literal(value) for each, value in exported.items() if value is not None} | job.env
-    job.name = job.name or _literal(request.name)
+    job.env = {each: literal(value) for each, value in exported.items() if value is not None} | job.env
+    job.name = job.name or literal(request.name)
     job.time = job.time or (f"{request.time_s:f}s" if request.time_s else None)
     job.array = job.array or request.array or None
     request.array = job.array or ""
@@ -163,7 +175,7 @@ def _override_sizes(request: Request, job: Job) -> None:
             part.set_memory("core_bytes", parse_size(job.memory_per_rank) // (part.cores_per_task or 1))
 
 
-def _literal(text: str) -> str:
+def literal(text: str) -> str:
     """So that nothing in it is taken for a placeholder."""
     return re.sub(r"\{member(:[^{}]*)?\}", r"{\g<0>}", text)
 

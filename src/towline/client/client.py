@@ -12,6 +12,7 @@ from typing import Any, Literal, TypeVar
 from towline.client import download, late_inputs, looking, output, putting, rescue, upload
 from towline.client.batch_jobs import with_own_directives
 from towline.client.connection import Connection
+from towline.client.fetching.destination import Fetch
 from towline.client.fetching.following import Chain
 from towline.client.fetching.merging import OnConflict
 from towline.client.following import Following
@@ -96,9 +97,10 @@ class Client:
         key: str | None = None,
         progress: Progress | None = None,
         on_note: looking.Tell = lambda _: None,
+        in_use: Sequence[Path] | None = None,
     ) -> list[JobId]:
         """KeyboardInterrupt withdraws the submission, and cancels any jobs that it has made."""
-        submission = upload.Submission(self._session, members, key, on_note)
+        submission = upload.Submission(self._session, members, key, on_note, in_use)
         try:
             return self._run(submission.send(progress))
         except KeyboardInterrupt:
@@ -120,13 +122,16 @@ class Client:
     def status(self, job: JobId) -> JobStatus:
         return self._run(self._session.job(job))
 
-    def jobs(self, ids: Sequence[JobId] = (), *, after: JobId = "0", unended: bool = False) -> list[JobStatus]:
+    def jobs(
+        self, ids: Sequence[JobId] = (), *, after: JobId = "0", unended: bool = False, missing_ok: bool = False
+    ) -> list[JobStatus]:
         """Returns the jobs' statuses. With no ids, it returns every job that the caller may see.
 
         `after` limits those to the jobs submitted after that one, and `unended` to those that have not ended.
+        With `missing_ok`, an id that names no job is passed over.
         """
         if named := listed(ids):
-            return self._call(api.GetJobs(ids=named), list[JobStatus])
+            return self._call(api.GetJobs(ids=named, missing_ok=missing_ok), list[JobStatus])
         return self._run(all_jobs(self._session, int(after), unended=unended))
 
     def watch(self, ids: Sequence[JobId]) -> Iterator[list[JobStatus]]:
@@ -259,6 +264,14 @@ class Client:
         return self._run(
             download.update_inputs(self._session, self.status(job), Path(directory), progress, on_note, chain)
         )
+
+    def replay_changes(
+        self, job: JobStatus, directory: Path | str, *, exclude: Sequence[str] = (), chain: Chain | None = None
+    ) -> download.Fetched:
+        """As `update_inputs`, for a directory that already has the changes of the jobs that this one follows."""
+        fetch = Fetch(mirrors=True, patterns=Patterns((), exclude), chain=chain or Chain())
+        fetch.may_go_on = job.checkpoint is not None
+        return self._run(download.write_all(self._session, [(job, Path(directory))], fetch))
 
     def cancel(
         self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None, *, by_id: bool = False

@@ -47,7 +47,10 @@ def _sent_by(member: Member) -> _Sent:
 
 
 class Submission:
-    """One try to submit the members. `key` is the user's, if they chose one."""
+    """One try to submit the members. `key` is the user's, if they chose one.
+
+    `in_use` says that other programs and jobs are at work in the input directories, and names what stays behind.
+    """
 
     def __init__(
         self,
@@ -55,8 +58,10 @@ class Submission:
         members: Sequence[Member],
         key: str | None,
         tell: Callable[[str], object] = lambda _: None,
+        in_use: Sequence[Path] | None = None,
     ) -> None:
         self._session, self._members, self._tell = session, members, tell
+        self._in_use, self._left_out = in_use is not None, in_use or ()
         self._once = secrets.token_hex(16)
         self._key, self._may_repeat = key or self._once, bool(key)
         self._plan: UploadPlan | None = None
@@ -74,7 +79,8 @@ class Submission:
             raise missing
         listed = session.network.deployment.datasets
         datasets = [path for use in specs[0].datasets for path in listed[use.name].values()]
-        scans = await asyncio.to_thread(_scan, members, _private_paths(session, members), datasets)
+        exclude = [*_private_paths(session, members), *self._left_out]
+        scans = await asyncio.to_thread(_scan, members, exclude, datasets, in_use=self._in_use)
         if not session.network.home.deployment.is_one_machine:
             asked_for = {path for member in members for path in member.asked_for}
             await asyncio.to_thread(_refuse_keys, scans.values(), asked_for)
@@ -100,7 +106,7 @@ class Submission:
             site, specs = await upload_to_any_site(
                 session,
                 plan,
-                lambda writer: _store(writer, members, scans, progress, lists),
+                lambda writer: _store(writer, members, scans, progress, lists, in_use=self._in_use),
                 "the inputs, so nothing was submitted",
             )
         except Refusal:
@@ -202,11 +208,14 @@ def _identify(members: Sequence[Member], *, is_repeat: bool) -> None:
         member.spec.needs_id = member.needs.id if member.needs else ""
 
 
-def _scan(members: Sequence[Member], exclude: list[Path], datasets: list[str]) -> dict[_Sent, Scanned]:
-    scanner = Scanner(exclude, datasets)
+def _scan(
+    members: Sequence[Member], exclude: list[Path], datasets: list[str], *, in_use: bool = False
+) -> dict[_Sent, Scanned]:
+    scanner = Scanner(exclude, datasets, in_use=in_use)
     names = {_sent_by(member): member.named or member.directory for member in members}
     scans = {sent: scanner.scan(name, sent[1]) for sent, name in names.items()}
-    mark_shared([scans[_sent_by(member)].paths for member in members])
+    if not in_use:  # there each member's changes come back by themselves, as those of separate jobs do
+        mark_shared([scans[_sent_by(member)].paths for member in members])
     return scans
 
 
@@ -241,8 +250,9 @@ async def _store(
     dataset_lists: Sequence[_DatasetList] = (),
     *,
     with_bundles: bool = True,
+    in_use: bool = False,
 ) -> list[JobSpec]:
-    uploader = TreeUploader(writer, KnownDigests(writer.claim_anywhere))
+    uploader = TreeUploader(writer, KnownDigests(writer.claim_anywhere), in_use=in_use)
     inputs: dict[_Sent, Digest] = {}
     bundles: dict[frozenset[tuple[str, Path | bytes]], Digest | None] = {frozenset(): None}
     earlier_bytes = current_bytes = 0

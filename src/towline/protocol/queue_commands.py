@@ -17,6 +17,8 @@ REFUSED_REMEDY = (
     "which would reach the centre's own queue, and Towline does not stand in for it. Remove that call. To start a step,"
     " write srun or mpiexec"
 )
+# While this is set, the stand-ins that a user has put on PATH run the centre's own commands.
+REAL_QUEUE_VARIABLE = "TOWLINE_REAL_QUEUE"
 SUBMITTERS: dict[str, Queue] = {"sbatch": "slurm", "qsub": "pbs"}
 BROADCAST = ".sbcast"  # in the job's $TMPDIR: what `sbcast` has put below /tmp, by its whole path
 STAND_INS = "launchers"  # in the run directory, and first on a batch script's PATH

@@ -20,6 +20,8 @@ from towline.store.tree_scan import MAX_ENTRIES, Found, Scanned, Scanner
 PACKED_BELOW_BYTES = 256 << 10  # smaller files share chunks
 _READS_AT_ONCE, _LOOKUPS_AT_ONCE = 4, 16
 _TINY_FILES = 16  # reading this few small files is quicker than handing them to a thread
+_REREADS, _MOST_REREAD_BYTES = 20, 64 << 20  # for a file in use
+CHANGED = "input_changed"  # the code of a refusal after which a directory in use may be listed and sent again
 
 Filled = Mapping[bytes, tuple[Path, bytes]]  # by path in the tree: a template, and the text that it has become
 Version = tuple[int, int, int, int, int]
@@ -48,8 +50,19 @@ class _Source:
     version: Version
     file: File
     data: bytes | None = None  # of a file that exists only in memory
+    may_change: bool = False  # if it does, `has_changed` is set, and what has been read of it is void
+    has_changed: bool = False
 
     def read(self, offset: int, length: int) -> bytes:
+        try:
+            return self._read(offset, length)
+        except Refusal:
+            if not self.may_change:
+                raise
+            self.has_changed = True
+            return bytes(length)
+
+    def _read(self, offset: int, length: int) -> bytes:
         if self.data is not None:
             return self.data[offset : offset + length]
         try:
@@ -61,6 +74,24 @@ class _Source:
         if len(data) != length or version != self.version:
             raise Refusal(f"{os.fsdecode(self.path)} changed while it was being read")
         return data
+
+
+def _as_it_is_now(source: _Source) -> tuple[File, bytes] | None:
+    """A version that a file in use has had, or None if it has been removed. It may go on growing meanwhile."""
+    name = os.fsdecode(source.path)
+    try:
+        for _ in range(_REREADS):
+            with open(source.path, "rb", buffering=0) as file:
+                if (status := os.fstat(file.fileno())).st_size > _MOST_REREAD_BYTES:
+                    break
+                data, again = (os.pread(file.fileno(), status.st_size, 0) for _ in range(2))
+            if data == again and len(data) == status.st_size:
+                return File(source.file.path, stat.S_IMODE(status.st_mode), mtime_of(status), len(data)), data
+    except FileNotFoundError:
+        return None
+    except OSError as error:
+        raise Refusal(f"cannot read {name}: {error.strerror}") from None
+    raise Refusal(f"{name} changed while it was being read", CHANGED)
 
 
 _Piece = tuple[_Source, int, int]  # offset and length
@@ -229,8 +260,9 @@ def hash_files(files: Mapping[str, Path | bytes]) -> str:
 class TreeUploader:
     """Stores directories through one writer, which the caller syncs. A file that they share is read once."""
 
-    def __init__(self, writer: Writer, earlier: EarlierUploads | None = None) -> None:
-        self._writer, self._earlier = writer, earlier
+    def __init__(self, writer: Writer, earlier: EarlierUploads | None = None, *, in_use: bool = False) -> None:
+        """If the inputs are `in_use`, a file that has changed since it was listed goes as it is now."""
+        self._writer, self._earlier, self._in_use = writer, earlier, in_use
         self._known: dict[Version, list[Extent]] = {}
 
     async def put_directory(self, directory: Path, progress: Progress | None = None) -> Digest:
@@ -242,7 +274,11 @@ class TreeUploader:
         """Raises Refusal, with the file's name, if something cannot be read."""
         scan = _Scan()
         scan.add_inputs(scanned, filled or {})
+        for source in scan.sources:
+            source.may_change = self._in_use
         await self._put_content(scan, progress)
+        if changed := {source.version for source in scan.sources if source.has_changed}:
+            await self._put_again(scan, [source for source in scan.sources if source.version in changed])
         supplied = [index for index, entry in enumerate(scan.entries) if entry.path in filled] if filled else []
         return await put_tree(self._writer, Tree(scan.entries, scanned.paths, supplied))
 
@@ -251,6 +287,18 @@ class TreeUploader:
         scan = await asyncio.to_thread(_scan_files, files)
         await self._put_content(scan, progress)
         return await put_tree(self._writer, Tree(scan.entries))
+
+    async def _put_again(self, scan: _Scan, changed: list[_Source]) -> None:
+        linked = {entry.target for entry in scan.entries if isinstance(entry, HardLink)}
+        files: dict[bytes, Entry | None] = {}
+        for source in changed:
+            if source.file.path in linked:
+                raise Refusal(f"{os.fsdecode(source.path)} changed while it was being read", CHANGED)
+            if now := await asyncio.to_thread(_as_it_is_now, source):
+                (alone := _Scan()).add_text(*now)
+                await self._put_content(alone, None)
+            files[source.file.path] = now[0] if now else None
+        scan.entries = [each for entry in scan.entries if (each := files.get(entry.path, entry))]
 
     async def _put_content(self, scan: _Scan, progress: Progress | None) -> None:
         fresh = {source.version: source for source in scan.sources if source.version not in self._known}
@@ -275,12 +323,12 @@ class TreeUploader:
         await for_each(_group_pieces(list(fresh.values())), put_chunk, _READS_AT_ONCE)
         for version, source in fresh.items():
             source.file.extents.sort(key=lambda extent: extent.offset)
-            if source.data is None:
+            if source.data is None and not source.has_changed:
                 self._known[version] = source.file.extents
         for source in scan.sources:
             twin = fresh.get(source.version)
             source.file.extents = twin.file.extents if twin else self._known[source.version]
-        for source in to_remember:
+        for source in (each for each in to_remember if not each.has_changed):
             assert self._earlier
             digests = [extent.chunk for extent in source.file.extents]
             await asyncio.to_thread(self._earlier.remember, source.path, source.version, digests)

@@ -50,8 +50,12 @@ def _is_kernels(path: bytes) -> bool:
 class Scanner:
     """All members of a submission use one scanner, so that what they share is listed once."""
 
-    def __init__(self, exclude: Collection[Path] = (), datasets: Collection[str] = ()) -> None:
-        """The paths in `datasets` become targets with no entries. A node fills them in."""
+    def __init__(self, exclude: Collection[Path] = (), datasets: Collection[str] = (), *, in_use: bool = False) -> None:
+        """The paths in `datasets` become targets with no entries. A node fills them in.
+
+        In a directory that is `in_use`, whatever is removed while it is being listed is left out.
+        """
+        self._in_use = in_use
         self._datasets = {name: os.path.realpath(name) for name in map(os.fsencode, datasets)}
         self._exclude = {os.path.realpath(os.fsencode(path)) for path in exclude}.union(self._datasets.values())
         self._shells = os.environb.get(b"PWD", b"/")  # the current directory
@@ -178,7 +182,13 @@ class Scanner:
     def _list(self, top: bytes, but: bytes = b"") -> dict[bytes, Found]:
         listed, todo = {}, [top]
         while todo:
-            status = os.lstat(path := todo.pop())
+            try:
+                found = _found(path := todo.pop(), status := os.lstat(path))
+                children = set(self._children(path)) - {but} if stat.S_ISDIR(status.st_mode) else set()
+            except FileNotFoundError:
+                if path == top or not self._in_use:
+                    raise
+                continue
             if kind := _REFUSED.get(stat.S_IFMT(status.st_mode)):
                 raise Refusal(
                     f"{os.fsdecode(path)} is {kind}, which can neither travel with the job nor move between nodes."
@@ -186,9 +196,9 @@ class Scanner:
                 )
             if stat.S_ISSOCK(status.st_mode):
                 continue
-            listed[path] = _found(path, status)
+            listed[path] = found
             if stat.S_ISDIR(status.st_mode):
-                todo += sorted(set(self._children(path)) - {but}, reverse=True)
+                todo += sorted(children, reverse=True)
                 _check_count(len(listed) + len(todo), top)
         return listed
 

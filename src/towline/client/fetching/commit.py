@@ -98,7 +98,9 @@ class Commit:
         for link in plan.links:
             with naming(link.path):
                 self._put_link(link)
-        self._put_files([step for step in plan.files if not step.is_nameless])
+        named = [step for step in plan.files if not step.is_nameless]
+        for steps in _as_written(named) if self._planner.replays else [named]:
+            self._put_files(steps)
         self.folders.finish()
 
     def _put_files(self, all_steps: list[FileStep]) -> None:
@@ -305,6 +307,13 @@ class Commit:
         written = self._record.written[real] = step.written(real, self._planner.job)
         written.mtime_ns, written.ctime_ns = mtime_of(status), status.st_ctime_ns
         written.fingerprint, written.is_merged = hashed, is_merged
+
+
+def _as_written(steps: list[FileStep]) -> Iterable[list[FileStep]]:
+    """Oldest first, so that a file which says that the job is done appears after its results."""
+    by_time = sorted(steps, key=lambda step: step.file.mtime_ns)
+    runs = itertools.groupby(by_time, lambda step: (step.adding is None, os.path.dirname(step.names[0])))
+    return (list(run) for _, run in runs)
 
 
 def _grouped(

@@ -121,6 +121,7 @@ class Planner:
     mode_bits: int = FILE_MODE_BITS  # those that a file may get
     is_run: bool = False  # it appends without proof, as a program under mpiexec does
     is_interim: bool = False  # the files are a checkpoint's, and the output is to follow
+    replays: bool = False  # files appear in the order in which the job last wrote them
     outdated: Collection[bytes] = ()  # the part of `sent` that was not submitted, but is left from a checkpoint
     rerun_of: Sequence[JobId] = ()
     deployment: str = ""  # as in the job's receipt

@@ -17,6 +17,7 @@ from pathlib import Path
 from towline.host.descriptors import memfd_create
 from towline.protocol.base import PilotId
 from towline.protocol.providers import BatchSettings, ScriptSettings
+from towline.protocol.queue_commands import REAL_QUEUE_VARIABLE
 from towline.site.providers.base import QueueError, QueueRefusal, Site
 
 MAX_OUTPUT_BYTES = 64 << 20
@@ -56,6 +57,7 @@ async def run(command: list[str], env: Mapping[str, str], stdin: str = "") -> Fi
 
     Its streams are files, because a helper that it leaves behind, as qsub does, would hold a pipe open.
     """
+    env = {**env, REAL_QUEUE_VARIABLE: "1"}
     with contextlib.ExitStack() as stack:
         given, out, err = (stack.enter_context(open(memfd_create("stream"), "w+b")) for _ in range(3))
         given.write(stdin.encode())
