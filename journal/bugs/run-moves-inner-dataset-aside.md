@@ -1,10 +1,12 @@
-# `run` moves a site's copy of a dataset aside
+# `run` moved a site's copy of a dataset aside
 
-Open. No file is lost and `run` names the new place, but the site lacks the dataset, for every user, until it is moved back.
+**How it showed.** With a site's copy at `data/era` in the input directory, a job ran `mv data old; echo text > data`. `run` exited with status 0. The copy was then at `data.yours/era`, so the site lacked the dataset for every user.
 
-With a site's copy at `data/era` in the input directory, a job runs `mv data old; echo text > data`. `run` exits with status 0. The copy is then at `data.yours/era`, and `old` is empty.
+**Cause.** The job may rename `data`, which is an input and no part of the dataset. The write-back knew nothing of datasets, so it took the folder for one of the user's that was in the way.
 
-The job may rename `data`, which is an input and no part of the dataset. The write-back knows nothing of datasets, so it takes the folder for one of the user's that is in the way.
-A fix would fail a job that renames a folder above a dataset, as one that changes the dataset fails.
+**Fix.** Before a fetch changes anything, it looks whether its plan removes or replaces a copy that `deployment.toml` lists, or a folder or link on the way to one (`client/fetching/site_copies.py`). If so it is refused, and the job
+can be fetched to another directory.
 
-**Test.** `tests/known_issues/test_datasets.py`.
+**Rejected.** Failing the job at the rename. That misses a job that did not name the dataset, and one that is fetched into that directory from elsewhere.
+
+**Test.** `tests/client/test_site_copies.py`.

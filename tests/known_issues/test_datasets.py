@@ -36,13 +36,6 @@ def test_a_relative_link_leads_into_it_wherever_the_job_is_fetched(lab, here, ru
     return (there / "forcing").exists()
 
 
-@known_issue("run-moves-inner-dataset-aside")
-def test_it_stays_in_place_when_a_job_replaces_its_parent(here, run):
-    done = run("mv data old; echo text > data")
-    assert [path.read_text() for path in here.glob("*/era/rain")] == ["rain\n"], done.stderr
-    return (here / "data/era/rain").exists()
-
-
 @known_issue("inner-datasets-parent-is-read-only")
 def test_a_job_writes_in_a_parent_that_the_submitter_lacks(here, run, tmp_path):
     (here / "data").rename(tmp_path / "away")

@@ -160,6 +160,7 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
     identity = f"{first_id} {submitted_at} {job.inputs.root}"
     shared.own_jobs.update([identity] if job.user == session.network.identity.name else [])
     shared.rerun_of[identity], shared.deployment = job.rerun_of, deployment_of(session.network.home)
+    shared.datasets = [path for paths in session.network.deployment.datasets.values() for path in paths.values()]
     reader, root = session.store.reader(job.inputs.sites), os.path.realpath(os.fsencode(directory))
     owners = {job.id: Owner.JOB} if job.member is None else {str(job.member): Owner.MEMBER}
     owner, holder = owners.get(directory.name, Owner.UNKNOWN), Holder(job.name, job.submitted_at)

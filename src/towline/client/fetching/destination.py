@@ -35,6 +35,7 @@ from towline.client.fetching.record import (
     write_state,
     written_by_runs,
 )
+from towline.client.fetching.site_copies import refuse_to_move
 from towline.client.fetching.transfer import LocalCopies, Transfer, naming
 from towline.client.fetching.view import Items, View
 from towline.host.tasks import uninterrupted
@@ -62,6 +63,7 @@ class Fetch:
     own_jobs: set[str] = field(default_factory=set)  # those that the person who fetches has submitted
     rerun_of: dict[str, Sequence[JobId]] = field(default_factory=dict)  # by job: those whose results it replaces
     deployment: str = ""  # as in the jobs' receipts
+    datasets: Sequence[str] = ()  # the directories of the sites' copies
     results: set[bytes] = field(default_factory=set)  # the real paths of the directories that the fetch fills
     patterns: Patterns = field(default_factory=Patterns)
     copies: LocalCopies = field(default_factory=LocalCopies)
@@ -127,6 +129,8 @@ async def write_job(
             if chosen := await settle_conflicts(planner, plan, contents, fetch.on_conflict):
                 replaced.update(chosen)
                 continue
+            if fetch.datasets:
+                await asyncio.to_thread(refuse_to_move, fetch.datasets, plan, root)
             try:
                 set_aside = await _attempt(fetch, reader, planner, plan, version)
             except Refusal as refusal:
