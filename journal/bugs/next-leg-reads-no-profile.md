@@ -23,6 +23,6 @@ again, and can set back a variable that the job has changed.
 | Run the profile only twice, with all variables marked in the second run | A marked guard such as `PROFILE_DONE` changes what the profile does to all the others. |
 | Run the profile on the node | It would read that site's `/etc/profile`, and its secrets would have to travel. |
 
-**Limits.** [Some cases are still open](next-leg-misses-a-branch-of-the-profile.md). The profile runs ten times or more for such a submission, with any side effects that it has.
+**Limits.** [A later fix covers more cases](next-leg-misses-a-branch-of-the-profile.md). The profile runs ten times or more for such a submission, with any side effects that it has.
 
 **Tests.** `tests/programs/test_profile_trials.py` compares the result with the profile's own. `tests/end_to_end/test_as_under_a_queue.py` runs a chain of three legs.

@@ -34,7 +34,7 @@ def learnt(start, folder, script):
     shell.submits = True
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("HOME", start["HOME"])
-        return shell.profiles([folder], with_paths=True).get("bash")
+        return next(iter(shell.profiles([folder], with_paths=True).values()), None)
 
 
 @pytest.fixture(scope="module")
@@ -68,11 +68,78 @@ def test_the_profiles_secrets_stay_behind(profile):
     assert "hush" not in repr(profile)
 
 
-def test_what_a_tool_has_changed_is_set_back_or_left_to_a_script_that_runs_one(start, tmp_path):
-    profile = learnt(start | {"ONCE": "/once"}, tmp_path, "#!/bin/bash -l\n")
-    assert after_profile(profile, None, {"SET": None, "ONCE": None}, "module purge")["SET"] == "profile"
-    with pytest.raises(Refusal, match="would now make of ONCE"):
-        after_profile(profile, None, {"ONCE": None}, "./model")
+def both(tmp_path, text, script, passed, shell="/bin/bash", first=None):
+    """What the profile `text` makes of OUT, by Towline's account, which may be "refused", and in truth."""
+    (tmp_path / "in").mkdir()
+    (tmp_path / (".login" if "csh" in shell else ".profile")).write_text(f"{text}\n")
+    start = after_login(shell, {"HOME": str(tmp_path), "PATH": os.defpath})
+    profile = learnt(start, tmp_path / "in", f"#!{shell} -l\n{first or script}")
+    real = after_login(shell, {name: value for name, value in (start | passed).items() if value is not None})
+    try:
+        return (start | passed | after_profile(profile, None, passed, script)).get("OUT"), real.get("OUT")
+    except Refusal as refusal:
+        assert min(passed) in str(refusal)
+        return "refused", real.get("OUT")
+
+
+@pytest.mark.parametrize(
+    ("text", "script", "passed"),
+    [
+        ("export OUT=${OUT:-/usual}", "module purge", {"OUT": None}),
+        ("export OUT=profile", "module purge", {"OUT": None}),
+        ("export OUT=$NETCDF/lib", "module load netcdf", {"NETCDF": "/opt/netcdf"}),
+        ('[ -z "$OUT" ] && export OUT=1', "export OUT=$SLURM_CPUS_PER_TASK", {"OUT": "8"}),
+        ("case :$OUT: in *:/my:*) ;; *) OUT=/my:${OUT:-/gcc};; esac", "module purge", {"OUT": "/opt:/my"}),
+        ("alias mk='make FC=$FC'; OUT=1", "module load intel", {"FC": "ifx"}),
+    ],
+)
+def test_what_a_tool_or_a_computation_changes_gets_the_profiles_result(tmp_path, text, script, passed):
+    ours, real = both(tmp_path, text, script, passed)
+    assert ours == real
+
+
+@pytest.mark.parametrize(
+    ("shell", "text", "script"),
+    [
+        ("bash", "export MODE=${MODE:-slow}; [ $MODE = fast ] && export OUT=less", "export MODE=$1"),
+        ("bash", "case $MODE in fast) OUT=less;; esac", "module load fast"),
+        ("bash", "OUT=${MODE:+less}", "module load fast"),
+        ("bash", '{ [ "$MODE" = fast ] && OUT=less; } 2>/dev/null', "export MODE=$1"),
+        ("bash", '[ "$MODE" = fast ] && OUT=less', 'eval "$(./settings)"'),
+        ("sh", "case $MODE in fast) OUT=less;; esac", "export MODE=$1"),
+        ("sh", """printf '[ "$%s" = fast ] && OUT=less' MODE > ~/more; . ~/more 2>/dev/null""", "export MODE=$1"),
+        ("tcsh", "if (! $?MODE) setenv MODE slow\nif ($MODE == fast) setenv OUT less", "setenv MODE $1"),
+    ],
+)
+def test_a_branch_for_a_value_that_no_script_spells_out_is_refused(tmp_path, shell, text, script):
+    if not os.path.exists(f"/bin/{shell}"):
+        pytest.skip(f"needs {shell}")
+    assert both(tmp_path, text, script, {"MODE": "fast"}, f"/bin/{shell}") == ("refused", "less")
+
+
+@pytest.mark.parametrize("text", ["[[ $CPATH == *intel* ]] && OUT=ifx", "case $CPATH in\n  *intel*) OUT=ifx;;\nesac"])
+def test_so_is_a_branch_for_an_entry_of_a_search_path(tmp_path, text):
+    assert both(tmp_path, text, "module load cc", {"CPATH": "/opt/intel/include"}) == ("refused", "ifx")
+
+
+def test_so_is_a_branch_for_two_changes_at_once(tmp_path):
+    text = 'export A=$A B=$B; [ -n "$A" ] && [ -n "$B" ] && OUT=both'
+    assert both(tmp_path, text, "export A=$1 B=$2", {"A": "1", "B": "2"}) == ("refused", "both")
+
+
+@pytest.mark.parametrize(
+    ("first", "script", "loaded", "is_refused"),
+    [
+        ("module purge; module load nemo", "module purge; module load nemo", "nemo", False),
+        ("module purge; module load nemo", ". ./next", "nemo", False),
+        ("module load nemo", "module load nco", "gcc:nemo", False),
+        ("module purge; module load nemo", "module load nco", "nemo", True),
+    ],
+)
+def test_a_script_must_unload_again_what_the_profile_would_load_again(tmp_path, first, script, loaded, is_refused):
+    text = "printenv LOADEDMODULES | grep -q gcc || export LOADEDMODULES=gcc"
+    ours, _ = both(tmp_path, text, script, {"LOADEDMODULES": loaded}, first=first)
+    assert (ours == "refused") == is_refused
 
 
 def test_a_login_script_that_was_not_seen_is_refused(start, tmp_path):

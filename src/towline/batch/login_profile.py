@@ -9,7 +9,11 @@ from towline.protocol.base import Refusal
 from towline.protocol.login_profile import BACK, FRONT, WHOLE, Outcome, Profile, Trials, Variables
 
 _REMEDY = "Drop the -l from its first line, so that it keeps the job's variables"
-_SETS_SOFTWARE_UP = re.compile(r"^[^#\n]*?(?<![\w/.-])(module|ml|conda|mamba|spack|source|\.) +\S", re.MULTILINE)
+_COMMAND = r"(?m)^[^#\n]*?(?<![\w/.-])"
+SETS_SOFTWARE_UP = re.compile(rf"{_COMMAND}(module|ml|conda|mamba|spack|source|\.) +\S")
+UNLOADS_MODULES = re.compile(
+    rf"{_COMMAND}((module|ml)( +-\S+)* +(purge|reset|restore|unload|rm|del|swap|sw|switch)\b|ml( +\S+)*? +-\w\w)"
+)
 
 
 def after_profile(
@@ -24,13 +28,13 @@ def after_profile(
     first, usual = (profile.start, profile.after_start) if login is None else (login, profile.after_login)
     before: Outcome = {**first, **{os.fsencode(n): v if v is None else os.fsencode(v) for n, v in passed.items()}}
     kept, results = Outcome(), defaultdict[bytes, set[bytes | None]](set)
-    for name, value in before.items():
-        if value == first.get(name):
-            continue
+    changed = {name: value for name, value in before.items() if value != first.get(name)}
+    _refuse_untried_together(profile, changed)
+    has_last_word = _has_last_word(script, profile, has_unloaded=not _modules(first) <= _modules(before))
+    for name, value in changed.items():
         trials = profile.trials.get(name)
         outcome = _outcome(trials, name, profile.start.get(name), value) if trials else {}
-        # Where a tool such as `module` has changed it, a script that runs such a tool again has the last word.
-        if trials and outcome is None and (trials.is_assigned or not _SETS_SOFTWARE_UP.search(script)):
+        if trials and outcome is None and not (trials.is_left_to_tools and has_last_word):
             raise _unknown(name)
         for each, result in (outcome := {name: value} | (outcome or {})).items():
             results[each] |= {result} - {usual.get(each)}
@@ -42,6 +46,30 @@ def after_profile(
             raise _unknown(name)
         after[name] = next(iter(results[name]), usual.get(name))
     return {os.fsdecode(n): v if v is None else os.fsdecode(v) for n, v in after.items() if v != before.get(n)}
+
+
+def _modules(variables: Mapping[bytes, bytes | None]) -> set[bytes]:
+    return set(filter(None, (variables.get(b"LOADEDMODULES") or b"").split(b":")))
+
+
+def _has_last_word(script: str, profile: Profile, *, has_unloaded: bool) -> bool:
+    """Whether it sets its software up itself. Modules that the profile may load again, it must unload again."""
+    if not (has_unloaded and profile.unloading_scripts):
+        return bool(SETS_SOFTWARE_UP.search(script))
+    names = "|".join(map(re.escape, profile.unloading_scripts))
+    return bool(UNLOADS_MODULES.search(script) or re.search(rf"{_COMMAND}(source|\.) +\S*({names})", script))
+
+
+def _refuse_untried_together(profile: Profile, changed: Outcome) -> None:
+    """Two conditions may guard one branch. Only variables with a single spelt-out value were tried together."""
+    turned = {
+        name: list(trials.exact) == [value]
+        for name, value in changed.items()
+        if (trials := profile.trials.get(name)) and trials.is_tested
+        if trials.replaced is None or not (value and profile.start.get(name))
+    }
+    if len(turned) > 1 and not all(turned.values()):
+        raise _unknown(b" and ".join(sorted(turned)))
 
 
 def _unknown(name: bytes) -> Refusal:
@@ -56,13 +84,13 @@ def _is_set_outright(trials: Trials, name: bytes) -> bool:
 
 
 def _outcome(trials: Trials, name: bytes, first: bytes | None, value: bytes | None) -> Outcome | None:
-    if not trials.is_assigned and _is_set_outright(trials, name):
+    if trials.is_left_to_tools and _is_set_outright(trials, name):
         return trials.extended
     if value is None:
         return trials.unset
     if value in trials.exact:
         return trials.exact[value]
-    outcome, fills = trials.replaced if first else trials.extended, {WHOLE: value}
+    outcome, fills = _if_replaced(trials, name, value) if first else trials.extended, {WHOLE: value}
     for old in (first, b":".join(dict.fromkeys(first.split(b":")))) if first else ():  # a job's PATH has no repeats
         if (at := (b":%b:" % value).find(b":%b:" % old)) >= 0:
             outcome, fills = trials.extended, {WHOLE: value, FRONT: value[:at], BACK: value[at + len(old) :]}
@@ -72,3 +100,12 @@ def _outcome(trials: Trials, name: bytes, first: bytes | None, value: bytes | No
     for mark, text in fills.items():
         outcome = {each: result and result.replace(mark, text) for each, result in outcome.items()}
     return None if any(b"\0" in (result or b"") for result in outcome.values()) else outcome
+
+
+def _if_replaced(trials: Trials, name: bytes, value: bytes) -> Outcome | None:
+    """Entries that the profile adds only to a list that lacks them are not added to one that has them."""
+    if not (trials.replaced and trials.extended and (entries := trials.replaced.get(name))):
+        return trials.replaced
+    needless = set(value.split(b":")) - set((trials.extended.get(name) or b"").split(b":"))
+    kept = (each for each in entries.split(b":") if each not in needless)
+    return trials.replaced | {name: b":".join(kept)}

@@ -19,7 +19,7 @@ import msgspec
 from towline.batch.variables import WITHOUT_VALUE
 from towline.host.elf import ELF_MAGIC, is_elf
 from towline.programs.login import of_a_new_login
-from towline.programs.profile_trials import assigned_in, learn_profile, login_shells_in
+from towline.programs.profile_trials import learn_profile, login_shells_in
 from towline.programs.queue_names import QueueNames
 from towline.programs.shell_text import read_script
 from towline.programs.text_inputs import text_inputs
@@ -266,18 +266,17 @@ class Shell:
         """For the login scripts that the job may submit. If a profile fails, so does only a call that needs it."""
         if not self.submits:
             return {}
-        scripts = {read_script(path) for path in self.code if not is_elf(path)}
-        scripts |= {os.fsdecode(text) for top in inputs for _, text in text_inputs(top) if text.startswith(b"#!")}
-        text, profiles = "\n".join(sorted(scripts)), {}
+        scripts = {(path.name, read_script(path)) for path in self.code if not is_elf(path)}
+        texts = ((path, text) for top in inputs for path, text in text_inputs(top) if text.startswith(b"#!"))
+        scripts |= {(os.path.basename(os.fsdecode(path)), os.fsdecode(text)) for path, text in texts}
+        text, profiles = "\n".join(sorted(code for _, code in scripts)), {}
 
         def sent(env: Mapping[str, str]) -> dict[bytes, bytes]:
             return Shell(env)._variables(with_paths=with_paths)
 
         for kind, shell in login_shells_in(text).items():
             with contextlib.suppress(Refusal):
-                profiles[kind] = learn_profile(
-                    shell, self.environ, (self.login or self).environ, assigned_in(text), sent
-                )
+                profiles[kind] = learn_profile(shell, self.environ, (self.login or self).environ, scripts, sent)
         return profiles
 
     def settings(self, *, with_paths: bool) -> bytes:

@@ -38,14 +38,20 @@ def after_login(shell: str, env: Mapping[str, str]) -> dict[str, str]:
 
 
 def trace_of_login(shell: str, env: Mapping[str, str]) -> str:
-    """The commands that the profile runs, as `set -x` shows them. csh takes no option beside -l, so it shows none."""
-    if shell.endswith("csh"):
-        return ""
+    """The profile's code and the commands that it runs, as `set -vx` shows them."""
     with tempfile.TemporaryFile() as file:  # a daemon that the profile starts would keep a pipe open
         with contextlib.suppress(OSError, subprocess.TimeoutExpired):
-            command, quiet = [shell, "-l", "-x", "-c", ":"], subprocess.DEVNULL
-            env = {**env, "PS4": "+ "}
-            subprocess.run(command, env=env, stdin=quiet, stdout=quiet, stderr=file, timeout=_PATIENCE_S, check=False)
+            subprocess.run(
+                ["-tcsh", "-VX"] if shell.endswith("csh") else [shell, "-lvxc", ":"],  # csh takes nothing beside -l
+                executable=shell,
+                env={**env, "PS4": "+ ", "BASH_XTRACEFD": str(file.fileno())},  # which no redirection hides
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.DEVNULL,
+                stderr=file,
+                pass_fds=[file.fileno()],
+                timeout=_PATIENCE_S,
+                check=False,
+            )
         file.seek(0)
         return os.fsdecode(file.read())
 

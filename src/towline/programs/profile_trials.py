@@ -1,6 +1,7 @@
 """Learns what the submitter's profile does to variables, by running it with marked values.
 
-A variable that the job's scripts assign is tried alone. The profile's other variables are tried all together.
+A variable is tried alone if the job's scripts assign it, or if the profile reads it and a tool such as `module` may
+change it. The profile's other variables are tried all together.
 """
 
 import os
@@ -10,8 +11,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
+from towline.batch.login_profile import SETS_SOFTWARE_UP, UNLOADS_MODULES
 from towline.batch.shells import interpreter_of, is_login, shell_among
-from towline.programs.login import after_login, of_a_new_login, trace_of_login
+from towline.programs.login import after_login, of_a_new_login
+from towline.programs.profile_reads import reads_of_profile
 from towline.protocol.base import Refusal
 from towline.protocol.login_profile import BACK, FRONT, WHOLE, Outcome, Profile, Trials, Variables
 
@@ -20,8 +23,10 @@ _PART_OF_A_MARK = re.compile(rb"towline.(front|back)", re.IGNORECASE)
 _FIRST_LINE = re.compile(r"#! ?/[\w./+-]+ +-[\w-]+")  # it may be in a here-document
 _ASSIGNMENT = re.compile(r"\b(\w+)\+?=|\b(?:unset|unsetenv|setenv|export|read|for)((?: +[\w-]+)+)")
 _PLAIN_VALUE = re.compile(r"""\b(?:(\w+)=|setenv +(\w+) +)(['"]?)([\w./:@+-]+)\3(?![^\s,;])""")
-_TRACED_TEST = re.compile(r"^\++ (?:'?\[|test |case ).*", re.MULTILINE)
+_SEARCH_PATH = re.compile(r"(MAN|INFO|MODULE|PYTHON|C|CLASS|\w*(LIBRARY|CONFIG|PREFIX|INCLUDE)_)?PATH|XDG_\w+_DIRS")
+_STATE_OF_A_TOOL = re.compile(r"_*(CONDA|CE|MAMBA|SPACK|LMOD|MODULES?)_\w*|LOADEDMODULES|_LMFILES_|_ModuleTable\w+|PS1")
 _MOST_TRIED_ALONE, _AT_ONCE = 32, 4
+_MOST_WORDS_LENGTH = 50_000  # the kernel allows 128 KiB for a variable
 
 _Values = Mapping[str, str | None]
 
@@ -45,19 +50,39 @@ def learn_profile(
     shell: str,
     start: Mapping[str, str],
     login: Mapping[str, str],
-    assigned: Mapping[str, list[str]],
+    scripts: Collection[tuple[str, str]],
     sent: Callable[[Mapping[str, str]], Variables],
 ) -> Profile:
-    """`sent` picks the variables that may go with a job. Raises Refusal if the profile fails."""
+    """`scripts` are the job's, each with its name. `sent` picks the variables that may go with a job.
+
+    Raises Refusal if the profile fails.
+    """
+    assigned = assigned_in(text := "\n".join(code for _, code in scripts))
     with ThreadPoolExecutor(_AT_ONCE) as pool:
         fresh = pool.submit(of_a_new_login, shell)
+        tracing = pool.submit(reads_of_profile, shell, start, assigned)
         usual, again, after_a_login = pool.map(after_login, [shell] * 3, (start, start, login))
         bench = _Bench(shell, start, usual, _differing(usual, again), sent)
         own = fresh.result().keys() | _differing(start, usual)
         alone = [*sorted(own.intersection(assigned)), *bench.read_among(sorted(set(assigned) - own))]
-        unknown = [*alone, *sorted(bench.tested_among(set(assigned).difference(alone)))]
-        trials = bench.try_together(own.difference(assigned)) | dict.fromkeys(unknown, Trials(is_assigned=True))
+        reads = tracing.result()
+        others = {name for name in reads.used.difference(assigned) if not _STATE_OF_A_TOOL.fullmatch(name)}
+        others = set(map(os.fsdecode, sent(dict.fromkeys(others, "-"))))
+        unknown = [*alone, *sorted(reads.tested.intersection(assigned).difference(alone))]
+        if SETS_SOFTWARE_UP.search(text):
+            alone += sorted(others, key=lambda name: (not _SEARCH_PATH.fullmatch(name), name not in own, name))
+        trials = bench.try_together(own.difference(assigned, others)) | dict.fromkeys([*unknown, *others], Trials())
         trials |= zip(alone, pool.map(bench.try_alone, alone[:_MOST_TRIED_ALONE]), strict=False)
+        for name in (*unknown, *others):
+            is_path = _SEARCH_PATH.fullmatch(name)
+            if (name in reads.compared and not is_path) or (
+                name in reads.tested and bench.looks_for(reads.words, name, trials[name])
+            ):  # so what a marked value gave says nothing of other values
+                trials[name] = Trials(unset=trials[name].unset, is_tested=True)
+            elif is_path:
+                trials[name] = replace(trials[name], is_left_to_tools=name not in assigned)
+            else:
+                trials[name] = replace(trials[name], is_tested=name in reads.tested)
         spelt_out = [(name, value) for name in unknown for value in assigned[name]][:_MOST_TRIED_ALONE]
         outcomes = dict(zip(spelt_out, pool.map(bench.try_values, [dict([each]) for each in spelt_out]), strict=True))
         for (name, value), outcome in outcomes.items() if bench.are_independent(outcomes) else ():
@@ -68,6 +93,7 @@ def learn_profile(
         after_start=sent(usual),
         after_login=sent(after_a_login),
         trials={name: trials[os.fsdecode(name)] for name in names},
+        unloading_scripts=sorted(name for name, code in scripts if name.isprintable() and UNLOADS_MODULES.search(code)),
     )
 
 
@@ -113,13 +139,6 @@ class _Bench:
         half = len(names) // 2
         return self.read_among(names[:half]) + self.read_among(names[half:]) if half else names
 
-    def tested_among(self, names: set[str]) -> set[str]:
-        """Those in the profile's conditions. A value other than the marked one may take another branch."""
-        marked = {name: _marked(f"/towline-of-{name}:{self._start.get(name) or os.defpath}") for name in names}
-        tests = "\n".join(_TRACED_TEST.findall(trace_of_login(self._shell, {**self._start, **marked})))
-        found = names.intersection(re.findall(r"(?:/towline-of-|\$\{?)(\w+)", tests))  # `case` is shown unexpanded
-        return found and found | self.tested_among(names - found)  # their marks may have hidden further conditions
-
     def try_values(self, values: Mapping[str, str]) -> Outcome:
         """Empty if the profile fails."""
         got = self._run(values)
@@ -133,16 +152,25 @@ class _Bench:
 
     def try_together(self, names: Collection[str]) -> dict[str, Trials]:
         got = self._run(given := {name: _marked(self._start.get(name)) for name in names if name != "HOME"})
-        return {name: Trials(extended=self._outcome(value, got, {name})) for name, value in given.items()}
+        outcomes = {name: self._outcome(value, got, {name}) for name, value in given.items()}
+        return {name: Trials(extended=outcome, is_left_to_tools=True) for name, outcome in outcomes.items()}
 
     def try_alone(self, name: str) -> Trials:
-        def outcome(value: str | None) -> Outcome | None:
-            got = self._run({name: value})
-            return self._outcome(value, got, _differing(got, self._usual) - self._unsteady | {name})
+        replaced = self._try(name, _marked())
+        extended = self._try(name, _marked(self._start[name])) if self._start.get(name) else replaced
+        return Trials(extended=extended, replaced=replaced, unset=self._try(name, None))
 
-        replaced = outcome(_marked())
-        extended = outcome(_marked(self._start[name])) if self._start.get(name) else replaced
-        return Trials(extended=extended, replaced=replaced, unset=outcome(None), is_assigned=True)
+    def looks_for(self, words: set[str], name: str, trials: Trials) -> bool:
+        """Whether other variables depend on that list having some of these words among its entries."""
+        if trials.extended is None:
+            return False
+        entries = ":".join(sorted(word for word in words if "towline" not in word))[:_MOST_WORDS_LENGTH]
+        outcome = self._try(name, _marked(f"{self._start.get(name) or os.defpath}:{entries}"))
+        return outcome is None or outcome | (own := {os.fsencode(name): None}) != trials.extended | own
+
+    def _try(self, name: str, value: str | None) -> Outcome | None:
+        got = self._run({name: value})
+        return self._outcome(value, got, _differing(got, self._usual) - self._unsteady | {name})
 
     def _outcome(self, given: str | None, got: Mapping[str, str], affected: set[str]) -> Outcome | None:
         """None if the profile fails, or decides or computes something from the value."""

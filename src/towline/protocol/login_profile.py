@@ -16,7 +16,8 @@ class Trials(Record, omit_defaults=True):
     replaced: Outcome | None = None
     unset: Outcome | None = None
     exact: dict[bytes, Outcome] = {}  # for the values that the job's scripts spell out
-    is_assigned: bool = False  # by one of the job's scripts. Otherwise only a tool such as `module` can change it
+    is_tested: bool = False  # in one of the profile's conditions. No search path counts as that
+    is_left_to_tools: bool = False  # only a tool such as `module` changes it, and the profile decides nothing by it
 
 
 class Profile(Record):
@@ -24,3 +25,4 @@ class Profile(Record):
     after_start: Variables  # what the profile makes of them
     after_login: Variables  # and of `Submitter.login_env`
     trials: dict[bytes, Trials]  # for each variable that it sets or reads
+    unloading_scripts: list[str] = []  # the names of the job's scripts that unload modules
