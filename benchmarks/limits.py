@@ -26,11 +26,12 @@ from blake3 import blake3
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from towline.host.cpu import can_mask_cpuid, cpu_flags
-from towline.pilot.image import baseline, codec, layout, pages
+from towline.pilot.image import baseline, codec, pages
 from towline.pilot.image.address_space import SavedRun
 from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.page_table import PageTable
 from towline.pilot.page import NodePage
+from towline.pilot.process import layout
 
 MIB, CHUNK_BYTES, RUNS = 1 << 20, 4 << 20, 5
 CORES = sorted(os.sched_getaffinity(0))

@@ -56,14 +56,14 @@ extern struct report {
         long length;
     } excluded[MAX_EXCLUDED];
 } report;
-SIZE_IN_PYTHON(offsetof(struct report, excluded), 8288, towline.pilot.image.layout.REPORT);
-SIZE_IN_PYTHON(sizeof((struct report *)0)->excluded[0], 16, towline.pilot.image.layout.RANGE);
+SIZE_IN_PYTHON(offsetof(struct report, excluded), 8288, towline.pilot.process.layout.REPORT);
+SIZE_IN_PYTHON(sizeof((struct report *)0)->excluded[0], 16, towline.pilot.process.layout.RANGE);
 
 /* What the proxy tells a restored process. Mirrored in layout.py. */
 struct handover {
     long vdso[VDSO_CALLS], restorer, restorer_length;
 };
-SIZE_IN_PYTHON(sizeof(struct handover), 64, towline.pilot.image.layout.HANDOVER);
+SIZE_IN_PYTHON(sizeof(struct handover), 64, towline.pilot.process.layout.HANDOVER);
 
 struct thread; /* in continuation.h */
 

@@ -1,6 +1,6 @@
 /* System V objects, and POSIX's message queues, named semaphores and shared memory. They belong to the node and need no
  * descriptor, so /proc does not show whose they are. Each is noted in the run directory for
- * pilot/image/node_objects.py. */
+ * pilot/process/node_objects.py. */
 #include "internal.h"
 #include <fcntl.h>
 #include <limits.h>

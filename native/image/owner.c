@@ -6,7 +6,7 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
-/* The proxy writes it where they differ. Mirrored in pilot/image/owner.py. */
+/* The proxy writes it where they differ. Mirrored in pilot/process/owner.py. */
 static struct {
     unsigned users[2], groups[2];
 } swapped;

@@ -18,7 +18,7 @@ static struct {
         int program, host;
     } pair[MAX_RESTORED];
 } table;
-_Static_assert(offsetof(typeof(table), pair[1]) == 16, "pilot/image/pids.py reads and writes pairs of ints");
+_Static_assert(offsetof(typeof(table), pair[1]) == 16, "pilot/process/pids.py reads and writes pairs of ints");
 
 /* Until the first restore, the next `count` host ids from `first_host` on are shown from `first` on, to be short. */
 static struct {

@@ -367,7 +367,7 @@ static long translate_call(long number, long *arguments, int index, long (*make)
 }
 
 /* Under mpiexec the job's input is a pipe, so opening it by name goes on where it was. Here it is a file, which the
- * proxy has marked with a flag that means nothing for reading. Mirrored in pilot/image/job_input.py. */
+ * proxy has marked with a flag that means nothing for reading. Mirrored in pilot/process/job_input.py. */
 static long open_job_input(const char *path, int flags) {
     if (*path != '/' || flags & (O_WRONLY | O_TRUNC | O_PATH | O_DIRECTORY | O_NOFOLLOW)) return SHIM_NOT_PROC;
     const char *number = "";

@@ -13,7 +13,7 @@ enum { OP_SHOW_FD = -8, OP_COPY, OP_FORK, OP_MOVE_CHANNEL, OP_TAKE_FD, OP_CALL, 
 struct op {
     long number, arg[6], wants_reply;
 };
-SIZE_IN_PYTHON(sizeof(struct op), 64, towline.pilot.image.remote_process._OP);
+SIZE_IN_PYTHON(sizeof(struct op), 64, towline.pilot.process.remote_process._OP);
 
 /* Sends or receives exactly `length` bytes; false at the end of the stream or on an error. */
 static inline int transfer(long call, long fd, const void *data, long length) {

@@ -19,7 +19,7 @@ from towline.pilot.contracts import CannotCut
 from towline.pilot.files.tracing import filters, guard, tracer, unwatched
 from towline.pilot.files.tracing.glibc_calls import SYSTEMS_LOADER
 from towline.pilot.files.tracing.unobserved import reads_by_itself
-from towline.pilot.image import owner
+from towline.pilot.process import owner
 from towline.protocol.orders import Exited, Started
 
 new_kernel = pytest.mark.skipif(not filters.can_notify(), reason="needs Linux 5.8")

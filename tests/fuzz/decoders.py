@@ -45,9 +45,10 @@ from towline.pilot.files.requests.content_requests import ContentRequests
 from towline.pilot.files.requests.outside_requests import OutsideRequests
 from towline.pilot.files.requests.turn_requests import TurnRequests
 from towline.pilot.files.tracing import unobserved
-from towline.pilot.image import capture, layout, packing
+from towline.pilot.image import capture, packing
 from towline.pilot.image import records as images
-from towline.pilot.image.remote_process import RemoteProcess
+from towline.pilot.process import layout
+from towline.pilot.process.remote_process import RemoteProcess
 from towline.pilot.proxy.uplink import Uplink
 from towline.programs import glibc
 from towline.protocol import api, pilot, providers, site

@@ -9,8 +9,8 @@ import pytest
 from tests.image.node import build
 from tests.image.test_resources import start_python
 from towline.pilot.contracts import CannotCut
-from towline.pilot.image import procfs
 from towline.pilot.image.restore import read_images, read_nodes
+from towline.pilot.process import procfs
 
 
 async def test_a_program_sees_what_it_sees_without_towline(job, tmp_path):

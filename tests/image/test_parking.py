@@ -11,8 +11,9 @@ import pytest
 
 from tests.image.node import build
 from towline.pilot.contracts import CannotCut
-from towline.pilot.image import parking, procfs
+from towline.pilot.image import parking
 from towline.pilot.image.processes import Processes
+from towline.pilot.process import procfs
 
 
 async def park_briefly(job):

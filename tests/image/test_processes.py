@@ -10,8 +10,8 @@ import psutil
 import pytest
 
 from tests.image.node import build
-from towline.pilot.image import pids
 from towline.pilot.image.restore import read_nodes
+from towline.pilot.process import pids
 
 QUEUE_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2)
 WAIT = "until [ -e go ]; do sleep 0.02; done"

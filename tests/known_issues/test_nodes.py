@@ -8,7 +8,7 @@ from tests.image.test_parking import hidden_pause_lasts
 from tests.known_issues.runner import known_issue
 from tests.pilot.test_moves import damage_store, started_with_data
 from tests.support.rig import Rig
-from towline.pilot.image.pids import PidTable, first_generation, next_generation
+from towline.pilot.process.pids import PidTable, first_generation, next_generation
 from towline.store.api import StoreError
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from towline.lab.machines import Machine, processes_of
 from towline.lab.queue import Queue
-from towline.pilot.image.layout import LIBRARY
+from towline.pilot.process.layout import LIBRARY
 from towline.protocol.base import Refusal
 
 Undo = Callable[[], None]

@@ -41,6 +41,10 @@ class CannotCut(Exception):
         self.lasting, self.no_room = lasting, no_room
 
 
+class WillStay(CannotCut):
+    """An obstacle that programs keep for as long as they run, so that waiting for it to pass is of no use."""
+
+
 class Peers(Protocol):
     """Authenticated connections to the same part on the incarnation's other nodes. Other epochs never get through."""
 

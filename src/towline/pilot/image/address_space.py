@@ -10,7 +10,6 @@ from typing import NamedTuple
 
 import msgspec
 
-from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.open_files import NodeFiles
 from towline.pilot.image.pagemap import (
     MemoryMap,
@@ -20,10 +19,11 @@ from towline.pilot.image.pagemap import (
     own_and_guard_pages,
     shared_pages_in_use,
 )
-from towline.pilot.image.procfs import Region
 from towline.pilot.image.records import Mapping, Place
 from towline.pilot.image.refusals import UnknownState, Unsupported
-from towline.pilot.image.remote_process import RemoteProcess
+from towline.pilot.process.layout import PAGE_BYTES
+from towline.pilot.process.procfs import Region
+from towline.pilot.process.remote_process import RemoteProcess
 
 MAP_GROWSDOWN, _MAP_NORESERVE, MADV_WIPEONFORK = 0x100, 0x4000, 18
 _FLAGS = {b"gd": MAP_GROWSDOWN, b"nr": _MAP_NORESERVE}

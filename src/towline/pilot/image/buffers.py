@@ -17,9 +17,9 @@ from pathlib import Path
 
 from towline.host.clock import now_s
 from towline.host.descriptors import memfd_create
-from towline.pilot.image import procfs
-from towline.pilot.image.remote_process import Call
 from towline.pilot.memory import family, own_bytes
+from towline.pilot.process import procfs
+from towline.pilot.process.remote_process import Call
 from towline.store import pool
 
 _MEMORY_POLL_S = 0.25

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from towline.pilot.contracts import CannotCut
-from towline.pilot.image import copies, event_files, layout, procfs
+from towline.pilot.image import copies, event_files
 from towline.pilot.image.address_space import AddressSpace, MappedFiles
 from towline.pilot.image.clocks import RankClocks
 from towline.pilot.image.isolation import Isolation
@@ -18,11 +18,12 @@ from towline.pilot.image.open_files import OpenFiles
 from towline.pilot.image.pagemap import MemoryMap, Run
 from towline.pilot.image.parking import Parked
 from towline.pilot.image.pending import read_pending
-from towline.pilot.image.pids import MAX_PROCESSES, PidTable
 from towline.pilot.image.records import OpenFile, Place, ProcessImage, ProcessState, RankImage
 from towline.pilot.image.refusals import LikelyToStay, UnknownState, Unsupported
-from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.timers import read_again_if_pending, read_timers
+from towline.pilot.process import layout, procfs
+from towline.pilot.process.pids import MAX_PROCESSES, PidTable
+from towline.pilot.process.remote_process import Call, RemoteProcess
 from towline.protocol.levels import Since
 
 _PORTABLE_REGISTERS = 0x2FF  # x87 to AVX-512, and the protection keys, which are left as the new host sets them

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
 
-from towline.pilot.image import procfs
+from towline.pilot.process import procfs
 
 Readings = Mapping[int, int]  # nanoseconds by clock
 

@@ -13,8 +13,8 @@ import numpy.typing as npt
 from blake3 import blake3
 
 from towline.host.native import NATIVE_DIR
-from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.records import CannotRestore
+from towline.pilot.process.layout import PAGE_BYTES
 from towline.store.api import MAX_CHUNK_BYTES, Data
 from towline.store.pool import LEAST_POOLED_BYTES, borrow, finish
 

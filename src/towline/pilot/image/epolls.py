@@ -11,10 +11,10 @@ import struct
 from collections import Counter
 from collections.abc import Sequence
 
-from towline.pilot.image import procfs
-from towline.pilot.image.layout import SCRATCH_START
 from towline.pilot.image.records import Descriptor, OpenFile, RankImage
-from towline.pilot.image.remote_process import Call, RemoteProcess
+from towline.pilot.process import procfs
+from towline.pilot.process.layout import SCRATCH_START
+from towline.pilot.process.remote_process import Call, RemoteProcess
 
 _ADD, _MODIFY, _EVENTS_AT_ONCE = 1, 3, 1024
 _KCMP_WATCH = 7

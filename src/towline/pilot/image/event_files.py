@@ -8,10 +8,10 @@ import struct
 import subprocess
 import termios
 
-from towline.pilot.image import layout, procfs
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.records import OpenFile
 from towline.pilot.image.refusals import Unsupported
+from towline.pilot.process import layout, procfs
 
 _SYS_TIMERFD_CREATE, _SYS_TIMERFD_SETTIME, _SYS_TIMERFD_GETTIME, _SYS_PIDFD_OPEN = 283, 286, 287, 434
 SYS_INOTIFY_ADD_WATCH, SYS_INOTIFY_INIT1 = 254, 294

@@ -11,13 +11,13 @@ import numpy.typing as npt
 
 from towline.pilot.image import codec
 from towline.pilot.image.buffers import Buffer
-from towline.pilot.image.layout import PAGE_BYTES, SCRATCH_START
 from towline.pilot.image.packing import unpack
 from towline.pilot.image.page_table import RUN, counting_up, run_starts
 from towline.pilot.image.pagemap import Stretch
 from towline.pilot.image.records import CannotRestore, Memory, Pages, ProcessState
-from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.sharing import are_equal
+from towline.pilot.process.layout import PAGE_BYTES, SCRATCH_START
+from towline.pilot.process.remote_process import Call, RemoteProcess
 from towline.protocol.base import Digest
 from towline.store.api import Data
 

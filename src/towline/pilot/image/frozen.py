@@ -17,10 +17,10 @@ from towline.pilot.image import codec, pages
 from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.capture import CapturedProcess, CapturedRank
 from towline.pilot.image.copies import Copies, put_file
-from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.page_table import Chunk, PageTable
 from towline.pilot.image.records import FileCopy, NodeImages
 from towline.pilot.image.sharing import choose_templates
+from towline.pilot.process.layout import PAGE_BYTES
 from towline.protocol.base import Digest
 from towline.store.api import Writer
 

@@ -5,7 +5,7 @@ import os
 import signal
 from collections.abc import Sequence
 
-from towline.pilot.image import layout, procfs
+from towline.pilot.process import layout, procfs
 
 
 def stand_in_for(number: int) -> int:

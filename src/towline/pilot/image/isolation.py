@@ -5,8 +5,8 @@ import os
 from collections.abc import Container, Iterable
 
 from towline.pilot.fence import NoFence
-from towline.pilot.image import procfs
 from towline.pilot.image.refusals import UnknownState
+from towline.pilot.process import procfs
 
 # A process without privileges can enter the other kinds of namespace only by way of the first.
 _LINKS = {"ns/user": "a namespace", "ns/mnt": "a namespace", "root": "a root directory"}

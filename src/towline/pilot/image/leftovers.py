@@ -13,8 +13,8 @@ import stat
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
-from towline.pilot.image import procfs
 from towline.pilot.image.standard_tools import follows_names, is_behind, is_copier, is_idle_tool
+from towline.pilot.process import procfs
 from towline.protocol.jobs import JobSpec
 
 POLL_S = 0.05

@@ -15,14 +15,15 @@ from typing import BinaryIO
 
 import msgspec
 
-from towline.pilot.image import epolls, event_files, procfs, sparse
+from towline.pilot.image import epolls, event_files, sparse
 from towline.pilot.image.copies import MAX_COPY_BYTES
-from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.records import Descriptor, FileStatus, Lock, OpenFile, Pipe, Place, RankImage
 from towline.pilot.image.refusals import UnknownState, Unsupported
-from towline.pilot.image.remote_process import RemoteProcess
 from towline.pilot.image.sockets import Sockets
+from towline.pilot.process import procfs
+from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, is_shared_memory
+from towline.pilot.process.remote_process import RemoteProcess
 
 Identity = tuple[int, int]  # device and inode
 

@@ -12,8 +12,8 @@ import numpy.typing as npt
 
 from towline.pilot.image import codec
 from towline.pilot.image.address_space import SavedRun
-from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.records import ChunkUse, Memory
+from towline.pilot.process.layout import PAGE_BYTES
 from towline.protocol.base import Digest
 
 RUN = np.dtype([("address", "<u8"), ("slot", "<u2"), ("count", "<u2")])  # of ChunkUse.runs

@@ -12,10 +12,10 @@ from typing import BinaryIO
 import numpy as np
 
 from towline.host.descriptors import memfd_create
-from towline.pilot.image import procfs
-from towline.pilot.image.layout import PAGE_BYTES
-from towline.pilot.image.procfs import Region
-from towline.pilot.image.remote_process import Call, RemoteProcess
+from towline.pilot.process import procfs
+from towline.pilot.process.layout import PAGE_BYTES
+from towline.pilot.process.procfs import Region
+from towline.pilot.process.remote_process import Call, RemoteProcess
 
 Run = tuple[int, int]  # address and length
 Stretch = tuple[int, int]  # start and end

@@ -12,9 +12,9 @@ from towline.pilot.contracts import CannotCut
 from towline.pilot.image import codec
 from towline.pilot.image.address_space import AddressSpace
 from towline.pilot.image.buffers import Buffer
-from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.page_table import Chunk, PageTable, run_starts
-from towline.pilot.image.remote_process import Call, RemoteProcess
+from towline.pilot.process.layout import PAGE_BYTES
+from towline.pilot.process.remote_process import Call, RemoteProcess
 from towline.store.api import Data
 
 _WINDOW_PAGES = 2 * codec.RAW_PAGES_A_CHUNK

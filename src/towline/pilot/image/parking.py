@@ -19,10 +19,10 @@ from pathlib import Path
 
 from towline.host.clock import now_s
 from towline.pilot.contracts import CannotCut
-from towline.pilot.image import layout, procfs
 from towline.pilot.image.refusals import DidNotStop, StandsStill
-from towline.pilot.image.remote_process import RemoteProcess
 from towline.pilot.image.suspended import is_suspended_rank
+from towline.pilot.process import layout, procfs
+from towline.pilot.process.remote_process import RemoteProcess
 
 _FIRST_RETRY_S, _LAST_RETRY_S = 0.001, 0.02
 _LIMIT_S = 20.0  # a no-cut section may be waiting for a file from another site
@@ -167,7 +167,7 @@ def _give_up_on(running: list[int], parked: Parked, waited_s: float) -> None:
                 continue
             age_s = now_s() - procfs.stat(pid).field(22) / os.sysconf("SC_CLK_TCK")
             has_shim = int(status[b"SigCgt"], 16) & layout.signal_bit(layout.PARK_SIGNAL)
-            if not has_shim and age_s > _LIMIT_WITHOUT_SHIM_S and not loads_shim(pid):
+            if not has_shim and age_s > _LIMIT_WITHOUT_SHIM_S and not procfs.loads_shim(pid):
                 raise CannotCut(
                     f"the job runs {procfs.name(pid)}, which does not load Towline's library: it is linked"
                     " statically, or is setuid. Link it dynamically"
@@ -201,12 +201,3 @@ def _why_still(pid: int, state: bytes) -> str:
     if is_suspended_rank(pid):
         return "a signal has suspended it"
     return "it waits in the kernel, as for a disk or a file system that hangs" if state == b"D" else ""
-
-
-def loads_shim(pid: int) -> bool:
-    """True also for a process that is starting or ending."""
-    try:
-        maps = procfs.read(pid, "maps")
-    except PermissionError:  # it is setuid, or has asked not to be looked at
-        return bool(int(procfs.table(pid, "status")[b"SigCgt"], 16) & layout.signal_bit(layout.PARK_SIGNAL))
-    return not maps or layout.LIBRARY.name.encode() in maps

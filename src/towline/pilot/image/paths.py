@@ -14,8 +14,8 @@ from typing import Protocol
 from towline.host.mpich import library_dirs, own_libraries
 from towline.host.native import NATIVE_DIR
 from towline.pilot.fence import NoFence
-from towline.pilot.image.layout import RUN_DIR
 from towline.pilot.image.records import CannotRestore, OpenFile, Place
+from towline.pilot.process.layout import RUN_DIR
 from towline.pilot.software.view import JobFiles
 
 _OUR_LIBRARIES = (f"{RUN_DIR}/native", f"{RUN_DIR}/lib")

@@ -9,9 +9,9 @@ import signal
 import struct
 from collections.abc import Sequence
 
-from towline.pilot.image import layout
-from towline.pilot.image.pids import PidTable
-from towline.pilot.image.remote_process import Call, RemoteProcess
+from towline.pilot.process import layout
+from towline.pilot.process.pids import PidTable
+from towline.pilot.process.remote_process import Call, RemoteProcess
 
 _INFO_BYTES = 128
 _HEAD = struct.Struct("iii4xi")  # of siginfo_t: the signal, errno, the code and the sender

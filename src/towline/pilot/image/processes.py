@@ -19,7 +19,7 @@ from typing import TypeVar, TypeVarTuple
 from towline.host.tasks import together
 from towline.pilot.contracts import CannotCut, Frozen, NodeContext, RankSetup, Stdio
 from towline.pilot.fabric.other_mpis import NEEDED_VARIABLES
-from towline.pilot.image import baseline, clocks, layout, limits, owner, pages, procfs
+from towline.pilot.image import baseline, clocks, limits, pages
 from towline.pilot.image.address_space import MappedFiles
 from towline.pilot.image.buffers import Buffer, Buffers
 from towline.pilot.image.capture import (
@@ -42,11 +42,9 @@ from towline.pilot.image.leftovers import (
     next_to_kill,
     waits_for_all,
 )
-from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.open_files import Identity, NodeFiles, OpenFiles, identity
 from towline.pilot.image.parking import Parked, park_all
 from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
-from towline.pilot.image.pids import PidTable, Window, first_generation, generations_of, next_generation, rank_of
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage
 from towline.pilot.image.refusals import RESTARTS_IN_VAIN, DidNotStop, Patience, StandsStill
@@ -55,6 +53,9 @@ from towline.pilot.image.shared_memory import SharedMemoryNames
 from towline.pilot.image.standard_tools import is_copier
 from towline.pilot.image.suspended import Suspensions
 from towline.pilot.image.tasks import to_the_end
+from towline.pilot.process import layout, owner, procfs
+from towline.pilot.process.node_objects import NodeObjects
+from towline.pilot.process.pids import PidTable, Window, first_generation, generations_of, next_generation, rank_of
 from towline.pilot.software import JobSoftware
 from towline.pilot.software.bundles import read_settings
 from towline.protocol.base import Digest

@@ -14,7 +14,8 @@ from pathlib import Path
 
 from towline.host.descriptors import memfd_create
 from towline.pilot.fence.fence import NoFence, python_environment
-from towline.pilot.image import layout, limits
+from towline.pilot.image import limits
+from towline.pilot.process import layout
 from towline.protocol.settings import ProcessSettings
 
 

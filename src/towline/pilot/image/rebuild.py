@@ -13,15 +13,16 @@ from functools import cache
 import numpy as np
 
 from towline.pilot.fence import NoFence
-from towline.pilot.image import layout, limits, procfs
+from towline.pilot.image import limits
 from towline.pilot.image.filling import Filling
-from towline.pilot.image.layout import SCRATCH_START
 from towline.pilot.image.pagemap import Run, Stretch
 from towline.pilot.image.pending import queue_pending
 from towline.pilot.image.records import CannotRestore, Mapping, Place, ProcessState, RankImage
-from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.reopen import open_despite_modes
 from towline.pilot.image.timers import create_timers
+from towline.pilot.process import layout, procfs
+from towline.pilot.process.layout import SCRATCH_START
+from towline.pilot.process.remote_process import Call, RemoteProcess
 
 _MAP_FIXED_NOREPLACE, _MREMAP_TO = 0x100000, 3
 _MADV_GUARD_INSTALL = 102

@@ -3,7 +3,7 @@
 import math
 
 from towline.host.clock import now_s
-from towline.pilot.contracts import CannotCut
+from towline.pilot.contracts import CannotCut, WillStay
 
 FALLBACK = "or split the run into legs that each fit a pilot, with --checkpoint files: see docs/legs.md"
 _LASTING_AFTER_CUTS, _LASTING_AFTER_S = 3, 60.0
@@ -29,10 +29,6 @@ class UnknownState(Unsupported):
 
 class LikelyToStay(CannotCut):
     """The rank's own program has unknown state. It gets a moment, in case it was only probing for a feature."""
-
-
-class WillStay(CannotCut):
-    """An obstacle that programs keep for as long as they run, so that waiting for it to pass is of no use."""
 
 
 class DidNotStop(CannotCut):

@@ -18,8 +18,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from towline.pilot.fence import NoFence
-from towline.pilot.image import epolls, event_files, procfs
-from towline.pilot.image.layout import SCRATCH_START
+from towline.pilot.image import epolls, event_files
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.records import (
     CannotRestore,
@@ -31,9 +30,11 @@ from towline.pilot.image.records import (
     Pipe,
     RankImage,
 )
-from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.sockets import reconnect
 from towline.pilot.image.writable_files import WritableFiles
+from towline.pilot.process import procfs
+from towline.pilot.process.layout import SCRATCH_START
+from towline.pilot.process.remote_process import Call, RemoteProcess
 
 _ONLY_AT_FIRST_OPEN = os.O_CREAT | os.O_EXCL | os.O_TRUNC | os.O_TMPFILE | os.O_NOFOLLOW | os.O_ASYNC
 _changing_modes = threading.Lock()  # or one thread would put back a mode that another has loosened

@@ -20,19 +20,20 @@ from towline.host.cpu import missing_flags
 from towline.host.descriptors import memfd_create
 from towline.host.tasks import together
 from towline.pilot.contracts import NodeContext
-from towline.pilot.image import clocks, layout, limits, rebuild
+from towline.pilot.image import clocks, limits, rebuild
 from towline.pilot.image.copies import Copies, get_file
 from towline.pilot.image.filling import WINDOWS_FD, Filling, Windows, filling_for, inherit
 from towline.pilot.image.paths import Roots
-from towline.pilot.image.pids import GENERATIONS_OF_VERSION_5, PidTable, generations_of, next_generation
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, Place, ProcessState, RankImage, decode
-from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.reopen import reopen_all
 from towline.pilot.image.shared_memory import SharedMemoryNames
 from towline.pilot.image.sharing import stretches_in_common
 from towline.pilot.image.tree import Tree
 from towline.pilot.image.writable_files import WritableFiles, set_status
+from towline.pilot.process import layout
+from towline.pilot.process.pids import GENERATIONS_OF_VERSION_5, PidTable, generations_of, next_generation
+from towline.pilot.process.remote_process import Call, RemoteProcess
 from towline.protocol.base import Digest
 from towline.store.api import Reader
 

@@ -21,8 +21,8 @@ from typing import BinaryIO
 
 from towline.pilot.contracts import NodeContext
 from towline.pilot.directories import MEMORY_PATH, account_directory, remove_tree, try_lock
-from towline.pilot.image.node_objects import NOTES, SHARED_MEMORY_DIR, NodeObjects
 from towline.pilot.image.records import CannotRestore, NameInUse
+from towline.pilot.process.node_objects import NOTES, SHARED_MEMORY_DIR, NodeObjects
 
 _BEGUN = "begun"  # a link whose text is the epoch
 _LOCK_TRIES, _LOCK_RETRY_S = 500, 0.002

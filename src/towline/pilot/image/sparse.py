@@ -6,7 +6,7 @@ from typing import BinaryIO
 
 import numpy as np
 
-from towline.pilot.image.layout import PAGE_BYTES
+from towline.pilot.process.layout import PAGE_BYTES
 
 _STEP_BYTES = 1 << 20
 

@@ -12,7 +12,7 @@ import re
 import stat
 from pathlib import Path
 
-from towline.pilot.image import procfs
+from towline.pilot.process import procfs
 
 # The tool's own help text in GNU's and uutils' coreutils, or BusyBox's. A file of many tools goes by argv[0].
 _HELP_TEXTS = {

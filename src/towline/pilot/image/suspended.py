@@ -7,7 +7,7 @@ import contextlib
 from collections.abc import Iterable
 
 from towline.host.clock import now_s
-from towline.pilot.image import procfs
+from towline.pilot.process import procfs
 
 LIMIT_S = 20.0
 _LOOKS = 3  # if a queue suspends the proxy too, one look may come just before that and one just after

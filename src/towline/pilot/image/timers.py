@@ -8,11 +8,11 @@ from collections import defaultdict
 from collections.abc import Callable, Container, Mapping, Sequence
 
 from towline.host.clock import now_s
-from towline.pilot.image import layout, procfs
-from towline.pilot.image.pids import PidTable
 from towline.pilot.image.records import CannotRestore, Timer
 from towline.pilot.image.refusals import UnknownState
-from towline.pilot.image.remote_process import Call, RemoteProcess
+from towline.pilot.process import layout, procfs
+from towline.pilot.process.pids import PidTable
+from towline.pilot.process.remote_process import Call, RemoteProcess
 
 _TIMER = re.compile(rb"ID: (\d+)\nsignal: (\d+)/(\w+)\nnotify: (\w+)/(\w+)\.(\d+)\nClockID: (-?\d+)")
 _SIGEV_SIGNAL, _SIGEV_NONE, _SIGEV_THREAD_ID = 0, 1, 4

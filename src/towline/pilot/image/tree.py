@@ -12,10 +12,10 @@ import socket
 import struct
 from collections.abc import Container, Sequence
 
-from towline.pilot.image import layout, procfs
-from towline.pilot.image.layout import SCRATCH_START
 from towline.pilot.image.records import CannotRestore, ProcessImage, RankImage
-from towline.pilot.image.remote_process import Call, RemoteProcess
+from towline.pilot.process import layout, procfs
+from towline.pilot.process.layout import SCRATCH_START
+from towline.pilot.process.remote_process import Call, RemoteProcess
 
 _CLONE_PARENT, _WAIT_FOR_ANY_KIND, _PR_SET_CHILD_SUBREAPER = 0x8000, 0x40000000, 36
 _UNSEEN = 0  # flags of a fork whose end sends no signal

@@ -8,8 +8,8 @@ from collections.abc import Sequence
 
 from towline.host.clock import now_s
 from towline.pilot.contracts import NodeContext
-from towline.pilot.image import procfs
 from towline.pilot.memory import own_bytes
+from towline.pilot.process import procfs
 from towline.protocol.levels import Since
 
 _EXACT_COUNTS, _REST_PER_COUNTING_S = 3, 10

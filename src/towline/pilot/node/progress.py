@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from towline.host.clock import now_s
 from towline.pilot.contracts import Ranks
 from towline.pilot.fabric.router.node_file import Mailbox
-from towline.pilot.image import procfs
+from towline.pilot.process import procfs
 from towline.protocol.gang import Activity, Progress
 
 _LEAST_WAITING_OF_WALL, _LEAST_WAITING_OF_CPU, _MOST_IDLE_CPU = 0.25, 0.9, 0.02

@@ -24,7 +24,7 @@ from towline.host.tasks import Tasks
 from towline.net.sockets import short_path
 from towline.pilot.contracts import NodeContext
 from towline.pilot.fabric.other_mpis import NEEDED_VARIABLES
-from towline.pilot.image import procfs
+from towline.pilot.process import procfs
 from towline.protocol.base import Refusal
 from towline.protocol.queue_calls import MOST_CALLS, MOST_CALLS_BYTES, ScriptState, alias_of, pack, unpack
 from towline.protocol.queue_commands import BROADCAST, SUBMITTERS

@@ -21,7 +21,7 @@ from towline.pilot.fabric.environment import serial_setup, setup_for
 from towline.pilot.fabric.part import prepare_serial_steps
 from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
 from towline.pilot.files import Workspace
-from towline.pilot.image import Processes, handlers, job_input, layout, procfs
+from towline.pilot.image import Processes, handlers
 from towline.pilot.image.leftovers import (
     end_idle_tools,
     let_catch_up,
@@ -30,7 +30,6 @@ from towline.pilot.image.leftovers import (
     only_wait_for_idle_tools,
 )
 from towline.pilot.image.limits import lowered
-from towline.pilot.image.pids import rank_of
 from towline.pilot.image.standard_tools import is_copier
 from towline.pilot.node import step_notes
 from towline.pilot.node.cores import CoreClaim
@@ -47,6 +46,8 @@ from towline.pilot.node.step_shell import keeping_functions
 from towline.pilot.node.step_table import NodeStep, StepTable
 from towline.pilot.node.verdict import Ending, with_stderr
 from towline.pilot.node.withheld_stdin import WithheldStdin
+from towline.pilot.process import job_input, layout, procfs
+from towline.pilot.process.pids import rank_of
 from towline.pilot.software.bundles import read_settings, read_submitter
 from towline.pilot.software.queue_commands import STAND_IN
 from towline.protocol.base import Digest

@@ -17,8 +17,9 @@ from typing import NamedTuple, Protocol
 from towline.host.tasks import Tasks, cancel_all
 from towline.net.sockets import short_path
 from towline.pilot.contracts import NodeContext
-from towline.pilot.image import limits, procfs
+from towline.pilot.image import limits
 from towline.pilot.node.withheld_stdin import is_withheld
+from towline.pilot.process import procfs
 from towline.protocol.base import Record
 from towline.protocol.steps import Inherited
 

@@ -10,8 +10,8 @@ import ctypes
 import os
 
 from towline.pilot.contracts import NodeContext
-from towline.pilot.image import procfs
 from towline.pilot.image.event_files import SYS_INOTIFY_ADD_WATCH, SYS_INOTIFY_INIT1
+from towline.pilot.process import procfs
 
 _IN_ACCESS = 1
 _NAME = "withheld-stdin"

@@ -31,7 +31,7 @@ from pathlib import Path
 from towline.host.tasks import Tasks, for_each
 from towline.net.sockets import answer_datagram, short_path
 from towline.pilot.contracts import NodeContext
-from towline.pilot.image.pids import rank_of
+from towline.pilot.process.pids import rank_of
 from towline.pilot.software.bundles import BundleFiles, read_settings, read_software, read_submitter
 from towline.pilot.software.first_release import FirstStarter
 from towline.pilot.software.in_python import prepare_pythons

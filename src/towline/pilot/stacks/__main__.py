@@ -20,8 +20,8 @@ import drgn
 import msgspec
 
 from towline.host.elf import GLIBC, read_linkage
-from towline.pilot.image import layout
-from towline.pilot.image.remote_process import RemoteProcess
+from towline.pilot.process import layout
+from towline.pilot.process.remote_process import RemoteProcess
 from towline.pilot.stacks.work import Binary, Stopped, Unwound
 from towline.protocol.stacks import Frame
 

@@ -9,9 +9,9 @@ from dataclasses import dataclass
 
 from towline.net.sockets import short_path
 from towline.pilot.contracts import NodeContext
-from towline.pilot.image import procfs
-from towline.pilot.image.pids import rank_of
-from towline.pilot.image.remote_process import RemoteProcess
+from towline.pilot.process import procfs
+from towline.pilot.process.pids import rank_of
+from towline.pilot.process.remote_process import RemoteProcess
 from towline.pilot.stacks.unwinding import unwind
 from towline.protocol.stacks import in_a_sentence
 

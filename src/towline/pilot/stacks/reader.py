@@ -7,9 +7,9 @@ from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from towline.host.clock import now_s
 from towline.host.tasks import cancel_all
 from towline.pilot.contracts import NodeContext, Ranks
-from towline.pilot.image import layout, procfs
 from towline.pilot.image.parking import park_those_that_can
-from towline.pilot.image.remote_process import RemoteProcess
+from towline.pilot.process import layout, procfs
+from towline.pilot.process.remote_process import RemoteProcess
 from towline.pilot.stacks.unwinding import unwind
 from towline.pilot.stacks.work import Unwound
 from towline.protocol.base import Refusal

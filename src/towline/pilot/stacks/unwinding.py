@@ -11,8 +11,8 @@ from collections.abc import Mapping
 import msgspec
 
 from towline.pilot.fence import NoFence
-from towline.pilot.image import procfs
-from towline.pilot.image.remote_process import RemoteProcess
+from towline.pilot.process import procfs
+from towline.pilot.process.remote_process import RemoteProcess
 from towline.pilot.stacks.work import Binary, Stopped, Unwound
 
 log = logging.getLogger(__name__)

@@ -25,7 +25,7 @@ from towline.pilot.contracts import CannotCut, NodeContext
 from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.errors import readable
 from towline.pilot.files.replica.changes import FoundInMemory, SoughtInMemory
-from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, NodeObjects, is_shared_memory
+from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, NodeObjects, is_shared_memory
 from towline.protocol.levels import Since
 
 # Runtimes make these under random names, and work without them or for one process only.

@@ -11,7 +11,7 @@ from towline.pilot.files.outside.outside_inputs import OutsideInputs
 from towline.pilot.files.replica.file_table import FIRST_FILES, OUTSIDE, UNREAD, WRITABLE
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.requests.requests import ASK_AGAIN, Handlers, Kind, Request
-from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
+from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 
 _MOST_TO_REMEMBER = FIRST_FILES // 2
 _NO_FILE = 2  # RANK_GIVEN_NO_FILE in native/files/call.h

@@ -17,7 +17,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
 from towline.host.raw_calls import MARK as MARK
-from towline.pilot.image.pids import NOBODY
+from towline.pilot.process.pids import NOBODY
 from towline.pilot.system_calls import FIRST_X32_CALL, absent_ranges
 
 _GUARDED = 800  # in native/files/guard.c

@@ -35,8 +35,8 @@ from towline.pilot.files.tracing.filters import (
 from towline.pilot.files.tracing.raw_calls import RawCalls
 from towline.pilot.files.tracing.raw_paths import RawPaths, path_given, resolve
 from towline.pilot.files.tracing.tracer import Tracer
-from towline.pilot.image.node_objects import is_shared_memory
-from towline.pilot.image.pids import rank_of
+from towline.pilot.process.node_objects import is_shared_memory
+from towline.pilot.process.pids import rank_of
 
 _NOTICE, _RESPONSE = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _RECEIVE, _RESPOND, _GO_ON = 0xC0502100, 0xC0182101, 1

@@ -17,7 +17,7 @@ from towline.pilot.files.tracing import filters, tracer
 from towline.pilot.files.tracing.glibc_calls import GlibcCalls, part_at
 from towline.pilot.files.tracing.traced_owner import TracedOwner
 from towline.pilot.files.tracing.unobserved import reads_by_itself
-from towline.pilot.image import procfs
+from towline.pilot.process import procfs
 from towline.protocol.levels import Since
 
 _USE_FILES = {*filters.PATH_CALLS, filters.Call.MMAP}

@@ -10,7 +10,7 @@ from collections.abc import Container, Sequence
 from ctypes import c_int
 
 from towline.pilot.files.tracing.filters import ID_ARGUMENTS
-from towline.pilot.image.pids import NOBODY, PidTable
+from towline.pilot.process.pids import NOBODY, PidTable
 
 PTRACE, WAIT4, WAITID = 101, 61, 247
 _GIVE_AN_ID = (WAIT4, 121, 124)  # getpgid and getsid

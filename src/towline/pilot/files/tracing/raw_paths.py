@@ -22,8 +22,8 @@ from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.tracing.filters import LOOKS, PATH_CALLS, PathArguments
 from towline.pilot.files.tracing.glibc_calls import Part, part_at
 from towline.pilot.files.tracing.unobserved import reads_by_itself
-from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
-from towline.pilot.image.pids import rank_of
+from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, is_shared_memory
+from towline.pilot.process.pids import rank_of
 from towline.protocol.software import MACHINES_PATH
 
 # From a path, whether a link at its end is followed, whether it is read, and whether the program is the job's own

@@ -10,8 +10,8 @@ from collections.abc import Sequence
 from ctypes import c_uint
 from pathlib import Path
 
-from towline.pilot.image import layout, owner
-from towline.pilot.image.pids import rank_of
+from towline.pilot.process import layout, owner
+from towline.pilot.process.pids import rank_of
 
 _USER, _GROUP = 0, 1
 _RESULTS = {102: _USER, 107: _USER, 104: _GROUP, 108: _GROUP}  # getuid, geteuid, getgid and getegid

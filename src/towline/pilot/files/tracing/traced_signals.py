@@ -11,8 +11,7 @@ import signal
 import struct
 from collections.abc import Container
 
-from towline.pilot.image import layout, procfs
-from towline.pilot.image.parking import loads_shim
+from towline.pilot.process import layout, procfs
 
 _OF_THE_QUEUE = [number for number in layout.SHIELDED if number != layout.PARK_SIGNAL]
 _CODE_AT, _STATUS_AT = 8, 24  # in a siginfo_t
@@ -62,7 +61,7 @@ def to_deliver(thread: int, info: SignalInfo, family: Container[int]) -> int:
         return 0 if number in _OF_THE_QUEUE and info.sender not in family else number
     real = layout.program_signal(number)
     with contextlib.suppress(OSError):
-        if (real == layout.PARK_SIGNAL or _is_ignored(thread, real)) and loads_shim(thread):
+        if (real == layout.PARK_SIGNAL or _is_ignored(thread, real)) and procfs.loads_shim(thread):
             return number  # a Go program that is linked dynamically sets its handlers through the library
     info.number, info.errno = real, layout.SENDER_IS_FIXED
     return real

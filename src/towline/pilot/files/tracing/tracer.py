@@ -30,8 +30,8 @@ from towline.pilot.files.tracing.glibc_calls import Part, part_at
 from towline.pilot.files.tracing.raw_paths import EXECVE, Detour, RawPaths, path_given
 from towline.pilot.files.tracing.traced_owner import TracedOwner
 from towline.pilot.files.tracing.unobserved import reads_by_itself
-from towline.pilot.image import job_input, layout, procfs
-from towline.pilot.image.pids import NOBODY
+from towline.pilot.process import job_input, layout, procfs
+from towline.pilot.process.pids import NOBODY
 
 _GET_REGISTERS, _SET_REGISTERS, _DETACH, _TO_NEXT_CALL, _SEIZE, _INTERRUPT, _LISTEN = (
     12,

@@ -13,9 +13,9 @@ import time
 from collections.abc import Container, Iterator
 from pathlib import Path
 
+from towline.pilot.contracts import WillStay
 from towline.pilot.fence import NoFence
-from towline.pilot.image import procfs
-from towline.pilot.image.refusals import WillStay
+from towline.pilot.process import procfs
 
 SHARED_MEMORY_DIR = b"/dev/shm"
 NOTES = "objects"

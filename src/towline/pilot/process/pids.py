@@ -12,8 +12,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-from towline.pilot.image import procfs
-from towline.pilot.image.layout import RUN_DIR_FD
+from towline.pilot.process import procfs
+from towline.pilot.process.layout import RUN_DIR_FD
 
 MAX_PROCESSES = 1023  # of one rank; the rank parent takes one more entry
 _RANK_VARIABLE = re.compile(rb"(?:^|\0)TOWLINE_RANK=(-?\d+)\0")

@@ -4,7 +4,7 @@ import contextlib
 import os
 import re
 
-from towline.pilot.image import procfs
+from towline.pilot.process import procfs
 
 MARK = os.O_DSYNC  # among the flags of the job's input, for which it means nothing
 _OWN_DESCRIPTOR = re.compile(rb"/dev/stdin|/(?:dev|proc/self)/fd/(\d+)")

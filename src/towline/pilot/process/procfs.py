@@ -6,6 +6,8 @@ import re
 from functools import lru_cache
 from typing import NamedTuple
 
+from towline.pilot.process import layout
+
 DELETED = b" (deleted)"
 _SYS_GETDENTS64, _SYS_KCMP = 217, 312
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -168,3 +170,12 @@ def read_directory(fd: int) -> bool:
     batch = ctypes.create_string_buffer(1 << 15)
     size: int = _libc.syscall(ctypes.c_long(_SYS_GETDENTS64), ctypes.c_long(fd), batch, ctypes.c_long(len(batch)))
     return size > 0
+
+
+def loads_shim(pid: int) -> bool:
+    """True also for a process that is starting or ending."""
+    try:
+        maps = read(pid, "maps")
+    except PermissionError:  # it is setuid, or has asked not to be looked at
+        return bool(int(table(pid, "status")[b"SigCgt"], 16) & layout.signal_bit(layout.PARK_SIGNAL))
+    return not maps or layout.LIBRARY.name.encode() in maps
