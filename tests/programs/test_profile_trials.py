@@ -122,7 +122,20 @@ def test_so_is_a_branch_for_an_entry_of_a_search_path(tmp_path, text):
     assert both(tmp_path, text, "module load cc", {"CPATH": "/opt/intel/include"}) == ("refused", "ifx")
 
 
-def test_so_is_a_branch_for_two_changes_at_once(tmp_path):
+def test_a_chain_from_a_bare_shell_passes_the_profile_its_own_results(tmp_path):
+    (tmp_path / "in").mkdir()
+    (tmp_path / ".profile").write_text("""
+        export DATA=${DATA-/data} OUT=/lib:$OUT SEA=${SEA:-red}; [ $SEA = black ] && export DEEP=1
+        [ -z "$ONE" ] && export ONE=1; [ -z "$TWO" ] && export TWO=2
+    """)
+    real = start = {"HOME": str(tmp_path), "PATH": os.defpath}
+    profile, passed = learnt(start, tmp_path / "in", "#!/bin/bash -l\n"), {}
+    for _ in range(4):
+        passed, real = passed | after_profile(profile, None, passed, ""), after_login("/bin/bash", real)
+        assert all(passed[name] == real[name] for name in ("DATA", "OUT", "SEA", "ONE", "TWO"))
+
+
+def test_a_branch_for_two_changes_at_once_is_refused(tmp_path):
     text = 'export A=$A B=$B; [ -n "$A" ] && [ -n "$B" ] && OUT=both'
     assert both(tmp_path, text, "export A=$1 B=$2", {"A": "1", "B": "2"}) == ("refused", "both")
 

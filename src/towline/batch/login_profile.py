@@ -10,7 +10,7 @@ from towline.protocol.login_profile import BACK, FRONT, WHOLE, Outcome, Profile,
 
 _REMEDY = "Drop the -l from its first line, so that it keeps the job's variables"
 _COMMAND = r"(?m)^[^#\n]*?(?<![\w/.-])"
-SETS_SOFTWARE_UP = re.compile(rf"{_COMMAND}(module|ml|conda|mamba|spack|source|\.) +\S")
+_SETS_SOFTWARE_UP = re.compile(rf"{_COMMAND}(module|ml|conda|mamba|spack|source|\.) +\S")
 UNLOADS_MODULES = re.compile(
     rf"{_COMMAND}((module|ml)( +-\S+)* +(purge|reset|restore|unload|rm|del|swap|sw|switch)\b|ml( +\S+)*? +-\w\w)"
 )
@@ -55,7 +55,7 @@ def _modules(variables: Mapping[bytes, bytes | None]) -> set[bytes]:
 def _has_last_word(script: str, profile: Profile, *, has_unloaded: bool) -> bool:
     """Whether it sets its software up itself. Modules that the profile may load again, it must unload again."""
     if not (has_unloaded and profile.unloading_scripts):
-        return bool(SETS_SOFTWARE_UP.search(script))
+        return bool(_SETS_SOFTWARE_UP.search(script))
     names = "|".join(map(re.escape, profile.unloading_scripts))
     return bool(UNLOADS_MODULES.search(script) or re.search(rf"{_COMMAND}(source|\.) +\S*({names})", script))
 
@@ -65,7 +65,7 @@ def _refuse_untried_together(profile: Profile, changed: Outcome) -> None:
     turned = {
         name: list(trials.exact) == [value]
         for name, value in changed.items()
-        if (trials := profile.trials.get(name)) and trials.is_tested
+        if (trials := profile.trials.get(name)) and trials.is_tested and value != profile.after_start.get(name)
         if trials.replaced is None or not (value and profile.start.get(name))
     }
     if len(turned) > 1 and not all(turned.values()):

@@ -1,6 +1,6 @@
 """Learns what the submitter's profile does to variables, by running it with marked values.
 
-A variable is tried alone if the job's scripts assign it, or if the profile reads it and a tool such as `module` may
+A variable is tried alone if the job's scripts assign it, or if the profile reads it, since a tool such as `module` may
 change it. The profile's other variables are tried all together.
 """
 
@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
-from towline.batch.login_profile import SETS_SOFTWARE_UP, UNLOADS_MODULES
+from towline.batch.login_profile import UNLOADS_MODULES
 from towline.batch.shells import interpreter_of, is_login, shell_among
 from towline.programs.login import after_login, of_a_new_login
 from towline.programs.profile_reads import reads_of_profile
@@ -57,7 +57,7 @@ def learn_profile(
 
     Raises Refusal if the profile fails.
     """
-    assigned = assigned_in(text := "\n".join(code for _, code in scripts))
+    assigned = assigned_in("\n".join(code for _, code in scripts))
     with ThreadPoolExecutor(_AT_ONCE) as pool:
         fresh = pool.submit(of_a_new_login, shell)
         tracing = pool.submit(reads_of_profile, shell, start, assigned)
@@ -69,8 +69,7 @@ def learn_profile(
         others = {name for name in reads.used.difference(assigned) if not _STATE_OF_A_TOOL.fullmatch(name)}
         others = set(map(os.fsdecode, sent(dict.fromkeys(others, "-"))))
         unknown = [*alone, *sorted(reads.tested.intersection(assigned).difference(alone))]
-        if SETS_SOFTWARE_UP.search(text):
-            alone += sorted(others, key=lambda name: (not _SEARCH_PATH.fullmatch(name), name not in own, name))
+        alone += sorted(others, key=lambda name: (not _SEARCH_PATH.fullmatch(name), name not in own, name))
         trials = bench.try_together(own.difference(assigned, others)) | dict.fromkeys([*unknown, *others], Trials())
         trials |= zip(alone, pool.map(bench.try_alone, alone[:_MOST_TRIED_ALONE]), strict=False)
         for name in (*unknown, *others):
@@ -83,6 +82,9 @@ def learn_profile(
                 trials[name] = replace(trials[name], is_left_to_tools=name not in assigned)
             else:
                 trials[name] = replace(trials[name], is_tested=name in reads.tested)
+        twice = sent(after_login(shell, usual))  # a chain's third leg passes the profile its own results
+        for key, own_value in sent({name: usual[name] for name in others & usual.keys()}).items():
+            trials[os.fsdecode(key)] = replace(trials[os.fsdecode(key)], exact={own_value: {key: twice.get(key)}})
         spelt_out = [(name, value) for name in unknown for value in assigned[name]][:_MOST_TRIED_ALONE]
         outcomes = dict(zip(spelt_out, pool.map(bench.try_values, [dict([each]) for each in spelt_out]), strict=True))
         for (name, value), outcome in outcomes.items() if bench.are_independent(outcomes) else ():
