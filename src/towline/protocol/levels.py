@@ -72,5 +72,6 @@ class Since:
     SUCCESS_AFTER_START = 5  # what was written before MPI_Init shows no success
     RELAYED_PARCELS = 5  # in calls such as MPI_Alltoallv, ranks that are in the call pass on their neighbours' blocks
     REDUCTIONS_IN_PARTS = 5  # a long vector is reduced in parts that stay in the caches
+    SCATTERS_WITH_ROOM = 5  # under Intel MPI, the root of a scatter first says how long its blocks are
     STACKS = 5  # a process shows the proxy its threads' registers when it is parked, and before it dies of a fault
     ADDRESSES_BY_NODE = 5  # the file `addresses` has an entry for each node, not for each rank
