@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from towline.client.fetching import branch_writes
 from towline.client.fetching.destination import Fetch, Part, write_job
 from towline.client.fetching.following import Chain, Stage
 from towline.client.fetching.merging import OnConflict
@@ -181,6 +182,10 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
             inputs, reader = _without_inputs(shared, job, output, root, error), output_reader
         if inputs.paths and identity not in shared.own_jobs:  # another user's job must not choose where files go
             inputs.paths.written = []
+        if inputs.paths and job.branched_from:
+            if (outside := await asyncio.to_thread(branch_writes.written_outside, inputs, output)).entries:
+                await write_job(shared, output_reader, identity, Tree([]), outside, directory / branch_writes.FOLDER)
+            inputs.paths.written, inputs.paths.shared_targets = [], inputs.paths.targets
         if delivered := Patterns([each.pattern for each in job.deliveries]):
             output.rewritten += await asyncio.to_thread(_delivered_whole, delivered, output)
         write = functools.partial(write_job, shared, output_reader, identity, inputs, output)

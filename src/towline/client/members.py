@@ -115,6 +115,10 @@ def _members_at_once(array: str | None) -> int | None:
     return parse_array(array)[1] if array else None
 
 
+def values_by_member(job: Job) -> dict[int | None, Values]:
+    return {number: _values(number, parameters) for number, parameters in _rows(job).items()}
+
+
 def _rows(job: Job) -> Mapping[int, Values] | Mapping[None, Values]:
     numbers = parse_array(job.array)[0] if job.array else None
     if not job.parameters:

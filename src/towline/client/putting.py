@@ -5,7 +5,7 @@ import contextlib
 import os
 import secrets
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -59,11 +59,11 @@ async def put(
     on_wait: Callable[[JobStatus], object] | None,
 ) -> dict[JobId, Placed]:
     """Raises Refusal if any job does not get them, once all the others have."""
-    await asyncio.to_thread(_check, files, may_send_keys=session.network.home.deployment.is_one_machine)
+    await asyncio.to_thread(check_files, files, may_send_keys=session.network.home.deployment.is_one_machine)
     waiting = _Waiting(problems={job.id: f"it has ended already, as {job.state}" for job in jobs if job.state in ENDED})
     groups: dict[tuple[str, ...], list[JobId]] = defaultdict(list)
     for job in (job for job in jobs if job.state not in ENDED):
-        groups[_places(files, job.input_path, directory)].append(job.id)
+        groups[places_of(files, job.input_path, directory)].append(job.id)
     for places, ids in groups.items():
         for batch in batches(ids, api.MAX_JOBS_PER_REQUEST):
             key = await _send(session, list(batch), dict(zip(places, files, strict=True)), progress)
@@ -75,7 +75,7 @@ async def put(
     return {job: Placed(list(places), waiting.checkpoints[job]) for places, ids in groups.items() for job in ids}
 
 
-def _check(files: Sequence[Path], *, may_send_keys: bool) -> None:
+def check_files(files: Sequence[Path], *, may_send_keys: bool) -> None:
     if not files:
         raise Refusal("name at least one file to put", "invalid")
     found: list[str] = []
@@ -98,7 +98,7 @@ def _check(files: Sequence[Path], *, may_send_keys: bool) -> None:
             )
 
 
-def _places(files: Sequence[Path], input_path: str, directory: str | None) -> tuple[str, ...]:
+def places_of(files: Sequence[Path], input_path: str, directory: str | None) -> tuple[str, ...]:
     """A file below the job's input directory keeps its place there. Any other goes to the top, or to `directory`."""
     top = os.path.normpath(directory or ".")
     if top.startswith("/") or top.split("/")[0] == "..":
@@ -136,10 +136,13 @@ async def _send(session: Session, ids: list[JobId], files: Mapping[str, Path], p
         with contextlib.suppress(OSError, Refusal):
             await session.leader.call(api.Withdraw(key=key, once=""), list[JobId])  # which frees the room
         raise
-    names = [os.fsencode(name).decode(errors="backslashreplace")[-60:] for name in list(files)[:_NAMES_SHOWN]]
-    what = ", ".join(names) + (f" and {len(files) - len(names):,} more" if len(files) > len(names) else "")
-    await session.leader.call(api.PutFiles(key=key, ids=ids, files=tree, what=what, uploaded_to=site))
+    await session.leader.call(api.PutFiles(key=key, ids=ids, files=tree, what=describe(files), uploaded_to=site))
     return plan.hold
+
+
+def describe(places: Collection[str]) -> str:
+    names = [os.fsencode(name).decode(errors="backslashreplace")[-60:] for name in list(places)[:_NAMES_SHOWN]]
+    return ", ".join(names) + (f" and {len(places) - len(names):,} more" if len(places) > len(names) else "")
 
 
 async def _wait(

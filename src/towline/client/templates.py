@@ -27,15 +27,18 @@ class Templates:
                 raise Refusal(f"say where in the working directory the template {source} goes, as in {source}:data")
             if (directory / name).is_dir() or not (directory / name).parent.is_dir():
                 raise Refusal(f"the template {source} cannot become {name}: name a file in a folder that exists")
-            text = self._read(directory / source)
-            try:
-                result = fill(text, values, may_be_code=True)
-            except Refusal as refusal:
-                raise Refusal(f"in the template {source}: {refusal}") from None
-            if result == text:
+            result = self.text_for(directory / source, values, source)
+            if result == self._read(directory / source).encode(errors="surrogateescape"):
                 raise Refusal(f"the template {source} has nothing to fill in. Write {{member}} or {{COLUMN}} in it")
-            filled[os.fsencode(name)] = directory / source, result.encode(errors="surrogateescape")
+            filled[os.fsencode(name)] = directory / source, result
         return filled
+
+    def text_for(self, source: Path, values: Values, shown: str = "") -> bytes:
+        text = self._read(source)
+        try:
+            return fill(text, values, may_be_code=True).encode(errors="surrogateescape")
+        except Refusal as refusal:
+            raise Refusal(f"in the template {shown or source}: {refusal}") from None
 
     def made_from(self, path: Path, directory: Path, values: Values) -> Path | None:
         """The job's file that is filled from this one, if it is a template."""

@@ -282,9 +282,13 @@ class TreeUploader:
         supplied = [index for index, entry in enumerate(scan.entries) if entry.path in filled] if filled else []
         return await put_tree(self._writer, Tree(scan.entries, scanned.paths, supplied))
 
-    async def put_files(self, files: Mapping[str, Path | bytes], progress: Progress | None = None) -> Digest:
+    async def put_files(
+        self, files: Mapping[str, Path | bytes], progress: Progress | None = None, modes: Mapping[str, int] = {}
+    ) -> Digest:
         """A tree with each of these files, directories or contents at the given path, in the place of any there."""
         scan = await asyncio.to_thread(_scan_files, files)
+        for source in scan.sources if modes else ():
+            source.file.mode = modes.get(os.fsdecode(source.file.path), source.file.mode)
         await self._put_content(scan, progress)
         return await put_tree(self._writer, Tree(scan.entries))
 

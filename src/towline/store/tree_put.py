@@ -30,14 +30,18 @@ class Destination:
 
         A file takes the place of whatever has its name, as with `mv`. A Refusal leaves everything as it was.
         """
-        places = [self._place(entry) for entry in put]
-        if len(set(filter(None, places))) < sum(map(bool, places)):
-            raise Refusal("two of the files would have the same place, through a link in the job's directory")
+        places = self.places_for(put)
         for place, entry in zip(places, put, strict=True):
             if place:
                 self._files.put(place, entry)
         top = self._files.directory
         return [place[len(top) + 1 :] if is_within(place, top) else place for place in places]
+
+    def places_for(self, put: list[Named]) -> list[bytes]:
+        places = [self._place(entry) for entry in put]
+        if len(set(filter(None, places))) < sum(map(bool, places)):
+            raise Refusal("two of the files would have the same place, through a link in the job's directory")
+        return places
 
     def _place(self, entry: Named) -> bytes:
         files, shown = self._files, entry.path.decode(errors="backslashreplace")

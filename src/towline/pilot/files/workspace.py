@@ -102,6 +102,7 @@ class Workspace:
         cuts = self._cuts = Cuts(context, replica, self._on_error)
         content = self._content = Content(context, replica, cuts.preserve, tasks)
         self.looking, self.puts = Looking(replica, content), Puts(context, replica, content, cuts.sought)
+        self.unread = content.unread
         exchange = self._exchange = Exchange(context, replica, content, cuts.preserve, tasks)
         self.dropping = Dropping(context.launch.spec, replica, tasks)
         self._token = TokenHolder(replica, exchange, tasks)
@@ -181,7 +182,8 @@ class Workspace:
         if context.launch.level >= Since.MENDED_NAMES:
             self._tasks.start(self._mending.run())
 
-        await self._content.bring_all(replica.missing if self._brings_all_at_once(laid) else laid.libraries)
+        ahead = (each for each in replica.missing if each not in self.unread.paths or each in laid.libraries)
+        await self._content.bring_all(ahead if self._brings_all_at_once(laid) else laid.libraries)
         if spec.stdin:
             await self.expect_look(self.cwd / spec.stdin)
         for program in spec.programs:

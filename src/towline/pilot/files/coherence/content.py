@@ -19,6 +19,7 @@ from towline.pilot.files.replica.idle_files import UNASKED
 from towline.pilot.files.replica.model import AtNode, InChunk, Source, is_library
 from towline.pilot.files.replica.replica import Preserve, Replica
 from towline.pilot.files.replica.spans import END, Spans
+from towline.pilot.files.replica.unread import Unread
 from towline.protocol.base import Digest, Message, Refusal
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, is_in_dataset
 from towline.store.datasets.addresses import ALL_PIECES, Address
@@ -45,6 +46,7 @@ class Read(Message):
 class Content:
     def __init__(self, context: NodeContext, replica: Replica, preserve: Preserve, tasks: Tasks) -> None:
         self._context, self._replica, self._preserve, self._tasks = context, replica, preserve, tasks
+        self.unread = Unread(replica)
         self._numbers = itertools.count(UNASKED + 1)
         self._room = asyncio.Semaphore(_LOADS_AT_ONCE)
         self._room_to_serve = asyncio.Semaphore(_LOADS_AT_ONCE)
@@ -81,6 +83,7 @@ class Content:
 
     async def bring(self, file_id: int, start: int = 0, end: int = END) -> None:
         """Returns once none of the range is missing."""
+        self.unread.note_brought(file_id)
         self._request_with_read_ahead(file_id, start, end)
         while (missing := self._replica.missing.get(file_id)) and (first := missing.first_within(start, end)):
             if first[2] == UNASKED:
@@ -147,7 +150,8 @@ class Content:
                 wider = _joined(
                     (file_id, origin, origin + MAX_CHUNK_BYTES) for (file_id, _, _), origin in pieces.items()
                 )
-                wider += [(file_id, 0, END) for file_id in self._neighbours_in(holder, next(iter(pieces))[0])]
+                small = self._neighbours_in(holder, next(iter(pieces))[0])
+                wider += [(file_id, 0, END) for file_id in small if file_id not in self.unread.paths]
                 loads = [self._held_by(holder, wider)]
             else:
                 neighbours = self._held_by(holder, self._small_neighbours(holder, pieces))

@@ -93,6 +93,7 @@ class ContentRequests:
 
     async def _fetch(self, file_id: int, start: int, end: int) -> int:
         with self._replica.pinned(file_id):
+            self._content.unread.note_asked_for(file_id)
             await self._content.bring(file_id, start, end)
             await self._evicting.note_fetched(file_id)
             entry = self._replica.entry(file_id)
@@ -129,6 +130,7 @@ class ContentRequests:
         if keep_current:
             await self._keep_current(file_id)
         await self._claims.recall(file_id)
+        self._content.unread.note_asked_for(file_id)
         await self._content.bring(file_id)
         await self._evicting.note_fetched(file_id)
 

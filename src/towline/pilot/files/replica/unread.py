@@ -1,0 +1,39 @@
+"""Knows which of a branch's changed files no process of this node has read.
+
+Their content stays in the store until a process asks for it, and that request is the proof. Unlike an access time it
+outlasts the file, and does not come when the job first overwrites the file and then reads its own version.
+"""
+
+import contextlib
+import os
+
+from towline.pilot.access_times import is_unread
+from towline.pilot.files.replica.replica import Replica
+
+
+class Unread:
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self.paths: dict[int, bytes] = {}  # as in `Snapshot.unread`
+        self._brought: set[int] = set()
+
+    def note_asked_for(self, file_id: int) -> None:
+        self.paths.pop(file_id, None)
+
+    def note_brought(self, file_id: int) -> None:
+        """Readers need not ask from now on, as when it came for a static program or for `towline cat`."""
+        if file_id in self.paths:
+            self._brought.add(file_id)
+
+    def remaining(self) -> list[int]:
+        self._replica.drain()
+        for file_id in [each for each in self._brought & self.paths.keys() if self._may_have_been_read(each)]:
+            del self.paths[file_id]
+        return list(self.paths)
+
+    def _may_have_been_read(self, file_id: int) -> bool:
+        replica = self._replica
+        if replica.is_file(file_id) and not replica.read_ns(file_id):
+            with contextlib.suppress(OSError):  # it has just lost its name
+                return not is_unread(os.stat(replica.model.path(file_id), dir_fd=replica.root_fd))
+        return True
