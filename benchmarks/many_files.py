@@ -153,6 +153,15 @@ def programs_s(scratch, members, files):
     return time.monotonic() - began_s
 
 
+def show_phases(client, forecasts, analysis, began_at):
+    """When the first and the last of the jobs got so far, by their stories."""
+    for what, jobs in (("members", forecasts), ("analysis", [analysis])):
+        times_s = defaultdict(list)
+        for line in (line for job in jobs for line in client.story(job) if line.kind != "submitted"):
+            times_s[line.kind].append(line.at - began_at)
+        print(f"  {what}:", ", ".join(f"{kind} {min(at):.1f}-{max(at):.1f}" for kind, at in times_s.items()))
+
+
 def cycles(scratch, args):
     members, files = args.members, args.files or 256
     (scratch / "in/forecast").write_text(FORECAST)
@@ -162,7 +171,7 @@ def cycles(scratch, args):
         where, analyses, taken = {"ranks": 1, "input": str(scratch / "in"), "sites": ["a"]}, [], []
         for cycle in range(CYCLES):
             command = ["sh", "forecast", "{member}", files]
-            client.submit(Job(command=command, array=f"1-{members}", name=f"f{cycle}", input_from=taken, **where))
+            ids = client.submit(Job(command=command, array=f"1-{members}", name=f"f{cycle}", input_from=taken, **where))
             forecasts = [f"f{cycle}:1-{members}:s/*:m/{{from}}"]
             analyses += client.submit(Job(command=["sh", "analysis", members], input_from=forecasts, **where))
             taken = [f"{analyses[-1]}:r{{member}}/*"]
@@ -175,6 +184,7 @@ def cycles(scratch, args):
             )
             meter.show(f"cycle {cycle}{beyond}")
             ended_at = status.ended_at
+        show_phases(client, ids, analyses[-1], client.status(analyses[-2]).ended_at)
 
 
 if __name__ == "__main__":
