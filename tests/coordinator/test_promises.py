@@ -412,7 +412,8 @@ def test_a_job_whose_cuts_keep_failing_says_so_once(monkeypatch):
     job = scene.submit(steps=200)
     scene.wait(60)
     assert scene.record(job).incarnation.answered_cut > 1
-    assert scene.status(job).reason == "its last cut failed: its store takes no writes"
+    node = scene.record(job).incarnation.nodes[0].name
+    assert scene.status(job).reason == f"its last cut failed: its store takes no writes (on {node})"
     assert scene.story(job).count("cut failed") == 1
 
 

@@ -181,6 +181,7 @@ class Users:
             asked_before_s = asked_s
             asked_s, jobs = self._insist("status", None, lambda: (now_s(), self._client.jobs()))
             for job in jobs:
+                job.spent = job.last_output = None  # these change with every second, and no promise covers them
                 if job.name in self._rerun and job.id != self.ids[job.name]:
                     job.name += AGAIN
             if listed != (listed := sorted((job.name, job.id) for job in jobs)) or asked_s % 2 < 0.2:

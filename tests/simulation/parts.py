@@ -218,6 +218,12 @@ class Output:
     def freeze(self) -> Frozen:
         return frozen(piece_of(self.hosted, stdout=dict(self.hosted.stdout)))
 
+    def last_line(self) -> None:
+        return None
+
+    def other_errors(self, ranks: range, known: str, within_s: float) -> None:
+        return None
+
     def stderr_tail(self, rank: int) -> str:
         return ""
 

@@ -46,6 +46,7 @@ class Failure(Cause, frozen=True):
     is_abort: bool = False  # the status was given to MPI_Abort, so it stands for no signal
     is_final: bool = False  # a retry would end in the same way
     node: Node | None = None  # None: the job as a whole has failed
+    process: int | None = None  # the id of the one whose end it was, if any
 
 
 class CutProblem(Cause, frozen=True):
@@ -62,7 +63,7 @@ class NodeSilent(Cause, frozen=True):
 
 
 class NoLease(Cause, frozen=True):
-    words = "{node} has no lease"
+    words = "{node} has no lease, since it does not hear from the coordinator"
     node: Node
 
 
@@ -102,6 +103,8 @@ class NodeUnavailable(NodeTrouble, frozen=True):
 class NodeFault(NodeTrouble, frozen=True):
     """A restore, or something else that may well recur, failed on a pilot that seemed healthy."""
 
+    words = "{text} (on {node})"
+
 
 class FileLacking(NodeTrouble, frozen=True):
     """Its site lacks a file that could not travel with the checkpoint."""
@@ -110,6 +113,7 @@ class FileLacking(NodeTrouble, frozen=True):
 class NetworkFault(NodeTrouble, frozen=True):
     """Messages to or from its ranks were lost."""
 
+    words = "{text} (seen on {node})"
     provider: str = ""  # the libfabric provider that is to blame, if one is
 
 

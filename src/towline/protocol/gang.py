@@ -16,6 +16,7 @@ import msgspec
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, Record
 from towline.protocol.causes import Failure as Failure
 from towline.protocol.delivery import NodeRequest as AboutDelivery
+from towline.protocol.progress import PrintedLine
 from towline.protocol.snapshot import Follow
 from towline.protocol.stacks import GetStacks
 from towline.protocol.steps import Span, Step
@@ -134,6 +135,7 @@ class NodeState(Record):
     leased: bool = True
     unreachable: list[int] = []
     killed: list[str] = []  # names of what was still running in the background at the job's end
+    last_line: PrintedLine | None = None
 
 
 class ListLooks(Message):
@@ -189,6 +191,13 @@ class SearchBeforeStart(Message):
     """-> bool: whether one of the node's ranks printed the text before the model's start."""
 
     text: str
+
+
+class FindErrors(Message):
+    """-> tuple[int, str] | None: the lowest rank whose stderr has lately said more than `known`, and how that ends."""
+
+    known: str
+    within_s: float
 
 
 class AreLeftoversIdle(Message):
@@ -318,7 +327,7 @@ class EndCut(Message):
 EventRequest = SignalRanks | PlaceFiles | CheckHandlers
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
 _AboutUse = AboutDelivery | CheckProgress | GetStacks | Measure | MeasurePace | ListLooks | AwaitLines
-_AboutEnding = AreLeftoversIdle | EndIdleTools | StopWaiting | Search | SearchBeforeStart | ListReads
+_AboutEnding = AreLeftoversIdle | EndIdleTools | StopWaiting | FindErrors | Search | SearchBeforeStart | ListReads
 AboutStep = Begin | Collect | Feed | SignalStep | Kill | Forget
 Request = Prepare | Resume | AboutStep | Watch | _AboutUse | _AboutEnding | EventRequest | CatchUp | Follow | CutStep
 

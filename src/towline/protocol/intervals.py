@@ -122,6 +122,7 @@ class Intervals:
     longest_uplink_retry_s = _leases(per=10, most_s=1.0)
     heartbeat_s = _leases(per=4, most_s=1.0)  # between a lead and its nodes
     unrenewed_lease_s = _leases(0.6)  # a lease with no more left than this has missed several renewals
+    last_line_gap_s = _leases(per=2, least_s=1.0)  # between two reports of what a job has last printed
     sighting_gap_s = _leases(per=2)
     early_launch_life_s = _leases(3)  # without its order being repeated
     cut_allocation_s = _patiences(per=4, most_s=2.0)  # by which a cut may come late, so that its pause is shorter

@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from towline.protocol.base import Digest, Endpoint, JobId, Record
+from towline.protocol.progress import LastOutput, TimeSpent
 from towline.protocol.queue_job import QueueJob
 from towline.protocol.stops import StopCause
 from towline.protocol.user_events import UserEvent
@@ -261,6 +262,9 @@ class JobStatus(Record):
     array_id: JobId = ""  # this and the next are as in `QueueJob`
     alias: str = ""  # it names the job as well as its id does
     events: list[UserEvent] = []  # its newest signals and puts, and all that it has yet to get
+    spent: TimeSpent | None = None
+    last_output: LastOutput | None = None
+    moves: int = 0  # how often it has gone on on other pilots. A retry is no move
 
 
 class StoryLine(Record):

@@ -15,6 +15,7 @@ from towline.protocol.delivery import DeliveryTerms
 from towline.protocol.gang_tree import FAN_OUT
 from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.levels import FIRST_LEVEL
+from towline.protocol.progress import PrintedLine
 from towline.protocol.steps import MAIN, Span, spans_of
 from towline.protocol.transfers import Urgency
 from towline.protocol.user_events import Position, UserEvent
@@ -159,6 +160,7 @@ class Stalled(Message):
 
     incarnation: Incarnation
     cause: Stall | None
+    total_s: float = 0.0  # of the incarnation's stalls that are over, since the coordinator may have heard of none
 
 
 class Lingering(Message):
@@ -173,6 +175,14 @@ class Stuck(Message):
 
     incarnation: Incarnation
     is_stuck: bool
+    for_s: float = 0.0
+
+
+class LastPrinted(Message):
+    """From the lead, at most once in each `last_line_gap_s`, and before it reports the job's end."""
+
+    incarnation: Incarnation
+    line: PrintedLine
 
 
 class Noted(Message):
@@ -329,4 +339,4 @@ class Gone(Message):
 
 _AboutRunning = Accepted | Started | Stalled | Lingering | Stuck | Noted | Profile | Paced | Carried | Reached
 _AboutCuts = BetweenSteps | OutputPiledUp | CutStored | CutFailed
-Report = _AboutRunning | _AboutCuts | Exited | Terminated | EventsTaken | Broken | Gone
+Report = _AboutRunning | LastPrinted | _AboutCuts | Exited | Terminated | EventsTaken | Broken | Gone

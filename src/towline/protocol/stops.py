@@ -1,7 +1,7 @@
 """Why an incarnation was stopped, why a job has ended, and why work was not saved. All of these are stored."""
 
 from towline.protocol.base import JobId
-from towline.protocol.causes import Breakage, Cause, CutProblem, Failure, NodeTrouble, Stall
+from towline.protocol.causes import Breakage, Cause, CutProblem, Failure, NodeFault, NodeTrouble, Stall
 
 
 class Recorded(Cause, frozen=True):
@@ -110,7 +110,8 @@ class RepeatedFault(Cause, frozen=True):
 
     def __str__(self) -> str:
         where = f", last on {self.last.node}" if isinstance(self.last, NodeTrouble) else ""
-        return f"it went wrong {self.count} times in a row{where}: {self.last}"
+        what = self.last.text if isinstance(self.last, NodeFault) else self.last
+        return f"it went wrong {self.count} times in a row{where}: {what}"
 
 
 class StepTooLong(Cause, frozen=True):

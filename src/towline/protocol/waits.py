@@ -163,8 +163,10 @@ class NothingCanCount(Cause, frozen=True):
 
 
 class LastCutFailed(Cause, frozen=True):
-    words = "its last cut failed: {problem}"
     problem: CutProblem
+
+    def __str__(self) -> str:
+        return f"its last cut failed: {self.problem}" + (f" (on {self.problem.node})" if self.problem.node else "")
 
 
 class StoppingRanks(Cause, frozen=True):

@@ -5,6 +5,7 @@
   A queue's word that a pilot has ended proves nothing.
 """
 
+from collections import deque
 from dataclasses import dataclass, field
 from math import inf
 
@@ -24,13 +25,14 @@ from towline.coordinator.state.sick_nodes import SickNodes
 from towline.coordinator.state.slow_nodes import SlowNodes
 from towline.protocol import stops
 from towline.protocol.base import Incarnation, JobId, PilotId
-from towline.protocol.causes import CutProblem, NodeUnavailable, OutputNotStored, PilotEnded, Stall
+from towline.protocol.causes import CutProblem, NetworkFault, NodeUnavailable, OutputNotStored, PilotEnded, Stall
 from towline.protocol.orders import Paced, Profile, Stop
 from towline.protocol.timeline import RunSpan
 from towline.scheduler import events as news
 from towline.scheduler.instructions import PlaceJob
 
 MAX_SPANS = 50_000
+_MOST_SEVERED = 300
 
 
 @dataclass
@@ -46,6 +48,7 @@ class Active:
     fences: Fences = field(default_factory=dict)
     stall: Stall | None = None
     is_stuck: bool = False
+    stuck_for_s: float = 0.0  # when its lead said so
     lingering: str = ""  # the background processes that it waits for, which is not run time
     has_exited: bool = False  # its output is only on its nodes
     silent_site: str | None = None
@@ -63,6 +66,8 @@ class Incarnations:
         self.missing_pilots: dict[PilotId, float] = {}  # since when their agents have had no word of them
         self._at_site: dict[str, dict[JobId, Active]] = {}
         self._on_pilot: dict[str, dict[JobId, Active]] = {}
+        # The last to have stopped for lost messages: when, and on which pilots. A pilot's end may yet explain that.
+        self._severed = deque[tuple[float, Incarnation, list[PilotId]]](maxlen=_MOST_SEVERED)
         self.early = EarlyLaunches(context, replication)
         self.dispatch = Dispatch(context, replication, self.early)
         self.sick = SickNodes(context)
@@ -177,7 +182,7 @@ class Incarnations:
         if job.is_live:
             if (active.stall is None) != (stall is None):
                 active.standstill.reset()
-                context.narrate(job, "paused" if stall else "resumed", str(stall or "the ranks go on"))
+                context.touch(job.id)
                 context.tell(news.JobStalled(job=job.id, stalled=stall is not None))
             active.stall = stall
 
@@ -219,6 +224,10 @@ class Incarnations:
         cause = PilotEnded(pilot.site, pilot.news.id, pilot.news.end or "lost", pilot.news.detail)
         for active in list(self._on_pilot.get(pilot.news.id, {}).values()):
             self._context.apply(active.job, events.Disturbed(cause))
+        for at_s, incarnation, pilots in self._severed if cause.end != "released" else ():
+            is_explained = cause.pilot in pilots and self._context.now_s < at_s + self._context.timing.patience_s
+            if is_explained and (job := self._context.tables.jobs.at_hand(incarnation.job)) and not job.outcome:
+                self._context.narrate(job, "explained", f"{cause}, which cut off ranks of epoch {incarnation.epoch}")
 
     def gone(self, job: Job, site: str, agent: str) -> None:
         if job.is_live:  # a lease that names it may be on its way to the agent, so only an answer to Stop is proof
@@ -299,6 +308,8 @@ class Incarnations:
             self._activate(job, job.incarnation)
         elif job.ranks == "stopping":
             self._fence(self.active[job.id])
+            if isinstance(job.incarnation.stop_cause, NetworkFault):
+                self._severed.append((self._context.now_s, job.incarnation.id, list(job.incarnation.pilots)))
         elif job.ranks == "gone":
             self._retire(self.active.pop(job.id))
 

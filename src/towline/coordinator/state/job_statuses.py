@@ -6,6 +6,7 @@ from typing import Any
 from towline.coordinator.state import job_states as states
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.lifecycle import Lifecycle
+from towline.coordinator.state.machine import timesheets
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication
 from towline.protocol import waits
@@ -64,6 +65,7 @@ class JobStatuses:
             deliveries=spec.deliveries,
             datasets=spec.datasets,
             events=job.events,
+            moves=timesheets.moves(job),
         )
         if job.kept:
             status.snapshot = status.checkpoint = stored(job.kept[-1].root)
@@ -86,6 +88,9 @@ class JobStatuses:
             status.starting_lead = lead if ranks == "starting" else None
             if ranks == "running" or state == "completed" or (job.exit and not job.outcome):
                 status.running_since_at = incarnation.unsaved_since_at
+        until_at = self._context.unix_s if status.ended_at is None else status.ended_at
+        status.spent = timesheets.spent(job, spec, until_at, has_ended=status.ended_at is not None)
+        status.last_output = self._lifecycle.standstills.last_output(job, until_at)
         return status
 
     def _queued(self, job: Job, _: states.Queued) -> Shown:

@@ -22,6 +22,7 @@ from towline.coordinator.state.records import Job, ProviderFailure
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.sizes import SIZES
+from towline.coordinator.state.standstills import Standstills
 from towline.coordinator.state.store_maintenance import StoreMaintenance
 from towline.coordinator.state.story import MAX_LINE_CHARS, read_story
 from towline.coordinator.state.terminations import Terminations
@@ -119,6 +120,7 @@ class Lifecycle:
         self.controls = Controls(context, incarnations, checkpoints)
         self.user_events = UserEvents(context, replication, retention, incarnations, checkpoints)
         self.obstacles = Obstacles(context, replication, data, incarnations, checkpoints, outcomes, self.dependencies)
+        self.standstills = Standstills(context, agents, incarnations)
         self._busy: dict[JobId, None] = {}  # jobs for which the passing of time matters
         self._blocked: dict[JobId, None] = {}  # likewise, but these only wait for an obstacle to go
         self._duties: dict[Duty, Callable[[Job], object]] = {
@@ -189,10 +191,14 @@ class Lifecycle:
             case orders.Started():
                 self.incarnations.started(job, report.launch_s)
             case orders.Stalled():
+                if report.total_s and report.cause is None:
+                    context.apply(job, events.StallsMeasured(report.total_s))
                 self.incarnations.stalled(job, report.cause)
                 self.outcomes.stalled(job, report.cause)
             case orders.Stuck() if active := self.incarnations.active.get(job.id):
-                active.is_stuck = report.is_stuck
+                active.is_stuck, active.stuck_for_s = report.is_stuck, report.for_s
+            case orders.LastPrinted():
+                self.standstills.printed(job, report.line)
             case orders.Lingering() if active := self.incarnations.active.get(job.id):
                 active.lingering = report.names
                 context.touch(job.id)
@@ -304,6 +310,7 @@ class Lifecycle:
             self.incarnations.send(job, due_orders)
         self.incarnations.early.advance(job)
         self.obstacles.announce(job)
+        self.standstills.review(job, self.obstacles.announced.get(job.id))
         awaits_time = job.holds_slots or job.candidates or job.exit or (job.wanted_cut and job.outcome is None)
         awaits_time = awaits_time or self.deliveries.awaits_time(job)
         is_busy = awaits_time or job.id in self.incarnations.early

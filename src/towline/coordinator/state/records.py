@@ -10,6 +10,7 @@ from towline.protocol.causes import NodeFault
 from towline.protocol.jobs import CheckpointStatus, IncarnationStatus, JobSpec
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.orders import Assignment
+from towline.protocol.progress import LostTo, PrintedLine, TimeUse
 from towline.protocol.site import PilotNews
 from towline.protocol.steps import MAIN
 from towline.protocol.stops import StopCause
@@ -169,6 +170,22 @@ class DeliveryRecord(msgspec.Struct, frozen=True, omit_defaults=True):
 NOTHING_DELIVERED = DeliveryRecord()
 
 
+class Timesheet(Record, omit_defaults=True):
+    """What a job's time has gone to, from its submission to `until_at`. See `machine/timesheets.py`."""
+
+    until_at: float
+    use: TimeUse  # of the time since then
+    use_began_at: float = 0.0
+    work_s: float = 0.0
+    lost_s: dict[LostTo, float] = {}
+    standstill: LostTo | None = None  # what holds it up, where its state does not show that
+    earlier_work_s: float = 0.0  # before its newest incarnation, as is the next
+    earlier_outage_s: float = 0.0
+    work_in_cuts_s: dict[int, float] = {}  # by number, as is the next
+    work_in_checkpoints_s: dict[int, float] = {}
+    moves: int = 0
+
+
 class Job(Record, omit_defaults=True):
     """Only `machine/` changes it, and the records inside it."""
 
@@ -218,6 +235,8 @@ class Job(Record, omit_defaults=True):
     lost_work: LostWork | None = None  # that its newest incarnation was placed to repeat, until it has
     signals: list[int] = []  # these two are from an earlier release. 0 stands for a signal that was given up
     signals_sent_at: list[float] = []
+    timesheet: Timesheet | None = None  # None while it only waits, so that a long queue takes no more memory
+    last_line: PrintedLine | None = None  # of the incarnations that are over
 
     @property
     def origin(self) -> str:
@@ -390,6 +409,7 @@ class Site(Record):
     outages: list[tuple[float, float | None]] = []  # the newest times in which its agent was silent: from, until
     storage_away_since_at: float | None = None
     disks: dict[int, DiskAge] = {}  # of its store servers, as they were before its last whole audit
+    sampled_sent_to: dict[str, int] | None = None  # its stores' `sent_to`, as of the newest sample of the traffic
 
 
 class Rest(Record):

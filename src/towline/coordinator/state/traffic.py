@@ -1,7 +1,7 @@
 """The traffic on each link, for the timeline. Each interval that had any is stored.
 
 It adds what the stores say that they have sent, and spreads what a spanning job reports evenly over the pairs of its
-sites.
+sites. The stores' totals are stored with each sample, so a new leader's first sample has all that they have sent since.
 """
 
 from collections import defaultdict
@@ -25,10 +25,18 @@ class Traffic:
     def _add_copies(self) -> None:
         for source, storage in self._storage.items():
             if storage.has_all_servers:
-                before = self._sent_to.get(source, storage.usage.sent_to)
+                before = self._sent_to[source] if source in self._sent_to else self._sampled(source)
                 self._sent_to[source] = storage.usage.sent_to
                 for target, total_bytes in storage.usage.sent_to.items():
                     self._bytes[source, target] += max(0, total_bytes - before.get(target, 0))
+
+    def _sampled(self, source: str) -> dict[str, int]:
+        """An earlier release stored samples without the totals."""
+        tables = self._context.tables
+        if (site := tables.sites.get(source)) and site.sampled_sent_to is not None:
+            return site.sampled_sent_to
+        has_totals = not tables.traffic or any(each.sampled_sent_to is not None for each in tables.sites.values())
+        return {} if has_totals else self._storage[source].usage.sent_to
 
     def add_messages(self, sites: list[str], size_bytes: float) -> None:
         pairs = list(permutations(sites, 2))
@@ -46,6 +54,8 @@ class Traffic:
             number = int(next(reversed(samples), "0")) + 1
             samples.put(str(number), TrafficSample(ended_at=context.unix_s, length_s=elapsed_s, bytes_s=rates))
             samples.drop(str(number - MAX_SAMPLES))
+            for source, sent_to in self._sent_to.items():
+                context.edit_site(source).sampled_sent_to = sent_to
         self._bytes.clear()
 
     def links(self, origin: float) -> list[LinkTraffic]:

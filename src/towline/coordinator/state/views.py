@@ -91,6 +91,7 @@ class Views:
             useful_slot_s=stored.useful_slot_s,
             stored_bytes=storage.usage.stored_bytes if storage else 0,
             sent_bytes=storage.usage.sent_bytes if storage else 0,
+            is_storage_known=storage is None or storage.usage.servers_up > 0,
         )
 
     def _pilot(self, who: Identity, pilot: Pilot, sick: dict[str, str]) -> PilotStatus:

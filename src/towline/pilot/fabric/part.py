@@ -240,7 +240,10 @@ class Fabric:
                             self._network.look_now()
                     case [process, b"lost", peer]:
                         rank = self._step.rank_of(int(process))
-                        self._context.break_off(f"the connection between ranks {rank} and {int(peer)} has broken")
+                        self._context.break_off(
+                            f"the pilot or node of rank {int(peer)} has ended, or else the connection between ranks"
+                            f" {rank} and {int(peer)} has broken"
+                        )
 
     def rank_setup(self, rank: int) -> RankSetup:
         size = self._context.launch.spec.size_at(self._step.slot_of(rank))

@@ -18,6 +18,7 @@ from towline.pilot.lead.cutter import Cutter
 from towline.pilot.lead.deliveries import Deliveries
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.last_resort import LastResort
+from towline.pilot.lead.last_words import LastLine, with_other_errors
 from towline.pilot.lead.launched_steps import LaunchedSteps, Surroundings
 from towline.pilot.lead.linger import awaited_names, limit_wait, listed
 from towline.pilot.lead.live_output import LiveOutput
@@ -73,6 +74,7 @@ class Lead:
         self._changes = Wakeup()
         self._tasks = Tasks(own.crash)
         self._live_output = LiveOutput(self._gang, self._tasks)
+        self._last_line = LastLine(self._gang, report)
         self._deliveries = Deliveries(self._gang, store, self._tasks, self._changes)
         self._cutter = Cutter(self._gang, store, self._deliveries, lambda: self._launched.freeze())
         self._events = UserEvents(self._gang, self._tasks, report)
@@ -106,7 +108,7 @@ class Lead:
         )
         self._launched: LaunchedSteps = LaunchedSteps(self._gang, around, self._while_running)
         self._tasks.start(self._watch())
-        self._tasks.start(self._report_stalls())
+        self._tasks.start(self._report_each_beat())
         self._tasks.start(last_resort.watch(self._gang, self._states, self._checkpoints))
         self._tasks.start(self._run())
 
@@ -165,7 +167,11 @@ class Lead:
             await self._changes.until(lambda: self._failure)
         await self._while_running.close()
         await self._events.finish()
-        stored = await self._store_output()
+        ended_s, stored = now_s(), await self._store_output()
+        if stored and self._failure and not terminated:
+            with contextlib.suppress(TimeoutError, Refusal):
+                explaining = with_other_errors(self._gang, self._failure, ended_s)
+                self._failure = await asyncio.wait_for(explaining, self._timing.silence_s)
         if stored and has_provider(self._gang.launch):  # a node that has just been lost must not hold up the report
             with contextlib.suppress(TimeoutError, Refusal):
                 self._report_network(await asyncio.wait_for(self._gang.ask_all(gang.Measure(), gang.Usage), 0.5))
@@ -337,6 +343,7 @@ class Lead:
                 for state in (states := await self._gang.ask_all(gang.Watch(since=-1, wait_s=0), NodeState)):
                     self._fail(state.failure)
                 self._gang.own.killed.update(name for state in states for name in state.killed)
+                self._last_line.tell(states, at_once=True)
                 return stored
 
     def _stall(self) -> Stall | None:
@@ -349,16 +356,19 @@ class Lead:
                 return PeerUnreachable(self._gang.name(node), self._gang.name(state.unreachable[0]))
         return None
 
-    async def _report_stalls(self) -> None:
-        reported, beats = None, 0
+    async def _report_each_beat(self) -> None:
+        reported, beats, total_s = None, 0, 0.0
         while True:
+            looked_s = now_s()
             await asyncio.sleep(self._beat_s)
+            total_s += now_s() - looked_s if reported else 0.0
+            self._last_line.tell(self._states)
             beats = beats + 1 if (stall := self._stall()) else 0
             leased = all(state.leased for state in self._states)
             connecting = leased and now_s() < self._connected_by_s and 0 < beats < _CONNECTING_BEATS
             if stall != reported and not connecting:
                 reported = stall
-                self._report(Stalled(incarnation=self._incarnation, cause=stall))
+                self._report(Stalled(incarnation=self._incarnation, cause=stall, total_s=total_s))
 
     async def _report_profiles(self) -> None:
         started_s, gap_s = now_s(), FIRST_PROFILE_S

@@ -45,7 +45,7 @@ async def watch_progress(nodes: Gang, is_stalled: Callable[[], object], report: 
             own.stuck_s = own.stuck_s + gap_s if is_stuck(answers) else 0.0
         if was_said != (own.stuck_s >= min(SAID_AFTER_S, (limit_s or 2 * SAID_AFTER_S) / 2)):
             was_said = not was_said
-            report(Stuck(incarnation=nodes.launch.incarnation, is_stuck=was_said))
+            report(Stuck(incarnation=nodes.launch.incarnation, is_stuck=was_said, for_s=own.stuck_s))
         if not limit_s or own.stuck_s < limit_s:
             await asyncio.sleep(_LOOK_WHILE_WORKING_S if is_working and not limit_s else _LOOK_S)
     return Failure(text=f"it made no progress for {limit_s:g} s (--fail-if-stuck){await _where(nodes)}")

@@ -11,7 +11,7 @@ from typing import Any
 
 import msgspec
 
-from towline.host.clock import Stopwatch
+from towline.host.clock import Stopwatch, now_s
 from towline.host.tasks import Tasks, Wakeup, together
 from towline.pilot.contracts import NodeContext, Part
 from towline.pilot.fabric.network.directory import incarnation_id
@@ -75,7 +75,7 @@ class NodeIncarnation:
         self._state = NodeState()
         self._broken = self.has_had_trouble = False
         self._notes: list[str] = []
-        self._lease_until_s = 0.0
+        self._lease_until_s = self._next_line_s = 0.0
         self.first_step = planned_steps(launch.spec)[0].number  # the one to begin with, or to go on with
         self.is_restored = self._has_resumed = False
         self.launched = b""  # the lead's records of the steps that had been launched at the checkpoint
@@ -215,6 +215,12 @@ class NodeIncarnation:
             self._state = msgspec.structs.replace(state, version=state.version + 1)
             self._changes.notify()
 
+    def _note_last_line(self, *, at_once: bool) -> None:
+        """Each change of the state travels up the gang's tree, so it is made only now and then."""
+        if (at_once or now_s() >= self._next_line_s) and (line := self._output.last_line()) != self._state.last_line:
+            self._next_line_s = now_s() + self.context.home.deployment.timing.last_line_gap_s
+            self._update(last_line=line)
+
     async def handle(self, request: gang.Request) -> Any:
         if isinstance(request, gang.Watch):
             await self._changes.until(lambda: self._state.version != request.since, request.wait_s)
@@ -222,6 +228,7 @@ class NodeIncarnation:
             self._update(leased=self.context.page.leased or not self._has_resumed, unreachable=unreachable)
             if self._has_resumed:
                 self._update(must_save=self._node_resources.must_save(self._lease_until_s, self.resident_bytes))
+                self._note_last_line(at_once=request.since < 0 or self.context.node == 0)
             return self._state
         await self._outcome(self._prepared)
         match request:
@@ -251,6 +258,8 @@ class NodeIncarnation:
                 return await self._output.contains(text, traced)
             case gang.SearchBeforeStart(text=text):
                 return await self._output.contained_before_start(text)
+            case gang.FindErrors(known=known, within_s=within_s):
+                return self._output.other_errors(range(self._spec.ranks), known, within_s)
             case gang.AreLeftoversIdle():
                 return self._rank_processes.are_leftovers_idle()
             case gang.EndIdleTools():
@@ -394,7 +403,7 @@ class NodeIncarnation:
         if is_seen_by_script and (ailment := await self._node_resources.health.examine()):
             verdict = Loss(f"{verdict}\nIts node is sick: {ailment.text}", NodeFault)
         if not isinstance(verdict, Loss):
-            return verdict
+            return msgspec.structs.replace(verdict, process=ending.rank)
         if self._state.failure is None:
             self.break_off(verdict.reason, verdict.cause)
         return None

@@ -5,9 +5,11 @@ checkpoint held, which stays in the store, followed by this incarnation's spool.
 """
 
 import asyncio
+import contextlib
 import fcntl
 import os
 import random
+import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 
@@ -15,9 +17,11 @@ import msgspec
 
 from towline.host.tasks import Wakeup
 from towline.pilot.contracts import STDOUT_MODE
+from towline.pilot.node.last_lines import last_line_of, says_more
 from towline.pilot.node.words import WordSearch
 from towline.protocol.base import Digest
 from towline.protocol.gang import Printer
+from towline.protocol.progress import PrintedLine
 from towline.protocol.snapshot import Follow, Printed, RankOutput, Stream
 from towline.protocol.spawned import root_rank_of
 from towline.store.api import Reader, Writer
@@ -42,8 +46,10 @@ class Spool:
         self.size_bytes, self.lines = restored.size_bytes, restored.lines
         self.counts_from, self.model_ends_at = restored.counts_from, restored.model_ends_at
         self.full_chunks: list[Digest] = []  # of the spool, which the last cut stored and synced
+        self.printed_at = 0.0  # a Unix time. 0 until this incarnation has added to it
 
     def append(self, data: bytes) -> None:
+        self.printed_at = time.time()
         if self._fd is None:
             self._fd = os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
         while data:
@@ -144,6 +150,10 @@ class Output:
         self._spools: dict[int, tuple[Spool, Spool]] = {}
         self._pipes: dict[int, Spool] = {}
         self._grown = Wakeup()
+        self._newest: Spool | None = (
+            None  # the last to have got more than white space, unless `_last_line` is from that
+        )
+        self._last_line: PrintedLine | None = None
 
     async def start(self, ranks: Iterable[int], saved: Sequence[Digest]) -> None:
         self._directory.mkdir()
@@ -188,6 +198,7 @@ class Output:
             return
         try:
             self._pipes[fd].append(data)
+            self._newest = self._newest if data.isspace() else self._pipes[fd]
         except OSError as error:
             self._on_error(f"output could not be kept in {self._directory}: {error.strerror}")
         self._grown.notify()
@@ -215,6 +226,22 @@ class Output:
         """`is_joined`: its errors go to its stdout."""
         self._drain()
         return self._spools[rank][not is_joined].tail()
+
+    def last_line(self) -> PrintedLine | None:
+        spool, self._newest = self._newest, None
+        with contextlib.suppress(OSError):
+            if spool and (text := last_line_of(spool.bytes_before(spool.size_bytes))):
+                self._last_line = PrintedLine(spool.printed_at, text)
+        return self._last_line
+
+    def other_errors(self, ranks: range, known: str, within_s: float) -> tuple[int, str] | None:
+        """Answers `FindErrors`."""
+        self._drain()
+        for rank, (_, spool) in sorted(self._spools.items()):
+            with contextlib.suppress(OSError):
+                if rank in ranks and spool.printed_at > time.time() - within_s and says_more(spool.tail(), known):
+                    return rank, spool.tail()
+        return None
 
     def count_anew(self, rank: int, *, is_model: bool) -> None:
         """`contains` leaves out what the rank has printed so far. With `is_model`, the model prints what follows."""

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from towline.protocol.causes import Failure, NodeFault, NodeUnavailable
 from towline.protocol.jobs import STDERR_ENDS
 
-_TERMINAL_CODE = re.compile(r"\x1b\[[0-?]*[ -/]*[@-~]")
+TERMINAL_CODE = re.compile(r"\x1b\[[0-?]*[ -/]*[@-~]")
 
 _FROM_OUTSIDE = {signal.SIGKILL, signal.SIGTERM, signal.SIGUSR1, signal.SIGINT, signal.SIGHUP}
 
@@ -54,7 +54,7 @@ class Loss:
 
 
 def with_stderr(text: str, stderr: str) -> str:
-    plain = _TERMINAL_CODE.sub("", stderr)
+    plain = TERMINAL_CODE.sub("", stderr)
     return f"{text}{STDERR_ENDS}\n{plain}" if plain.strip() else text
 
 

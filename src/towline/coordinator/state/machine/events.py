@@ -10,6 +10,7 @@ from towline.coordinator.state.records import Checkpoint, Job, LostWork
 from towline.protocol import orders
 from towline.protocol.base import Digest, JobId
 from towline.protocol.causes import Breakage, Failure
+from towline.protocol.progress import LostTo, PrintedLine
 from towline.protocol.stops import StopCause, Unsaved
 from towline.protocol.transfers import Urgency
 from towline.protocol.user_events import Position, UserEvent
@@ -351,6 +352,26 @@ class DeliveryGivenUp(Event):
 
 class RanFor(Event):
     seconds: float
+
+
+class NeedsMet(Event):
+    """It no longer waits for other jobs."""
+
+
+class HeldUp(Event):
+    """Something that its state does not show has begun to hold it up, or with None no longer does."""
+
+    by: LostTo | None
+    for_s: float = 0.0  # so far
+    why: str = ""  # for its story
+
+
+class StallsMeasured(Event):
+    total_s: float  # as in `orders.Stalled`
+
+
+class LineKept(Event):
+    line: PrintedLine
 
 
 class WorkCredited(Event):

@@ -16,7 +16,7 @@ from towline.coordinator.state.job_states import (
     Terminating,
     stages,
 )
-from towline.coordinator.state.machine import bookkeeping, delivered, events, ties, transitions
+from towline.coordinator.state.machine import bookkeeping, delivered, events, ties, timesheets, transitions
 from towline.coordinator.state.machine.change import Change, Line
 from towline.coordinator.state.records import Job
 from towline.protocol.jobs import JobSpec
@@ -101,6 +101,10 @@ _on(events.DeliveryOver, ENDED, delivered.show_end)
 _on(events.DeliveryGivenUp, ENDED, delivered.give_up)
 
 _on(events.RanFor, GOING_ON & _HOLDING_SLOTS, bookkeeping.add_run_time)
+_on(events.NeedsMet, stages(Queued), timesheets.note_needs_met)
+_on(events.HeldUp, LIVE | stages(Queued), timesheets.note_standstill)
+_on(events.StallsMeasured, LIVE, timesheets.note_stalls)
+_on(events.LineKept, STAGES - LIVE, timesheets.keep_line)
 _on(events.WorkCredited, OPEN, bookkeeping.credit_work)
 _on(events.CallTaken, OPEN | ENDED, bookkeeping.count_call)
 _on(events.SlowdownMeasured, LIVE, bookkeeping.note_slowdown)
@@ -114,5 +118,9 @@ def apply(job: Job, event: events.Event, spec: JobSpec, at: float) -> list[Line]
     """Changes the job in place. Returns the lines for its story, or None if the event has been ignored."""
     if (rule := RULES.get((type(event), job.stage))) is None:
         return None
+    was_queued, last = isinstance(job.state, Queued), job.incarnation
     rule(change := Change(job, spec, at), event)
-    return None if change.is_ignored else change.lines
+    if change.is_ignored:
+        return None
+    timesheets.follow(change, event, was_queued, last)
+    return change.lines

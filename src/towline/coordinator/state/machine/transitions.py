@@ -39,7 +39,7 @@ from towline.coordinator.state.networks import expected_network
 from towline.coordinator.state.records import MAX_HISTORY, MAX_HOSTS_LISTED, IncarnationRecord, Job
 from towline.protocol import stops
 from towline.protocol.base import Digest, Incarnation
-from towline.protocol.causes import Failure, FileLacking, NodeFault, NodeTrouble
+from towline.protocol.causes import Failure, FileLacking, NetworkFault, NodeFault, NodeTrouble, PilotEnded
 from towline.protocol.jobs import IncarnationStatus
 from towline.protocol.levels import LEVEL
 from towline.protocol.steps import MAIN
@@ -119,6 +119,8 @@ def stop(change: Change, event: events.StopWanted) -> None:
 
 def disturb(change: Change, event: events.Disturbed) -> None:
     change.incarnation.disturbed = True
+    if isinstance(event.cause, PilotEnded) and isinstance(change.incarnation.stop_cause, NetworkFault):
+        change.incarnation.stop_cause = event.cause  # the ranks on other nodes are often the first to notice
     _stop(change, event.cause)
 
 
