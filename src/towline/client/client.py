@@ -269,7 +269,7 @@ class Client:
         self, job: JobStatus, directory: Path | str, *, exclude: Sequence[str] = (), chain: Chain | None = None
     ) -> download.Fetched:
         """As `update_inputs`, for a directory that already has the changes of the jobs that this one follows."""
-        fetch = Fetch(mirrors=True, patterns=Patterns((), exclude), chain=chain or Chain())
+        fetch = Fetch(mirrors=True, replays=True, patterns=Patterns((), exclude), chain=chain or Chain())
         fetch.may_go_on = job.checkpoint is not None
         return self._run(download.write_all(self._session, [(job, Path(directory))], fetch))
 

@@ -186,6 +186,8 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
             if (outside := await asyncio.to_thread(branch_writes.written_outside, inputs, output)).entries:
                 await write_job(shared, output_reader, identity, Tree([]), outside, directory / branch_writes.FOLDER)
             inputs.paths.written, inputs.paths.shared_targets = [], inputs.paths.targets
+        if shared.replays:
+            inputs.supplied, inputs.given = sorted(set(inputs.supplied).difference(inputs.given)), []
         if delivered := Patterns([each.pattern for each in job.deliveries]):
             output.rewritten += await asyncio.to_thread(_delivered_whole, delivered, output)
         write = functools.partial(write_job, shared, output_reader, identity, inputs, output)

@@ -55,6 +55,8 @@ class Fetch:
     progress: Progress | None = None
     # Apply all of the job's changes, removals too, and do not restore files that the user has removed.
     mirrors: bool = False
+    # With `mirrors`: the directory has what earlier jobs gave this one, and files appear in the order of their writing.
+    replays: bool = False
     follows: bool = False  # the directories follow the jobs from checkpoint to checkpoint: see `following.py`
     postpones_delivered: bool = False  # the files of `--deliver` wait for the output, wherever they are delivered
     chain: Chain = field(default_factory=Chain)
@@ -167,6 +169,7 @@ def _plan(
         planner = Planner(root, wanted, sent, record, job, updates, mirrors, edited, diverged)
         planner.rerun_of, planner.replaced, planner.deployment = rerun_of, replaced, fetch.deployment
         planner.is_run, planner.is_interim, planner.outdated = fetch.mirrors, part.is_interim, outdated
+        planner.replays = fetch.replays
         if updates and fetch.chain.stage is not Stage.CLEARING_UP:
             planner.root_modes, planner.nameless = view.root_modes, () if fetch.patterns else view.nameless
         # The bit would lend this user's group to a program that is, or may be a copy of, somebody else's.
