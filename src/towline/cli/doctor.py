@@ -8,11 +8,18 @@ import click
 
 from towline.cli.common import duration, json_option, note, print_json, site_names
 from towline.client.session import default_home
-from towline.doctor import examine
+from towline.doctor import Finding, examine
 from towline.embedded import wake_embedded
 from towline.host.home import Home
 
 _COLOURS = {"ok": "green", "warn": "yellow", "fail": "red", "skip": "white"}
+
+
+def show_finding(finding: Finding) -> None:
+    verdict = click.style(f"{finding.verdict:4}", fg=_COLOURS[finding.verdict])
+    click.echo(f"{verdict}  {finding.site or 'all'}: {finding.check}: {finding.text}")
+    if finding.remedy:
+        click.echo(f"      -> {finding.remedy}")
 
 
 @click.command()
@@ -35,10 +42,7 @@ def doctor(sites: tuple[str, ...], wait_s: float, no_pilot: bool, as_json: bool)
         for finding in examination:
             findings.append(finding)
             if not as_json:
-                verdict = click.style(f"{finding.verdict:4}", fg=_COLOURS[finding.verdict])
-                click.echo(f"{verdict}  {finding.site or 'all'}: {finding.check}: {finding.text}")
-                if finding.remedy:
-                    click.echo(f"      -> {finding.remedy}")
+                show_finding(finding)
     if as_json:
         print_json(findings)
     sys.exit(any(finding.verdict == "fail" for finding in findings))

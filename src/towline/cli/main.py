@@ -23,6 +23,7 @@ _SECTIONS = {
         "accounts": ["usage"],
     },
     "Running a deployment": {
+        "sites": ["add-site", "apply"],
         "deploy": ["init", "export", "add-user", "revoke", "up", "down", "drain", "accept-loss", "completion"],
         "doctor": ["doctor"],
     },

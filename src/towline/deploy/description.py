@@ -3,15 +3,18 @@
 import asyncio
 import getpass
 import os
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+
+import tomli_w
 
 from towline.embedded import describe_local
 from towline.host.disk import replace_file
 from towline.host.home import Home
 from towline.host.services import Service, services
 from towline.net.credentials import daemon_identities, issue_all, replace_revoked
-from towline.net.sockets import UNIX, is_local
+from towline.net.sockets import UNIX, is_local, join_address
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import DEPLOYMENT_VERSION
 from towline.protocol.providers import SlurmConfig
@@ -19,7 +22,8 @@ from towline.site.providers import slurm
 from towline.site.providers.base import QueueError
 from towline.site.providers.slurm_limits import Limits
 
-FIRST_PORT = 7400
+FIRST_PORT, PORTS_OF_A_SITE = 7400, 9
+GATEWAY_OFFSETS = (2, 3)  # from a site's first port
 _ASK_QUEUE_S = 10.0
 
 _BATCH_LIMITS = """\
@@ -62,9 +66,9 @@ def _slurm_limits() -> Limits | None:
         return None
 
 
-def _settings_within(limits: Limits) -> str:
+def settings_within(limits: Limits) -> str:
     return (
-        f"# From Slurm's default partition, {limits.partition}. `towline doctor` gives those of any other.\n"
+        f"# Within the limits of the partition or queue {limits.partition}.\n"
         f"slots_per_node = {limits.cores_per_node}  # cores of one node\n"
         f"node_limit = {min(16, limits.nodes)}  # the most nodes to hold at once\n"
         f"max_nodes_per_pilot = {min(8, limits.nodes_per_job)}\n"
@@ -81,9 +85,16 @@ class SitePlan:
     provider: str
     host: str
     first_port: int = FIRST_PORT
+    limits: str | None = None  # lines of its table, in place of the template's
+    settings: Mapping[str, object] = field(default_factory=dict)
+    provider_settings: Mapping[str, object] = field(default_factory=dict)
+    store: str | None = None
+    is_open: bool = True  # to connections from other sites
+    public: str | None = None  # the host that those dial, if it is not `host`
+    listen: str | None = None  # the host that its gateways bind for them
 
-    def address(self, offset: int) -> str:
-        return f'"{self.host}:{self.first_port + offset}"'
+    def address(self, offset: int, host: str | None = None) -> str:
+        return f'"{join_address(host or self.host, self.first_port + offset)}"'
 
     def coordinator_text(self, *, replicated: bool) -> str:
         etcd = f"etcd_peer = {self.address(7)}\netcd_client = {self.address(8)}\n" if replicated else ""
@@ -94,20 +105,30 @@ class SitePlan:
 
     def site_text(self) -> str:
         settings, provider = PROVIDER_TEMPLATES[self.provider]
-        if self.provider == "slurm" and is_local(f"{self.host}:0") and (limits := _slurm_limits()):
-            settings = _settings_within(limits)
+        if self.limits:
+            settings = self.limits
+        elif self.provider == "slurm" and is_local(f"{self.host}:0") and (limits := _slurm_limits()):
+            settings = settings_within(limits)
             provider += 'notice_signal = "TERM"\n' * bool(limits.grace_s and limits.grace_signal_is_term)
-        gateways = [f"  {{ address = {self.address(at)}, public = {self.address(at)} }},\n" for at in (2, 3)]
+        for key in self.provider_settings:
+            provider = re.sub(rf"(?m)^(# )?{key} = .*\n", "", provider)
+        store = tomli_w.dumps({"path": self.store or f"state/{self.name}/store"}).strip()
         return (
-            f'[sites."{self.name}"]\n{settings}'
+            f'[sites."{self.name}"]\n{tomli_w.dumps(self.settings)}{settings}'
             'node_path = "/tmp"  # a compute node\'s own disk, or scratch space if it has none\n'
             f'agents = [{{ address = {self.address(1)}, path = "state/{self.name}/agent" }}]\n'
             "# Checkpoints go here: use large storage that outlives pilots.\n"
-            f'stores = [{{ address = {self.address(4)}, path = "state/{self.name}/store" }}]\n'
+            f"stores = [{{ address = {self.address(4)}, {store} }}]\n"
             "# Other sites connect to `public`. Leave it out if this site allows only outbound connections.\n"
-            f"gateways = [\n{''.join(gateways)}]\n\n"
-            f'[sites."{self.name}".provider]\nkind = "{self.provider}"\n{provider}'
+            f"gateways = [\n{''.join(map(self._gateway_text, GATEWAY_OFFSETS))}]\n\n"
+            f'[sites."{self.name}".provider]\nkind = "{self.provider}"\n'
+            f"{tomli_w.dumps(self.provider_settings)}{provider}"
         )
+
+    def _gateway_text(self, offset: int) -> str:
+        public = f", public = {self.address(offset, self.public)}" * self.is_open
+        listen = f", listen = {self.address(offset, self.listen)}" * (self.listen != self.public)
+        return f"  {{ address = {self.address(offset)}{public}{listen} }},\n"
 
 
 def initialise(home: Home, plans: Sequence[SitePlan]) -> None:

@@ -21,6 +21,11 @@ _TELL_LIMIT_S = 8.0
 def export_site(home: Home, site: str, directory: Path) -> None:
     home.check_sites([site])
     issue_all(home, getpass.getuser())
+    copy_site(home, site, directory)
+
+
+def copy_site(home: Home, site: str, directory: Path) -> None:
+    """From a home that holds the site's credentials already."""
     _export(home, [identity for identity in daemon_identities(home.deployment) if identity.site == site], directory)
 
 

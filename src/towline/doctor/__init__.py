@@ -1,7 +1,7 @@
 """Checks a site from end to end, and says how to fix what it finds."""
 
 import asyncio
-from collections.abc import Generator, Sequence
+from collections.abc import Callable, Generator, Iterable, Sequence
 
 from towline.client.session import find_person
 from towline.doctor.datasets import check_datasets
@@ -18,14 +18,23 @@ from towline.protocol.identity import Identity
 __all__ = ["Finding", "examine"]
 
 
-def examine(home: Home, sites: Sequence[str] = (), pilot_wait_s: float = 600.0) -> Generator[Finding, None, None]:
-    """Checks every site if `sites` is empty. A test pilot is requested at each, unless `pilot_wait_s` is zero."""
+def examine(
+    home: Home, sites: Sequence[str] = (), pilot_wait_s: float = 600.0, *, of_host: Sequence[Finding] = ()
+) -> Generator[Finding, None, None]:
+    """Checks every site if `sites` is empty. A test pilot is requested at each, unless `pilot_wait_s` is zero.
+
+    `of_host` is what `check_host` has found on the daemons' host, if it was run there.
+    """
     home.check_sites(sites)
     known = home.deployment.sites
     is_of_all = not sites
     sites, identity = list(dict.fromkeys(sites or known)), _identity(home)
     failing = set()
-    for find in (lambda: check_host(home, sites), lambda: asyncio.run(check_routes(home, identity, sites))):
+    steps: list[Callable[[], Iterable[Finding]]] = [
+        lambda: of_host or check_host(home, sites),
+        lambda: asyncio.run(check_routes(home, identity, sites)),
+    ]
+    for find in steps:
         for finding in find():
             failing |= {finding.site} if finding.verdict == "fail" else set()
             yield finding

@@ -96,5 +96,5 @@ def compare(site: SiteConfig, provider: SlurmConfig, limits: Limits) -> LimitsCh
     return LimitsCheck(
         verdict="fail" if "slots_per_node" in edits else "warn",
         text=f"the settings do not match the partition {limits.partition}",
-        remedy=f"set {', '.join(remedies)}. Then `towline export`, copy, and `towline down` and `up` at each site",
+        remedy=f"set {', '.join(remedies)}. Then `towline apply`, or by hand `export`, copy and restart each site",
     )

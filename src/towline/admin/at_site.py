@@ -1,0 +1,222 @@
+"""The site's end of `add-site` and `apply`: carries out the requests of `requests.py` in the site's home.
+
+A request is finished even if the connection is lost, so a restart is never left half way.
+"""
+
+import asyncio
+import contextlib
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import assert_never
+
+import msgspec
+
+from towline.admin import requests, survey
+from towline.admin.accounts import one_change_at_a_time
+from towline.admin.requests import Applied
+from towline.admin.routes import hosts_of
+from towline.deploy.holders import copy_site
+from towline.doctor.host import check_host
+from towline.host.clock import now_s
+from towline.host.disk import replace_file
+from towline.host.home import Home
+from towline.host.removal import remove_tree
+from towline.host.services import services
+from towline.host.ssh import Ssh, SshError
+from towline.net.sockets import is_local, join_address
+from towline.protocol.base import Refusal
+from towline.site.providers import open_provider
+from towline.site.providers.base import QueueError
+
+_VOTES, _VOTE_WITHIN_S = b"the etcd member votes", 900.0
+_SSH_WITHIN_S = 120.0
+
+
+class _Site:
+    def __init__(self, name: str) -> None:
+        self.name, self.path = name, Path(os.environ["TOWLINE_HOME"])
+        self.record, self.command = self.path / "applied.json", Path(sys.prefix, "towline")
+        self.listeners = contextlib.ExitStack()
+
+    @property
+    def home(self) -> Home:
+        """With the deployment.toml that is there now."""
+        return Home(self.path)
+
+    def answer(self, request: requests.Request) -> object:
+        match request:
+            case requests.Inspect():
+                return self._inspect(request)
+            case requests.Survey():
+                return survey.survey(request, self.listeners)
+            case requests.StopListening():
+                self.listeners.close()
+            case requests.Reach():
+                return survey.reach(request.addresses, request.token)
+            case requests.TrySsh():
+                Ssh.parse(request.via).run(["true"], timeout_s=_SSH_WITHIN_S)
+            case requests.Update():
+                self._update(request)
+            case requests.Stop():
+                self._stop(request)
+            case requests.CheckHost():
+                return list(check_host(self.home, [self.name]))
+            case _:
+                assert_never(request)
+        return None
+
+    def _applied(self) -> Applied | None:
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+            return msgspec.json.decode(self.record.read_bytes(), type=Applied | None)
+        return None
+
+    def _note(self, applied: Applied | None) -> None:
+        replace_file(self.record, msgspec.json.encode(applied))
+
+    def _inspect(self, request: requests.Inspect) -> Applied | None:
+        if not request.is_upgrading and (marker := next(self.path.glob("run/stay-down-*"), None)):
+            raise Refusal(
+                "the daemons were stopped with `towline down --stay`: start them with `towline up --resume` on "
+                f"{marker.name.removeprefix('stay-down-')}. If that host is gone, remove {marker}"
+            )
+        for host in request.hosts:
+            if not is_local(join_address(host, 0)):
+                self._run_on(host, "--version")
+        return self._applied()
+
+    def _hosts(self) -> list[str]:
+        with contextlib.suppress(Refusal):  # with no file that can be read, only this host is known
+            return hosts_of(self.home.deployment, self.name)
+        return []
+
+    def _run_on(self, host: str, *words: str) -> None:
+        try:
+            Ssh(host).run([str(self.command), *words])
+        except SshError as error:
+            raise SshError(f"some of its daemons are on {host}, and from {os.uname().nodename} {error}") from None
+
+    def _run(self, hosts: list[str], *words: str) -> None:
+        """Runs a command of Towline's on each host. ssh may have led to another login node than the daemons'."""
+        others = [host for host in hosts if not is_local(join_address(host, 0))]
+        if not hosts or others != hosts:
+            command = [sys.executable, "-P", "-m", "towline", *words]
+            done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, errors="replace")
+            if done.returncode:
+                raise Refusal(done.stderr.replace("towline: ", "").strip())
+        for host in others:
+            try:
+                self._run_on(host, *words)
+            except SshError:
+                if host in self._hosts():  # any other is being replaced, and may be dead
+                    raise
+
+    def _update(self, request: requests.Update) -> None:
+        file, hosts, applied = self.home.file, self._hosts(), self._applied()
+        before = file.read_bytes() if file.exists() else None
+        self._receive(request.files)
+        if applied == request.applied and not request.is_upgrading:
+            return self._run(hosts, "up")
+        self._note(msgspec.structs.replace(request.applied, settings=None))
+        self._link_command()
+        try:
+            if before:
+                self._run(hosts, "down")
+            replicas = [each for each in services(self.home.deployment) if each.kind == "coordinator"]
+            logs = [each.log(self.home) for each in replicas if each.site == self.name and request.awaits_vote]
+            sizes = {log: log.stat().st_size if log.exists() else 0 for log in logs}
+            self._run(self._hosts(), "up", *["--resume"] * request.is_upgrading)
+        except Refusal as refusal:
+            if request.is_upgrading or before == file.read_bytes():
+                raise
+            self._run(self._hosts(), "down")
+            if before is None:
+                file.unlink()
+                self._note(None)
+                raise
+            replace_file(file, before)
+            if self.name not in self.home.deployment.sites:
+                raise
+            self._run(hosts, "up")
+            self._note(applied)
+            raise Refusal(f"{refusal}\nIts daemons run again with their earlier settings") from None
+        for log, size in sizes.items():
+            _await_vote(log, size)
+        self._note(request.applied)
+
+    def _receive(self, files: dict[str, bytes]) -> None:
+        with tempfile.TemporaryDirectory(dir=self.home.make_private("credentials")) as folder:
+            for name, data in files.items():
+                Path(folder, name).parent.mkdir(exist_ok=True)
+                replace_file(Path(folder, name), data)
+            copy_site(Home(Path(folder)), self.name, self.path)
+
+    def _link_command(self) -> None:
+        """Points the home's `towline`, which cron may run, at this release. Keeps only the one before beside it."""
+        link = self.path / "towline"
+        earlier = link.readlink() if link.is_symlink() else None
+        if earlier != self.command:
+            (draft := link.with_suffix(".new")).unlink(missing_ok=True)
+            draft.symlink_to(self.command)
+            draft.replace(link)
+            kept = {each.parent.stem for each in (earlier, self.command) if each}
+            for each in (self.path / "releases").glob("[0-9a-f]" * 12 + "." + "[0-9a-f]" * 6):
+                if each.stem not in kept:
+                    each.with_suffix("").unlink(missing_ok=True)
+                    remove_tree(each)
+
+    def _stop(self, request: requests.Stop) -> None:
+        home, hosts = self.home, self._hosts()
+        if not home.file.exists():
+            return
+        has_pilots = (site := home.deployment.sites.get(self.name)) and site.provider
+        if request.leaves_with:
+            replace_file(home.file, request.leaves_with)  # so that `down` saves the jobs that run here
+            self._run(hosts, "down")
+            self._note(None)
+        else:
+            self._link_command()  # first, or a service manager would wait with the old release, and start that
+            self._run(hosts, "down", "--stay")
+        if has_pilots:
+            with contextlib.suppress(QueueError, OSError):  # one that is left gets no work, and ends by itself
+                asyncio.run(asyncio.wait_for(_cancel_pilots(home, self.name), _SSH_WITHIN_S))
+
+
+async def _cancel_pilots(home: Home, site: str) -> None:
+    provider = open_provider(home, site)
+    for pilot in await provider.poll():
+        if pilot.state != "ended":
+            await provider.cancel(pilot.id)
+
+
+def _await_vote(log: Path, offset: int) -> None:
+    give_up_s = now_s() + _VOTE_WITHIN_S
+    while now_s() < give_up_s:
+        with contextlib.suppress(FileNotFoundError), log.open("rb") as file:
+            file.seek(offset if offset <= log.stat().st_size else 0)
+            if _VOTES in file.read():
+                return
+        time.sleep(0.2)
+    raise Refusal(f"its coordinator has restarted, but does not vote: see {log}")
+
+
+def main() -> None:
+    site = _Site(sys.argv[1])
+    os.write(sys.stdout.fileno(), requests.READY)
+    with site.listeners:
+        for line in sys.stdin.buffer:
+            try:
+                with one_change_at_a_time(site.home):
+                    value = site.answer(msgspec.json.decode(line, type=requests.Request))
+                reply = requests.Reply(value=msgspec.Raw(msgspec.json.encode(value)))
+            except (Refusal, OSError) as error:
+                reply = requests.Reply(refusal=str(error))
+            sys.stdout.buffer.write(msgspec.json.encode(reply) + b"\n")
+            sys.stdout.flush()
+
+
+if __name__ == "__main__":
+    main()
