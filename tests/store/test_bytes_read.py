@@ -10,11 +10,9 @@ import pytest
 from tests.store.steps import CUT, assert_readable, failure, write
 from tests.store.test_copies import flip_a_bit
 from tests.support.stores import Stores
-from towline.protocol.deployment import LinkConfig
+from towline.protocol.deployment import LinkConfig, Timing
 from towline.store.api import MAX_CHUNK_BYTES
 from towline.store.server.roots import RECHECKED_BYTES
-
-LEASE_S = 1.0
 
 
 async def bytes_read(stores, root, **how):
@@ -53,10 +51,26 @@ async def test_a_source_reads_by_itself_once_the_copy_has_failed(tmp_path):
         assert size_bytes > 8 * MAX_CHUNK_BYTES and error.code == "full"
 
 
+def recorded_checks(stores, site):
+    with closing(sqlite3.connect(stores.path(site, 0) / "index.sqlite")) as db:
+        return {digest for [digest] in db.execute("SELECT digest FROM chunks JOIN hashed ON chunk = chunks.rowid")}
+
+
+async def restart_both(stores):
+    """They then know of no check within the last lease."""
+    for site in "ab":
+        stores.kill(site, 0)
+    await asyncio.gather(*(stores.start(site, 0) for site in "ab"))
+
+
 @pytest.fixture
 async def history(tmp_path):
-    """A small cut that reuses two and a half times as much as is hashed again."""
-    async with Stores(tmp_path, servers=1, lease_s=LEASE_S) as stores:
+    """A small cut that reuses two and a half times as much as is hashed again.
+
+    Checks are recorded once a lease, so that is short at first. It is long while reads are counted, since a request
+    that outlasts its lease reads chunks again.
+    """
+    async with Stores(tmp_path, servers=1, lease_s=1.0) as stores:
         stores.leader, client = stores.admin(), stores.client("a")
         stores.chunks = {}
         for _ in range(40):  # one at a time, so that each is a file
@@ -66,7 +80,14 @@ async def history(tmp_path):
         writer = client.writer("a", CUT)
         stores.root = await writer.put_manifest(bytes(7000), stores.chunks)
         await writer.sync()
-        await asyncio.sleep(2.5 * LEASE_S)  # the checks grow old, and are recorded
+    while any(stores.chunks.keys() - recorded_checks(stores, site) for site in "ab"):
+        async with stores:  # a server keeps its index locked while it runs
+            stores.leader = stores.admin()
+            await bytes_read(stores, stores.root, afresh=True)
+            await asyncio.sleep(1.5)
+    stores.home.deployment.timing = Timing(lease_s=60)
+    async with stores:
+        stores.leader = stores.admin()
         yield stores
 
 
@@ -85,7 +106,7 @@ async def test_a_cut_hashes_a_fixed_part_of_what_it_reuses_and_all_that_is_a_day
             db.execute("UPDATE hashed SET at = strftime('%s') + ?", [step_s])
         await history.start("b", 0)
         assert (await bytes_read(history, history.root, is_cut=True))[1] >= 40 * MAX_CHUNK_BYTES
-    await asyncio.sleep(1.1 * LEASE_S)
+    await restart_both(history)
     for how in ({}, {"afresh": True}):  # inputs or a repair, and an output
         assert min(await bytes_read(history, history.root, **how)) >= 40 * MAX_CHUNK_BYTES
 
