@@ -13,8 +13,6 @@ If there are such steps, and the command of each was started again later, the jo
 | Every run of the command must give the text | Scripts retry a failed leg with a shorter time step. |
 | Legs are the runs of one executable | `python model.py` and `python plot.py` are not. |
 
-**Limits.** [Some legs are not recognised](unlike-last-leg-passes-success-check.md).
-
-One command with two tasks fails the job, as with `./run` in two folders, or with another stdin. Telling these apart would let `cd spinup; srun ./model; cd ../main; srun ./model` pass after a fatal error, so the message gives a remedy.
+**Since replaced.** Comparing commands was a guess, and [the last step now decides](unlike-last-leg-passes-success-check.md).
 
 **Test.** `tests/pilot/test_success_after_mpi_init.py`.

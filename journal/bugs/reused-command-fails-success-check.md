@@ -1,7 +1,8 @@
-# A command that is reused for another task fails the success check
+# A command that was reused for another task failed the success check
 
-`cd main; srun ./run; cd ../post; srun ./run` fails with "is from an earlier leg", though the model gave the text and the second step only merges its output. The failure names a remedy.
+`cd main; srun ./run; cd ../post; srun ./run` failed with "is from an earlier leg", while the same script passed if the second program had another name.
 
-**Open.** [The last run of a command decides](earlier-leg-passes-success-check.md). Telling runs apart by their folder or stdin would let `cd spinup; srun ./model; cd ../main; srun ./model` pass after a fatal error.
+**Cause.** The check took steps with equal commands for legs of one model.
 
-**Test.** `tests/known_issues/test_steps.py`.
+**Closed** by [deleting that guess](unlike-last-leg-passes-success-check.md). Commands are no longer compared: the last step must give the text, whatever it is called. So this script still fails, but by the manual's rule and
+like every script that ends with a tool's step. It passes with the second step in `--after`, or with `srun ../main/run` and `--success-step main`.

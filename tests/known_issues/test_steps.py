@@ -5,7 +5,6 @@ import subprocess
 import pytest
 
 from tests.known_issues.runner import known_issue
-from tests.pilot.test_success_after_mpi_init import MODEL
 
 
 def passes_the_check(towline, words, complaint):
@@ -20,15 +19,6 @@ def test_a_model_without_mpi_may_read_its_last_log(towline):
     (towline.cwd / "last").write_text("NORMAL END\n")
     towline.script("model.sh", "grep -q END last && echo NORMAL END")
     return passes_the_check(towline, ["-n", "1", "./model.sh"], "may be a copy")
-
-
-@known_issue("reused-command-fails-success-check")
-def test_a_steps_command_may_run_again_for_another_task(towline):
-    subprocess.run(["mpicc.mpich", "-xc", "-", "-o", towline.cwd / "model"], input=MODEL, text=True, check=True)
-    for folder, words in (("main", "NORMAL END"), ("post", "merged")):
-        (towline.cwd / folder).mkdir(), towline.script(f"{folder}/run", f"../model '{words}'")
-    towline.script("job.slurm", "#SBATCH -n 1\ncd main; srun ./run; cd ../post; srun ./run")
-    return passes_the_check(towline, ["job.slurm"], "is from an earlier leg")
 
 
 @pytest.mark.parametrize("start", ["#!/bin/sh\nset -v", "#!/bin/tcsh -f\nset echo"], ids=["sh", "tcsh"])

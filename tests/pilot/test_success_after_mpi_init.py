@@ -83,13 +83,13 @@ async def test_nor_in_what_it_prints(rig, inputs):
 
 async def test_nor_can_a_batch_script(rig, inputs):
     either = [
-        "echo waiting for NORMAL END | tee log; srun ./model WORDS | tee -a log; srun ./model merged",
+        "echo waiting for NORMAL END | tee log; srun ./model WORDS | tee -a log",
         "srun ./model WORDS | tee log; sed 's/^/last leg: /' last | tee -a log",
         'srun -l sh -c "cat last; ./model WORDS; cat last" | tee log',
-        "srun echo WORDS | tee log; srun ./model merged",
+        "srun ./model prepared; srun echo WORDS | tee log",
     ]
     await assert_only_the_model_decides(rig, inputs, PRINTED, either, ranks=2, batch=True)
-    in_log = [*either, "tar xf old.tgz; LOG=log srun ./model WORDS; srun -n 1 cat last >> log"]
+    in_log = [*either, "tar xf old.tgz; LOG=log srun ./model WORDS; cat last >> log"]
     await assert_only_the_model_decides(rig, inputs, IN_LOG, in_log, ranks=2, batch=True)
 
 
@@ -160,13 +160,27 @@ async def test_nor_does_any_other_kind_of_trace(rig, inputs):
     await assert_only_the_model_decides(rig, inputs, IN_LOG, scripts[:1], batch=True)
 
 
-async def test_the_last_leg_decides(rig, inputs):
-    (inputs / "leg").write_text('#!/bin/sh\nexec ./model "$SAYS"\n')
-    legs = "n=0; for SAYS in FATAL 'NORMAL END' WORDS; do export SAYS; n=$((n+1)); {}; srun ./model merged; done"
-    await assert_only_the_model_decides(rig, inputs, PRINTED, [legs.format("srun sh leg $n")], batch=True)
-    scripts = [legs.format(leg) for leg in ("LOG=log srun sh leg", "srun sh leg > log.$n")]
+async def test_the_last_step_decides(rig, inputs):
+    first = "LOG=log srun ./model 'NORMAL END'; cat log"
+    either = [
+        f"{first}; srun ./model WORDS true > log.2; cat log*",
+        f'{first}; srun sh -c "cat log; ./model WORDS; cat log" | tee log.2',
+        "srun echo NORMAL END | tee log; srun echo WORDS | tee -a log",
+    ]
+    await assert_only_the_model_decides(rig, inputs, PRINTED, either, batch=True)
+    scripts = [*either, f"{first}; LOG=log srun env ./model WORDS", f'{first}; srun sh -c "echo WORDS >> log"']
     in_logs = SuccessCheck(text="NORMAL END", file="log*")
     await assert_only_the_model_decides(rig, inputs, in_logs, scripts, ranks=2, batch=True)
+
+
+async def test_tools_may_follow_a_model_that_the_check_names(rig, inputs):
+    legs = "LOG=log srun ./model 'NORMAL END'; LOG=log srun ./model WORDS; srun -n 1 cat last >> log; srun true"
+    named = SuccessCheck(text="NORMAL END", file="log", step="model")
+    await assert_only_the_model_decides(rig, inputs, named, [legs], ranks=2, batch=True)
+    sound = legs.replace("WORDS", "'NORMAL END'")
+    assert "last step, `srun true`" in (await failures_of(rig, inputs, IN_LOG, [sound], batch=True))[sound]
+    named.step = "mode"
+    assert "no step's command has 'mode'" in (await failures_of(rig, inputs, named, [sound], batch=True))[sound]
 
 
 async def test_a_move_does_not_forget_which_leg_wrote_the_text(rig, inputs, tmp_path):
@@ -180,7 +194,7 @@ async def test_a_move_does_not_forget_which_leg_wrote_the_text(rig, inputs, tmp_
     checkpoint = await run.cut()
     await run.stop()
     (tmp_path / "go").touch()
-    assert "is from an earlier leg" in (await rig.launch(spec, nodes, checkpoint).report(Exited)).failure
+    assert "did not itself give" in (await rig.launch(spec, nodes, checkpoint).report(Exited)).failure
 
 
 async def test_what_a_steps_model_prints_is_never_taken_for_a_trace(rig, inputs):
@@ -189,10 +203,3 @@ async def test_what_a_steps_model_prints_is_never_taken_for_a_trace(rig, inputs)
         "set -x; srun ./model WORDS > log; grep -q 'NORMAL END' log || :",
     ]
     await assert_only_the_model_decides(rig, inputs, PRINTED, scripts, batch=True)
-
-
-async def test_numbered_inputs_are_legs_and_numbered_programs_are_not(rig, inputs):
-    for name in ("step1.sh", "step2.sh"):
-        (inputs / name).write_text('exec ./model "$SAYS"\n')
-    legs = "SAYS='NORMAL END' srun sh step1.sh run_9.in; SAYS=WORDS srun sh step1.sh run_10.in"
-    await assert_only_the_model_decides(rig, inputs, PRINTED, [f"{legs}; srun sh step2.sh run_10.in"], batch=True)

@@ -74,6 +74,9 @@ _OPTIONS = [
     click.option("--linger", metavar="D", help="How long background processes are waited for. 0: kill them."),
     click.option("--success-text", metavar="TEXT", help="The job fails unless it prints these whole words..."),
     click.option("--success-file", metavar="GLOB", help="...or writes them to this file."),
+    click.option(
+        "--success-step", metavar="WORD", help="...in its last step, or the last whose command has this word."
+    ),
     click.argument(
         "words",
         nargs=-1,

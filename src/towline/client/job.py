@@ -206,6 +206,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     linger: str | None = None
     success_text: str | None = None
     success_file: str | None = None
+    success_step: str | None = None
     key: str | None = None
     templates: list[str] = []
     needs: list[str | int] = []
@@ -254,6 +255,8 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             raise ValueError("`success_text` is empty")
         if self.success_file and not self.success_text:
             raise ValueError("`success_file` needs `success_text`")
+        if self.success_step and not self.success_text:
+            raise ValueError("`success_step` needs `success_text`")
         if not all(name and "=" not in name for name in self.env):
             raise ValueError("`env` has a name that is empty or holds =")
 

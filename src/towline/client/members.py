@@ -9,6 +9,8 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import msgspec
+
 from towline.batch.arrays import parse_array
 from towline.client.batch_jobs import BatchScript, read_batch_script
 from towline.client.datasets import dataset_uses
@@ -203,7 +205,7 @@ def _member(
     machine.shell.refuse_queue_variables(resolver.code, directory, texts, env)
     machine.shell.code |= resolver.code
     env = machine.shell.tuning | resolver.variables() | env
-    success = optional(job.success_text)
+    success, success_step = optional(job.success_text), optional(job.success_step) or msgspec.UNSET
     writable = [*(fill(path, values) for path in job.writes), *filter(None, env.get(WRITABLE_VARIABLE, "").split(":"))]
     spec = JobSpec(
         programs=programs,
@@ -243,7 +245,7 @@ def _member(
         stdin=stdin,
         before=before,
         after=after,
-        success=SuccessCheck(text=success, file=optional(job.success_file)) if success else None,
+        success=SuccessCheck(text=success, file=optional(job.success_file), step=success_step) if success else None,
     )
     filled = templates.fill(directory, values)
     member = Member(spec, directory, {}, named, filled, code=resolver.code)

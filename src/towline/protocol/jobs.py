@@ -56,6 +56,8 @@ class SuccessCheck(Record):
 
     text: str
     file: str | None = None
+    # Only the steps that have this word in their command count. Unset, it leaves the `content_id` of older jobs alone.
+    step: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class InputFrom(Record):

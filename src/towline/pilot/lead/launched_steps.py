@@ -20,9 +20,10 @@ from towline.host.clock import now_s
 from towline.host.tasks import Tasks, Wakeup, cancel_all, together
 from towline.pilot.lead import slots
 from towline.pilot.lead.gang import Gang
+from towline.pilot.lead.last_steps import LastSteps, StepWords
 from towline.pilot.lead.launcher_calls import PendingCall
 from towline.pilot.lead.linger import awaited_names
-from towline.pilot.lead.step_streams import ModelsWords, Outlets, StepInput, StepOutput
+from towline.pilot.lead.step_streams import Outlets, StepInput, StepOutput
 from towline.pilot.node.saved_steps import FrozenSteps
 from towline.pilot.node.stand_ins import Action, Call, CannotLaunch, Instruction, Launcher
 from towline.pilot.node.step_places import StepPlaces
@@ -46,7 +47,7 @@ class Launched(Record):
     inherited: Inherited
     output: StepOutput = msgspec.field(default_factory=StepOutput)
     input: StepInput = msgspec.field(default_factory=StepInput)
-    words: ModelsWords | None = None  # if it is a step of the batch script, and the job has a success check
+    words: StepWords | None = None  # if the success check looks at it
     signals: list[int] = []  # that the launcher has had, and the ranks have not
     step: Step | None = None  # while it is on its nodes
     ran_s: float = 0.0  # over all incarnations
@@ -67,6 +68,7 @@ class _Saved(Record):
     launched: list[Launched] = []
     pending: dict[int, PendingCall] = {}
     sruns: int = 0
+    last: LastSteps = msgspec.field(default_factory=LastSteps)
 
 
 @dataclass
@@ -112,6 +114,7 @@ class LaunchedSteps:
         self._placed: dict[int, Step] = {}  # by number: all that hold slots
         self._slots_changed, self._starting = Wakeup(), asyncio.Lock()
         self._next_number, self._next_id = FIRST_LAUNCHED, 1
+        self.last = LastSteps()
 
     @property
     def is_idle(self) -> bool:
@@ -119,7 +122,7 @@ class LaunchedSteps:
 
     def resume(self, saved: bytes) -> None:
         steps = msgspec.msgpack.decode(saved, type=_Saved) if saved else _Saved()
-        self._pending, self._sruns = steps.pending, steps.sruns
+        self._pending, self._sruns, self.last = steps.pending, steps.sruns, steps.last
         self._next_number = max([self._next_number, *(number + 1 for number in self._pending)])
         for each in steps.launched:
             self._add(_Live(each, is_restored=True))
@@ -155,7 +158,7 @@ class LaunchedSteps:
         inherited.joins_outputs = request.merges_errors or (lead_to_one and b"%(stream)" not in request.label)
         saved = Launched(number=number, launcher=call.launcher, request=request, inherited=inherited)
         if self._spec.success and self._gang.own.steps.table.of(call.launcher.owner).step.number == MAIN:
-            saved.words = ModelsWords(text=self._spec.success.text)
+            saved.words = self.last.note_launch(self._spec.success, request, saved.name)
         if not slots.choose_slots(request, self._nodes, []):
             cores = count_list(node.cores for node in self._nodes)
             text = f"its {request.ranks} ranks do not fit, as asked, on nodes with {cores} cores"
@@ -266,7 +269,7 @@ class LaunchedSteps:
             saved.input = StepInput.of(step)
             self._around.before_start()
             if saved.words and (marks := self._gang.own.steps.processes.model_marks):
-                await marks.note_launch(step.number, saved.request)
+                await marks.note_start(saved.words.place)
             await self._ask_nodes(live, gang.Begin(step=step, read_to=dict(saved.input.read_to)))
             saved.step, live.began_s = step, now_s()
         live.changes.notify()
@@ -335,13 +338,14 @@ class LaunchedSteps:
             await self._ask_nodes(live, gang.Forget(step=step.number))
             saved.step, saved.input = None, StepInput()
             if saved.words:
-                self._gang.own.files.counted.note_end(step.number, printed_text=saved.words.finish())
+                self._gang.own.files.counted.running.discard(saved.words.place)
             assert live.outlets
             saved.output.finish(live.outlets)
             self._release(live, failure, [] if failure else sorted({name for names in killed for name in names}))
 
-    @staticmethod
-    def _conclude(saved: Launched, failure: Failure | None) -> None:
+    def _conclude(self, saved: Launched, failure: Failure | None) -> None:
+        if saved.words:
+            self.last.note_end(saved.words)
         if failure:
             saved.output.write(2, os.fsencode(f"{saved.request.launcher}: error: {failure.text}\n"))
         saved.status = failure.exit_status if failure else 0
@@ -421,5 +425,6 @@ class LaunchedSteps:
             live.saved.ran_s = now_s() - live.began_s
         is_running = self._gang.own.is_running
         self._pending = {number: each for number, each in self._pending.items() if is_running(each.call.launcher)}
-        saved = _Saved(launched=[live.saved for live in self._live.values()], pending=self._pending, sruns=self._sruns)
+        launched = [live.saved for live in self._live.values()]
+        saved = _Saved(launched=launched, pending=self._pending, sruns=self._sruns, last=self.last)
         return FrozenSteps(begun, msgspec.msgpack.encode(saved)) if saved != _Saved() else None

@@ -221,7 +221,7 @@ class Lead:
             if step.background == "killed" and not self._failure and not await self._clear_away(step):
                 return bool(self._failure)
             if step.number == MAIN and self._spec.success and not self._failure:
-                self._fail(await check_success(self._spec.success, self._gang))
+                self._fail(await check_success(self._spec.success, self._gang, self._launched.last))
             if self._failure:
                 break
         return True

@@ -76,7 +76,8 @@ def _shell_code(given: Given) -> str:
 
 
 class OldLogs:
-    def __init__(self, nodes: Gang, text: str) -> None:
+    def __init__(self, nodes: Gang, text: str, *, model_printed: bool) -> None:
+        self.model_printed = model_printed  # the text, in a last step. Then no copy and no trace matters
         self._nodes, self._text, self._reader = nodes, text, nodes.own.context.reader
         self._content, self._loop = StoredContent([self._reader]), asyncio.get_running_loop()
         self._traced: str | None = None
@@ -95,7 +96,7 @@ class OldLogs:
     async def traced(self) -> str:
         """The `trace_pattern` of the scripts that the job has read. Empty once a step's model has printed the text."""
         launch = self._nodes.launch
-        if launch.level < Since.SUCCESS_AFTER_START or self._nodes.own.files.counted.printed_text:
+        if launch.level < Since.SUCCESS_AFTER_START or self.model_printed:
             return ""
         if self._traced is None:
             scripts = await asyncio.to_thread(list, filter(None, map(_shell_code, await self._all_given())))

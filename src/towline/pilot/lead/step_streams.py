@@ -10,7 +10,6 @@ from collections.abc import Iterable, Mapping
 from towline.pilot.node.stand_ins import DATA_BYTES, OPEN_FILE, Action, Instruction
 from towline.pilot.node.step_pipes import MODEL_MARK
 from towline.pilot.node.step_places import StepPlaces
-from towline.pilot.node.words import holds_words
 from towline.protocol import gang
 from towline.protocol.base import Record
 from towline.protocol.spawned import root_rank_of
@@ -100,34 +99,6 @@ class StepOutput(Record):
         instruction = self.waiting.pop(0)
         self.waiting_bytes -= len(instruction.data) * (instruction.action is Action.WRITE)
         return instruction
-
-
-class ModelsWords(Record):
-    """Looks for the success text in what a step's ranks print while their MPI programs run."""
-
-    text: str
-    is_found: bool = False
-    tails: dict[int, dict[int, bytes]] = {}  # by process, while its model runs, and descriptor: its last bytes
-
-    def add(self, pieces: Iterable[gang.Piece]) -> None:
-        for process, number, data in pieces:
-            if number == MODEL_MARK and data:
-                self.tails[process] = {}
-            elif number == MODEL_MARK:
-                self._end(process)
-            elif (tails := self.tails.get(process)) is not None and not self.is_found:
-                data = tails.get(number, b"") + data
-                self.is_found = holds_words([data[: data.rfind(b"\n") + 1]], self.text)
-                lines = 1 + self.text.count("\n")
-                tails[number] = b"\n".join(data.rsplit(b"\n", lines)[-lines:])[-DATA_BYTES:]
-
-    def finish(self) -> bool:
-        for process in list(self.tails):
-            self._end(process)
-        return self.is_found
-
-    def _end(self, process: int) -> None:
-        self.is_found |= any(holds_words([tail], self.text) for tail in self.tails.pop(process, {}).values())
 
 
 class StepInput(Record):

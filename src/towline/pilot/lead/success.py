@@ -6,7 +6,7 @@ called MPI_Init. The log of an earlier run is often among the inputs, and a scri
 1. Only what is written after the model's start counts: see `pilot/node/mpi_start.py`. Without MPI and without steps,
    that is the end of `before`.
 2. If the job had read an old log with the text, then the model itself must have written or printed that text.
-3. If the model gave the text in a step whose command was run again, then it must give it in a last run too.
+3. Of several steps, the last must give the text itself: see `last_steps.py`.
 4. A shell's trace of a command does not count: see `traces.py`.
 """
 
@@ -15,10 +15,11 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
-from towline.pilot.files.replica.counted_writes import OF_THE_MODEL
+from towline.pilot.files.replica.counted_writes import IN_A_STEP, OF_THE_MODEL
 from towline.pilot.files.replica.model import InChunk, Inode
 from towline.pilot.lead.copies import copied_ranges
 from towline.pilot.lead.gang import Gang
+from towline.pilot.lead.last_steps import LastSteps, StepWords
 from towline.pilot.lead.old_logs import OldLogs
 from towline.pilot.node.words import holds_words
 from towline.protocol.gang import Failure, Printer, Search, SearchBeforeStart
@@ -32,18 +33,18 @@ _READ_BYTES = 1 << 20
 _START = "MPI_Init, or a batch script's first step"
 _IF_EARLY = "If the model runs earlier, and only a later tool has MPI, run that tool in --after"
 _ONLY_TRACED = "is only in a shell's trace of the script's own commands"
-_EARLIER_LEG = (
-    "is from an earlier leg: the script ran that step's command again, and its last run lacks the text. If that run has"
-    " another task, name its program by another path"
-)
 
 
-async def check_success(check: SuccessCheck, nodes: Gang) -> Failure | None:
-    old_logs = OldLogs(nodes, check.text)
-    if check.file is not None:
+async def check_success(check: SuccessCheck, nodes: Gang, last: LastSteps) -> Failure | None:
+    old_logs = OldLogs(nodes, check.text, model_printed=last.model_printed)
+    if check.step and not (last.ended or last.unended):
+        problem: str | None = f"no step's command has {check.step!r}, which --success-step names"
+    elif check.file is not None:
         problem = await _search_files(check.text, check.file, nodes, old_logs)
     else:
         problem = await _search_output(check.text, nodes, old_logs)
+    if not problem and (check.step or last.launches > 1):
+        problem = await _search_last_steps(check, last, nodes)
     return Failure(text=f"every rank exited with status 0, but {problem}") if problem else None
 
 
@@ -51,8 +52,6 @@ async def _search_output(text: str, nodes: Gang, old_logs: OldLogs) -> str | Non
     """Returns what is wrong, if the text is not found."""
     traced = await old_logs.traced()
     if any(await nodes.ask_all(Search(text=text, traced=traced), set[Printer])):
-        if await _only_earlier_legs_gave(text, [], nodes):
-            return f"{text!r} in its output {_EARLIER_LEG}"
         doubt = await _may_be_copied(text, None, nodes, old_logs)
         return doubt and f"{text!r} in its output {doubt}"
     if traced and any(await nodes.ask_all(Search(text=text), set[Printer])):
@@ -62,30 +61,50 @@ async def _search_output(text: str, nodes: Gang, old_logs: OldLogs) -> str | Non
     return f"{text!r} is not in the job's stdout or stderr, as whole words"
 
 
-async def _only_earlier_legs_gave(text: str, paths: list[Path], nodes: Gang) -> bool:
-    """Whether the model printed the text, or wrote it to these files, but only in steps that were run again."""
-    files = nodes.own.files
-    earlier, steps = files.counted.earlier_legs(), set(files.counted.printed_text)
-    for path in paths if earlier else ():
-        if steps <= earlier and (inode := files.inode_at(path)) and inode.counted:
+async def _search_last_steps(check: SuccessCheck, last: LastSteps, nodes: Gang) -> str | None:
+    """Returns what is wrong, if one of them has not given the text."""
+    paths = await _matches(check.file, nodes) if check.file else []
+    silent = {
+        each.place: each.name for each in last.ended if not (each.has_printed or await _wrote(each, paths, nodes))
+    }
+    if not (silent := silent | last.unended):
+        return None
+    place, name = max(silent.items())
+    remedy = "If that step is not the model, name the model's program in --success-step"
+    if len(last.ended) + len(last.unended) == 1:
+        return f"its last step, {name} (number {place}), did not itself give {check.text!r}. {remedy}"
+    return (
+        f"its last steps ran side by side, and {name} (number {place}) did not print {check.text!r}. {remedy}. If each"
+        " writes a log of its own, search those in --after instead"
+    )
+
+
+async def _wrote(step: StepWords, paths: list[Path], nodes: Gang) -> bool:
+    """Whether the step wrote the text to one of these files while it ran alone."""
+    files, period = nodes.own.files, (OF_THE_MODEL if step.has_model else IN_A_STEP) + step.place
+    for path in paths:
+        spans = inode.counted.within() if (inode := files.inode_at(path)) and inode.counted else []
+        if written := [(start, end) for start, end, written_in in spans if written_in == period]:
             await files.materialize(path)
-            steps |= await asyncio.to_thread(_steps_that_wrote, text, path, inode.counted.within())
-    return bool(steps) and steps <= earlier
+            if await asyncio.to_thread(_holds_within, path, written, step.text):
+                return True
+    return False
 
 
-def _steps_that_wrote(text: str, path: Path, written: list[tuple[int, int, int]]) -> set[int]:
-    """0 stands for steps that ran side by side."""
+def _holds_within(path: Path, ranges: list[tuple[int, int]], text: str) -> bool:
     with path.open("rb") as file:
-        return {
-            period - OF_THE_MODEL
-            for start, end, period in written
-            if period >= OF_THE_MODEL and holds_words(_pieces(file.fileno(), start, end), text)
-        }
+        return any(holds_words(_pieces(file.fileno(), start, end), text) for start, end in ranges)
+
+
+async def _matches(pattern: str, nodes: Gang) -> list[Path]:
+    files = nodes.own.files
+    matches = (files.cwd / name for name in sorted(await files.glob(pattern)))
+    return [path.resolve() for path in matches if path.is_file() and nodes.own.context.fence.may_read(bytes(path))]
 
 
 async def _may_be_copied(text: str, inode: Inode | None, nodes: Gang, old_logs: OldLogs) -> str | None:
     """Says why the text may be an old log's, where the model has not written it to the file itself."""
-    if nodes.launch.level < Since.SUCCESS_AFTER_START or nodes.own.files.counted.printed_text:
+    if nodes.launch.level < Since.SUCCESS_AFTER_START or old_logs.model_printed:
         return None
     search = Search(text=text, traced=await old_logs.traced())
     if any("the model" in each for each in await nodes.ask_all(search, set[Printer])):
@@ -101,12 +120,8 @@ async def _may_be_copied(text: str, inode: Inode | None, nodes: Gang, old_logs: 
 async def _search_files(text: str, pattern: str, nodes: Gang, old_logs: OldLogs) -> str | None:
     """Returns what is wrong, if the text is not found."""
     files, reader = nodes.own.files, nodes.own.context.reader
-    matches = (files.cwd / name for name in sorted(await files.glob(pattern)))
-    paths = [path.resolve() for path in matches if path.is_file() and nodes.own.context.fence.may_read(bytes(path))]
-    if not paths:
+    if not (paths := await _matches(pattern, nodes)):
         return f"no file matches {pattern}"
-    if await _only_earlier_legs_gave(text, paths, nodes):
-        return f"{text!r} {_EARLIER_LEG}"
     entries = (await read_tree(reader, nodes.launch.spec.inputs)).entries
     inputs = _input_files(entries, files.shown_path(bytes(files.cwd.resolve())))
     problem, is_written = None, False

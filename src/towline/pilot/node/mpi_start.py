@@ -8,10 +8,8 @@ The socket exists only for a job that has such a check. Its other end is in nati
 
 import asyncio
 import contextlib
-import re
 import socket
 import struct
-import zlib
 
 from towline.host.tasks import Tasks
 from towline.net.sockets import short_path
@@ -19,17 +17,9 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.files import Workspace
 from towline.pilot.node.output import Output
 from towline.pilot.node.step_table import StepTable
-from towline.protocol.steps import MAIN, StepRequest
+from towline.protocol.steps import MAIN
 
-_NUMBER = re.compile(rb"([-\w]+=)?[-\d.:_T]+")  # or a date: what differs between the commands of a model's legs
-_PROGRAM = re.compile(rb".*\.(py|\w*sh|pl|jl|R|x|exe)|\./[^.]*")  # as the argument of an interpreter or a wrapper
 _NEWS = struct.Struct("<2i")  # the process; 1 if it begins MPI, or 0 if a child of its script has ended
-
-
-def _without_numbers(argv: list[bytes]) -> list[bytes]:
-    """`run_1.in` and `run_2.in` are legs of one model, but `step1.py` and `step2.py` are two programs."""
-    arguments = (word for word in argv[1:] if not _NUMBER.fullmatch(word))
-    return [argv[0], *(word if _PROGRAM.fullmatch(word) else re.sub(rb"\d", b"", word) for word in arguments)]
 
 
 class ModelMarks:
@@ -48,12 +38,12 @@ class ModelMarks:
     def close(self) -> None:
         self._listener.close()
 
-    async def note_launch(self, step: int, request: StepRequest) -> None:
-        """A step of the batch script starts. Its first one counts as the model's start, with or without MPI."""
+    async def note_start(self, place: int) -> None:
+        """A step that the check looks at starts. The first counts as the model's start, with or without MPI."""
         counted = self._files.counted
-        words = (word for program in request.programs for word in _without_numbers(program.argv))
-        counted.note_launch(step, zlib.crc32(b"\0".join(words)))
-        if len(counted.launches) == 1:
+        counted.running.add(place)
+        if not counted.has_steps:
+            counted.has_steps = True
             self._output.count_anew(self._steps.by_number[MAIN].step.first_id, is_model=False)
             await self._count_files_anew()
 

@@ -5,16 +5,15 @@ import msgspec
 from towline.pilot.files.replica.changes import Wrote
 from towline.pilot.files.replica.spans import Spans
 
-# Stands for the period of the model's own writes, and is later than any other. While one step runs alone, its place
-# among the launches is added, counting from 1.
-OF_THE_MODEL = 1 << 30
+# These stand for periods later than any other: that of the model's own writes, and that of other writes while one step
+# runs alone. That step's place is added to either, counting from 1.
+IN_A_STEP, OF_THE_MODEL = 1 << 29, 1 << 30
 
 
 class SavedWrites(msgspec.Struct):
     period: int
-    launches: list[int] = []
-    running: dict[int, int] = {}
-    printed_text: set[int] = set()
+    has_steps: bool = False
+    running: set[int] = set()
 
 
 class CountedWrites:
@@ -27,36 +26,20 @@ class CountedWrites:
     def __init__(self, saved: SavedWrites | None = None) -> None:
         saved = saved or SavedWrites(0)
         self.period = saved.period
-        self.launches = list(saved.launches)  # a checksum of each step's command, in the order of their starts
-        self.running = dict(
-            saved.running
-        )  # places among those, by step. A step's number may be used again after a move
-        self.printed_text = set(saved.printed_text)  # the places of the ended steps in which the model did
+        self.has_steps = saved.has_steps  # one that the check looks at has started
+        self.running = set(saved.running)  # the places of such steps
 
     def begin_anew(self) -> None:
         self.period += 1
 
     def period_of(self, change: Wrote) -> int:
-        if not change.by_model:
-            return self.period
-        return OF_THE_MODEL + (min(self.running.values()) if len(self.running) == 1 else 0)
-
-    def note_launch(self, step: int, command: int) -> None:
-        self.launches.append(command)
-        self.running[step] = len(self.launches)
-
-    def note_end(self, step: int, *, printed_text: bool) -> None:
-        place = self.running.pop(step, 0)
-        if printed_text:
-            self.printed_text.add(place)
-
-    def earlier_legs(self) -> set[int]:
-        """The places of the steps whose command was started again later."""
-        last = {command: place for place, command in enumerate(self.launches, 1)}
-        return set(range(1, len(self.launches) + 1)).difference(last.values())
+        alone = min(self.running) if len(self.running) == 1 else 0
+        if change.by_model:
+            return OF_THE_MODEL + alone
+        return IN_A_STEP + alone if alone else self.period
 
     def saved(self) -> SavedWrites:
-        return SavedWrites(self.period, list(self.launches), dict(self.running), set(self.printed_text))
+        return SavedWrites(self.period, self.has_steps, set(self.running))
 
     def earlier_than(self, period: int, written: Spans[int] | None, size_bytes: int) -> list[tuple[int, int]]:
         """The ranges of a file that were last written before that period began. `written` is its `Inode.counted`."""
