@@ -126,7 +126,7 @@ async def test_a_job_leaves_another_account_only_if_it_asks_the_kernel_for_its_u
     tell = 'printf("%d %ld ", getuid(), n); fflush(0); return system("busybox id -u")'
     compiled(inputs, f"int system(const char *); int main(int count) {{ {wait}; if (count > 1) {INLINE}; {tell}; }}")
     (tmp_path / "sitecustomize.py").write_text(
-        "import types\nfrom towline.pilot.image import owner\n"
+        "import types\nfrom towline.pilot.process import owner\n"
         "owner.os = types.SimpleNamespace(getuid=lambda: 4242, getgid=lambda: 4343)"
     )
     async with Rig(tmp_path / "rig") as rig:
