@@ -86,12 +86,6 @@ def test_ranks_connect_through_a_port_under_open_mpi(towline):
     return runs_right(towline, "-n", 2, *compile_into(towline.cwd, "mpicc.openmpi", PROGRAMS / "port.c", "-w"))
 
 
-@known_issue("intel-last-callback-opens-no-file")
-def test_a_delete_callback_of_the_world_opens_a_file_under_intel_mpi(towline):
-    MPIS["intel"].build(PROGRAMS / "last_file.c", towline.cwd)
-    return runs_right(towline, "-n", 1, "./model")
-
-
 @known_issue("intel-runs-out-of-communicators")
 def test_a_program_of_intel_mpi_holds_three_thousand_communicators(towline):
     MPIS["intel"].build(PROGRAMS / "many_communicators.c", towline.cwd)
@@ -99,21 +93,15 @@ def test_a_program_of_intel_mpi_holds_three_thousand_communicators(towline):
 
 
 @known_issue("scatter-with-room-aborts")
-def test_a_scatter_and_an_uneven_alltoall_may_have_spare_room(towline):
+def test_an_iscatter_and_an_uneven_alltoall_may_have_spare_room(towline):
     MPIS["intel"].build(PROGRAMS / "spare_room.c", towline.cwd)
     return runs_right(towline, "-n", 4, "./model")
 
 
 @known_issue("intel-long-send-waits-for-receive")
-def test_a_long_send_ends_before_a_barrier_that_precedes_its_receive_under_intel_mpi(towline):
+def test_the_wait_for_a_long_isend_ends_before_its_receive_under_intel_mpi(towline):
     MPIS["intel"].build(PROGRAMS / "long_sends.c", towline.cwd)
     return runs_right(towline, "-n", 2, "./model")
-
-
-@known_issue("intel-long-send-waits-for-receive")
-def test_ranks_with_little_memory_send_long_messages_first_under_intel_mpi(towline):
-    MPIS["intel"].build(PROGRAMS / "crossed_sends.c", towline.cwd)
-    return runs_right(towline, "-n", 2, "--memory-per-rank", "200MB", "./model")
 
 
 @known_issue("intel-aliased-collective-is-accepted")

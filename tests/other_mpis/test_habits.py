@@ -80,6 +80,17 @@ async def test_under_intel_mpi_all_ranks_may_send_long_messages_before_they_rece
     assert await passes(tmp_path, habits("intel", "long_sends_first"), layout)
 
 
+@pytest.mark.parametrize("layout", [LAYOUT, [("a", [0, 1, 2, 3])]], ids=["two sites", "one node"])
+@pytest.mark.parametrize("case", ["long_sends_before_other_calls", "short_scatters", "first_file_at_the_end"])
+async def test_what_only_intel_mpi_does(tmp_path, habits, layout, case):
+    assert await passes(tmp_path, habits("intel", case, env={"LOGS": str(tmp_path)}), layout)
+
+
+def test_under_intel_mpi_a_deadlock_may_take_over_a_quarter_of_the_spare_memory(towline):
+    MPIS["intel"].build(HABITS, towline.cwd)
+    assert towline("run", "-n", 4, "--memory-per-rank", "200MB", "./model", "huge_crossed_sends").stdout == "done\n" * 4
+
+
 async def test_a_long_message_is_not_buffered_for_a_rank_that_is_only_late(tmp_path, habits):
     assert await passes(tmp_path, habits("intel", "long_sends_wait"))
 

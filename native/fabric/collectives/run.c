@@ -163,8 +163,15 @@ static size_t memory_bytes(const struct plan *plan) {
     return plan->scratch_bytes + plan->count * sizeof(struct receipt);
 }
 
+static void note_needed_ranks(const struct communicator *c, const struct call *call) {
+    bool root_hears_all = call->collective == REDUCE || call->collective == GATHER;
+    if (all_hear_all(call) || (root_hears_all && call->root == c->layout.me)) depend_on(c->peers, c->layout.ranks);
+    if (all_hear_root(call)) depend_on(&c->peers[call->root], 1);
+}
+
 void run_begin(struct run *run) {
     struct communicator *c = run->communicator;
+    if (run->blocks) note_needed_ranks(c, &run->call);
     run->number = c->calls_begun++;
     run->mode = current_mode();
     run->awaited = ANY_PEER;
@@ -204,6 +211,7 @@ static void finish(struct run *run) {
     *recent = (struct recent_call){false, run->heard_generation};
     if (run->blocks) c->agreed_generation = MAX(c->agreed_generation, recent->heard);
     if (run->blocks && all_hear_all(&run->call)) c->modes_differ |= run->modes_differ;
+    if (run->blocks) depend_on(NULL, 0);
     c->unfinished_calls--;
     pool_free(run->scratch, memory_bytes(&run->plan->plan));
     plan_release(c, run->plan);

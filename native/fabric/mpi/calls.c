@@ -38,7 +38,16 @@ BOTH_NAMES(SENDS_AS, Send)
 IF_WIDE_COUNTS(BOTH_NAMES(SENDS_AS, Send_c))
 COUNTED(Ssend)
 COUNTED(Rsend)
-COUNTED(Recv)
+#define RECEIVES_AS(name) \
+    EXPORT int name(ARGS(long)) { \
+        is_in_receive = true; \
+        int error = WHILE_BLOCKING(HIDDEN(name)(ARGS())); \
+        is_in_receive = false; \
+        depend_on(NULL, 0); \
+        return error; \
+    }
+BOTH_NAMES(RECEIVES_AS, Recv)
+IF_WIDE_COUNTS(BOTH_NAMES(RECEIVES_AS, Recv_c))
 COUNTED(Sendrecv)
 COUNTED(Sendrecv_replace)
 BLOCKS(Wait)

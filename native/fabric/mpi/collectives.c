@@ -184,6 +184,16 @@ static int gather(struct data in, struct data out, int root, handle comm, handle
     return pending_carry_out(&pending);
 }
 
+/* Under Intel MPI a rank's room may be larger than its block. All ranks must make the same plan, so the root first says
+ * how long the blocks are. It waits for nobody, so the blocks follow right behind. */
+static void learn_block_size(struct pending *pending, int root) {
+    long bytes = pending->run.call.count;
+    broadcast((struct data){(char *)&bytes, MPI_BYTE, sizeof bytes}, root, pending->comm, NULL);
+    if (root == pending->run.communicator->layout.me) return;
+    pending->run.call.count = pending->in.block_bytes = bytes;
+    compare_sizes(pending);
+}
+
 static int scatter(struct data in, struct data out, int root, handle comm, handle *request) {
     BEGIN(comm, request);
     if (!describe_rooted(&pending, &pending.out, out, &pending.in, in, root)) return LEFT_TO_LIBRARY;
@@ -193,6 +203,8 @@ static int scatter(struct data in, struct data out, int root, handle comm, handl
         buffer_pack_all(&pending.in, comm);
         pending.run.input = pending.in.bytes;
     }
+    if (!request && !in.is_varied && accepts_short_scatters() && shim_level() >= SINCE_SCATTERS_WITH_ROOM)
+        learn_block_size(&pending, root);
     if (out.start == MPI_IN_PLACE)
         pending.run.output = pending.in.bytes + buffer_block(&pending.in, root).at;
     else

@@ -43,11 +43,22 @@ static const char *name_for_reading(const char *name, char link[PATH_MAX]) {
     return !symlink(path, link + prefix) || errno == EEXIST ? link : name;
 }
 
+bool opens_without_self;
+
 static int open_file(handle comm, const char *name, int mode, handle info, void *file) {
     char link[PATH_MAX];
     bool only_reads = (mode & (MPI_MODE_RDONLY | MPI_MODE_DELETE_ON_CLOSE)) == MPI_MODE_RDONLY;
     if (name && only_reads && shim_level() >= SINCE_LINKS_FOR_MPI_READS) name = name_for_reading(name, link);
-    return LIBRARY(MPI_File_open, comm, name, mode, info, file);
+    if (!opens_without_self) return LIBRARY(MPI_File_open, comm, name, mode, info, file);
+    /* The first open sets an attribute on MPI_COMM_SELF, only to tidy up later. That now fails, and the error goes to
+     * the world's handler. The open's own errors go to the handler of files. */
+    handle handler;
+    LIBRARY(MPI_Comm_get_errhandler, MPI_COMM_WORLD, &handler);
+    LIBRARY(MPI_Comm_set_errhandler, MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    int error = LIBRARY(MPI_File_open, comm, name, mode, info, file);
+    LIBRARY(MPI_Comm_set_errhandler, MPI_COMM_WORLD, handler);
+    LIBRARY(MPI_Errhandler_free, &handler);
+    return error;
 }
 
 REPLACES(File_open, WHILE_BLOCKING(open_file(a, (char *)b, c, d, (void *)e)))

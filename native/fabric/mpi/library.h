@@ -55,6 +55,9 @@ void *hidden_symbol(const char *name);
 /* The function of that name that this library hides, unless it is the MPI library's own. */
 void *profilers_function(const char *name);
 
+/* files.c. Set once MPI_Finalize has freed MPI_COMM_SELF, if the program may still open its first file. */
+extern bool opens_without_self;
+
 /* communicators.c. In this order, with a barrier on MPI_COMM_WORLD after the first. */
 void collectives_start(void);
 void collectives_note_world(void);
@@ -95,6 +98,7 @@ uint64_t context_in(uint64_t matched_word);
 
 /* Whether the program's own MPI lets a broadcast's root send less than the others have room for. */
 bool accepts_short_broadcasts(void);
+bool accepts_short_scatters(void);
 /* Whether it reports a collective whose input and output are the same buffer. */
 bool rejects_aliases(void);
 /* Turns a type and an operation that only the program's own MPI takes into a pair with the same effect. */

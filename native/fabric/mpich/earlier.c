@@ -32,6 +32,7 @@ static int own_version(int *version, int *subversion) {
 REPLACES(Get_version, own_version((int *)a, (int *)b))
 
 bool accepts_short_broadcasts(void) { return origin() == INTEL; }
+bool accepts_short_scatters(void) { return origin() == INTEL; }
 
 /* Intel MPI has settings that allow them, too. */
 bool rejects_aliases(void) {

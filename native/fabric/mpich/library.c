@@ -44,7 +44,8 @@ int keep_advancing(void) {
     return LIBRARY(MPIX_Async_start, poll_task, NULL, MPIX_STREAM_NULL);
 }
 
-static int advance_at_each_poll(void) {
+static int go_on_without_self(void) {
+    opens_without_self = origin() == INTEL;
     on_poll = advance_requests;
     return 0;
 }
@@ -53,7 +54,7 @@ static int advance_at_each_poll(void) {
  * takes no locks, so the provider may advance their collectives from inside a poll. */
 void before_finalize(void) {
     is_finalizing = true;
-    call_when_freed(MPI_COMM_SELF, advance_at_each_poll);
+    call_when_freed(MPI_COMM_SELF, go_on_without_self);
 }
 
 int builtin_size(handle type) { return (unsigned)type >> 24 == 0x4c ? type >> 8 & 0xff : 0; }

@@ -59,6 +59,7 @@ void prepare_world(void) {
 /* Datatypes and operations */
 
 bool accepts_short_broadcasts(void) { return true; }
+bool accepts_short_scatters(void) { return false; }
 
 bool rejects_aliases(void) { return false; }
 

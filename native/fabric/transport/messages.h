@@ -119,7 +119,7 @@ int64_t affordable_relief(int64_t wanted_bytes);
 void flood_has_ended(void);
 /* How much the program's own MPI buffers of messages that are not small, and how much of that this process can now. */
 int64_t long_buffer_bytes(void);
-int64_t affordable_long_buffer(void);
+int64_t affordable_long_buffer(int share);
 
 /* waiting.c, for standby.c */
 /* Since the last call, or now. It needs no fabric_enter. */

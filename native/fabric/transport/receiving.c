@@ -111,19 +111,39 @@ static void relieve(void) {
     }
 }
 
-/* On one node Intel MPI buffers long messages too. That costs memory, so it is done only where calls of MPI_Send may
- * wait for each other in a circle. In each circle, some rank's two neighbours are both above it or both below. */
+__thread bool is_in_receive;
+static __thread const int *needed_peers;
+static __thread int needed_count, source_of_receive;
+
+void depend_on(const int *indexes, int count) {
+    needed_peers = indexes;
+    needed_count = count;
+    if (count) idle_reviews = 0;
+}
+
+static bool depends_on(int peer) {
+    for (int i = 0; i < needed_count; i++)
+        if (needed_peers[i] == peer) return true;
+    return peer == sending_to;
+}
+
+/* On one node Intel MPI buffers long messages too. That costs memory, so it is done only for a sender that is held in
+ * MPI_Send: if this rank waits for that very sender, or if such calls may wait for each other in a longer circle. In
+ * each circle, some rank's two neighbours are both above it or both below. The first is a deadlock, so it may take half
+ * of the spare memory. The second may be none, and gets a quarter. */
 static void review_long_offers(void) {
     static int64_t reviewed_ns;
     if ((uint64_t)(now_ns() - reviewed_ns) < (uint64_t)limits.stuck_ns / REVIEWS_PER_RELIEF) return;
     reviewed_ns = now_ns();
     if (++idle_reviews < REVIEWS_PER_RELIEF) return;
-    int64_t left = affordable_long_buffer();
-    for (struct op *message = unexpected[true].head; message; message = message->next) left -= message->room;
+    int64_t used = 0, for_deadlock = affordable_long_buffer(2), for_circle = affordable_long_buffer(4);
+    for (struct op *message = unexpected[true].head; message; message = message->next) used += message->room;
     for (struct op *message = unexpected[true].head; message; message = message->next) {
-        if (message->kind != OFFER || is_small_offer(message) || (int64_t)message->size > left) continue;
-        if (!message->blocks_sender || (message->peer > own_id()) != (sending_to > own_id())) continue;
-        left -= message->size;
+        if (message->kind != OFFER || is_small_offer(message) || !message->blocks_sender) continue;
+        bool may_close_circle = sending_to >= 0 && (message->peer > own_id()) == (sending_to > own_id());
+        int64_t room = depends_on(message->peer) ? for_deadlock : may_close_circle ? for_circle : 0;
+        if (used + (int64_t)message->size > room) continue;
+        used += message->size;
         buffer_offer(message);
     }
 }
@@ -132,7 +152,7 @@ static void review_long_offers(void) {
  * counts as stuck while this process polls and gets no nearer to the end of what that sender has sent. */
 void messages_relieve(void) {
     static int64_t reviewed_ns;
-    if (sending_to >= 0 && unexpected[true].head && long_buffer_bytes()) review_long_offers();
+    if ((sending_to >= 0 || needed_count) && unexpected[true].head && long_buffer_bytes()) review_long_offers();
     if (!small_offers) return flood_has_ended();
     int64_t review_ns = limits.stuck_ns / REVIEWS_PER_RELIEF;
     if ((uint64_t)(now_ns() - reviewed_ns) < (uint64_t)review_ns) return; /* a move changes the clock */
@@ -305,6 +325,10 @@ static void peek(const struct op *receive, struct op **at) {
 }
 
 void message_receive(const struct op *receive) {
+    if (is_in_receive && receive->flags & FI_TAGGED) {
+        source_of_receive = receive->peer;
+        depend_on(&source_of_receive, 1);
+    }
     if ((receive->flags & (FI_PEEK | FI_CLAIM)) == FI_CLAIM) {
         match(*(struct op **)receive->context, receive);
     } else {

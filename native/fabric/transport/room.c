@@ -33,7 +33,7 @@ int64_t long_buffer_bytes(void) {
     return bytes >= 0 ? bytes : (bytes = setting("TOWLINE_LONG_BUFFER_BYTES", 0));
 }
 
-int64_t affordable_long_buffer(void) { return MIN(long_buffer_bytes(), spare_bytes() / 4); }
+int64_t affordable_long_buffer(int share) { return MIN(long_buffer_bytes(), spare_bytes() / share); }
 
 /* A relief may cost four times its size, and leaves as much again. See pilot/fabric/environment.py for the settings. */
 int64_t affordable_relief(int64_t wanted_bytes) {

@@ -25,6 +25,9 @@ struct op {
 /* The peer that this thread's MPI_Send goes to. */
 enum { NOT_SENDING = -1, ABOUT_TO_SEND = -2 };
 extern __thread int sending_to;
+extern __thread bool is_in_receive; /* MPI_Recv, whose source `message_receive` then passes to the function below */
+/* This thread's blocking call cannot end before each of these peers has made a further call. */
+void depend_on(const int *peers, int count);
 
 /* The proxy fails a job if one of its processes exits between these two. They may be called again, and nest. */
 void transport_open(void);

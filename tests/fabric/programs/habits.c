@@ -223,6 +223,23 @@ static void short_broadcasts(void) {
             }
 }
 
+/* Each rank has another room, and the second has none to spare. */
+static void short_scatters(void) {
+    static const int LENGTHS[] = {1, 100, 9000, 100000};
+    MPI_Datatype spaced;
+    MPI_Type_create_resized(MPI_INT, 0, 2 * sizeof(int), &spaced);
+    MPI_Type_commit(&spaced);
+    for (int i = 0; i < LARGE; i++) mine[i] = i;
+    for (int stride = 1; stride <= 2; stride++)
+        for (int turn = 0; turn < 4 * ranks; turn++) {
+            int root = turn % ranks, length = LENGTHS[turn / ranks], room = me == 1 ? length : (me + 2) * length;
+            for (int i = 0; i < room * stride; i++) field[i] = -1;
+            MPI_Scatter(mine, me == root ? length : 0, MPI_INT, field, room, stride == 1 ? MPI_INT : spaced, root, WORLD);
+            for (int i = 0; i < room * stride; i++)
+                CHECK(field[i] == (i % stride || i / stride >= length ? -1 : me * length + i / stride));
+        }
+}
+
 /* Only rank 1 holds something true. */
 #define LOGICAL(T, type) \
     for (int way = 0; way < 4; way++) { \
@@ -356,6 +373,23 @@ static void sign_off_when_freed(MPI_Comm comm) {
 static void self_hook(void) { sign_off_when_freed(MPI_COMM_SELF); }
 static void world_hook(void) { sign_off_when_freed(WORLD); }
 
+static int write_log(MPI_Comm comm, int key, void *value, void *extra) {
+    MPI_File file;
+    MPI_Errhandler handler;
+    char name[4096];
+    int back = -1, mode = MPI_MODE_CREATE | MPI_MODE_RDWR;
+    snprintf(name, sizeof name, "%s/absent/log", getenv("LOGS"));
+    CHECK(MPI_File_open(comm, name, mode, MPI_INFO_NULL, &file));
+    snprintf(name, sizeof name, "%s/log", getenv("LOGS"));
+    CHECK(!MPI_File_open(comm, name, mode, MPI_INFO_NULL, &file));
+    CHECK(!MPI_File_write_at(file, me * sizeof me, &me, 1, MPI_INT, MPI_STATUS_IGNORE));
+    CHECK(!MPI_File_read_at(file, me * sizeof me, &back, 1, MPI_INT, MPI_STATUS_IGNORE) && back == me);
+    CHECK(!MPI_File_close(&file) && !MPI_Comm_get_errhandler(comm, &handler) && handler == MPI_ERRORS_ARE_FATAL);
+    return 0;
+}
+
+static void first_file_at_the_end(void) { on_free(WORLD, write_log); }
+
 static int fail(MPI_Comm comm, int key, void *value, void *extra) { return MPI_ERR_OTHER; }
 
 static int drain(MPI_Comm comm, int key, void *value, void *extra) {
@@ -404,6 +438,29 @@ static void long_sends_wait(void) {
     MPI_Barrier(WORLD);
     if (me == 0) MPI_Recv(theirs, LARGE, MPI_INT, 1, 0, WORLD, MPI_STATUS_IGNORE);
     if (me == 1) MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+static void huge_crossed_sends(void) {
+    static char huge[48 << 20];
+    MPI_Send(huge, sizeof huge, MPI_BYTE, me ^ 1, 0, WORLD);
+    MPI_Recv(huge, sizeof huge, MPI_BYTE, me ^ 1, 0, WORLD, MPI_STATUS_IGNORE);
+}
+
+/* Rank 1 receives each only after a call that needs the sender. */
+static void long_sends_before_other_calls(void) {
+    for (int way = 0; way < 4; way++) {
+        for (int i = 0; i < LARGE; i++) mine[i] = i + way;
+        for (int tag = 0; me == 3 && tag < 6; tag++) MPI_Send(mine, LARGE, MPI_INT, 1, tag, WORLD);
+        if (way == 0) MPI_Barrier(WORLD);
+        if (way == 1) MPI_Bcast(field, 1, MPI_INT, 3, WORLD);
+        if (way == 2) MPI_Gather(&me, 1, MPI_INT, field, 1, MPI_INT, 1, WORLD);
+        if (way == 3 && me == 3) signal_rank(1);
+        if (way == 3 && me == 1) await_rank(3);
+        for (int tag = 0; me == 1 && tag < 6; tag++) {
+            MPI_Recv(memset(theirs, 0, sizeof theirs), LARGE, MPI_INT, 3, tag, WORLD, MPI_STATUS_IGNORE);
+            for (int i = 0; i < LARGE; i++) CHECK(theirs[i] == i + way);
+        }
+    }
 }
 
 /* The root never sends the signal to stop. */
@@ -464,6 +521,7 @@ int main(int count, char **words) {
         CASE(short_blocks);
         CASE(short_rows);
         CASE(short_broadcasts);
+        CASE(short_scatters);
         CASE(odd_reductions);
         CASE(wrong_lengths);
         CASE(exact_buffers);
@@ -474,6 +532,9 @@ int main(int count, char **words) {
         CASE(world_hook);
         CASE(long_sends_first);
         CASE(long_sends_wait);
+        CASE(long_sends_before_other_calls);
+        CASE(first_file_at_the_end);
+        CASE(huge_crossed_sends);
         CASE(unanswered);
         CASE(unreceived);
         CASE(first_time);

@@ -1,11 +1,13 @@
-/* A scatter into a larger room, and an alltoall in which each rank sends another size. For four ranks. */
+/* An MPI_Iscatter into a larger room, and an alltoall in which each rank sends another size. For four ranks. */
 #include "rank.h"
 
 int main(void) {
     char own[8] = "", rows[4][8] = {""};
     const char *letters = "abcdefghijklmnop";
     begin();
-    MPI_Scatter(letters, 2, MPI_CHAR, own, 8, MPI_CHAR, 0, MPI_COMM_WORLD);
+    MPI_Request request;
+    MPI_Iscatter(letters, 2, MPI_CHAR, own, 8, MPI_CHAR, 0, MPI_COMM_WORLD, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
     MPI_Alltoall(letters, rank + 1, MPI_CHAR, rows, 8, MPI_CHAR, MPI_COMM_WORLD);
     int is_right = !strcmp(own, strndupa(letters + 2 * rank, 2));
     for (int from = 0; from < 4; from++) {
