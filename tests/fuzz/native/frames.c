@@ -38,7 +38,7 @@ int64_t now_ns(void) { return 0; }
 int64_t affordable_relief(int64_t wanted_bytes) { return wanted_bytes; }
 void flood_has_ended(void) {}
 int64_t long_buffer_bytes(void) { return 0; }
-int64_t affordable_long_buffer(void) { return 0; }
+int64_t affordable_long_buffer(int share) { return 0; }
 #ifdef WELL_FORMED
 void die(const char *cause) { abort(); }
 #else
