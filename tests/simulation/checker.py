@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.simulation.breach import require
 from tests.simulation.commits import Commits
+from tests.simulation.ensembles import excuses_failure
 from tests.simulation.program import EMPTY_LOG, Piece, arguments, undisturbed_logs
 from tests.simulation.ranks import COMPUTE_S
 from towline.coordinator.state.records import Job
@@ -200,6 +201,8 @@ class Checker:
                         require(last.job == name and is_newer, f"cancelled job {name} kept files that lack saved work")
                 elif self._world.events.excuses_failure(job) or self._has_too_long_a_step(job, spec):
                     pass
+                elif excuses_failure(self._world, job, spec):
+                    continue
                 elif not (isinstance(job.state.cause, DataDestroyed) and self._stores.was_destroyed(spec.inputs)):
                     is_own = isinstance(job.state.cause, Failure) and job.state.exit_status == 1
                     require(fails_at >= 0 and is_own, f"job {name} failed: {job.state}")

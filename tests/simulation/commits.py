@@ -39,13 +39,14 @@ class History:
 
     def needed(self) -> Iterator[tuple[JobId, Digest]]:
         for job in self.jobs.values():
-            points = [0, *(each.number for each in job.kept + job.missing)]
+            kept = [*job.kept, *job.missing, *([job.branch_point.checkpoint] if job.branch_point else [])]
+            points = [0, *(each.number for each in kept)]
             puts = [
                 event.files
                 for event in job.events
                 if event.state == "waiting" or (event.state in ("tied", "done") and event.checkpoint in points)
             ]
-            for root in (self.specs[job.id].inputs, job.output, *(each.root for each in job.kept + job.missing), *puts):
+            for root in (self.specs[job.id].inputs, job.output, *(each.root for each in kept), *puts):
                 if root:
                     yield job.id, root
 
@@ -122,6 +123,10 @@ class Commits:
         if old is None:
             self._require_durable(self.history.specs[job.id].inputs, f"the inputs of job {job.id}")
             old = Job(id=job.id, user=job.user, submitted_at=0, submission="", state=Queued())
+            if job.branch_point:
+                old.epochs_before, self.history.counted[job.id] = job.epochs_before, [job.kept[0].root]
+                for root in filter(None, [job.kept[0].root, *(event.files for event in job.events)]):
+                    self._require_durable(root, f"the start of the branch {job.id}")
         if old.outcome:
             outputs = [old.output, old.exit.root] if old.exit and not old.output else [old.output]
             require((old.outcome, old.epoch) == (job.outcome, job.epoch) and job.output in outputs, "an end was undone")
@@ -184,6 +189,7 @@ class Commits:
         least = len(spec.needs) if spec.needs_at_least is None else spec.needs_at_least
         has_enough = len(spec.needs) - sum(end != "completed" for end in ends) >= least
         require(all(ends) and has_enough, f"job {job.id} was placed when those that it needs had the ends {ends}")
+        require(job.incarnation.resume or not spec.branchings, f"the branch {job.id} started from its inputs")
         counted = self.history.counted[job.id]
         skipped = counted[counted.index(job.incarnation.resume) + 1 :] if job.incarnation.resume else counted
         for root in skipped:

@@ -85,8 +85,10 @@ class EventChecker:
     def judge(self, job: Job) -> None:
         """Of one that has completed. After a lost disk, what no user was promised may have been forgotten."""
         notes = self._world.stores.contents[job.output or ""].state.events
-        same = notes == self._longest[job.id] or self._world.lost_a_disk
+        start = self._world.stores.contents[job.branch_point.checkpoint.root].state.events if job.branch_point else {}
+        same = notes == start | self._longest[job.id] or self._world.lost_a_disk
         require(same, f"job {job.id} once had the events {self._longest[job.id]}, but its output has {notes}")
+        notes = {rank: each[len(start.get(rank, ())) :] for rank, each in notes.items()}  # without a parent's
         puts = [key for key, _ in notes.get(PUTS, ())]
         require(len(puts) == len(set(puts)), f"job {job.id} got a put twice")
         require(self.puts_promised[job.id] <= set(puts), f"job {job.id} lacks a put that had returned")

@@ -158,6 +158,7 @@ class Workspace(_Part):
         super().__init__(context)
         self._stored: dict[bytes, Digest] = {}
         self.puts = Puts(self._hosted, context.reader)
+        self.unread = SimpleNamespace(paths={})
         self.looking = SimpleNamespace(note_step=lambda: None)  # no simulated user looks at files
 
     async def start(self, saved: Sequence[Digest] | None) -> None:

@@ -7,6 +7,7 @@ import random
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
+from tests.simulation.ensembles import run_ensemble
 from tests.simulation.events import steer
 from tests.simulation.kernel import Host
 from tests.simulation.links import Network
@@ -45,6 +46,7 @@ class Wish:
     needs: tuple[JobId, ...] = ()
     needs_at_least: int | None = None
     events: int = 0  # signals and puts
+    is_spin_up: bool = False
 
     def spec(self, inputs: Digest) -> JobSpec:
         return JobSpec(
@@ -107,6 +109,8 @@ class User:
                 self._host.after(wish.cancel_after_s, self.cancel, job)
             if wish.events:
                 self._host.spawn(functools.partial(steer, self._world, self, store, job, wish.events))
+            if wish.is_spin_up:
+                self._host.spawn(functools.partial(run_ensemble, self._world, self, store, job))
         while not await self._look(api.GetJobs(ids=self.jobs)):
             await asyncio.sleep(WATCH_S)
 

@@ -131,20 +131,20 @@ class World:
         for agents in self.agents.values():
             agents[0].start(agents[0].saved[-1])
 
-    def run(self, events: int = 0, *, nodes_carry: bool = False) -> Summary:
+    def run(self, events: int = 0, *, nodes_carry: bool = False, ensembles: bool = False) -> Summary:
         """Raises Breach, or whatever the code under test raises. Each job is sent so many signals and puts."""
         self.kernel.nodes_carry = nodes_carry
         try:
-            return self._run(events)
+            return self._run(events, ensembles)
         finally:
             self.kernel.close()
 
-    def _run(self, events: int) -> Summary:
+    def _run(self, events: int, ensembles: bool) -> Summary:
         kernel, draw = self.kernel, self.kernel.random
         slots = sum(site.node_limit * site.slots_per_node for site in self.deployment.sites.values())
         for index in range(draw.randint(1, 3)):
             wishes = [draw_wish(draw, slots) for _ in range(draw.randint(1, 2))]
-            wishes = [replace(wish, events=events) for wish in wishes]
+            wishes = [replace(wish, events=events, is_spin_up=ensembles) for wish in wishes]
             self.users.append(User(self, f"user{index}", wishes, draw.uniform(0, 20)))
         self.faults.storm(STORM_S)
         self.stormy = True

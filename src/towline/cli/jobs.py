@@ -95,7 +95,8 @@ def rerun(
             chosen, from_checkpoint=from_checkpoint, max_time_s=max_time_s, memory_per_rank_bytes=memory_bytes
         )
         show_submitted(again, as_json)
-    later = (put.what for job in jobs for put in job.events if put.files and put.checkpoint and put.state != "missed")
+    puts = (put for job in jobs for put in job.events if put.files and not put.must_be_read)
+    later = (put.what for put in puts if put.checkpoint and put.state != "missed")
     if not from_checkpoint and (names := list(dict.fromkeys(later))):
         note(f"what was put after the start does not come again by itself: {', '.join(names[:5])}")
 

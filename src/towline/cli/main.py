@@ -15,7 +15,7 @@ from towline.protocol.base import Refusal
 # Each module is imported only when one of its commands is used, which keeps the start quick.
 _SECTIONS = {
     "Running jobs": {"launch": ["run", "submit"], "jobs": ["wait", "logs", "cancel", "rerun", "remove"]},
-    "Steering them": {"control": ["checkpoint", "hold", "release", "priority", "put"]},
+    "Steering them": {"control": ["checkpoint", "hold", "release", "priority", "put"], "branching": ["branch"]},
     "Their files": {"files": ["fetch", "ls", "cat"]},
     "Looking at them": {
         "inspect": ["status", "history", "why", "sites", "pilots", "web"],

@@ -5,12 +5,13 @@ import datetime
 import functools
 import os
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
 from towline.client import download, late_inputs, looking, output, putting, rescue, upload
 from towline.client.batch_jobs import with_own_directives
+from towline.client.branching import BranchRequest
 from towline.client.connection import Connection
 from towline.client.fetching.destination import Fetch
 from towline.client.fetching.following import Chain
@@ -392,6 +393,33 @@ class Client:
         request = api.Rerun(key=_once(), ids=named, from_checkpoint=from_checkpoint)
         request.max_time_s, request.memory_per_rank_bytes = max_time_s, memory_per_rank_bytes
         return self._call(request, list[JobId])
+
+    def branch(
+        self,
+        job: JobId,
+        progress: Progress | None = None,
+        *,
+        array: str | Iterable[int] | None = None,
+        parameters: Path | str | None = None,
+        templates: Sequence[Path | str] | Path | str = (),
+        files: Sequence[Path | str] | Path | str = (),
+        deliver: Sequence[str] = (),
+        name: str | None = None,
+        key: str | None = None,
+        on_note: looking.Tell = lambda _: None,
+    ) -> list[JobId]:
+        """New jobs that go on from this one's newest checkpoint, with changed files. See docs/ensembles.md."""
+        fields: dict[str, Any] = {"array": array, "parameters": parameters, "templates": templates, "deliver": deliver}
+        described = Job(command="true", batch=True, name=name or "", key=key, **fields)
+        entries = list(map(str, [files] if isinstance(files, Path | str) else files))
+        request = BranchRequest(self._session, parent := self.status(job), described, entries)
+        if not parent.checkpoint and parent.state not in ENDED:
+            self.checkpoint([parent.id], lambda job: on_note(f"job {job.id} is {job.state}: {job.reason}"))
+        try:
+            return self._run(request.send(progress, on_note))
+        except KeyboardInterrupt:
+            self._run(request.withdraw())
+            raise
 
     def remove(self, ids: Sequence[JobId], *, by_id: bool = False) -> None:
         """Forgets ended jobs, and deletes their data. `by_id` is as for `cancel`."""

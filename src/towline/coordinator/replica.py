@@ -34,6 +34,7 @@ MAX_PLAN_PAUSE_S = 60.0
 _AgentMessage = SiteHello | RenewLease | SiteNews | SaveWork
 _ADVICE: dict[type, str] = {
     api.Submit: "the jobs may run, but are not acknowledged, so submit them again with the same --key",
+    api.Branch: "the new jobs may run, but are not acknowledged, so look in `towline status` before another try",
     api.Rerun: "the new jobs may run, but are not acknowledged, so look in `towline status` before another try",
     api.Cancel: "the jobs are being stopped, but the cancel is not confirmed",
     api.Remove: "the removal is not confirmed",
@@ -198,7 +199,7 @@ def _tells_of_a_promise(leader: Leader, who: Identity, request: api.Request, ans
     """Whether the answer would tell the user of a promise that is not replicated yet."""
     committed_statuses = leader.read(lambda state: state.committed_statuses)
     match request:
-        case api.Submit() | api.Rerun():
+        case api.Submit() | api.Rerun() | api.Branch():
             names = answer
         case api.Cancel() | api.Steer() | api.SetPriority():
             names = [job.id for job in answer]

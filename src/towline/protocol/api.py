@@ -9,7 +9,7 @@ from typing import Literal
 
 from towline.protocol.base import Digest, JobId, Message, PilotId, Record
 from towline.protocol.causes import PilotEnd
-from towline.protocol.jobs import JobSpec, JobState, JobStatus
+from towline.protocol.jobs import Delivery, JobSpec, JobState, JobStatus
 from towline.protocol.site import LimitsCheck, NodeInfo
 
 MOVING_BEHIND_FENCES = "moving_behind_fences"  # the code of a refusal that passes by itself
@@ -150,6 +150,30 @@ class Rerun(Message):
     memory_per_rank_bytes: int | None = None
 
 
+class BranchMember(Record):
+    number: int | None
+    files: Digest | None = None  # this and the next are as in `UserEvent`
+    what: str = ""
+    deliveries: list[Delivery] = []
+
+
+class Branch(Message):
+    """-> list[JobId]: new jobs that go on from a checkpoint of the parent. `key` and `once` are as for Submit."""
+
+    key: str
+    parent: JobId
+    members: list[BranchMember]
+    name: str
+    root: Digest = ""  # the checkpoint, kept or pinned. Empty: only check, and answer with the key's jobs if it has any
+    uploaded_to: str = ""  # where `trees` are, with a manifest that lists them
+    members_at_once: int | None = None
+    once: str = ""
+
+    @property
+    def trees(self) -> list[Digest]:
+        return list(dict.fromkeys(each.files for each in self.members if each.files))
+
+
 class Remove(Message):
     """-> None. Forgets ended jobs and lets their data be collected."""
 
@@ -213,6 +237,7 @@ Request = (
     | SendSignal
     | PutFiles
     | Rerun
+    | Branch
     | Remove
     | Pin
     | Drain

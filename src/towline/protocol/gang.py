@@ -232,6 +232,11 @@ class PlaceFiles(Message):
     files: Digest
     paths: list[bytes]  # as `Destination.add` has given them
     time_ns: int
+    must_be_read: bool = False
+
+
+class ListUnread(Message):
+    """-> list[int]: those of `Snapshot.unread` that no process of the node has read."""
 
 
 class CheckHandlers(Message):
@@ -327,7 +332,9 @@ class EndCut(Message):
 EventRequest = SignalRanks | PlaceFiles | CheckHandlers
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
 _AboutUse = AboutDelivery | CheckProgress | GetStacks | Measure | MeasurePace | ListLooks | AwaitLines
-_AboutEnding = AreLeftoversIdle | EndIdleTools | StopWaiting | FindErrors | Search | SearchBeforeStart | ListReads
+_AboutEnding = (
+    AreLeftoversIdle | EndIdleTools | StopWaiting | FindErrors | Search | SearchBeforeStart | ListReads | ListUnread
+)
 AboutStep = Begin | Collect | Feed | SignalStep | Kill | Forget
 Request = Prepare | Resume | AboutStep | Watch | _AboutUse | _AboutEnding | EventRequest | CatchUp | Follow | CutStep
 

@@ -61,6 +61,7 @@ class Snapshot(Record):
     # The paths in `files` that a process has open or mapped. Earlier releases did not say.
     in_use: list[bytes] | None = None
     read_back: list[bytes] = []  # of an output with deliveries: the paths of what the job made, and then read
+    unread: dict[int, bytes] = {}  # of a branch's changed files, those that nobody has read: their paths, by file id
     looks: Digest | None = None  # its payload is a `Looks`. Only under a user's key
     script: ScriptState | None = None
     index: SnapshotIndex | None = None  # of a checkpoint of several nodes. Earlier releases wrote none

@@ -66,6 +66,7 @@ class UserEvent(Record, omit_defaults=True):
     signal: int = 0
     gap_s: float = 0.0  # how long the ranks run after the signal before this one, so that the two do not merge
     files: Digest | None = None  # a tree, with paths that start at the working directory
+    must_be_read: bool = False  # they are what a branch changes
     uploaded_to: str = ""  # the site that had the files first
     checkpoint: int | None = None  # the number of the one that it is tied to
     problem: str = ""

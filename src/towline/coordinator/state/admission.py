@@ -4,7 +4,7 @@ import math
 import os
 import re
 
-from towline.protocol.api import MAX_JOBS_PER_REQUEST, PutFiles
+from towline.protocol.api import MAX_JOBS_PER_REQUEST, Branch, PutFiles
 from towline.protocol.base import Refusal
 from towline.protocol.datasets import MAX_DATASETS
 from towline.protocol.delivery import MAX_DELIVERIES, STATE_NAME, roots_for
@@ -37,6 +37,14 @@ def check_put(request: PutFiles, deployment: Deployment) -> None:
     check_sites([request.uploaded_to], deployment)
     _require(bool(_DIGEST.fullmatch(request.files)), "not a digest")
     _require(len(request.what) <= MAX_KEY_CHARS, "the names of the files are too long to show")
+
+
+def check_branch(request: Branch, deployment: Deployment) -> None:
+    check_key(request.key)
+    _require(0 < len(request.members) <= MAX_JOBS_PER_REQUEST, f"a branch has 1 to {MAX_JOBS_PER_REQUEST:,} members")
+    check_sites([request.uploaded_to] if request.trees else [], deployment)
+    _require(all(map(_DIGEST.fullmatch, request.trees)), "not a digest")
+    _require(all(len(each.what) <= MAX_KEY_CHARS for each in request.members), "the files' names are too long to show")
 
 
 def check_specs(specs: list[JobSpec], deployment: Deployment) -> None:

@@ -34,7 +34,7 @@ from towline.coordinator.state.tables import Tables
 from towline.coordinator.state.traffic import Traffic
 from towline.coordinator.state.user_requests import UserRequests
 from towline.coordinator.state.views import Views
-from towline.protocol.api import NOT_ABOUT_JOBS, AcceptLoss, BeginUpload, Request, Rerun, Submit
+from towline.protocol.api import NOT_ABOUT_JOBS, AcceptLoss, BeginUpload, Branch, Request, Rerun, Submit
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.identity import Identity
@@ -119,7 +119,7 @@ class Coordinator:
         self._rollback.require_current()
         if not isinstance(request, NOT_ABOUT_JOBS):
             self._rollback.require_checked()
-        if who.is_person and isinstance(request, BeginUpload | Submit | Rerun):
+        if who.is_person and isinstance(request, BeginUpload | Submit | Rerun | Branch):
             self._fencing.admit(who)
         return self._user_requests.answer(who, request)
 

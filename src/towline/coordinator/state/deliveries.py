@@ -110,7 +110,8 @@ class Deliveries:
         return targets_of(self._context.tables.specs[job.id].deliveries, self.owner(job), job.id, job.user)
 
     def _begin_round(self, job: Job, progress: _Progress, root: Digest) -> None:
-        roots = list(map(self._replication.stored, dict.fromkeys([root, *(each.root for each in job.kept)])))
+        lent = filter(self._replication.holders, job.lent)  # the branches may yet read what those name by its place
+        roots = list(map(self._replication.stored, dict.fromkeys([root, *(each.root for each in job.kept), *lent])))
         progress.ticket = ticket = self._context.new_ticket()
         progress.begun, closes = root, job.delivery.stage == "slim"
         spec = self._context.tables.specs[job.id]

@@ -59,6 +59,7 @@ class JobStatuses:
             saved_s=job.progress_s,
             goes_on_from=job.goes_on_from,
             rerun_of=job.rerun_of,
+            branched_from=spec.branchings[-1].parent if spec.branchings else "",
             array_id=spec.queue.array_id if spec.queue else "",
             alias=spec.queue.alias if spec.queue else "",
             input_path=spec.input_path,

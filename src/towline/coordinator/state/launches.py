@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from towline.coordinator.state.networks import network_for
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication
@@ -37,6 +39,8 @@ def launch_of(
 ) -> Launch:
     """A launch that runs the job from its start. To resume, the caller adds the checkpoint."""
     spec = tables.specs[job.id]
+    if job.branch_point:  # a step that starts later must agree with the restored ones
+        spec = replace(spec, member=job.branch_point.member)
     return Launch(
         incarnation=incarnation,
         user=job.user,

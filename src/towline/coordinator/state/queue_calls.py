@@ -1,5 +1,6 @@
 """Makes the jobs that a job has submitted with `sbatch` or `qsub`. `protocol/queue_calls.py` has the rules."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -12,7 +13,7 @@ from towline.coordinator.state.submissions import Submissions
 from towline.protocol import stops
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.job_names import as_ranges
-from towline.protocol.queue_calls import CALLER, SubmitCall, unpack
+from towline.protocol.queue_calls import CALLER, SubmitCall, is_alias, unpack
 from towline.protocol.queue_job import Ending
 
 
@@ -39,6 +40,7 @@ class QueueCalls:
         assert queue
         follows, unknown = self._followed(job, call)
         spec = replace(call.spec, inputs=own.inputs, bundle=own.bundle, datasets=own.datasets, needs=list(follows))
+        spec.deliveries, spec.branchings = own.deliveries, own.branchings  # a branch repeats its parent's calls
         spec.queue = replace(queue, follows=follows, submitter=job.id)
         specs = [replace(spec, member=member) for member in call.members] or [spec]
         problem = f"it depends on job {unknown[0][:80]}, which is none of yours" if unknown else ""
@@ -60,13 +62,18 @@ class QueueCalls:
             return follows, []
         # The catalog lacks the jobs that users have not been shown yet, such as those of the script's last call.
         archived = [name for names in named.values() for name in names if name in tables.archive]
+        line, meant = tables.specs[job.id].branchings, defaultdict[str, list[JobId]](list)
         for other in [*(tables.jobs[name] for name in sorted(archived, key=int)), *tables.jobs.values()]:
             if other.user != job.user:
                 continue
             spec = tables.specs[other.id]
-            if call.is_singleton and spec.name == call.spec.name and not other.outcome:
+            if call.is_singleton and (spec.name, spec.branchings) == (call.spec.name, line) and not other.outcome:
                 follows.setdefault(other.id, "any")
             for word in asked.keys() & {other.id, *((spec.queue.alias, spec.queue.array_id) if spec.queue else ())}:
-                follows[other.id] = asked[word]
-                unknown.discard(word)
+                if spec.branchings == line[: len(spec.branchings)] or not is_alias(word):
+                    meant[word].append(other.id)
+        for word, names in meant.items():  # each branch has a job of its own for an alias that its parent was given
+            depth = max(len(tables.specs[name].branchings) for name in names)
+            follows |= {name: asked[word] for name in names if len(tables.specs[name].branchings) == depth}
+            unknown.discard(word)
         return {name: follows[name] for name in [job.id, *sorted(follows, key=int)]}, sorted(unknown)

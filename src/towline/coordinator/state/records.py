@@ -151,6 +151,15 @@ class Checkpoint(Record):
     root: Digest
 
 
+class BranchPoint(Record):
+    """The checkpoint of another job that a branch has as its start. See `branches.py`."""
+
+    checkpoint: Checkpoint
+    status: CheckpointStatus
+    progress_s: float
+    member: int | None  # as its processes know it
+
+
 class LostWork(Record):
     """See `lost_work.py`."""
 
@@ -225,6 +234,8 @@ class Job(Record, omit_defaults=True):
     run_s: float = 0.0  # over all its incarnations; counted only if it has a limit
     goes_on_from: tuple[JobId, float] | None = None  # as in `JobStatus`
     rerun_of: list[JobId] = []  # as in `JobStatus`
+    branch_point: BranchPoint | None = None
+    lent: list[Digest] = []  # if it delivers: its checkpoints that branches start from
     epochs_before: int = 0  # the epochs of the job whose checkpoint this job continues
     tries_without_room: int = 0  # incarnations in a row whose work found no room in the stores
     awaited_bytes: int = 0  # the room that it waits for, after too many of those
@@ -293,7 +304,11 @@ class Job(Record, omit_defaults=True):
 
     @property
     def resume_point(self) -> Checkpoint | None:
-        return self.kept[-1] if self.kept else None
+        return self.kept[-1] if self.kept else self.branch_point.checkpoint if self.branch_point else None
+
+    def number_of(self, root: Digest) -> int:
+        """Of that kept checkpoint, or 0."""
+        return next((each.number for each in self.kept if each.root == root), 0)
 
     @property
     def may_yet_be_saved(self) -> bool:
@@ -366,6 +381,7 @@ class Copies(Record):
 class Pin(Record):
     root: Digest
     for_s: float
+    checkpoint: int = 0  # its number, if the root is one
 
 
 class Pilot(Record, omit_defaults=True):

@@ -37,6 +37,8 @@ def counted_roots(job: Job, spec: JobSpec) -> Iterator[Digest]:
         yield job.output
     for checkpoint in [*reversed(job.kept), *job.missing]:
         yield checkpoint.root
+    if job.branch_point and job.branch_point.checkpoint not in job.kept + job.missing:
+        yield job.branch_point.checkpoint.root
     yield from spec.roots
     yield from put_roots(job)
 
@@ -102,7 +104,8 @@ class Retention:
         ends_s = {name: end_s for name, end_s in self._pin_ends_s.get(root, {}).items() if end_s > now_s}
         name = reader[:_READER_CHARS] if len(ends_s) < _MOST_NAMED_READERS else ""  # "" stands for any number of them
         ends_s[name] = max(now_s + min(MAX_PIN_S, for_s), now_s if name else ends_s.get("", now_s))
-        self._tables.pins.put(root, Pin(root=root, for_s=max(ends_s.values()) - now_s))
+        number = self._tables.pins[root].checkpoint if root in self._tables.pins else job.number_of(root)
+        self._tables.pins.put(root, Pin(root=root, for_s=max(ends_s.values()) - now_s, checkpoint=number))
         self._pin_ends_s[root] = ends_s
 
     def keep(self, site: str) -> Keep:

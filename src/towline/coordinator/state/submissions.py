@@ -7,7 +7,7 @@ but a retry is refused under that key.
 
 import dataclasses
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -18,7 +18,7 @@ from towline.coordinator.state.instructions import AnswerSubmission
 from towline.coordinator.state.job_states import Queued
 from towline.coordinator.state.keys import fingerprint, refuse_incomparable, require_repeat
 from towline.coordinator.state.lifecycle import describe, introduce
-from towline.coordinator.state.machine.events import Continued, KeyGivenUp, Repeated
+from towline.coordinator.state.machine.events import Branched, Continued, KeyGivenUp, Repeated
 from towline.coordinator.state.records import Job, Submission
 from towline.coordinator.state.repeats import Repeats
 from towline.coordinator.state.replication import Copying, Replication
@@ -39,15 +39,18 @@ COPY_WINDOW = 64
 SWEEP_PAGES = 2000
 
 
+Start = Continued | Branched | None  # None: its inputs
+
+
 @dataclass
 class _Pending:
     ticket: int
     user: str
     specs: list[JobSpec]
-    uploaded_to: str | None
+    uploaded: dict[Digest, str]  # the site of each root that the client has stored
     waiting: deque[Digest]
-    forerunners: Sequence[Job]
-    listed: bool  # one root lists all the specs' roots. Its digest is worked out here, so the list is complete
+    starts: Sequence[Start]
+    listed: dict[Digest, list[Digest]]  # one root lists all of those. Its digest is worked out here, so it lacks none
     once: str
     reruns: Sequence[JobId]
     puts: Sequence[list[UserEvent]]  # for each of `reruns`, those that the new job gets too
@@ -131,16 +134,17 @@ class Submissions:
         user: str,
         key: str,
         specs: list[JobSpec],
-        uploaded_to: str | None,
-        forerunners: Sequence[Job] = (),
+        starts: Sequence[Start] = (),
         *,
+        new_roots: Sequence[Digest] = (),
+        uploaded_to: str = "",
         listed: bool = False,
         once: str = "",
         reruns: Sequence[JobId] = (),
     ) -> list[JobId] | int:
         """Returns the jobs if the key is known, and else the ticket of an AnswerSubmission to come.
 
-        `forerunners`, if any, has for each spec the ended job from whose newest checkpoint it goes on.
+        `starts`, if any, says for each spec from which checkpoint it goes on.
         `reruns`, if any, has for each the job that it repeats. A new job that needs one of those waits for its repeat.
         """
         check_key(key)
@@ -160,12 +164,17 @@ class Submissions:
             self.check(user, specs)
             if sum(pending.user == user for pending in self._pending.values()) >= MAX_PENDING_PER_USER:
                 raise Refusal("too many of your submissions are under way; try again shortly", "busy")
-            roots = deque([digest_of_list(roots_of(specs))] if listed else roots_of(specs))
-            roots.extend(job.kept[-1].root for job in forerunners)
-            puts = [inherited_puts(self._context.tables.jobs[old], from_checkpoint=bool(forerunners)) for old in reruns]
-            roots.extend(dict.fromkeys(put.files for each in puts for put in each if put.files))
+            puts = [
+                inherited_puts(self._context.tables.jobs[old], from_checkpoint=isinstance(start, Continued))
+                for old, start in zip(reruns, starts, strict=False)
+            ]
+            lists = {digest_of_list(new_roots): list(new_roots)} if listed else {}
+            uploaded = dict.fromkeys(lists or new_roots, uploaded_to)
+            needed = dict.fromkeys([*roots_of(specs), *_inherited_roots(starts, puts)])
+            covered = set(new_roots)
+            roots = deque([*uploaded, *(root for root in needed if root not in covered)])
             self._pending[name] = _Pending(
-                self._context.new_ticket(), user, specs, uploaded_to, roots, forerunners, listed, once, reruns, puts
+                self._context.new_ticket(), user, specs, uploaded, roots, starts, lists, once, reruns, puts
             )
             self._changed[name] = None
             self._retention.note_used([name])
@@ -235,7 +244,7 @@ class Submissions:
         pending.copying = [copying for copying in begun if not copying.durable]
         while pending.waiting and len(pending.copying) < COPY_WINDOW:
             root = pending.waiting.popleft()
-            sources = [pending.uploaded_to] if pending.uploaded_to else self._replication.holders(root)
+            sources = [pending.uploaded[root]] if root in pending.uploaded else self._replication.holders(root)
             prefer = [*sources[:1], *self._replication.stored(root).sites, *pending.specs[0].sites]
             copying = self._replication.begin(
                 root, sources, prefer, lambda: self._changed.setdefault(name), urgent=True
@@ -257,7 +266,7 @@ class Submissions:
     def _accept(self, name: str, pending: _Pending) -> list[JobId]:
         context, tables = self._context, self._context.tables
         for copying in pending.durable:
-            for root in roots_of(pending.specs) if pending.listed else [copying.root]:
+            for root in pending.listed.get(copying.root, [copying.root]):
                 self._replication.record(dataclasses.replace(copying, root=root))
         jobs, repeats = [], {old: str(tables.meta.next_job + index) for index, old in enumerate(pending.reruns)}
         for index, spec in enumerate(pending.specs):
@@ -268,11 +277,12 @@ class Submissions:
             tables.specs.put(job.id, _needing(spec, repeats) if repeats and spec.waits else spec)
             where = " and ".join(self._replication.holders(spec.inputs))
             context.narrate(job, "submitted", f"submitted by {job.user}; its inputs are durable at {where}")
+            start = pending.starts[index] if pending.starts else None
             if pending.reruns:
-                old = pending.reruns[index]
-                context.apply(job, Repeated(old, tables.jobs.get(old), pending.puts[index], bool(pending.forerunners)))
-            if pending.forerunners:
-                context.apply(job, Continued(pending.forerunners[index]))
+                old, goes_on = pending.reruns[index], isinstance(start, Continued)
+                context.apply(job, Repeated(old, tables.jobs.get(old), pending.puts[index], goes_on))
+            if start:
+                context.apply(job, start)
             introduce(context, self._replication, job)
             context.promise(job.id)
             jobs.append(job.id)
@@ -304,6 +314,13 @@ class Submissions:
         if isinstance(answer, Refusal) and answer.code in ("storage", "lost"):
             self._retention.give_up_upload(name, str(answer))
         self._context.instruct(AnswerSubmission(pending.ticket, answer))
+
+
+def _inherited_roots(starts: Sequence[Start], puts: Sequence[list[UserEvent]]) -> Iterator[Digest]:
+    for start in filter(None, starts):
+        yield start.point.checkpoint.root if isinstance(start, Branched) else start.earlier.kept[-1].root
+    for each in (*puts, *(start.puts for start in starts if isinstance(start, Branched))):
+        yield from (put.files for put in each if put.files)
 
 
 def _needing(spec: JobSpec, new_ids: dict[JobId, JobId]) -> JobSpec:

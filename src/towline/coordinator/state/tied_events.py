@@ -11,7 +11,7 @@ _HISTORY = 32  # of the events that no restart needs any more, this many of each
 
 
 def newest_checkpoint(job: Job) -> int:
-    return job.kept[-1].number if job.kept else 0
+    return point.number if (point := job.resume_point) else 0
 
 
 def stands_at_checkpoint(job: Job) -> bool:
@@ -34,7 +34,8 @@ def is_needed(job: Job, event: UserEvent) -> bool:
     """Whether a restart or a rerun may yet go on from where the event is tied."""
     if event.checkpoint is None or event.state == "missed":
         return event.state != "missed"
-    return event.checkpoint in (0, *(each.number for each in [*job.kept, *job.missing]))
+    start = job.branch_point.checkpoint.number if job.branch_point else 0
+    return event.checkpoint in (start, *(each.number for each in [*job.kept, *job.missing]))
 
 
 def put_roots(job: Job) -> list[Digest]:
@@ -71,6 +72,11 @@ def inherited_puts(old: Job, *, from_checkpoint: bool) -> list[UserEvent]:
 
     A signal is not repeated: it may be what ended the job.
     """
-    points = (0, newest_checkpoint(old)) if from_checkpoint else (0,)
-    puts = [event for event in tied_events(old) if event.files and event.checkpoint in points]
+    start = old.branch_point.checkpoint.number if old.branch_point else 0
+    return puts_tied_to(old, [start, newest_checkpoint(old)] if from_checkpoint else [start])
+
+
+def puts_tied_to(job: Job, points: list[int]) -> list[UserEvent]:
+    """As a new job gets them."""
+    puts = [event for event in tied_events(job) if event.files and event.checkpoint in points]
     return [replace(event, state="tied", problem="") for event in puts]

@@ -4,8 +4,9 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from towline.coordinator.state import branches
 from towline.coordinator.state.accounts import slot_hours
-from towline.coordinator.state.admission import check_key, check_priority, check_put, check_sites
+from towline.coordinator.state.admission import check_branch, check_key, check_priority, check_put, check_sites
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.context import Context
@@ -69,13 +70,21 @@ class UserRequests:
                 self._check_needs(who, request)
                 check_sites([request.uploaded_to], self.context.deployment)
                 answer = self.submissions.submit(
-                    who.name, request.key, request.specs, request.uploaded_to, listed=request.listed, once=request.once
+                    who.name,
+                    request.key,
+                    request.specs,
+                    new_roots=api.roots_of(request.specs),
+                    uploaded_to=request.uploaded_to,
+                    listed=request.listed,
+                    once=request.once,
                 )
                 return _jobs_or_later(answer)
             case api.Withdraw():
                 return self._withdraw(who, request)
             case api.Rerun():
                 return _jobs_or_later(self._rerun(who, request))
+            case api.Branch():
+                return _jobs_or_later(self._branch(who, request))
             case api.Steer():
                 return self._steer(who, request)
             case api.GetJobs() if request.missing_ok or request.as_names:
@@ -214,9 +223,35 @@ class UserRequests:
                 raise Refusal(f"job {job.id} {why}, so it can only be run again from the start", "no_checkpoint")
         for job in jobs:  # the rerun delivers to the same places
             self.context.apply(job, events.DeliveryGivenUp())
-        forerunners = jobs if request.from_checkpoint else ()
+        starts = [events.Continued(job) if request.from_checkpoint else branches.start_again(job) for job in jobs]
         reruns = [job.id for job in jobs]
-        return self.submissions.submit(who.name, request.key, specs, None, forerunners, once=request.key, reruns=reruns)
+        return self.submissions.submit(who.name, request.key, specs, starts, once=request.key, reruns=reruns)
+
+    def _branch(self, who: Identity, request: api.Branch) -> list[JobId] | int:
+        context, submissions, key = self.context, self.submissions, request.key
+        check_branch(request, context.deployment)
+        if (known := submissions.known(who.name, key)) and submissions.repeats.knows(who.name, request.once):
+            return known
+        if (parent := self._find_one(who, request.parent)).user != who.name:
+            raise Refusal(f"only {parent.user} can branch job {parent.id}, whose processes are theirs", "denied")
+        specs = branches.specs_for(context, parent, request, submission_name(who.name, key))
+        if known:
+            return submissions.submit(who.name, key, specs, once=request.once)
+        if not request.root:
+            submissions.check(who.name, specs)
+            return []
+        answer = submissions.submit(
+            who.name,
+            key,
+            specs,
+            branches.starts_for(context, parent, request, specs),
+            new_roots=request.trees,
+            uploaded_to=request.uploaded_to,
+            listed=bool(request.trees),
+            once=request.once,
+        )
+        context.apply(parent, events.CheckpointLent(request.root))
+        return answer
 
     def _steer(self, who: Identity, request: api.Steer) -> list[JobStatus]:
         jobs, controls = self._named(who, request.ids), self.lifecycle.controls

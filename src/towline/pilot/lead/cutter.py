@@ -17,6 +17,7 @@ from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.deliveries import Deliveries, DeliveryFacts
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.looks import GangLooks
+from towline.pilot.lead.unread import note_unread_files
 from towline.pilot.node import saved_steps
 from towline.pilot.node.cut import ABORTED, site_to_write
 from towline.pilot.node.incarnation import FILES
@@ -245,6 +246,7 @@ class Cutter:
             former_signals=self._gang.own.former_signals,
             in_use=sorted({path for node in nodes for path in node.in_use}),
             read_back=capture.delivery.read_back,
+            unread={} if capture.final else await note_unread_files(self._gang),
             looks=await self.looks.store(writer),
         )
         summaries = [part.summary for part in index.parts.values()] if index else []

@@ -28,6 +28,7 @@ from towline.pilot.lead.profile import profile_of, report_paces
 from towline.pilot.lead.script_signals import keep_script_time
 from towline.pilot.lead.stuck import stacks_of, watch_progress
 from towline.pilot.lead.success import check_success
+from towline.pilot.lead.unread import check_files_were_read
 from towline.pilot.lead.user_events import UserEvents
 from towline.pilot.node.incarnation import NodeIncarnation
 from towline.protocol import gang
@@ -203,6 +204,11 @@ class Lead:
             text = f"files that were put do not fit among those of --input-from: {problem}. Submit it again"
             self._fail(Failure(text=text, is_final=True))
             return True
+        if self._events.branch_problem:
+            self._fail(
+                Failure(text=f"its changed files cannot be placed: {self._events.branch_problem}", is_final=True)
+            )
+            return True
         first, *later = (step for step in self._planned if step.number >= own.first_step)
         has_saved_end = own.is_restored and not own.runs_script  # as far as `--checkpoint files` goes
         await self._begin_first(first)
@@ -222,6 +228,8 @@ class Lead:
                 return bool(self._failure)
             if step.number == MAIN and self._spec.success and not self._failure:
                 self._fail(await check_success(self._spec.success, self._gang, self._launched.last))
+            if step.number >= MAIN and not self._failure:
+                self._fail(await check_files_were_read(self._gang))
             if self._failure:
                 break
         return True

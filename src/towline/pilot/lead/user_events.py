@@ -22,6 +22,7 @@ class UserEvents:
         self._due: dict[str, UserEvent] = {}
         self._known: set[str] = set()
         self._problems: dict[str, str] = {}  # as in `EventsTaken`
+        self.branch_problem = ""  # why the files of a branch cannot be placed
         self._awaited: set[int] = set()
         self._ready_for: set[int] = set()
         self._step: int | None = None
@@ -61,6 +62,8 @@ class UserEvents:
             if refusal.code != gang.PASSING:
                 raise
             return False
+        for event in (event for event in events if event.must_be_read and problems[event.key]):
+            self.branch_problem = problems.pop(event.key)  # unreported, it stays tied, so a restart fails alike
         for event in (event for event in events if event.signal):
             reached = await self._gang.ask_all(gang.SignalRanks(key=event.key, number=event.signal), bool)
             problems[event.key] = "" if any(reached) else "its ranks had ended"

@@ -268,6 +268,8 @@ class NodeIncarnation:
                 self._rank_processes.processes.stop_waiting(for_output_too=for_output_too)
             case _ if isinstance(request, delivery.NodeRequest):
                 return await self.files.dropping.answer(request)
+            case gang.ListUnread():
+                return self.files.unread.remaining()
             case gang.ListReads():
                 return self.files.input_reads_ns()
             case gang.SignalRanks() | gang.PlaceFiles() | gang.CheckHandlers():
@@ -356,6 +358,8 @@ class NodeIncarnation:
             snapshot = decode_snapshot("the checkpoint", await self._reader.get_manifest(resume.root))
             snapshot = share_of(snapshot, self._launch, self.context.node)
             self.first_step, self.killed = snapshot.step, set(snapshot.killed)
+            if snapshot.unread:
+                self.files.unread.paths |= snapshot.unread
             if snapshot.looks and self.context.node == 0:
                 self.context.looks.extend(decode_looks(await self._reader.get_manifest(snapshot.looks)))
         self._times.note("snapshot")

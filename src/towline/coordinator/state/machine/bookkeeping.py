@@ -4,7 +4,7 @@ import msgspec
 
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.machine.change import Change
-from towline.coordinator.state.records import MAX_HISTORY, Candidate, Checkpoint, IncarnationRecord
+from towline.coordinator.state.records import MAX_HISTORY, Candidate, Checkpoint, IncarnationRecord, Job
 from towline.coordinator.state.tied_events import tied_events
 from towline.protocol.jobs import CheckpointStatus
 from towline.protocol.transfers import Urgency
@@ -24,22 +24,41 @@ def note_rerun(change: Change, event: events.Repeated) -> None:
     job, earlier = change.job, event.earlier
     job.first_submission = earlier.origin if earlier else ""
     job.rerun_of = [*(earlier.rerun_of if earlier else ()), event.id][-RERUNS_REMEMBERED:]
-    job.events = event.puts
+    job.events, job.lent = event.puts, earlier.lent if earlier else []
     for put in tied_events(earlier) if earlier and not event.from_checkpoint else ():
-        if put.files and put.checkpoint:
+        if put.files and all(each.key != put.key for each in event.puts):
             change.narrate("not put", f"it starts without {put.what}, which job {event.id} got as it ran")
 
 
 def go_on_from(change: Change, event: events.Continued) -> None:
-    """The new job takes over all the settings that the checkpoint's processes were started with."""
     job, old = change.job, event.earlier
     job.kept = old.kept[-1:]
     job.checkpoints = [each for each in old.checkpoints if each.number == old.kept[-1].number]
-    job.cpu_flags, job.level, job.epochs_before = old.cpu_flags, old.level, old.epoch
-    job.progress_s, job.state_bytes = old.progress_s, old.state_bytes
+    job.progress_s, job.branch_point = old.progress_s, old.branch_point
     job.goes_on_from = old.goes_on_from or (old.id, old.submitted_at)
-    job.has_gone_back = True
+    _take_over_settings(job, old)
     change.narrate("inherited", f"it goes on from checkpoint {job.kept[-1].number} of job {old.id}")
+
+
+def branch_off(change: Change, event: events.Branched) -> None:
+    job, point = change.job, event.point
+    job.branch_point, job.events = point, event.puts
+    job.kept, job.checkpoints, job.progress_s = [point.checkpoint], [point.status], point.progress_s
+    _take_over_settings(job, event.earlier)
+    origin = f"checkpoint {point.checkpoint.number} of job {change.spec.branchings[-1].parent}"
+    change.narrate("inherited", f"it branches off {origin}" + "".join(f", with {put.what}" for put in event.puts))
+
+
+def _take_over_settings(job: Job, old: Job) -> None:
+    """All that the checkpoint's processes were started with."""
+    job.cpu_flags, job.level, job.epochs_before = old.cpu_flags, old.level, old.epoch
+    job.state_bytes, job.has_gone_back = old.state_bytes, True
+
+
+def note_loan(change: Change, event: events.CheckpointLent) -> None:
+    if event.root in change.job.lent or not change.spec.deliveries:
+        return change.ignore()
+    change.job.lent = [*change.job.lent[1 - MAX_HISTORY :], event.root]
 
 
 def count_refused_placement(change: Change, _: events.PlacementRefused) -> None:

@@ -6,7 +6,7 @@ from typing import ClassVar
 import msgspec
 
 from towline.coordinator.state.job_states import Outcome
-from towline.coordinator.state.records import Checkpoint, Job, LostWork
+from towline.coordinator.state.records import BranchPoint, Checkpoint, Job, LostWork
 from towline.protocol import orders
 from towline.protocol.base import Digest, JobId
 from towline.protocol.causes import Breakage, Failure
@@ -36,6 +36,20 @@ class Continued(Event):
     """It goes on from the newest checkpoint of that ended job."""
 
     earlier: Job
+
+
+class Branched(Event):
+    """It has that checkpoint as its start. `earlier` is its parent, or the branch that it repeats."""
+
+    point: BranchPoint
+    earlier: Job
+    puts: list[UserEvent]
+
+
+class CheckpointLent(Event):
+    """Branches are about to start from it."""
+
+    root: Digest
 
 
 # The incarnation

@@ -44,7 +44,8 @@ class Puts:
             except Refusal as refusal:
                 plans.append(refusal)
             else:
-                plans.append(PlaceFiles(key=event.key, files=event.files, paths=paths, time_ns=time_ns))
+                plans.append(plan := PlaceFiles(key=event.key, files=event.files, paths=paths, time_ns=time_ns))
+                plan.must_be_read = event.must_be_read
         return plans
 
     async def place(self, put: PlaceFiles) -> None:
@@ -66,6 +67,7 @@ class Puts:
         if old_id := model.inodes[parent].children.get(name):
             replica.file_table.trailer.directory_moves += 1  # a call that has just missed a deferred file is repeated
             replica.remove_files([Removed(old_id, parent, name, put.time_ns)])
+            self._content.unread.paths.pop(old_id, None)
         created = Created(_file_id(put.key, path), parent, name, _mode_of(entry), put.time_ns, is_afresh=True)
         created.target = entry.target if isinstance(entry, Symlink) else b""
         with replica.modes.way_to(parent):
@@ -73,6 +75,8 @@ class Puts:
             inode, on_disk = model.inodes[created.id], model.path(created.id)
             if isinstance(entry, File):
                 _set_content(inode, entry)
+                if put.must_be_read and entry.size_bytes:  # an empty one can only be a flag
+                    self._content.unread.paths[inode.id] = path
             past_sockets(lambda: replica.place(inode, on_disk), replica.root_fd, on_disk)
         replica.show(model.inodes[parent])
         return inode.id

@@ -1,0 +1,121 @@
+"""`towline branch` on real daemons and processes. Each parent waits at a gate, which only a changed file opens."""
+
+import pytest
+
+from tests.support.lab import running_lab, site, trace, wait_until
+from towline.client import Client, Refusal
+
+GATE = "touch began; until [ -e go ]; do sleep 0.05; done"
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory):
+    sites, shared = (site("east", node_limit=4), site("west", node_limit=4)), tmp_path_factory.mktemp("shared")
+    with running_lab(tmp_path_factory.mktemp("branch") / "lab", trace(*sites), stores=1, shared=[str(shared)]) as lab:
+        lab.shared = shared
+        yield lab
+        print(lab.logs())
+
+
+@pytest.fixture
+def client(lab, tmp_path, monkeypatch):
+    (tmp_path / "in").mkdir()
+    monkeypatch.chdir(tmp_path / "in")
+    with Client(lab.home) as client:
+        yield client
+        client.cancel([job.id for job in client.jobs(unended=True)])
+
+
+@pytest.fixture
+def spin_up(lab, client, tmp_path):
+    def spin_up(*words):
+        job = lab.towline("submit", "--checkpoint-every", "1h", *words, cwd=tmp_path / "in").stdout.split()[0]
+        wait_until(lambda: client.status(job).state == "running" and "began" in [each.name for each in client.ls(job)])
+        (tmp_path / "in/go").touch()
+        return job
+
+    return spin_up
+
+
+def printed(client, job):
+    [status] = client.wait([job], 600)
+    assert status.state == "completed", status.reason
+    return b"".join(client.logs(job)).decode()
+
+
+def test_members_go_on_with_their_own_files_beside_their_parent_and_after_it(lab, client, spin_up, tmp_path):
+    (params := tmp_path / "in/params").write_text("0\n")
+    script = f'read x <params; {GATE}; [ $PMI_RANK != 3 ] || echo "$x $(cat params) $(./tool)"'
+    parent = spin_up("--name", "gyre", "-n", 4, "--", "bash", "-c", script)
+    params.write_text("{member}\n")
+    (tmp_path / "tool.in").write_text("#!/bin/sh\necho tool{member}\n"), (tmp_path / "tool.in").chmod(0o755)
+    words = "branch", parent, "--array", "1-2", "--template", "params", "--template", "../tool.in:tool", "--file", "go"
+    members = lab.towline(*words, "--key", "k", cwd=params.parent).stdout.split()
+    assert [printed(client, job) for job in members] == ["0 1 tool1\n", "0 2 tool2\n"]
+    assert client.status("gyre-branch:2").id == members[1]
+    client.put(parent, "go")
+    assert printed(client, parent) == "0 0 \n"
+    assert lab.towline(*words, "--key", "k", cwd=params.parent).stdout.split() == members
+    assert "--input-from" in lab.towline(*words, cwd=params.parent, check=False).stderr
+    client.remove(parent)
+    assert printed(client, *client.rerun(members[1])) == "0 2 tool2\n"
+
+
+def test_a_change_that_can_have_no_effect_is_refused_or_fails_the_member(client, spin_up, tmp_path):
+    for name in ("params", "table"):
+        (tmp_path / "in" / name).write_text("{member}\n")
+    ways = "1) ;; 2) echo own >params; cat params ;; 3) cat params; rm params ;; esac"
+    rest = "touch did; until [ -e end ]; do sleep 0.05; done"
+    script = f"cat params >/dev/null; exec 3<table; {GATE}; case $(cat way) in {ways}; {rest}"
+    parent = spin_up("-n", 1, "--", "bash", "-c", script)
+    for options, text in (
+        ({"templates": "table"}, "has table open or mapped"),
+        ({"files": "params"}, "members 1 and 2 would compute the same"),
+        ({}, "members 1 and 2 would compute the same"),
+        ({"templates": "params:../up"}, "not inside the job's directory"),
+    ):
+        with pytest.raises(Refusal, match=text):
+            client.branch(parent, array="1-2", **options)
+    members = client.branch(parent, array=[1, 2, 3], templates=["params", "params:way"], files="go")
+    wait_until(lambda: all("did" in [each.name for each in client.ls(job)] for job in members))
+    client.hold(members)
+    (tmp_path / "in/end").touch()
+    client.put(members, "end"), client.release(members)
+    for job in client.wait(members[:2], 600):
+        assert job.state == "failed" and job.reason.startswith("it never read its changed params,")
+    assert printed(client, members[2]) == "3\n"
+
+
+def test_members_share_no_destination_and_keep_what_their_parent_delivers_anew(lab, client, spin_up, tmp_path):
+    (project := tmp_path / "project").mkdir()
+    script = f"echo spin >h.nc; {GATE}; cat params >>h.nc; cat params >{project}/state"
+    options = "--deliver", f"h.nc:east:{lab.shared}/parent", "--writes", project
+    parent = spin_up(*options, "-n", 1, "--", "bash", "-c", script)
+    client.checkpoint(parent)
+    wait_until(lambda: any(line.kind == "delivered" for line in client.story(parent)))
+    client.checkpoint(parent), client.checkpoint(parent)
+    (tmp_path / "in/params").write_text("{member}\n")
+    for directory in ("parent", "all"):
+        with pytest.raises(Refusal, match="directory of its own"):
+            client.branch(parent, array="1-2", templates="params", deliver=f"h.nc:east:{lab.shared}/{directory}")
+    members = client.branch(parent, array="1-2", templates="params", deliver=f"h.nc:east:{lab.shared}/{{member}}")
+    (tmp_path / "in/params").write_text("0\n")
+    client.put(parent, ["params", "go"]), printed(client, parent), client.put(members, "go")
+    for number, job in enumerate(members, 1):
+        printed(client, job), client.fetch(job, tmp_path / job)
+        assert (lab.shared / f"{number}/h.nc").read_text() == f"spin\n{number}\n"
+        assert (tmp_path / f"{job}/written-outside{project}/state").read_text() == f"{number}\n"
+    assert (lab.shared / "parent/h.nc").read_text() == "spin\n0\n" and not list(project.iterdir())
+
+
+def test_each_member_carries_on_a_chain_of_its_own(client, spin_up, tmp_path):
+    (tmp_path / "in/job.sh").write_text(
+        "#!/bin/bash\n#SBATCH -n 1 -J chain\n"
+        "next=$(sbatch --parsable -J leg -d singleton --wrap 'cp state second')\n"
+        f"sbatch -J last -d afterok:$next --wrap 'cat second'\n{GATE}\nsrun cat params >state\n"
+    )
+    parent = spin_up("job.sh")
+    (tmp_path / "in/params").write_text("{member}\n")
+    client.wait(client.branch(parent, array="1-2", templates="params", files="go"), 600)
+    lasts = [job.id for job in client.jobs() if job.name == "last" and job.branched_from == parent]
+    assert sorted(printed(client, job) for job in lasts) == ["1\n", "2\n"]
