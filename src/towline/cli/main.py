@@ -16,6 +16,7 @@ from towline.protocol.base import Refusal
 _SECTIONS = {
     "Running jobs": {"launch": ["run", "submit"], "jobs": ["wait", "logs", "cancel", "rerun", "remove"]},
     "Steering them": {"control": ["checkpoint", "hold", "release", "priority", "put"], "branching": ["branch"]},
+    "Workflow tools": {"stand_ins": ["stand-ins"]},
     "Their files": {"files": ["fetch", "ls", "cat"]},
     "Looking at them": {
         "inspect": ["status", "history", "why", "sites", "pilots", "web"],

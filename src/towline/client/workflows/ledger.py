@@ -1,0 +1,98 @@
+"""The jobs that one person has submitted through the stand-ins: a file for each, in `open/` and then in `ended/`."""
+
+import contextlib
+import fcntl
+import os
+import struct
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from towline.batch.tables import Row
+from towline.host.disk import replace_file
+from towline.protocol.base import JobId, Record
+from towline.protocol.versions import decode_versioned
+
+ENTRY_VERSION = 1
+KEPT_S = 30 * 86400  # after the job's end
+UNENDED = ("PENDING", "RUNNING", "COMPLETING")
+_LOCK = struct.Struct("hhqqi4x")
+
+
+class Entry(Record, kw_only=True):
+    version: int = ENTRY_VERSION
+    id: JobId
+    row: Row  # what never changes of it
+    directory: str  # to which its files come back
+    submitted_at: float
+    follows: list[JobId] = []
+    status_file: str = ""  # Cylc's, within `directory`
+    state: str = "PENDING"  # as Slurm names it
+    reason: str = ""
+    exit_status: int = 0
+    started_at: float | None = None  # when a poll first saw it run
+    ended_at: float | None = None
+    returning_since_ns: int = 0  # when a poll first began to bring its files back
+
+    @property
+    def has_ended(self) -> bool:
+        return self.state not in UNENDED
+
+
+class Ledger:
+    def __init__(self, path: Path) -> None:
+        self._path, self._open, self._ended = path, path / "open", path / "ended"
+        for folder in (path, self._open, self._ended):
+            folder.mkdir(0o700, parents=True, exist_ok=True)
+
+    def get(self, id: JobId) -> Entry | None:
+        """`open/` is read first, since an entry may be moving from there. One in `ended/` overrides it."""
+        unended = self._read(self._open / id)
+        return self._read(self._ended / id) or unended
+
+    def entries(self, ended_since_at: float | None = None) -> list[Entry]:
+        """In order of submission: those that have not ended, and those that have since that time."""
+        ids = set(os.listdir(self._open))
+        if ended_since_at is not None:
+            ids.update(name for name, at in self._end_times() if at >= ended_since_at)
+        return [entry for id in sorted(filter(str.isdecimal, ids), key=int) if (entry := self.get(id))]
+
+    def save(self, entry: Entry) -> None:
+        replace_file((self._ended if entry.has_ended else self._open) / entry.id, msgspec.msgpack.encode(entry))
+        if entry.has_ended:
+            (self._open / entry.id).unlink(missing_ok=True)
+
+    def forget_old_jobs(self) -> None:
+        for name, at in self._end_times():
+            for folder in (self._open, self._ended) if at < time.time() - KEPT_S else ():
+                (folder / name).unlink(missing_ok=True)
+
+    def changing(self, id: JobId) -> contextlib.AbstractContextManager[bool]:
+        """Locks one job, and yields False if another process is at work on it."""
+        return self._locked(fcntl.F_OFD_SETLK, fcntl.F_WRLCK, int(id), 1)
+
+    def holding_still(self) -> contextlib.AbstractContextManager[bool]:
+        """Waits until no job's files are on their way back, and keeps it so."""
+        return self._locked(fcntl.F_OFD_SETLKW, fcntl.F_RDLCK, 0, 0)
+
+    @contextlib.contextmanager
+    def _locked(self, command: int, kind: int, start: int, length: int) -> Iterator[bool]:
+        with (self._path / "locks").open("a+b") as file:
+            is_locked = False
+            with contextlib.suppress(BlockingIOError, PermissionError):
+                fcntl.fcntl(file, command, _LOCK.pack(kind, os.SEEK_SET, start, length, 0))
+                is_locked = True
+            yield is_locked
+
+    def _end_times(self) -> Iterator[tuple[str, float]]:
+        for name in os.listdir(self._ended):
+            with contextlib.suppress(FileNotFoundError):
+                yield name, (self._ended / name).stat().st_mtime
+
+    def _read(self, path: Path) -> Entry | None:
+        try:
+            return decode_versioned(str(path), path.read_bytes(), Entry, ENTRY_VERSION)
+        except FileNotFoundError:
+            return None

@@ -1,0 +1,237 @@
+"""A deployment as a queue with a shared file system: asking about a job brings its files back."""
+
+import contextlib
+import functools
+import getpass
+import os
+import re
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from towline.batch.reports import row_of
+from towline.client.client import Client
+from towline.client.fetching.following import Chain, Stage
+from towline.client.workflows import tools
+from towline.client.workflows.ledger import Entry, Ledger
+from towline.client.workflows.submitting import Submitted, read_call
+from towline.protocol.base import JobId, Refusal
+from towline.protocol.jobs import ENDED, JobStatus
+from towline.protocol.queue_calls import caller_of
+from towline.protocol.software import KNOWN_CACHE
+from towline.store.tree_in import CHANGED
+
+_SET_ASIDE = re.compile(r"(.*)\.yours\d*", re.DOTALL)
+_FOR_GOOD = ("lost", "missed_link")  # the refusals of a fetch that no later one would overcome
+_CLOCK_TICK_NS = 20_000_000  # by which a file's times may lag
+
+
+class Queue:
+    """`own_options` are options of `towline submit` for every job. `on_note` is told of troubles that may pass."""
+
+    def __init__(
+        self, client: Client, own_options: Sequence[str] = (), on_note: Callable[[str], object] = lambda _: None
+    ) -> None:
+        self._client, self._own_options, self._note = client, own_options, on_note
+        self.ledger = Ledger(client.home.path / "stand-ins" / client.person.name)
+
+    def submit(self, words: Sequence[str]) -> list[Entry]:
+        """`words` are the arguments of `sbatch`."""
+        self.ledger.forget_old_jobs()
+        with read_call(words, self._own_options, self._client.home.deployment) as call:
+            # A file that is half back would pass for the user's, and hide the version of the job that is followed.
+            ids = self._send(call, holds_still=bool(call.members[0].needs))
+        entries, now_at = [], time.time()
+        for id, member in zip(ids, call.members, strict=True):
+            spec = member.spec
+            assert spec.queue
+            spec.queue.array_id = "" if spec.member is None else ids[0]
+            row = row_of(spec, id, getpass.getuser(), 0.0, now_at) | _ids(spec.queue.array_id or id, spec.member)
+            entry = Entry(id=id, row=row, directory=str(member.directory), submitted_at=now_at, follows=spec.needs)
+            entries.append(replace(entry, status_file=call.needs.status_file))
+        try:
+            for entry in entries:
+                self.ledger.save(entry)
+        except BaseException:  # the caller hears of no job, so none may run
+            self._client.cancel(ids, by_id=True)
+            raise
+        return entries
+
+    def _send(self, call: Submitted, *, holds_still: bool) -> list[JobId]:
+        try:
+            with self.ledger.holding_still() if holds_still else contextlib.nullcontext():
+                return self._client.submit_members(call.members, on_note=self._note, in_use=call.needs.left_out)
+        except Refusal as refusal:
+            if holds_still or refusal.code != CHANGED:
+                raise
+            return self._send(call, holds_still=True)
+
+    def poll(self, is_wanted: Callable[[Entry], bool], ended_since_at: float | None = None) -> list[Entry]:
+        """The wanted jobs as they are now, with those that had ended since that time. This brings files back."""
+        entries = {entry.id: entry for entry in self.ledger.entries(ended_since_at)}
+        due = {id for id, entry in entries.items() if is_wanted(entry)}
+        for entry in reversed(entries.values()):
+            due.update(entry.follows if entry.id in due else ())
+        asked = [entry for id, entry in entries.items() if id in due and not entry.has_ended]
+        try:
+            while asked:
+                asked = self._update(asked)
+        except (OSError, Refusal) as error:
+            self._note(f"{error}, so jobs are shown as they were last seen")
+        latest = {id: entry if entry.has_ended else self.ledger.get(id) or entry for id, entry in entries.items()}
+        latest |= {entry.id: entry for entry in self.ledger.entries() if entry.id not in latest}
+        return [entry for entry in latest.values() if is_wanted(entry)]
+
+    def wait(self, entries: Sequence[Entry]) -> list[Entry]:
+        """Returns once the jobs have ended, and their files are back."""
+        ids = {entry.id for entry in entries}
+        with contextlib.suppress(ConnectionError, Refusal):  # polling tells what has become of them
+            self._client.wait(sorted(ids))
+        while not all(each.has_ended for each in (self.poll(lambda entry: entry.id in ids))):
+            time.sleep(2)
+        return [self.ledger.get(entry.id) or entry for entry in entries]
+
+    def cancel(self, entries: Sequence[Entry]) -> None:
+        """It also gives up on the files of a job that a poll has failed to bring back."""
+        self._client.cancel(list(self._statuses(entries)), by_id=True)
+        for id in (entry.id for entry in entries):
+            with self._changing(id) as entry:
+                if entry and entry.state == "COMPLETING" and entry.reason:
+                    entry.state, entry.ended_at = "CANCELLED", time.time()
+
+    def signal(self, entries: Sequence[Entry], number: int) -> None:
+        self._client.signal([entry.id for entry in entries], number)
+
+    def _statuses(self, entries: Sequence[Entry]) -> dict[JobId, JobStatus]:
+        ids = {entry.id for entry in entries}
+        jobs = self._client.jobs(sorted(ids), missing_ok=True) if ids else []
+        return {job.id: job for job in jobs if job.id in ids}
+
+    @contextlib.contextmanager
+    def _changing(self, id: JobId) -> Iterator[Entry | None]:
+        """Saves what is done to the entry. None if it has ended, or another process is at work on it."""
+        with self.ledger.changing(id) as is_locked:
+            before = self.ledger.get(id) if is_locked else None
+            entry = replace(before) if before and not before.has_ended else None
+            yield entry
+            if entry and entry != before:
+                self.ledger.save(entry)
+
+    def _update(self, entries: Sequence[Entry]) -> list[Entry]:
+        """Returns the jobs that these have submitted."""
+        jobs, adopted = self._statuses(entries), list[Entry]()
+        first_ended = next((each.id for each in entries if each.id in jobs and jobs[each.id].state in ENDED), "0")
+        later_jobs = functools.cache(lambda: [job for job in self._client.jobs(after=first_ended) if job.alias])
+        for id in (entry.id for entry in entries):
+            with self._changing(id) as entry:
+                if not entry:
+                    continue
+                if not (job := jobs.get(id)):
+                    _end(entry, "FAILED", "it was removed from the deployment before its files were back")
+                    continue
+                if not entry.started_at and job.incarnations and job.state not in ("queued", "starting"):
+                    self._start(entry, job)
+                if job.state not in ENDED:
+                    entry.reason = job.reason or ""
+                    continue
+                entry.state, entry.reason = "COMPLETING", ""
+                if all(each.has_ended for each in filter(None, map(self.ledger.get, entry.follows))):
+                    submitted = [each for each in later_jobs() if caller_of(each.alias) == id]
+                    adopted += [self._adopt(each, entry) for each in submitted]
+                    self._try_to_end(entry, job, legs_follow=bool(submitted))
+        return adopted
+
+    def _start(self, entry: Entry, job: JobStatus) -> None:
+        """It then stays RUNNING while it waits for new nodes, since a tool would take PENDING for a new try."""
+        entry.state, entry.started_at = "RUNNING", job.running_since_at or job.ended_at or time.time()
+        if entry.status_file:
+            tools.tell_cylc_of_start(Path(entry.directory, entry.status_file), entry.started_at)
+
+    def _adopt(self, job: JobStatus, caller: Entry) -> Entry:
+        if not (entry := self.ledger.get(job.id)):
+            row = caller.row | _ids(job.alias, job.member) | {"JobName": job.name, "NumTasks": str(job.ranks)}
+            row |= {"StdOut": "", "StdErr": "", "Command": ""}
+            entry = Entry(id=job.id, row=row, directory=caller.directory, submitted_at=job.submitted_at)
+            entry.follows = [caller.id]
+            self.ledger.save(entry)
+        return entry
+
+    def _try_to_end(self, entry: Entry, job: JobStatus, *, legs_follow: bool) -> None:
+        try:
+            problem = self._bring_back(entry, job, legs_follow) if job.snapshot else ""
+            state = "FAILED" if problem and job.state == "completed" else job.state.upper()
+            if entry.status_file and job.snapshot:
+                path, lines = Path(entry.directory, entry.status_file), self._status_lines(entry)
+                tools.tell_cylc_of_end(path, lines, has_completed=state == "COMPLETED", is_all_back=not problem)
+        except (OSError, Refusal) as error:
+            entry.reason = f"its files cannot be brought back yet: {error}"
+            self._note(f"job {entry.id} has ended, but {entry.reason}")
+        else:
+            entry.exit_status = job.exit_status or 0
+            _end(entry, state, "; ".join(filter(None, (job.reason, problem))))
+
+    def _bring_back(self, entry: Entry, job: JobStatus, legs_follow: bool) -> str:
+        """Returns why the directory will never be as on a shared file system, if so."""
+        if not os.path.isdir(entry.directory):
+            raise Refusal(f"{entry.directory} is gone")
+        if not (is_repeat := bool(entry.returning_since_ns)):
+            entry.returning_since_ns = time.time_ns() - _CLOCK_TICK_NS
+            self.ledger.save(entry)
+        chain = Chain(Stage.LEGS_FOLLOW if legs_follow and job.deliveries else Stage.LAST_LEG)
+        exclude = [tools.CYLC_STATUS_FILES] * bool(entry.status_file)
+        try:
+            fetched = self._client.replay_changes(job, entry.directory, exclude=exclude, chain=chain)
+        except Refusal as refusal:
+            if refusal.code not in _FOR_GOOD:
+                raise
+            return str(refusal)
+        for note in fetched.notes:
+            _log(entry, note)
+        return _clash(entry, [*fetched.set_aside, *(_set_aside_earlier(entry) if is_repeat else ())])
+
+    def _status_lines(self, entry: Entry) -> bytes:
+        try:
+            return b"".join(self._client.cat(entry.id, entry.status_file))
+        except Refusal as refusal:
+            if refusal.code not in ("no_such_file", "lost"):
+                raise
+            return b""
+
+
+def _ids(id: str, member: int | None) -> dict[str, str]:
+    task = "N/A" if member is None else str(member)
+    return {"JobId": id if member is None else f"{id}_{member}", "ArrayJobId": id, "ArrayTaskId": task}
+
+
+def _end(entry: Entry, state: str, reason: str) -> None:
+    entry.state, entry.reason, entry.ended_at = state, reason, time.time()
+    entry.exit_status = entry.exit_status or int(state == "FAILED")
+    if state != "COMPLETED":
+        _log(entry, f"job {entry.id} {state.lower()}" + f": {reason}" * bool(reason))
+
+
+def _log(entry: Entry, text: str) -> None:
+    """Adds a line to the job's error file, where Slurm too says why it ended a job."""
+    with contextlib.suppress(OSError), open(entry.row["StdErr"], "ab") as file:
+        file.write(os.fsencode(f"towline: {text}\n"))
+
+
+def _set_aside_earlier(entry: Entry) -> Iterator[Path]:
+    """What an interrupted poll may have set aside for this job."""
+    for path in Path(entry.directory).rglob("*.yours*"):
+        if path.lstat().st_ctime_ns >= entry.returning_since_ns:
+            yield path
+
+
+def _clash(entry: Entry, set_aside: Sequence[Path]) -> str:
+    """On a shared file system the job might have built on the other version, so neither need be the right one."""
+    logs = {os.path.realpath(entry.row[name]) for name in ("StdOut", "StdErr")}
+    for path in set_aside:
+        if (found := _SET_ASIDE.fullmatch(str(path))) and found[1] not in logs and not KNOWN_CACHE.fullmatch(found[1]):
+            return (
+                f"it wrote {found[1]}, which another job or program also wrote after its submission. That version is"
+                f" now {path.name}. Give each job its own file, or let one job wait for the other"
+            )
+    return ""

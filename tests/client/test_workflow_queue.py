@@ -1,0 +1,187 @@
+"""What workflow tools are told of their jobs, with a scripted coordinator."""
+
+import os
+from types import SimpleNamespace
+
+import pytest
+
+from tests.client.played import played
+from towline.batch.reports import row_of
+from towline.client.workflows.commands import COMMANDS
+from towline.client.workflows.ledger import Entry
+from towline.client.workflows.queue import Queue
+from towline.client.workflows.tools import needs_of
+from towline.protocol.base import Refusal
+from towline.protocol.jobs import IncarnationStatus, JobSpec, JobStatus, Program
+
+STATUS_FILE = "log/job/1/model/01/job.status"
+TASKS_LINES = b"CYLC_MESSAGE=now|INFO|restart ready\nCYLC_JOB_EXIT=SUCCEEDED\n"
+
+
+class World:
+    """Takes the client's place."""
+
+    def __init__(self, top):
+        self.top, self.home, self.person = top, SimpleNamespace(path=top), SimpleNamespace(name="ada")
+        self.statuses, self.returned, self.notes, self.is_up = {}, [], [], True
+        self.on_return = lambda job: None
+        self.queue = Queue(self, on_note=self.notes.append)
+
+    def add(self, state, **fields):
+        id, started = str(len(self.statuses) + 1), [IncarnationStatus(epoch=1, sites={}, resumed_from=None)]
+        job = JobStatus(id=id, state=state, reason=None, ranks=1, incarnations=started, checkpoints=[], snapshot=True)
+        spec = JobSpec(programs=[Program(ranks=1, argv=["a"], executable="a")], inputs="", name=f"name{id}")
+        row, self.statuses[id] = row_of(spec, id, "ada", 0.0, 0.0), job
+        self.queue.ledger.save(Entry(id=id, row=row, directory=str(self.top), submitted_at=1.0, **fields))
+        return job
+
+    def __call__(self, line):
+        name, *words = line.split()
+        text, status = COMMANDS[name](self.queue, words)
+        assert status == 0
+        return " ".join(text.split())
+
+    @property
+    def states(self):
+        return self("squeue -h -t all -o %T")
+
+    def jobs(self, ids=(), **_):
+        if not self.is_up:
+            raise ConnectionError("no coordinator answers")
+        return [self.statuses[id] for id in ids if id in self.statuses]
+
+    def replay_changes(self, job, directory, **_):
+        set_aside = self.on_return(job) or []
+        self.returned.append(job.id)
+        return SimpleNamespace(notes=[], set_aside=set_aside)
+
+    def cat(self, id, path):
+        return [TASKS_LINES]
+
+    def cancel(self, ids, **_):
+        self.cancelled = ids
+
+
+@pytest.fixture
+def world(tmp_path):
+    return World(tmp_path)
+
+
+def failing(error, id="1"):
+    def on_return(job):
+        if job.id == id:
+            raise error
+
+    return on_return
+
+
+def test_without_a_coordinator_jobs_keep_their_states(world):
+    world.add("queued"), world.add("completed")
+    job = world.add("running")
+    assert world.states == "PENDING COMPLETED RUNNING"
+    job.state, world.is_up = "completed", False
+    assert world("squeue -h -j 1,2,3 -o %i") == "1 3"
+    assert world("sacct -X -P -n -M all -o JobIdRaw,State -S 2020-01-01T00:00 -E now --name name3") == "3|RUNNING"
+    assert "no coordinator answers" in world.notes[0]
+    with pytest.raises(ConnectionError):
+        world("scancel 3")
+
+
+def test_a_job_that_waits_for_new_nodes_still_runs(world):
+    job = world.add("running")
+    assert world.states == "RUNNING"
+    job.state = "queued"
+    assert world.states == "RUNNING"
+
+
+def test_a_removed_job_has_failed(world):
+    world.add("completed")
+    world.statuses.clear()
+    assert world("sacct -nP -j 1 -o State,ExitCode") == "FAILED|1:0"
+
+
+def test_nothing_tells_of_the_end_while_the_files_are_on_their_way(world):
+    world.add("completed", status_file=STATUS_FILE)
+    (status := world.top / STATUS_FILE).parent.mkdir(parents=True)
+    status.write_text("CYLC_JOB_ID=1\n")
+    seen = []
+    world.on_return = lambda _: seen.append((world.states, b"ready" in status.read_bytes()))
+    assert world.states == world.states == "COMPLETED"
+    assert seen == [("COMPLETING", False)]
+    assert status.read_bytes().startswith(b"CYLC_JOB_ID=1\n") and status.read_bytes().count(TASKS_LINES) == 1
+
+
+@pytest.mark.parametrize(("state", "aside"), [("failed", ""), ("cancelled", ""), ("completed", "restart.yours")])
+def test_cylc_hears_of_no_success_unless_the_job_has_completed(world, state, aside):
+    world.add(state, status_file=STATUS_FILE)
+    (status := world.top / STATUS_FILE).parent.mkdir(parents=True)
+    status.touch()
+    world.on_return = lambda _: [world.top / aside] * bool(aside)
+    assert world.states == ("CANCELLED" if state == "cancelled" else "FAILED")
+    assert "INIT_TIME" in (text := status.read_text()) and "SUCCEEDED" not in text
+    assert ("restart ready" in text) == (not aside)
+
+
+@pytest.mark.parametrize("error", [Refusal("the disk is full"), ConnectionError("no store answers")])
+def test_a_job_and_its_followers_wait_until_its_files_can_come_back(world, error):
+    world.add("completed"), world.add("completed", follows=["1"]), world.add("completed")
+    world.on_return = failing(error)
+    assert world.states == "COMPLETING COMPLETING COMPLETED"
+    assert str(error) in world("squeue -h -j 1 -o %r")
+    world.on_return = lambda _: None
+    assert world("squeue -h -j 2") == ""
+    assert world.returned == ["3", "1", "2"]
+
+
+def test_files_that_never_come_back_end_the_job(world):
+    world.add("completed"), world.add("completed")
+    world.on_return = failing(Refusal("both copies are lost", "lost"))
+    assert world("sacct -n -j 1 -o State") == "FAILED"
+    world.on_return = failing(Refusal("the disk is full"), "2")
+    assert world("scancel 2") == "" and world.states == "FAILED COMPLETING"
+    assert world("scancel 2") == "" and world.states == "FAILED CANCELLED"
+
+
+def test_an_interrupted_poll_does_not_hide_a_clash(world):
+    def interrupted(_):
+        (world.top / "sum.yours").touch()
+        raise KeyboardInterrupt
+
+    world.add("completed")
+    world.on_return = interrupted
+    with pytest.raises(KeyboardInterrupt):
+        world("squeue")
+    world.on_return = lambda _: None
+    assert world.states == "FAILED" and "sum.yours" in world("sacct -nP -j 1 -o Reason")
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        *("squeue -j x", "squeue -j 9", "squeue -o %w", "sacct -S someday", "sacct -s lost", "scancel 1.0"),
+        *("scancel -s TERM 1", "scancel -b -s USR1 1", "scontrol requeue 1", "sinfo -o %N", "sacctmgr add user"),
+    ],
+)
+def test_what_cannot_be_answered_truly_is_refused(world, line):
+    world.add("running")
+    with pytest.raises(Refusal):
+        world(line)
+    assert not hasattr(world, "cancelled")
+
+
+async def test_files_appear_in_the_order_of_their_writing(top, monkeypatch):
+    script = "mkdir z; for each in 1:z/state 2:y 3:z/log 4:done; do touch -d @${each%:*} ${each#*:}; done"
+    job, order, rename = await played(top, "true", script, appended="z/log"), [], os.rename
+    monkeypatch.setattr(os, "rename", lambda old, new: (order.append(os.path.basename(new)), rename(old, new)))
+    await job.fetch(mirrors=True, replays=True)
+    assert order == [b"state", b"y", b"log", b"done"]
+
+
+def test_cylcs_keys_stay_behind_and_its_tasks_must_be_polled(tmp_path):
+    (tmp_path / ".service/etc").mkdir(parents=True)
+    (key := tmp_path / ".service/client.key_secret").touch()
+    text = "#!/bin/bash -l\n# ++++ THIS IS A CYLC JOB SCRIPT ++++\nexport CYLC_TASK_COMMS_METHOD=poll\n"
+    needs = needs_of(text, script := tmp_path / "log/job/1/model/01/job", tmp_path.parent)
+    assert needs.directory == tmp_path and key in needs.left_out and tmp_path / ".service/etc" not in needs.left_out
+    with pytest.raises(Refusal, match="communication method = poll"):
+        needs_of(text.replace("poll", "zmq"), script, tmp_path.parent)

@@ -1,0 +1,104 @@
+"""The stand-ins for Slurm's commands on the submitter's host, with a real deployment and beside a real Slurm."""
+
+import re
+import subprocess
+
+import pytest
+
+from tests.end_to_end.test_directives import me  # noqa: F401
+from tests.end_to_end.test_directives_against_slurm import slurm  # noqa: F401
+from tests.support.command import shared_home  # noqa: F401
+from tests.support.lab import wait_until
+from tests.support.slurm import needs_slurm
+from towline.site.providers import shell
+
+
+@pytest.fixture
+def sh(me, tmp_path):  # noqa: F811
+    me("stand-ins", folder := tmp_path / "stand ins", "--env", "TIDE=high water")
+
+    def run(code, status=0):
+        env = {**me.env, "PATH": f"{folder}:/usr/bin:/bin"}
+        done = subprocess.run(["bash", "-ec", code], cwd=me.cwd, env=env, capture_output=True, text=True, input="")
+        assert done.returncode == status and "Traceback" not in done.stderr, done.stderr
+        return (done.stderr if status == 1 else done.stdout).strip()
+
+    return run
+
+
+def test_jobs_leave_the_directory_as_a_shared_file_system_would(me, sh):  # noqa: F811
+    """Nothing polls before all are submitted, so each starts without the others' files."""
+    sh("echo old >stale; echo head >table; mkdir ../scratch; ln -s ../scratch out")
+    array = sh("sbatch --parsable -a 1-2 --wrap 'i=$SLURM_ARRAY_TASK_ID; echo $i >out/$i; echo $i >>table'")
+    first = sh("printf '#!/bin/sh\\n#SBATCH -J lost\\necho $TIDE >state; touch draft; rm stale' | sbatch -J first")
+    first = first.removeprefix("Submitted batch job ")
+    sh("printf '#!/bin/sh\\necho third >>state' >third")
+    sh(f"sbatch -d afterok:{first} -J second --wrap 'sed -i s/high/low/ state; rm draft; sbatch third'")
+    wait_until(lambda: not sh("squeue -h"), 300)
+    assert sh("sacct -nP -S now-1day -o JobName,State").split()[-5:] == [
+        f"{name}|COMPLETED" for name in ("wrap", "wrap", "first", "second", "third")
+    ]
+    assert sh(f"sacct -nP -o JobID -j {array}") == f"{array}_1\n{array}_2"
+    assert sh("ls -I 'slurm-*.out'").split() == ["out", "state", "table", "third"]
+    assert sh("cat state ../scratch/*; sort table") == "low water\nthird\n1\n2\n1\n2\nhead"
+
+
+def test_a_job_that_would_undo_anothers_change_fails(sh):
+    sh("echo 0 >count")
+    jobs = [sh(f"sbatch --parsable --wrap 'echo $(($(cat count) + {step})) >count'") for step in (1, 2)]
+    wait_until(lambda: not sh(f"squeue -h -j {','.join(jobs)}"), 300)
+    assert sorted(sh(f"sacct -n -o State -j {','.join(jobs)}").split()) == ["COMPLETED", "FAILED"]
+    assert sh("sort count count.yours") == "1\n2"
+    assert "That version is now count.yours" in sh("cat slurm-*.out")
+
+
+SESSION = """
+ok=$(sbatch --parsable --wait -p low --mem=100 -t 5 -J tide --wrap 'echo $SLURM_JOB_NAME' -o ok.log)
+bad=$(sbatch --parsable -W -p low --mem=100 -t 5 -J tide -n 2 -N 1 --wrap 'exit 3' -o /dev/null) || echo status $?
+long=$(sbatch -p low --mem=100 -t 1:00:00 -J 'a long name' --wrap 'sleep 3000' | sed 's/Submitted batch job //')
+next=$(sbatch --parsable -p low --mem=100 -t 5 -J tide -d afterany:$long --wrap true)
+until [ "$(squeue -h -j $long -o %T)" = RUNNING ]; do sleep 0.2; done
+while [ -n "$(squeue -h -j $ok,$bad)" ]; do sleep 0.2; done
+cat ok.log
+squeue | sed -n 1p
+squeue -j $long -o '%.9P %.8j %.2t %T %.10l %.6D'
+squeue -j $next -O Name:.6,StateCompact:4,State:'|',TimeLimit
+squeue -n none -o '%i %A %F %K %u %M %L %S %e %V %C %N %r %R %Z %a %q %o %B'
+squeue --format='%j|%T' --states=all --noheader --name tide | sort
+squeue -h -t pd,r -o %t --me | sort
+squeue -h -j $ok; squeue -h -j $ok,99999
+squeue -h -j 99999 2>&1 | grep -o 'Invalid job id specified'
+squeue -h -j 99999 || echo status $?
+scontrol show job $bad | grep -oE '\\b(JobName|JobState|ExitCode|TimeLimit)=\\S*'
+scancel $next; scancel --name 'a long name'; scancel $ok 99999
+while [ -n "$(squeue -h -j $long,$next)" ]; do sleep 0.2; done
+squeue -h -t all -j $long,$next -o %T
+for call in 'sbatch absent' 'sbatch ok.log' 'sbatch --bogus' 'sbatch --wrap true ok.log' sbatch scancel 'squeue -t lost'
+do
+    $call </dev/null || echo $call is refused
+done
+"""
+
+
+@needs_slurm
+def test_the_commands_answer_as_slurms_do(slurm, sh, tmp_path):  # noqa: F811
+    (real := tmp_path / "real").mkdir()
+    assert sh(SESSION) == slurm.run("bash", "-ec", f"cd {real}\n{SESSION}").strip()
+
+
+async def test_an_agent_reaches_the_centres_commands_past_the_stand_ins(sh, tmp_path):
+    for name in ("centre", "links"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "links/sbatch").symlink_to(tmp_path / "stand ins/sbatch")
+    (tmp_path / "centre/sbatch").symlink_to("/bin/echo")
+    path = f"{tmp_path}/links:{tmp_path}/stand ins"
+    assert (await shell.run(["sbatch", "a  b", "*"], {"PATH": f"{path}:{tmp_path}/centre"})).check() == "a  b *\n"
+    assert "only Towline's stand-in" in (await shell.run(["/bin/sh", "-c", "sbatch"], {"PATH": path})).complaint
+    assert "a pilot must go" in sh("sbatch --wrap 'srun python -m towline.pilot --node 0'", status=1)
+
+
+def test_nothing_else_is_overwritten_and_bad_options_are_refused(me):  # noqa: F811
+    (me.cwd / "squeue").write_text("the centre's")
+    assert "is no stand-in" in me("stand-ins", ".", status=1).stderr
+    assert re.search("cannot set --bogus", me("stand-ins", "new", "--bogus", "1", status=1).stderr)
+    assert [path.name for path in me.cwd.iterdir()] == ["squeue"]
