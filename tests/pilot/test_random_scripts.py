@@ -2,7 +2,6 @@
 
 import os
 import random
-import shutil
 import subprocess
 
 import msgspec
@@ -11,7 +10,6 @@ import pytest
 from tests.other_mpis.installations import MPIS, Mpi
 from tests.pilot.test_steps import through_restarts
 from tests.support import launcher_lines, legs
-from tests.support.lab import wait_until
 from tests.support.scenario import files_of
 from tests.support.slurm import PATH, needs_slurm, slurm_clusters
 from towline.client import Job
@@ -114,17 +112,8 @@ def made_in(directory):
 
 
 def under_slurm(cluster, work, text):
-    """Slurm's own srun hangs now and then with `-i`. That run gives nothing to compare with, so Slurm gets another."""
-    try:
-        return once_under_slurm(cluster, work, text)
-    except subprocess.TimeoutExpired:
-        cluster.run("scancel", "--partition=low")
-        wait_until(lambda: not cluster.run("squeue", "-h"), what="an empty queue")
-        shutil.rmtree(work)
-        return once_under_slurm(cluster, work, text)
-
-
-def once_under_slurm(cluster, work, text):
+    # Slurm 22.05 often hangs on a busy host if each task has an input file of its own, so there the task opens it.
+    text = text.replace("-i in.%t cksum", "sh -c 'cksum <in.$SLURM_PROCID'")
     (legs.prepare(work) / "job.sh").write_text(text)
     outputs = ["-o", work.with_name("stdout"), "-e", work.with_name("stderr")]
     size = [f"-N{NODES}", f"-n{SLOTS}", f"--ntasks-per-node={SLOTS // NODES}"]

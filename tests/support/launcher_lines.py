@@ -23,7 +23,7 @@ SRUN = [
     "for mode in append append truncate append; do srun -n1 --open-mode=$mode -o kept echo $mode; done; cat kept",
     "mkdir -p below; srun -n2 -D below -o shared echo x; srun -n2 --chdir=below -o own.%t echo y; ls shared below",
     "srun -o 1 printenv SLURM_PROCID; srun -o none echo lost; srun -o absent/log touch never; echo $?",
-    "seq 3 >in.0; seq 5 >in.1; for file in in.%t in.1; do srun -n2 -l -i $file cksum | sort; done",
+    "seq 3 >in.0; seq 5 >in.1; srun -n2 -l -i in.%t cksum | sort; srun -n2 -l -i in.1 cksum | sort",
     "printf '%s\\n' '# servers' '0,2 echo a %t %o' \"* echo 'b  %t' %t\" >map; srun -l --multi-prog map more | sort",
     "step() { srun -n1 -o id.%s true; ls id.* | cut -c4-; rm id.*; }; a=$(step); sleep 0.3; echo $(($(step) - a))",
     "echo 0-2 $TOP/legs both 3 10 >map; echo 3 env $TOP/legs both 3 10 >>map; srun --multi-prog map; rm map",
