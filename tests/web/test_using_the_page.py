@@ -52,7 +52,11 @@ class Page(http.server.ThreadingHTTPServer):
         return self.browser.execute_script(script, *arguments)
 
     def rows(self, table):
-        return [line.split("\t") for line in self.text(table).split("\n")[1:]]
+        return self.run(
+            "return [...byId(arguments[0]).rows].slice(1).filter(row => row.checkVisibility())"
+            ".map(row => [...row.cells].map(cell => cell.textContent))",
+            table,
+        )
 
     def is_on_screen(self, element):
         return self.run(
@@ -138,7 +142,7 @@ def test_the_wheel_scrolls_a_click_shows_the_job_and_a_double_click_does_not(pag
     ActionChains(page.browser).move_to_element_with_offset(chart, *on_the_job).click().perform()
     assert "1 rank\n" in wait_until(lambda: page.text("job-title")) and page.is_on_screen("job-title")
     page.run("location.hash = 'job/999'")
-    assert wait_until(lambda: page.text("problem")) == "you have no such job"
+    wait_until(lambda: page.text("problem") == "you have no such job")
     assert page.text("job") == ""
 
 
@@ -185,10 +189,10 @@ def test_a_phone_gets_a_page_of_its_own_width_and_dark_mode_keeps_the_labels(pag
 def test_the_lists_leave_nothing_out_in_silence(page):
     first, failed = page.timeline.jobs[0], page.timeline.jobs[-1]
     first.slowdown = 8.0
-    failed.state, failed.reason = "failed", "rank 0 exited with 3; its stderr ends:\nno such grid"
+    failed.state, failed.reason = "failed", "rank 0 exited with 3: no such grid"
     page.timeline.ensembles += [Ensemble(str(n), str(n + 1), "old", "ann", {"completed": 2}, None) for n in range(8)]
     page.await_refresh()
-    assert page.rows("jobs")[0][-1] == "rank 0 exited with 3"
+    assert page.rows("jobs")[0][-1] == "rank 0 exited with 3: no such grid"
     assert page.text("older-ensembles").startswith("3 older ensembles")
     page.browser.find_element(By.ID, "filter").send_keys("kestrel")
     assert [row[-1] for row in page.rows("jobs")] == ["kestrel 1, 8.0 times slower for spanning"]

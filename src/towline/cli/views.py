@@ -2,19 +2,25 @@
 
 import collections
 import itertools
+import statistics
 import sys
 import time
 from collections.abc import Sequence
 
 from rich.console import Console, Group, RenderableType
+from rich.padding import Padding
 from rich.table import Table
 from rich.text import Text
 
+from towline.cli import progress_views
 from towline.cli.common import as_ranges, harmless, placement
+from towline.cli.progress_views import span as span
 from towline.protocol.api import PilotStatus, SiteStatus
 from towline.protocol.ensembles import by_submission, summarise
-from towline.protocol.jobs import ENDED, STDERR_ENDS, JobState, JobStatus, ProgramSize, StoryLine
+from towline.protocol.jobs import ENDED, JobState, JobStatus, ProgramSize, StoryLine
+from towline.protocol.lags import lags
 from towline.protocol.networks import TCP
+from towline.protocol.reasons import in_one_line
 
 _LOOKS: dict[JobState, tuple[str, str]] = {
     "completed": ("#", "green"),
@@ -27,7 +33,8 @@ _LOOKS: dict[JobState, tuple[str, str]] = {
 }
 _MOST_ROWS = 30  # beyond this, arrays are shown as one block each
 _MEMBERS_PER_LINE = 50
-_MOST_REASONS = 5
+_MOST_REASONS = _MOST_BEHIND = 5
+_LEAST_WIDTH = {"RANKS": 100, "SAVED": 120, "MOVES": 100, "LAST OUTPUT": 140}  # of a terminal that gets the column
 
 
 def console() -> Console:
@@ -36,13 +43,6 @@ def console() -> Console:
 
 def plain(text: str, style: str = "") -> Text:
     return Text(harmless(text), style)
-
-
-def span(seconds: float) -> str:
-    minutes, rest = divmod(int(max(0, seconds)), 60)
-    if minutes >= 60:
-        return f"{minutes // 60}h{minutes % 60:02}m"
-    return f"{minutes}m{rest:02}s" if minutes else f"{rest}s"
 
 
 def size(count_bytes: float) -> str:
@@ -71,7 +71,8 @@ def job_list(jobs: Sequence[JobStatus], *, every_row: bool = False) -> Renderabl
     submissions = by_submission(jobs)
     if every_row or len(jobs) <= _MOST_ROWS:
         going = [members for members in submissions if len(members) > 1 and not {job.state for job in members} <= ENDED]
-        return Group(_rows(jobs), *(plain(f"{_title(members)}: ") + _tally(members) for members in going))
+        sums = (Group(plain(f"{_title(members)}: ") + _tally(members), *_behind(members)) for members in going)
+        return Group(_rows(jobs), *sums)
     blocks: list[RenderableType] = []
     singles: list[JobStatus] = []
     for members in submissions:
@@ -86,7 +87,20 @@ def job_list(jobs: Sequence[JobStatus], *, every_row: bool = False) -> Renderabl
 
 
 def _rows(jobs: Sequence[JobStatus]) -> Table:
-    headers = ("ID", "NAME", "MEMBER", "STATE", "RANKS", "AGE", "MOVES", "SAVED", "WHERE OR WHY")
+    headers = (
+        "ID",
+        "NAME",
+        "MEMBER",
+        "STATE",
+        "RANKS",
+        "AGE",
+        "WORK",
+        "LOST",
+        "MOVES",
+        "SAVED",
+        "LAST OUTPUT",
+        "WHERE OR WHY",
+    )
     rows = [
         (
             job.id,
@@ -94,14 +108,29 @@ def _rows(jobs: Sequence[JobStatus]) -> Table:
             "" if job.member is None else job.member,
             state(job),
             job.ranks,
-            span((job.ended_at or time.time()) - job.submitted_at),
-            max(0, len(job.incarnations) - 1),
+            span(job.spent.age_s) if job.spent else "",
+            span(job.spent.work_s) if job.spent else "",
+            progress_views.lost_in_short(job.spent) if job.spent else "",
+            job.moves,
             job.checkpoints[-1].number if job.checkpoints else "",
-            (job.reason or where(job)).partition("\n")[0],
+            progress_views.last_output(job, 30),
+            in_one_line(job.reason or where(job)),
         )
         for job in jobs
     ]
-    return table(headers, rows)
+    width = console().width
+    fits = [width >= _LEAST_WIDTH.get(header, 0) for header in headers]
+    return table([*itertools.compress(headers, fits)], [[*itertools.compress(row, fits)] for row in rows])
+
+
+def _behind(members: Sequence[JobStatus]) -> list[RenderableType]:
+    if not (found := lags(members)):
+        return []
+    by_id = {job.id: job for job in members}
+    rows = [progress_views.lag_cells(lag, by_id[lag.job]) for lag in found[:_MOST_BEHIND]]
+    title = f"  {len(found)} behind or standing still" + f"; the first {_MOST_BEHIND}" * (len(found) > _MOST_BEHIND)
+    grid = table(("ID", "MEMBER", "BEHIND", "LOST", "NOW", "LAST OUTPUT"), rows)
+    return [Text(f"{title}:", "yellow"), Padding.indent(grid, 4)]
 
 
 def _title(jobs: Sequence[JobStatus]) -> str:
@@ -132,12 +161,16 @@ def _array(jobs: Sequence[JobStatus]) -> RenderableType:
         lines.append(line)
     reasons = collections.defaultdict(list)
     for job in sorted(jobs, key=lambda job: (job.state != "failed", job.state != "paused", job.state != "queued")):
-        if reason := (job.reason or where(job)).partition("\n")[0].removesuffix(STDERR_ENDS):
+        if reason := in_one_line(job.reason or where(job)):
             reasons[f"{job.state}: {reason}"].append(job.id)
     for reason, ids in itertools.islice(reasons.items(), _MOST_REASONS):
         these = as_ranges(ids)
         lines.append(plain(f"  {these if len(these) < 30 else f'{len(ids)} jobs'} {reason}"))
-    return Group(*lines)
+    works_s = sorted(job.spent.work_s for job in jobs if job.spent and job.state not in ("failed", "cancelled"))
+    if any(works_s):
+        median = span(statistics.median_high(works_s))
+        lines.append(Text(f"  work done: {span(works_s[0])} to {span(works_s[-1])}, with a median of {median}"))
+    return Group(*lines, *_behind(jobs))
 
 
 def _program_size(program: ProgramSize) -> str:
@@ -155,6 +188,12 @@ def job_details(job: JobStatus) -> RenderableType:
     ]
     if job.ended_at:
         rows.append(("Ended", f"{_clock(job.ended_at)}, after {span(job.ended_at - job.submitted_at)}"))
+    if spent := job.spent:
+        now = f"; now {progress_views.present(spent)}" if spent.now else ""
+        rows.append(("Work done", f"{span(spent.work_s)} of its age of {span(spent.age_s)}{now}"))
+        rows.append(("Time lost", ", ".join(progress_views.losses(spent)) or "next to none"))
+    if job.last_output:
+        rows.append(("Last output", progress_views.last_output(job)))
     if estimate := _estimate(summarise([job], time.time()).ends_in_s, "Should end"):
         rows.append(("Estimate", estimate))
     if job.checkpoints:
@@ -203,8 +242,8 @@ def site_list(sites: Sequence[SiteStatus]) -> Table:
             f"{site.slots_busy}/{site.slots}",
             f"{site.granted_slot_s / 3600:,.1f}",
             f"{site.useful_slot_s / site.granted_slot_s:.2f}" if site.granted_slot_s else "",
-            size(site.stored_bytes),
-            size(site.sent_bytes),
+            size(site.stored_bytes) if site.is_storage_known else "unknown",
+            size(site.sent_bytes) if site.is_storage_known else "unknown",
             f"{site.cost:,.2f}" if site.cost else "",
             "; ".join(
                 filter(

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Sequence
 
 from towline.protocol.base import JobId, Record
 from towline.protocol.jobs import ENDED, JobState, JobStatus
+from towline.protocol.lags import Lag, lags
 
 
 class Ensemble(Record):
@@ -17,6 +18,7 @@ class Ensemble(Record):
     user: str
     counts: dict[JobState, int]
     ends_in_s: float | None  # None once it has ended, and while there is nothing to estimate from
+    behind: list[Lag] = []
 
 
 def by_submission(jobs: Iterable[JobStatus]) -> list[list[JobStatus]]:
@@ -26,7 +28,9 @@ def by_submission(jobs: Iterable[JobStatus]) -> list[list[JobStatus]]:
 
 def summarise(members: Sequence[JobStatus], now_at: float) -> Ensemble:
     first, counts = members[0], dict(collections.Counter(job.state for job in members))
-    return Ensemble(first.id, members[-1].id, first.name, first.user, counts, _ends_in_s(members, now_at))
+    return Ensemble(
+        first.id, members[-1].id, first.name, first.user, counts, _ends_in_s(members, now_at), lags(members)
+    )
 
 
 def _ran_s(job: JobStatus, now_at: float) -> float:

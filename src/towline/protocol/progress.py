@@ -8,6 +8,20 @@ LostTo = Literal["needs", "queued", "held", "starting", "saving", "redone", "out
 TimeUse = Literal["work"] | LostTo
 MAX_LINE_CHARS = 160
 
+USE_WORDS: dict[TimeUse, str] = {
+    "work": "working",
+    "needs": "waiting for other jobs",
+    "queued": "queued",
+    "held": "held",
+    "starting": "starting",
+    "saving": "saving",
+    "redone": "rolled back",
+    "outage": "cut off",
+    "stuck": "stuck",
+    "spanning": "spanning sites",
+    "unrecorded": "unrecorded",
+}
+
 
 class TimeSpent(msgspec.Struct, gc=False):
     """`work_s` and all of `lost_s` add up to `age_s`, which runs from the submission until the end or now."""

@@ -6,6 +6,7 @@ Times are seconds since `Timeline.origin`. An end of None means that it still go
 from towline.protocol.base import JobId, PilotId, Record
 from towline.protocol.causes import PilotEnd
 from towline.protocol.ensembles import Ensemble
+from towline.protocol.progress import LastOutput, TimeSpent
 
 TIMELINE_VERSION = 1
 
@@ -45,8 +46,11 @@ class JobSpan(Record, kw_only=True):
     submitted_s: float
     ended_s: float | None = None
     member: int | None = None
-    reason: str | None = None
+    reason: str | None = None  # in one line
     slowdown: float | None = None  # while it spans sites
+    spent: TimeSpent | None = None  # these three are as in `JobStatus`. A simulation has none of them
+    last_output: LastOutput | None = None
+    moves: int | None = None
 
 
 class Outage(Record, kw_only=True):

@@ -7,9 +7,10 @@ from importlib.resources import files
 
 import msgspec
 
+from towline.protocol.progress import USE_WORDS
 from towline.protocol.timeline import Timeline
 
-_SCRIPTS = ("layout.js", "chart.js", "app.js")
+_SCRIPTS = ("layout.js", "chart.js", "progress.js", "filter.js", "app.js")
 
 
 def render_page(timeline: Timeline | None = None) -> str:
@@ -22,7 +23,9 @@ def render_page(timeline: Timeline | None = None) -> str:
     )
     data = msgspec.json.encode(timeline).decode().replace("<", "\\u003c")  # so that no name can end the element
     page = string.Template((assets / "page.html").read_text(encoding="utf-8"))
-    return page.substitute(policy=policy, style=style, script=script, data=data)
+    return page.substitute(
+        policy=policy, style=style, script=script, data=data, words=msgspec.json.encode(USE_WORDS).decode()
+    )
 
 
 def _hash(source: str) -> str:

@@ -17,6 +17,7 @@ from towline.protocol.base import JobId
 from towline.protocol.ensembles import Ensemble, by_submission, summarise
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobStatus
+from towline.protocol.reasons import in_one_line
 from towline.protocol.timeline import JobSpan, Outage, PilotSpan, RunSpan, Timeline
 
 MAX_TIMELINE_JOBS = 10_000
@@ -107,8 +108,11 @@ def _job_span(job: JobStatus, origin: float) -> JobSpan:
         submitted_s=job.submitted_at - origin,
         ended_s=_since(job.ended_at, origin),
         member=job.member,
-        reason=job.reason,
+        reason=job.reason and in_one_line(job.reason),
         slowdown=job.slowdown,
+        spent=job.spent,
+        last_output=job.last_output,
+        moves=job.moves,
     )
 
 

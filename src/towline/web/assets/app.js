@@ -1,11 +1,15 @@
 // The lists and a job's page. Users' text enters the page only as text nodes.
 
-const REFRESH_MS = 3000, STALE_MS = 8000, PAGE_ROWS = 100, MOST_ENSEMBLES = 6;
+const REFRESH_MS = 3000, SLOW_MS = 4000, PAGE_ROWS = 100, MOST_ENSEMBLES = 6, MOST_BEHIND = 5;
+const NO_SERVER = "The page's server does not answer. If `towline web` has ended, run it again and open the address that it prints.";
+const NO_LEADER = "No coordinator answers. A new leader takes a few seconds. If this lasts, coordinators are cut off or have stopped: "
+  + "jobs pause, and go on by themselves once those are back. `towline doctor` says which.";
+const FREE_TEXT = ["", "Name", "Ensemble", "User", "Members", "Last output", "Where or why"];
 const STATES = ["running", "starting", "paused", "queued", "completed", "failed", "cancelled"];
 const byId = id => document.getElementById(id);
 const standalone = JSON.parse(byId("data").textContent);
 let timeline = null, jobs = new Map(), runsByJob = new Map(), placements = new Map();
-let updatedAt = null, failure = "", order = {column: "Job", sign: -1}, page = 0;
+let updatedAt = null, askedAt = null, failure = "", order = {column: "Job", sign: -1}, page = 0;
 
 function element(tag, content, properties = {}) {
   const made = Object.assign(document.createElement(tag), properties);
@@ -36,7 +40,13 @@ function notice(id, text) {
 
 // A row is known by its first cell, and stays the same node when others come and go around it.
 function fillTable(id, headers, rows) {
-  const row = (tag, cells) => element("tr", cells.map(cell => element(tag, cell))), table = byId(id);
+  const labels = headers.map(header => header.value ?? header), table = byId(id);
+  const row = (tag, cells) => element("tr", cells.map((cell, index) => {
+    const made = element(tag, cell === "" ? [] : cell);
+    made.dataset.label = labels[index];
+    if (FREE_TEXT.includes(labels[index]) && made.textContent.length > 16) made.className = "long";
+    return made;
+  }));
   const wanted = [...(rows.length ? [row("th", headers)] : []), ...rows.map(cells => row("td", cells))];
   const keyOf = made => made.firstChild.tagName === "TH" ? null : made.firstChild.textContent;
   const kept = groupBy(table.children, keyOf), keys = new Set(wanted.map(keyOf));
@@ -47,8 +57,16 @@ function fillTable(id, headers, rows) {
     if (table.children[index] !== (old ?? made)) table.insertBefore(old ?? made, table.children[index] ?? null);
   });
   while (table.children.length > wanted.length) table.lastChild.remove();
+  fit(table.parentNode);
 }
 
+function fit(frame) {
+  const top = scrollY;
+  frame.classList.remove("cards");
+  if (frame.classList.toggle("cards", frame.scrollWidth > frame.clientWidth) && scrollY !== top) scrollTo(scrollX, top);
+}
+
+const fitAll = () => document.querySelectorAll(".wide").forEach(fit);
 const counted = (count, word) => `${count} ${word}${count === 1 ? "" : "s"}`;
 const jobLink = id => element("a", id, {href: `#job/${encodeURIComponent(id)}`});
 const tally = countOf => STATES.filter(countOf).map(state => element("span", `${countOf(state)} ${state}`, {className: state}));
@@ -96,18 +114,21 @@ const chart = new Chart(byId("chart"), {
 });
 
 async function get(path) {
-  const response = await fetch(path);
-  if (!response.ok) throw new Error(await response.text());
+  askedAt = performance.now();
+  const response = await fetch(path).catch(() => null);
+  askedAt = null;
+  if (!response) throw new Error(NO_SERVER);
+  if (!response.ok) throw new Error((response.status === 503 ? `${NO_LEADER}\n` : "") + await response.text());
   return response.json();
 }
 
-const movesOf = job => Math.max(0, (runsByJob.get(job.id) ?? []).length - 1);
+const movesOf = job => job.moves ?? Math.max(0, (runsByJob.get(job.id) ?? []).length - 1);
 const tookS = job => job.ended_s === null ? null : job.ended_s - job.submitted_s;
 
 function whereOrWhy(job) {
   const run = runsByJob.get(job.id)?.find(each => each.end_s === null);
   const slowdown = job.slowdown ? `, ${job.slowdown.toFixed(1)} times slower for spanning` : "";
-  return job.reason?.split("\n")[0].replace(/; its stderr ends:$/, "") ?? (run ? placement(run) + slowdown : "");
+  return job.reason ?? (run ? placement(run) + slowdown : "");
 }
 
 // Each column's value for sorting, and its cell.
@@ -121,22 +142,22 @@ const COLUMNS = {
   "Moves": [movesOf],
   "Submitted": [job => job.submitted_s, job => clock(job.submitted_s)],
   "Took": [job => tookS(job) ?? -1, job => tookS(job) === null ? "" : duration(tookS(job))],
+  "Work done": [job => job.spent?.work_s ?? 0, ({spent}) => spent ? [timeBar(spent), duration(spent.work_s)] : ""],
+  "Time lost": [({spent}) => spent ? spent.age_s - spent.work_s : 0, ({spent}) => spent ? lostInShort(spent) : ""],
+  "Last output": [job => job.last_output?.at ?? 0, lastOutput],
   "Where or why": [whereOrWhy],
 };
 
 function matchingJobs() {
-  const words = byId("filter").value.toLowerCase().split(/\s+/).filter(Boolean), [valueOf] = COLUMNS[order.column];
-  const matches = job => {
+  const {matches, nearness} = readFilter(byId("filter").value), [valueOf] = COLUMNS[order.column];
+  const textOf = job => {
     const waits = ["queued", "paused"].includes(job.state) ? "waiting" : "";
     const last = runsByJob.get(job.id)?.reduce((newest, run) => run.epoch > newest.epoch ? run : newest);
     const where = `${whereOrWhy(job)} ${job.ended_s !== null && last ? placedAt(last).join(" ") : ""}`;
-    const text = `${job.id} ${job.name}:${job.member ?? ""} ${job.user} ${job.state} ${waits} ${where}`.toLowerCase();
-    return words.every(word => text.includes(word));
+    return `${job.name} ${job.user} ${job.state} ${waits} ${job.lag ? "behind" : ""} ${where}`.toLowerCase();
   };
-  // A number most likely names a member, and next a job.
-  const nearness = job => words.includes(`${job.member}`) ? 2 : +words.includes(job.id);
   const compare = (a, b) => (a > b) - (a < b);
-  return [...jobs.values()].filter(matches)
+  return [...jobs.values()].filter(job => matches(job, textOf))
     .sort((a, b) => nearness(b) - nearness(a) || order.sign * compare(valueOf(a), valueOf(b)) || b.index - a.index);
 }
 
@@ -147,6 +168,8 @@ function showJobs() {
   const arrow = column => column !== order.column ? "" : order.sign > 0 ? " \u2191" : " \u2193";
   fillTable("jobs", Object.keys(COLUMNS).map(column => element("button", column + arrow(column), {value: column})),
     shown.map(job => Object.values(COLUMNS).map(([valueOf, cellOf = valueOf]) => cellOf(job))));
+  const uses = new Set(shown.flatMap(job => job.spent ? usesOf(job.spent) : []));
+  put("uses", Object.keys(USE_WORDS).filter(use => uses.has(use)).map(use => swatch(use, USE_WORDS[use])));
   const range = `${page * PAGE_ROWS + 1} to ${page * PAGE_ROWS + shown.length} of ${matching.length}`;
   put("more", pages > 1 ? range : pages ? "" : "No jobs.");
   byId("previous").hidden = page === 0;
@@ -166,6 +189,18 @@ function showEnsembles() {
   notice("older-ensembles", older ? `${counted(older, "older ensemble")} not shown. The list of jobs has all members.` : "");
 }
 
+function showBehind() {
+  const lags = timeline.ensembles.toReversed().map(each => each.behind.filter(lag => jobs.has(lag.job)));
+  for (const lag of lags.flat()) jobs.get(lag.job).lag = lag;
+  // Each ensemble gets its share of the rows.
+  const most = Math.ceil(MOST_BEHIND / lags.filter(some => some.length).length), count = lags.flat().length;
+  const shown = lags.flatMap(some => some.slice(0, most)).slice(0, 2 * MOST_BEHIND);
+  byId("lagging").hidden = !count;
+  byId("all-behind").hidden = shown.length === count;
+  put("behind-title", `${counted(count, "member")} behind or standing still`);
+  fillTable("behind", ["Job", "Name", "Work done", "Behind by", "Time lost", "Now", "Last output"], shown.map(lag => lagCells(jobs.get(lag.job))));
+}
+
 function showSites(sites) {
   const isDown = site => !site.reachable && !site.awaited, down = sites.filter(isDown).map(site => site.name);
   notice("unreachable", down.length ? `Out of reach: ${down.join(", ")}. Jobs there stand still.` : "");
@@ -173,24 +208,26 @@ function showSites(sites) {
     site.name, isDown(site) ? element("span", "unreachable", {className: "failed"}) : !site.reachable ? "reconnecting" : site.draining ? "draining" : "up",
     site.pilots_running, site.pilots_queued, `${site.slots_busy} of ${site.slots}`,
     site.granted_slot_s ? (site.useful_slot_s / site.granted_slot_s).toFixed(2) : "",
-    amount(site.stored_bytes), amount(site.sent_bytes), site.problem ?? "",
+    ...[site.stored_bytes, site.sent_bytes].map(bytes => site.is_storage_known ? amount(bytes) : "unknown"), site.problem ?? "",
   ]));
 }
 
-const chosenJob = () => location.hash.startsWith("#job/") ? decodeURIComponent(location.hash.slice(5)) : null;
+// Unlike decodeURIComponent, this takes any text.
+const chosenJob = () => location.hash.startsWith("#job/") && new URLSearchParams(`id=${location.hash.slice(5)}`).get("id") || null;
 
 async function showJobPage() {
   const id = chosenJob();
   chart.choose(id);
   byId("lists").hidden = id !== null;
   if (byId("job").dataset.id !== id) byId("job").hidden = true;
-  if (id === null) return;
+  if (id === null) return fitAll();
   const {status, story} = standalone ? {status: jobs.get(id)} : await get(`jobs/${encodeURIComponent(id)}`);
   if (id !== chosenJob()) return;
   if (!status) throw new Error(`There is no job ${id}.`);
   put("job-title", [
     `Job ${id}: ${nameOf(status)} (${status.user}), ${counted(status.ranks, "rank")}`, element("span", status.state, {className: status.state})]);
   put("job-reason", status.reason ?? "");
+  put("job-progress", progressOf({...status, lag: jobs.get(id)?.lag}));
   fillTable("story", ["When", "Epoch", "What", ""], story?.map(line => [clock(line.at - timeline.origin), line.epoch ?? "", line.kind, line.text])
     ?? (runsByJob.get(id) ?? []).map(run => [
       clock(run.start_s), run.epoch, "ran",
@@ -198,6 +235,7 @@ async function showJobPage() {
     ]));
   if (byId("job").hidden) {
     Object.assign(byId("job"), {hidden: false}).dataset.id = id;
+    fitAll();
     byId("job-title").scrollIntoView({block: "center"});
   }
 }
@@ -215,13 +253,16 @@ function show(overview) {
   byId("other-links").hidden = chart.layout.links.length <= MOST_LINKS;
   put("link-count", `Show all ${chart.layout.links.length} links, not only the ${MOST_LINKS} busiest`);
   showEnsembles();
+  showBehind();
   showSites(overview.sites);
   showJobs();
 }
 
 function showProblem() {
   const ageMs = standalone || updatedAt === null ? 0 : performance.now() - updatedAt;
-  notice("problem", [ageMs > STALE_MS ? `Last updated ${duration(ageMs / 1000)} ago.` : "", failure].filter(Boolean).join(" "));
+  const isSlow = askedAt !== null && performance.now() - askedAt > SLOW_MS;
+  const age = ageMs > (isSlow ? 0 : REFRESH_MS + 2 * SLOW_MS) ? `Last updated ${duration(ageMs / 1000)} ago.` : "";
+  notice("problem", [age, failure || (isSlow ? NO_LEADER : "")].filter(Boolean).join(" "));
 }
 
 async function reporting(work) {
@@ -243,6 +284,14 @@ function turnTo(number) {
 }
 
 byId("filter").addEventListener("input", () => turnTo(0));
+byId("all-behind").addEventListener("click", () => {
+  if (location.hash) location.hash = "lists";
+  byId("lists").hidden = false;
+  byId("filter").value = "behind";
+  order = {column: "Work done", sign: 1};
+  turnTo(0);
+  byId("filter").scrollIntoView();
+});
 byId("previous").addEventListener("click", () => turnTo(page - 1));
 byId("next").addEventListener("click", () => turnTo(page + 1));
 byId("jobs").addEventListener("click", ({target}) => {
@@ -255,5 +304,6 @@ byId("all-links").addEventListener("change", ({target}) => {
   chart.redraw();
 });
 addEventListener("hashchange", () => reporting(showJobPage));
+addEventListener("resize", fitAll);
 setInterval(showProblem, 1000);
 refresh();

@@ -1,7 +1,7 @@
 // Draws a layout on a canvas, and handles pointing, zooming and panning.
 
-const WIDE_LEFT = 132, NARROW_LEFT = 56, NARROW = 600, PEAK_ROOM = 96, DOUBLE_CLICK_MS = 300;
-const AXIS = 22, GAP = 12, SITES_HEIGHT = 500, LINK_HEIGHT = 22, MOST_LINKS = 12, FEW_MOVES = 120;
+const WIDE_LEFT = 132, NARROW_LEFT = 56, NARROW = 600, PEAK_ROOM = 104, DOUBLE_CLICK_MS = 300;
+const AXIS = 22, GAP = 12, SITES_HEIGHT = 500, LINK_HEIGHT = 22, LABEL_HEIGHT = 18, MOST_LINKS = 12, FEW_MOVES = 120;
 const TICKS_S = [1, 2, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 14400, 21600, 43200, 86400, 172800, 604800];
 
 function amount(bytes) {
@@ -12,6 +12,13 @@ function amount(bytes) {
 function colourOf(job) {
   const hash = [...job].reduce((sum, letter) => (sum * 10 + letter.codePointAt(0)) % 99991, 0);
   return `hsl(${(hash * 137.508 + 140) % 360} 55% 55%)`;
+}
+
+function shortened(pen, text, width) {
+  let length = text.length;
+  const cut = () => length < text.length ? `${text.slice(0, length)}\u2026` : text;
+  while (length > 1 && pen.measureText(cut()).width > width) length--;
+  return cut();
 }
 
 // A pilot that was given back just ahead of its end is marked with the end that it escaped.
@@ -100,8 +107,11 @@ class Chart {
   draw() {
     const {canvas} = this, style = getComputedStyle(canvas), pen = canvas.getContext("2d");
     const links = this.layout.links.slice(0, this.showsAllLinks ? Infinity : MOST_LINKS);
-    const width = canvas.clientWidth, height = Math.ceil(this.linksTop + links.length * LINK_HEIGHT);
+    const width = canvas.clientWidth;
     this.isNarrow = width < NARROW;
+    // Where a link's labels have no room beside its bars, they get a line above them.
+    const linkHeight = LINK_HEIGHT + (this.isNarrow ? LABEL_HEIGHT : 0), height = Math.ceil(this.linksTop + links.length * linkHeight);
+    const floorOf = index => this.linksTop + (index + 1) * linkHeight - 3;
     this.left = this.isNarrow ? NARROW_LEFT : WIDE_LEFT;
     canvas.style.height = `${height}px`;
     canvas.width = width * devicePixelRatio;
@@ -111,32 +121,41 @@ class Chart {
     this.colours = Object.fromEntries(names.map(name => [name, style.getPropertyValue(`--${name}`)]));
     [this.from, this.to] = this.range();
     this.pixelsPerSecond = (width - this.left - (links.length && !this.isNarrow ? PEAK_ROOM : 4)) / (this.to - this.from);
-    this.drawLabels(pen, height, links);
+    this.drawLabels(pen, width, height);
+    links.forEach((link, index) => this.drawLinkLabels(pen, link, floorOf(index), width));
     pen.beginPath();
     pen.rect(this.left, AXIS, width, height);
     pen.clip();
     this.drawPilotsAndRuns(pen);
     this.drawOutages(pen);
     this.drawMoves(pen);
-    links.forEach((link, index) => this.drawLink(pen, link, this.linksTop + (index + 1) * LINK_HEIGHT - 3, width));
+    links.forEach((link, index) => this.drawLink(pen, link, floorOf(index)));
     canvas.dataset.drawn = this.layout.pieces.length;
   }
 
-  drawLabels(pen, height, links) {
-    const step = TICKS_S.find(each => each * this.pixelsPerSecond > (this.isNarrow ? 56 : 90)) ?? 2419200;
+  drawLabels(pen, width, height) {
     pen.font = "11px system-ui, sans-serif";
+    const widthAt = time => pen.measureText(this.clock(time)).width;
+    const room = Math.max(this.isNarrow ? 56 : 90, widthAt(this.from) + 16, widthAt(this.to) + 16);
+    const step = TICKS_S.find(each => each * this.pixelsPerSecond > room) ?? 86400 * Math.ceil(room / this.pixelsPerSecond / 86400);
     for (let time = Math.ceil(this.from / step) * step; time <= this.to; time += step) {
       pen.fillStyle = this.colours.rule;
       pen.fillRect(this.x(time), 4, 1, height);
       pen.fillStyle = this.colours.faint;
-      pen.fillText(this.clock(time), this.x(time) + 4, 13);
+      if (this.x(time) + 4 + widthAt(time) <= width) pen.fillText(this.clock(time), this.x(time) + 4, 13);
     }
-    links.forEach((link, index) => {
-      pen.fillText(`${link.source} \u2192 ${link.target}`, 0, this.linksTop + (index + 1) * LINK_HEIGHT - 6, this.left - 8);
-    });
-    pen.font = "600 13px system-ui, sans-serif";
+    pen.font = `600 ${this.isNarrow ? 11 : 13}px system-ui, sans-serif`;
     pen.fillStyle = this.colours.ink;
-    for (const [name, band] of this.bands) pen.fillText(name, 0, band.top + 12, this.left - 8);
+    for (const [name, band] of this.bands) pen.fillText(shortened(pen, name, this.left - 4), 0, band.top + 12);
+  }
+
+  drawLinkLabels(pen, link, floor, width) {
+    const y = floor - 3 - (this.isNarrow ? LABEL_HEIGHT : 0), peak = `peak ${amount(link.peak)}/s`;
+    pen.font = "11px system-ui, sans-serif";
+    pen.fillStyle = this.colours.faint;
+    const peakLeft = width - pen.measureText(peak).width;
+    pen.fillText(shortened(pen, `${link.source} \u2192 ${link.target}`, (this.isNarrow ? peakLeft : this.left) - 8), 0, y);
+    pen.fillText(peak, peakLeft, y);
   }
 
   drawPilotsAndRuns(pen) {
@@ -193,7 +212,7 @@ class Chart {
     pen.globalAlpha = 1;
   }
 
-  drawLink(pen, link, floor, width) {
+  drawLink(pen, link, floor) {
     const {peak} = link;
     pen.fillStyle = this.colours.link;
     pen.globalAlpha = 0.6;
@@ -202,10 +221,5 @@ class Chart {
       pen.fillRect(left, floor - height, this.x(time) - left, height);
     });
     pen.globalAlpha = 1;
-    pen.font = "11px system-ui, sans-serif";
-    pen.fillStyle = this.colours.faint;
-    pen.textAlign = "right";
-    pen.fillText(`peak ${amount(peak)}/s`, width - 6, floor - 4);
-    pen.textAlign = "left";
   }
 }

@@ -64,8 +64,9 @@ class EtcdStore:
         if self._member.status.state != "waiting" or not absent or self._someone_leads():
             return ""
         return (
-            f"the replicas were stopped, and wait for {', '.join(absent)}, which may hold the only copy of a write. "
-            "Start it, with an empty `path` if its disk is gone for good"
+            f"there is no quorum, and the replicas wait for {', '.join(absent)}, which may hold the only copy of a "
+            "write. If it is only cut off, they go on once it is back. If it has stopped, start it with its `path` as "
+            "it is. docs/operations.md says how to replace one whose disk is lost"
         )
 
     async def start(self) -> None:

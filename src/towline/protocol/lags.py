@@ -1,0 +1,51 @@
+"""Finds the members of an array that have fallen behind the others, or have fallen silent while the others print."""
+
+import collections
+import statistics
+from collections.abc import Sequence
+
+from towline.protocol.base import JobId, Record
+from towline.protocol.jobs import JobStatus
+from towline.protocol.progress import LostTo, TimeSpent
+
+_LEAST_BEHIND_S, _LEAST_BEHIND_SHARE = 5.0, 0.05
+_LEAST_SILENT_S, _TIMES_AS_SILENT = 30.0, 3  # a line may take 20 s to be reported
+
+
+class Lag(Record):
+    job: JobId
+    behind_s: float  # the work that it lacks to be in the leading quarter. 0 if it is listed only for standing still
+    cause: LostTo | None  # what it has lost the most time to, beyond the members' mean
+    silent_s: float = 0.0  # for how long it has run without printing, if that is much longer than is usual
+
+
+def lags(members: Sequence[JobStatus]) -> list[Lag]:
+    """Those that stand still come first, and then the furthest behind. Members that have failed are left out."""
+    compared = [(job, job.spent) for job in members if job.spent and job.state not in ("failed", "cancelled")]
+    going = [(job, spent) for job, spent in compared if spent.now]
+    if len(compared) < 2 or not going:
+        return []
+    usual_work_s = sorted(spent.work_s for _, spent in compared)[len(compared) * 3 // 4]  # one outage may hit most
+    least_s = max(_LEAST_BEHIND_S, _LEAST_BEHIND_SHARE * usual_work_s)
+    silences_s = {job.id: _silent_s(job, spent) for job, spent in going if spent.now == "work"}
+    long_silence_s = _LEAST_SILENT_S + _TIMES_AS_SILENT * statistics.median_low(silences_s.values() or [0.0])
+    mean_lost_s = collections.defaultdict[LostTo, float](float)
+    for _, spent in compared:
+        for cause, lost_s in spent.lost_s.items():
+            mean_lost_s[cause] += lost_s / len(compared)
+    standing, behind = list[Lag](), list[Lag]()
+    for job, spent in going:
+        lag = Lag(job.id, 0.0, None, silent_s if (silent_s := silences_s.get(job.id, 0.0)) > long_silence_s else 0.0)
+        if usual_work_s - spent.work_s > least_s:
+            lag.behind_s = usual_work_s - spent.work_s
+            excess_s = {cause: lost_s - mean_lost_s[cause] for cause, lost_s in spent.lost_s.items()}
+            lag.cause = max(excess_s, key=excess_s.__getitem__, default=None)
+        if lag.silent_s or spent.now in ("outage", "stuck"):
+            standing.append(lag)
+        elif lag.behind_s:
+            behind.append(lag)
+    return [lag for some in (standing, behind) for lag in sorted(some, key=lambda lag: -lag.behind_s - lag.silent_s)]
+
+
+def _silent_s(job: JobStatus, spent: TimeSpent) -> float:
+    return min(job.last_output.age_s, spent.now_for_s) if job.last_output else spent.work_s

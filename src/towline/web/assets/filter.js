@@ -1,0 +1,28 @@
+// Reads what is typed into the filter. A job must match each word, and one of the numbers of each kind.
+
+function rangesIn(word) {
+  if (!/^(\d+(-\d*)?,?)+$/.test(word.replace(/\d+/g, "0"))) return null;
+  return word.split(",").filter(Boolean).map(part => part.split("-")).map(([from, to = from]) => [+from, to === "" ? Infinity : +to]);
+}
+
+// Numbers are members after "member" or "NAME:", and ids after "job". Bare ones are members, or the ids of jobs that
+// are no members. One bare number alone may also be a member's id.
+function readFilter(text) {
+  const words = [], numbers = {member: [], job: [], bare: []};
+  let kind = "bare";
+  for (const word of text.toLowerCase().split(/\s+/).filter(Boolean)) {
+    const colon = word.lastIndexOf(":"), ranges = rangesIn(word.slice(colon + 1));
+    if (/^(member|job)s?$/.test(word)) kind = word.replace(/s$/, "");
+    else if (ranges) numbers[colon < 0 ? kind : "member"].push(...ranges);
+    else words.push(word.replace(/[,:]$/, ""));
+    if (ranges && colon > 0) words.push(word.slice(0, colon));
+  }
+  const isIn = (ranges, number) => !ranges.length || ranges.some(([from, to]) => number !== null && from <= number && number <= to);
+  const lone = numbers.bare.length === 1 && numbers.bare[0][0] === numbers.bare[0][1] ? numbers.bare[0][0] : NaN;
+  return {
+    matches: (job, textOf) => isIn(numbers.member, job.member) && isIn(numbers.job, +job.id)
+      && (isIn(numbers.bare, job.member ?? +job.id) || +job.id === lone || job.name.split(/\D+/).some(part => part && +part === lone && job.member === null))
+      && words.every(word => textOf(job).includes(word)),
+    nearness: job => +(job.member === lone),
+  };
+}

@@ -1,0 +1,114 @@
+"""The page of an ensemble of 300 in a real browser, on fixed data."""
+
+import pytest
+from selenium.webdriver import Keys
+from selenium.webdriver.common.by import By
+
+from tests.support import members
+from tests.support.lab import wait_until
+from tests.web.test_using_the_page import page  # noqa: F401
+from towline.coordinator.state.timelines import _job_span
+from towline.protocol.api import SiteStatus
+from towline.protocol.ensembles import summarise
+from towline.protocol.timeline import LinkTraffic, PilotSpan, RunSpan, Timeline
+
+
+def timeline_of(jobs):
+    return Timeline(
+        title="ensemble",
+        origin=members.SUBMITTED_AT,
+        now_s=members.AGE_S,
+        sites={"pool": 600},
+        jobs=[_job_span(job, members.SUBMITTED_AT) for job in jobs],
+        pilots=[PilotSpan(id="p", site="pool", nodes=300, slots=600, start_s=0)],
+        runs=[
+            RunSpan(job=job.id, epoch=epoch, pilots={"p": 2}, start_s=start_s, end_s=end_s)
+            for job in jobs
+            for epoch, start_s, end_s in ((1, 0, 10), (2, 10, 20), (3, 20, None))
+        ],
+        links=[LinkTraffic(source="kestrel-north", target="marlin", samples=[(0, 0), (members.AGE_S, 1e8)])],
+        ensembles=[summarise(jobs, members.SUBMITTED_AT + members.AGE_S)],
+    )
+
+
+@pytest.fixture
+def shown(page):  # noqa: F811
+    page.timeline = timeline_of(members.ensemble())
+    page.await_refresh()
+    return page
+
+
+def filtered(shown, text):
+    shown.browser.find_element(By.ID, "filter").send_keys(Keys.CONTROL, "a", Keys.NULL, text)
+    return shown.rows("jobs")
+
+
+def test_the_first_screen_says_who_is_behind_why_and_whether_it_advances(shown):
+    assert shown.is_on_screen("behind") and shown.text("behind-title") == "4 members behind or standing still"
+    silent, cut_off, queued, hostile = shown.rows("behind")
+    assert (silent[1], silent[5]) == ("gyre, member 77", "silent for 9h 25m")
+    assert cut_off[2:] == ["8h 45m", "40m", "40m cut off", "cut off for 40m", "40m ago day 812 cfl 0.31"]
+    assert queued[3:] == ["3h", "3h 30m queued", "working for 40m", "4s ago day 544 cfl 0.29"]
+    assert "[red]<img src=x" in hostile[6] and shown.run("return document.images.length") == 0
+    widths = shown.run("return [...byId('behind').querySelector('.bar').children].map(part => part.style.width)")
+    assert widths == ["94.2%", "5%", "0.8%"] and shown.browser.get_log("browser") == []
+
+
+def test_the_filter_takes_members_and_ranges_and_a_row_has_the_error_and_counts_no_retry_as_a_move(shown):
+    for text, expected in {
+        "member 137": [137],
+        "gyre, member 137": [137],
+        "1-8": range(1, 9),
+        "2": [2],
+        "137": [110, 137],
+        "job 164": [137],
+        "gyre:3,5-6": [3, 5, 6],
+        "10-13 running": [10, 11, 13],
+        "behind": [40, 77, 137, 200],
+    }.items():
+        assert sorted(int(row[2]) for row in filtered(shown, text)) == list(expected), text
+    (row,) = filtered(shown, "failed")
+    assert row[6] == "0" and row[-1].endswith("STOP 2; rank 0 also wrote: no such grid")
+
+
+def test_no_cell_leaves_the_screen_or_is_clipped_at_any_width_with_a_long_name(shown):
+    jobs = members.ensemble()
+    for job in jobs:
+        job.name = "n" * 95
+    shown.timeline = timeline_of(jobs)
+    wait_until(lambda: "n" * 95 in shown.text("jobs"))
+    misfits = """return [...document.querySelectorAll('td, th, h1, h2, input')].filter(each =>
+        each.getBoundingClientRect().right > innerWidth || each.scrollWidth > each.clientWidth + 1).length"""
+    for width in (360, 800, 1300, 1400):
+        metrics = {"width": width, "height": 800, "deviceScaleFactor": 1, "mobile": False}
+        shown.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+        wait_until(lambda width=width: shown.run("return innerWidth") == width)
+        wait_until(lambda: shown.run(misfits) == 0, what=f"a fit in {width}")
+
+
+def test_on_a_phone_a_links_labels_lie_above_its_bars(shown):
+    metrics = {"width": 360, "height": 800, "deviceScaleFactor": 1, "mobile": False}
+    shown.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    wait_until(lambda: shown.run("return chart.isNarrow"))
+    colours = shown.run("""chart.draw();
+        const [left, right] = [chart.x(chart.from) + 2, chart.x(chart.to) - 2];
+        const {data} = chart.canvas.getContext('2d').getImageData(left, chart.canvas.height - 17, right - left, 12);
+        const rows = [...Array(12).keys()].map(y => data.slice(y * data.length / 12, (y + 1) * data.length / 12));
+        return [new Set(rows.map(String)).size, data[3]]""")
+    assert colours[0] == 1 and colours[1] > 0
+
+
+def test_figures_that_are_not_known_and_an_address_that_is_no_jobs_say_so(shown):
+    shown.sites[0] = SiteStatus(name="kestrel", reachable=False, is_storage_known=False)
+    shown.await_refresh()
+    assert [row[6:8] for row in shown.rows("sites")] == [["unknown"] * 2, ["0 B"] * 2]
+    shown.run("location.hash = 'job/%'")
+    wait_until(lambda: "you have no such job" in shown.text("problem"))
+
+
+def test_a_coordinator_that_does_not_answer_and_a_server_that_has_ended_each_get_their_advice(shown):
+    shown.answering.clear()
+    wait_until(lambda: "coordinators are cut off or have stopped" in shown.text("problem"))
+    shown.verify_request = lambda *_: False
+    shown.answering.set()
+    wait_until(lambda: "If `towline web` has ended, run it again" in shown.text("problem"))
