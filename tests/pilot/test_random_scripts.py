@@ -113,12 +113,13 @@ def made_in(directory):
 
 def under_slurm(cluster, work, text):
     # Slurm 22.05 often hangs on a busy host if each task has an input file of its own, so there the task opens it.
-    text = text.replace("-i in.%t cksum", "sh -c 'cksum <in.$SLURM_PROCID'")
-    (legs.prepare(work) / "job.sh").write_text(text)
+    for_slurm = text.replace("-i in.%t cksum", "sh -c 'cksum <in.$SLURM_PROCID'")
+    (legs.prepare(work) / "job.sh").write_text(for_slurm)
     outputs = ["-o", work.with_name("stdout"), "-e", work.with_name("stderr")]
     size = [f"-N{NODES}", f"-n{SLOTS}", f"--ntasks-per-node={SLOTS // NODES}"]
     sbatch = ["env", *UNDER_SLURM, "sbatch", "--wait", *size, "-D", work, *outputs, work / "job.sh"]
     status = cluster.run("sh", "-c", '"$@" >/dev/null; echo $?', "sh", *sbatch)
+    (work / "job.sh").write_text(text)
     return work.with_name("stdout").read_text(), made_in(work), int(status)
 
 
