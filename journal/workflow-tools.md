@@ -52,6 +52,8 @@ with which a stand-in runs the next command of its name. Over ssh the variable i
   the last `cylc message`, so Python searched there. The job now gets a `PYTHONPATH` without empty entries.
 - `--wrap` worked across sites, and failed on a deployment of one machine, where a script outside the directory is not copied: the temporary file was gone
   by the job's start. There the text now goes in the job's record, as for a job that another submits.
+- After `cylc kill` nothing polled the job, so its half-written files would have come back at any later `squeue`, over those of the next try.
+  `scancel` now brings them back itself, and if it is interrupted they stay in the stores. Where a late poll does meet a newer file, that keeps its name.
 
 ## Not done
 

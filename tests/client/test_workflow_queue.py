@@ -60,6 +60,8 @@ class World:
 
     def cancel(self, ids, **_):
         self.cancelled = ids
+        for job in (self.statuses[id] for id in ids if self.statuses[id].state == "running"):
+            job.state = "cancelled"
 
 
 @pytest.fixture
@@ -140,6 +142,30 @@ def test_files_that_never_come_back_end_the_job(world):
     world.on_return = failing(Refusal("the disk is full"), "2")
     assert world("scancel 2") == "" and world.states == "FAILED COMPLETING"
     assert world("scancel 2") == "" and world.states == "FAILED CANCELLED"
+
+
+def test_a_cancelled_jobs_files_come_back_at_once_or_never(world):
+    world.add("running"), world.add("running")
+    world("scancel 1")
+    assert world.returned == ["1"]
+    world.on_return = failing(KeyboardInterrupt(), "2")
+    with pytest.raises(KeyboardInterrupt):
+        world("scancel 2")
+    world.on_return = lambda _: None
+    assert world.states == "CANCELLED CANCELLED" and world.returned == ["1"]
+
+
+def test_a_job_that_is_polled_late_leaves_a_newer_file_its_name(world):
+    world.add("completed")
+    for name, text, at in (("sum", "the job's", 1), ("sum.yours", "newer", 2)):
+        (world.top / name).write_text(text)
+        os.utime(world.top / name, (at, at))
+    world.on_return = lambda _: [world.top / "sum.yours"]
+    assert world.states == "FAILED"
+    assert {path.name: path.read_text() for path in world.top.glob("sum*")} == {
+        "sum": "newer",
+        "sum.job-1": "the job's",
+    }
 
 
 def test_an_interrupted_poll_does_not_hide_a_clash(world):

@@ -48,8 +48,8 @@ def test_a_job_that_would_undo_anothers_change_fails(sh):
     jobs = [sh(f"sbatch --parsable --wrap 'echo $(($(cat count) + {step})) >count'") for step in (1, 2)]
     wait_until(lambda: not sh(f"squeue -h -j {','.join(jobs)}"), 300)
     assert sorted(sh(f"sacct -n -o State -j {','.join(jobs)}").split()) == ["COMPLETED", "FAILED"]
-    assert sh("sort count count.yours") == "1\n2"
-    assert "That version is now count.yours" in sh("cat slurm-*.out")
+    assert sh("sort count*") == "1\n2"
+    assert "count, which another job or program also wrote" in sh("cat slurm-*.out")
 
 
 SESSION = """

@@ -34,6 +34,7 @@ class Entry(Record, kw_only=True):
     exit_status: int = 0
     started_at: float | None = None  # when a poll first saw it run
     ended_at: float | None = None
+    cancel_was_asked: bool = False
     returning_since_ns: int = 0  # when a poll first began to bring its files back
 
     @property
@@ -77,9 +78,17 @@ class Ledger:
         """Waits until no job's files are on their way back, and keeps it so."""
         return self._locked(fcntl.F_OFD_SETLKW, fcntl.F_RDLCK, 0, 0)
 
+    def cancelling(self) -> contextlib.AbstractContextManager[bool]:
+        return self._locked(fcntl.F_OFD_SETLKW, fcntl.F_RDLCK, 0, 0, "cancelling")
+
+    def is_anyone_cancelling(self) -> bool:
+        with (self._path / "cancelling").open("ab") as file:
+            other = fcntl.fcntl(file, fcntl.F_OFD_GETLK, _LOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0))
+        return bool(_LOCK.unpack(other)[0] != fcntl.F_UNLCK)
+
     @contextlib.contextmanager
-    def _locked(self, command: int, kind: int, start: int, length: int) -> Iterator[bool]:
-        with (self._path / "locks").open("a+b") as file:
+    def _locked(self, command: int, kind: int, start: int, length: int, name: str = "locks") -> Iterator[bool]:
+        with (self._path / name).open("a+b") as file:
             is_locked = False
             with contextlib.suppress(BlockingIOError, PermissionError):
                 fcntl.fcntl(file, command, _LOCK.pack(kind, os.SEEK_SET, start, length, 0))

@@ -25,6 +25,7 @@ from towline.store.tree_in import CHANGED
 
 _SET_ASIDE = re.compile(r"(.*)\.yours\d*", re.DOTALL)
 _FOR_GOOD = ("lost", "missed_link")  # the refusals of a fetch that no later one would overcome
+_NOT_BACK = "its files were not brought back. `towline fetch` gets them"
 _CLOCK_TICK_NS = 20_000_000  # by which a file's times may lag
 
 
@@ -94,12 +95,20 @@ class Queue:
         return [self.ledger.get(entry.id) or entry for entry in entries]
 
     def cancel(self, entries: Sequence[Entry]) -> None:
-        """It also gives up on the files of a job that a poll has failed to bring back."""
-        self._client.cancel(list(self._statuses(entries)), by_id=True)
-        for id in (entry.id for entry in entries):
-            with self._changing(id) as entry:
-                if entry and entry.state == "COMPLETING" and entry.reason:
-                    entry.state, entry.ended_at = "CANCELLED", time.time()
+        """The jobs' files come back now or never, since a tool then clears up after them and asks no more.
+
+        It gives up on those that a poll has failed to bring back.
+        """
+        ids, known = {entry.id for entry in entries}, list(self._statuses(entries))
+        with self.ledger.cancelling():
+            for id in ids:
+                with self._changing(id) as entry:
+                    if entry and entry.state == "COMPLETING" and entry.reason:
+                        _end(entry, "CANCELLED", _NOT_BACK)
+                    elif entry:
+                        entry.cancel_was_asked = True
+            self._client.cancel(known, by_id=True)
+            self.poll(lambda entry: entry.id in ids)
 
     def signal(self, entries: Sequence[Entry], number: int) -> None:
         self._client.signal([entry.id for entry in entries], number)
@@ -135,6 +144,9 @@ class Queue:
                     self._start(entry, job)
                 if job.state not in ENDED:
                     entry.reason = job.reason or ""
+                    continue
+                if job.state == "cancelled" and entry.cancel_was_asked and not self.ledger.is_anyone_cancelling():
+                    _end(entry, "CANCELLED", _NOT_BACK)
                     continue
                 entry.state, entry.reason = "COMPLETING", ""
                 if all(each.has_ended for each in filter(None, map(self.ledger.get, entry.follows))):
@@ -189,7 +201,7 @@ class Queue:
             return str(refusal)
         for note in fetched.notes:
             _log(entry, note)
-        return _clash(entry, [*fetched.set_aside, *(_set_aside_earlier(entry) if is_repeat else ())])
+        return _clash(entry, sorted({*fetched.set_aside, *(_set_aside_earlier(entry) if is_repeat else ())}))
 
     def _status_lines(self, entry: Entry) -> bytes:
         try:
@@ -226,12 +238,22 @@ def _set_aside_earlier(entry: Entry) -> Iterator[Path]:
 
 
 def _clash(entry: Entry, set_aside: Sequence[Path]) -> str:
-    """On a shared file system the job might have built on the other version, so neither need be the right one."""
+    """On a shared file system the job might have built on the other version, so neither need be the right one.
+
+    The one that was written last gets the name, since a poll may come long after a job's end.
+    """
+    problem = ""
     logs = {os.path.realpath(entry.row[name]) for name in ("StdOut", "StdErr")}
     for path in set_aside:
         if (found := _SET_ASIDE.fullmatch(str(path))) and found[1] not in logs and not KNOWN_CACHE.fullmatch(found[1]):
-            return (
-                f"it wrote {found[1]}, which another job or program also wrote after its submission. That version is"
-                f" now {path.name}. Give each job its own file, or let one job wait for the other"
+            name, kept = Path(found[1]), f"That version is now {path.name}"
+            with contextlib.suppress(FileNotFoundError):
+                if path.lstat().st_mtime_ns > name.lstat().st_mtime_ns:
+                    name.rename(own := name.with_name(f"{name.name}.job-{entry.id}"))
+                    path.rename(name)
+                    kept = f"That version is newer, so the job's is {own.name}"
+            problem = problem or (
+                f"it wrote {name}, which another job or program also wrote after its submission. {kept}. Give each job"
+                " its own file, or let one job wait for the other"
             )
-    return ""
+    return problem
