@@ -27,7 +27,7 @@ class Breach(NamedTuple):
 def judge(record):
     breaches = [Breach(0, "", text) for text in _the_rest(record)]
     for submission in record.all("submitting"):
-        job = _Job(record, submission)
+        job = JobRules(record, submission)
         rules = job.never_lost, job.ends_rightly, job.epochs_are_unique, job.whole_gangs, job.never_split, job.messages
         rules += job.durable, job.resumes_from_newest, job.right_output, job.right_so_far
         for rule in (*rules, *(functools.partial(each, record, submission) for each in _USERS_RULES)):
@@ -66,7 +66,7 @@ def _the_rest(record):
                 yield f"{event.daemon} exited by itself with {event.status} at {event.at_s:.1f}"
 
 
-class _Job:
+class JobRules:
     """Each rule yields the number of a promise, and how it was broken."""
 
     def __init__(self, record, submission):
@@ -303,7 +303,7 @@ class _Job:
             if any(followed.lines != result.lines for followed in self.record.all("followed", self.name)):
                 yield 0, "its live output differs from what was committed"
             if self.submission.program != "restarter":  # which takes no notes
-                yield from self._one_true_run(result.orders)
+                yield from self.one_true_run(result.orders, self.submission.ranks)
 
     def right_so_far(self):
         for peek in self.record.all("peeked", self.name):
@@ -311,7 +311,7 @@ class _Job:
                 if wrong := [name for name, log in peek.logs.items() if not stock.logs.get(name, "").startswith(log)]:
                     yield 4, f"what was fetched at {peek.at_s:.1f} is no part of an uninterrupted run: {wrong}"
 
-    def _one_true_run(self, orders):
+    def one_true_run(self, orders, ranks):
         """The committed list of each rank's messages is one that the rank really lived, and the lists agree."""
         lived = {}
         for process in self._noted("e"):
@@ -319,7 +319,7 @@ class _Job:
             text = "".join(f"{note.kind} {note.peer} {note.message[0]} {note.message[1]}\n" for note in history)
             if orders.get(f"order.{process.rank}") == text:
                 lived[process.rank] = _by_peer(history, "s"), _by_peer(history, "r")
-        if missing := set(range(self.submission.ranks)) - set(lived):
+        if missing := set(range(ranks)) - set(lived):
             yield 4, f"the files of ranks {sorted(missing)} tell of a run that did not happen"
         for one, other in itertools.product(lived, repeat=2):
             if lived[one][0][other] != lived[other][1][one]:

@@ -40,6 +40,10 @@ class Load:
         self.runs[user] = 0
         self._tasks.append(self._users.start(self._use, user, shapes, run or self._users.run))
 
+    def add_user_of_own_jobs(self, user, run):
+        """`run` gets only a new key each time."""
+        self.add_user(user, [Shape(1, self._seed)], lambda key, *_, **__: run(key))
+
     def _use(self, user, shapes, run):
         luck = random.Random(f"{self._seed}/{user}")
         for number in itertools.takewhile(lambda _: not self._enough.is_set(), itertools.count()):

@@ -31,11 +31,11 @@ _LASTING = (
 )
 _OF_NODES = ("node_disk_full", "node_no_store", "node_slow", "rank_stopped")
 _LOOK_S = 4.0  # for a phase to come
-_REPAIR_S = 3 * TIMING.lease_s
 
 
 class Nemesis:
-    def __init__(self, stage, seed, only_disks=False, only_sickness=False):
+    def __init__(self, stage, seed, only_disks=False, only_sickness=False, timing=TIMING):
+        self._timing, self._repair_s = timing, 3 * timing.lease_s
         self._only_disks, self._only_sickness = only_disks, only_sickness
         self._stage, self._lab, self._luck = stage, stage.lab, random.Random(seed)
         self._daemons = [daemon.name for daemon in self._lab.state().daemons]
@@ -64,6 +64,12 @@ class Nemesis:
                 raise
             return False
         if label:
+            self._stage.recorder.add("struck", label=label)
+        return bool(label)
+
+    def strike_a_disk(self):
+        """A daemon comes back with an empty, old or damaged one. Returns whether that was allowed just now."""
+        if label := self._luck.choice([self._lose_storage, self._lose_replica] * 2 + [self._lose_agent_disk])():
             self._stage.recorder.add("struck", label=label)
         return bool(label)
 
@@ -104,7 +110,7 @@ class Nemesis:
     def _while(self):
         """Within the lease, just past it, or past the patience too."""
         low, high = self._luck.choice([(0.1, 0.8), (0.1, 0.8), (0.8, 1.6), (1.8, 3.2)])
-        return TIMING.lease_s * self._luck.uniform(low, high)
+        return self._timing.lease_s * self._luck.uniform(low, high)
 
     def _fault(self, kind, **fields):
         self._lab.fault(kind, **{"duration_s": self._while(), **fields})
@@ -121,11 +127,11 @@ class Nemesis:
         return self._fault(kind, pilot=self._busy_pilot())
 
     def _freeze(self):
-        duration_s = TIMING.lease_s * self._luck.uniform(1.1, 4)
+        duration_s = self._timing.lease_s * self._luck.uniform(1.1, 4)
         return self._fault("freeze_pilots", pilot=self._busy_pilot(), duration_s=duration_s)
 
     def _zombie(self):
-        return self._fault("outlive_kill", pilot=self._busy_pilot(), duration_s=TIMING.lease_s * 4)
+        return self._fault("outlive_kill", pilot=self._busy_pilot(), duration_s=self._timing.lease_s * 4)
 
     def _one_process(self):
         """A rank, or one of the helpers beside it, is killed or stands still while its proxy lives on."""
@@ -195,11 +201,11 @@ class Nemesis:
         return self._fault("disk_hung", daemon=self._one_of("store"), duration_s=4 + self._while())
 
     def _sick_node(self, kind):
-        duration_s = TIMING.lease_s * self._luck.uniform(2, 20)
+        duration_s = self._timing.lease_s * self._luck.uniform(2, 20)
         return self._fault(kind, pilot=self._busy_pilot(), factor=0.5, duration_s=duration_s)
 
     def _flap(self):
-        site, away_s = self._luck.choice(SITES), 0.8 * TIMING.patience_s
+        site, away_s = self._luck.choice(SITES), 0.8 * self._timing.patience_s
         for _ in range(3):
             self._fault("site_cut_off", site=site, duration_s=away_s)
             time.sleep(away_s + self._luck.uniform(0.5, 3))
@@ -212,7 +218,7 @@ class Nemesis:
         pilot = self._luck.choice(busy)
         away = self._luck.choice(["coordinator", f"agent-{pilot.site}"])
         for daemon in [name for name in self._daemons if name.startswith(away)]:
-            self._fault("kill", daemon=daemon, duration_s=2 * TIMING.lease_s)
+            self._fault("kill", daemon=daemon, duration_s=2 * self._timing.lease_s)
         return f"{self._fault('preempt_pilot', pilot=pilot.id)} with no {away.partition('-')[0]}"
 
     def _queue(self):
@@ -238,7 +244,7 @@ class Nemesis:
 
     def _lose_storage(self):
         site, users = self._luck.choice(SITES), self._stage.users
-        if now_s() < self._storage_lost_s + _REPAIR_S or not users.has_fresh_news():
+        if now_s() < self._storage_lost_s + self._repair_s or not users.has_fresh_news():
             return None
         if not all(set(sites) - {site} for sites in users.audit(users.roots(), "audited before a loss")):
             return None
@@ -276,7 +282,7 @@ class Nemesis:
                     offset = self._luck.randrange(before.st_size)
                     os.pwrite(file.fileno(), bytes(1 ^ byte for byte in os.pread(file.fileno(), 1, offset)), offset)
                     os.utime(file.fileno(), ns=(before.st_atime_ns, before.st_mtime_ns))
-        self._stage.recorder.add("rotted", site=site, began_s=began_s, lease_s=TIMING.lease_s)
+        self._stage.recorder.add("rotted", site=site, began_s=began_s, lease_s=self._timing.lease_s)
         self._stage.recorder.add("struck", label="silent rot")
 
     def strike_sparing_stores(self):
@@ -296,7 +302,7 @@ class Nemesis:
     def _lose_replica(self):
         """One at a time, and as the manual says: only once the last has logged that it votes."""
         if sum(name.startswith("coordinator") for name in self._daemons) == 1:  # its other copies are in the stores
-            if now_s() < self._storage_lost_s + _REPAIR_S or not self._stage.users.has_fresh_news():
+            if now_s() < self._storage_lost_s + self._repair_s or not self._stage.users.has_fresh_news():
                 return None
             self._storage_lost_s = now_s()
         elif self._replica_lost:

@@ -16,6 +16,7 @@ from towline.client import Command, Job
 _SOURCES = list(Path(__file__).with_name("programs").glob("*.c"))
 _STATIC_READER = Path(__file__).with_name("programs") / "static" / "reader.c"
 _DRIFTER, _STAGES = Path(__file__).with_name("programs") / "late" / "drifter.c", 12
+FORCED = Path(__file__).with_name("programs") / "legs" / "forced.c"
 _CHANGED = {"log.9": b"header\n", "field.0": bytes(8000), "saved.0": b"cold\n"}  # inputs of `drifter`
 LINKED_LOG = "log.7"
 _LINKED = {LINKED_LOG: b"", "spinup.0": random.Random(0).randbytes(300_000)}  # inputs of `coupler`
@@ -139,7 +140,7 @@ class Workload:
 
 def ranks_in(proc):
     """The pids of the live ones in that /proc."""
-    found, names = [], [f"({source.stem})" for source in (*_SOURCES, _DRIFTER)]
+    found, names = [], [f"({source.stem})" for source in (*_SOURCES, _DRIFTER, FORCED)]
     with contextlib.suppress(OSError):  # the power is cut
         for pid in filter(str.isdecimal, os.listdir(proc)):
             with contextlib.suppress(OSError):
