@@ -7,7 +7,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from tests.promises.coupled_rules import coupled_breaches
-from tests.promises.delivering_rules import delivering_breaches
+from tests.promises.delivering_rules import delivering_breaches, is_delivering
 from tests.promises.drifting_rules import drifting_breaches
 from tests.promises.steering_rules import steering_breaches
 from tests.promises.workload import digest, own_input
@@ -89,7 +89,7 @@ class JobRules:
                 yield 1, f"it was acknowledged, but is not listed at {listing.at_s:.1f}"
         if len(ids) > 1:
             yield 1, f"one key made the jobs {sorted(ids)}"
-        since_output = itertools.dropwhile(lambda each: not _is_delivering(each.status), self.seen)
+        since_output = itertools.dropwhile(lambda each: not is_delivering(each.status), self.seen)
         if len(outputs := {_root(each.status) for each in since_output}) > 1 + bool(
             getattr(self.submission, "deliver", ())
         ):
@@ -232,7 +232,7 @@ class JobRules:
         for each in self.seen:
             if audit.what != "output" and each.status["state"] in ENDED:
                 return each.unchanged_until_s
-            is_slimmed = shown and _is_delivering(shown[-1].status) and each.at_s > shown[-1].at_s
+            is_slimmed = shown and is_delivering(shown[-1].status) and each.at_s > shown[-1].at_s
             if is_slimmed and _root(each.status) != audit.root:  # an output, replaced before the job is shown as ended
                 return each.unchanged_until_s
             if audit.what == "checkpoint" and _newest(each.status) >= _newest(shown[0].status) + kept:
@@ -332,10 +332,6 @@ def _by_peer(history, kinds):
         if note.kind in kinds:
             messages[note.peer].append(note.message)
     return messages
-
-
-def _is_delivering(status):
-    return status["state"] not in ENDED and status.get("snapshot") and not status.get("checkpoint", True)
 
 
 def _root(status):

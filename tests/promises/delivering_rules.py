@@ -4,10 +4,27 @@ from collections import Counter
 
 from tests.promises.workload import digest
 
+_ENDED = ("completed", "failed", "cancelled")
+
 
 def _matching(result):
     files = result.files | {name: digest(text.encode()) for name, text in result.orders.items()}
     return {name: each for name, each in files.items() if name.startswith(("hist.", "order."))}
+
+
+def is_delivering(status):
+    return status["state"] not in _ENDED and status.get("snapshot") and not status.get("checkpoint", True)
+
+
+def strays_in(record, delivered):
+    """Clearing up only saves room, so a job completes without it once faults have held that up for `patience_s`."""
+    strays = sorted(delivered.files.keys() - _matching(delivered).keys())
+    seen = record.all("status", delivered.job)
+    end = next(each for each in seen if each.status["state"] == "completed")
+    output = next((each for each in seen if is_delivering(each.status)), end)
+    if any(end.at_s - output.unchanged_until_s > each.patience_s for each in record.all("timing")):
+        return [name for name in strays if not name.startswith(".towline-delivery/")]
+    return strays
 
 
 def delivering_breaches(record, submission):
@@ -26,7 +43,7 @@ def delivering_breaches(record, submission):
         for delivered in record.all("delivered", job):
             if wrong := sorted(name for name, _ in output.items() - _matching(delivered).items()):
                 yield 4, f"it was shown as completed while its destination lacked {wrong}"
-            if strays := sorted(delivered.files.keys() - _matching(delivered).keys()):
+            if strays := strays_in(record, delivered):
                 yield 0, f"its destination was left with {strays}"
         for read in record.all("read after taking", job):
             if read.digest != output[read.file] and read.file not in read.refusal:

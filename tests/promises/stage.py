@@ -81,6 +81,7 @@ def staged(directory, shapes, lab_trace=None, **options):
     for shape in {shape.name: shape for shape in shapes}.values():
         workload.record_stock_run(shape)
     options = {"coordinators": 3, "agents": 2, "timing": TIMING, "shared": [str(recorder.notes)], **options}
+    recorder.add("timing", patience_s=options["timing"].patience_s)
     with (
         running_lab(directory / "lab", lab_trace or three_sites(), **options) as lab,
         contextlib.closing(Users(lab.home, recorder, workload, lambda: look_at_disks(lab.home))) as users,
